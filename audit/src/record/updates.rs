@@ -160,6 +160,8 @@ impl Member {
         self.call(|embedder| {
             let mut request = embedder.post(submission.path, submission.body.clone())?;
             request.headers_mut().insert("idempotency-key", submission.id.into());
+            // A submission is sent again only where no restore can have lost it, or before anything follows it.
+            request.headers_mut().insert("made-after", u64::MAX.into());
             Ok(request)
         })
         .await

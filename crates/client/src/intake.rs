@@ -30,6 +30,7 @@ pub struct Intake {
     embedders: Vec<Endpoint>,
     /// The one that answered last. Two that append at once only get in each other's way.
     preferred: AtomicUsize,
+    made_after: Option<u64>,
 }
 
 /// A submission that is durable.
@@ -80,7 +81,20 @@ impl<'a> Call<'a> {
 impl Intake {
     pub fn new(urls: Vec<String>, token: String, authority_pem: Option<String>) -> Result<Self> {
         let embedders = Endpoint::all(&Gateways { urls, token, authority_pem }, Http::One)?;
-        Ok(Self { embedders, preferred: 0.into() })
+        Ok(Self { embedders, preferred: 0.into(), made_after: None })
+    }
+
+    /// Vouches that no ID which this hands in was sent before the log had reached this position. For a while after the
+    /// store has lost IDs, the embedders take no submission that could be one of those.
+    #[must_use]
+    pub fn made_after(self, position: u64) -> Self {
+        Self { made_after: Some(position), ..self }
+    }
+
+    /// A position that the log has reached by now.
+    pub async fn position(&self) -> Result<u64> {
+        let mut reply: Value = self.call("/v1/position", Call::default()).await?;
+        Ok(serde_json::from_value(reply["position"].take())?)
     }
 
     /// `rows` is Parquet or CSV. A submission is applied once, however often its ID comes.
@@ -155,8 +169,12 @@ impl Intake {
         let id = call.id.map(HeaderValue::from_str).transpose();
         let id = id.context("an ID must be one line of printable text")?.map(|id| ("idempotency-key", id));
         let after = call.repair_after.map(|position| ("repair-after", position.into()));
+        let made_after = self.made_after.map(|position| ("made-after", position.into()));
         let headers = HeaderMap::from_iter(
-            id.into_iter().chain(after).map(|(name, value)| (header::HeaderName::from_static(name), value)),
+            id.into_iter()
+                .chain(after)
+                .chain(made_after)
+                .map(|(name, value)| (header::HeaderName::from_static(name), value)),
         );
         let bytes = call.body.as_ref().map_or(0, Bytes::len);
         let mut patience = SILENCE + Duration::from_secs((bytes / SLOWEST_BYTES_PER_S) as u64);

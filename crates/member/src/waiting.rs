@@ -5,27 +5,41 @@
 
 use std::collections::HashMap;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use charter::{CustomerKey, Digest, RunId};
 use cluster::{
     blocking, folders,
     store::{Store, StoreError, unless_lost},
+    wire,
 };
+use updates::Loss;
 
 const KEY_BYTES: usize = size_of::<CustomerKey>();
 
+/// The cells, and the positions that were lost when the table was read, whose customers it may have too.
 #[derive(Default)]
-pub struct Waiting(pub HashMap<CustomerKey, Vec<u8>>);
+pub struct Waiting(pub HashMap<CustomerKey, Vec<u8>>, pub Vec<Loss>);
 
 impl Waiting {
+    /// The table's cells for a customer whose update at this position it contains, unless it lacks the customer.
+    pub fn cells(&self, customer: &CustomerKey, position: u64) -> Result<Option<&Vec<u8>>> {
+        let cells = self.0.get(customer);
+        ensure!(
+            cells.is_some() || !self.1.iter().any(|loss| (loss.first..=loss.last).contains(&position)),
+            "a new customer's update was lost when its table was read, so the table's row was not kept; run `refresh`"
+        );
+        Ok(cells)
+    }
+
     /// `listing` is the digest by which the table is known.
     pub async fn save(self, store: &Store, run: RunId, listing: Digest) -> Result<(), StoreError> {
         let compress = move || {
             let mut rows = Vec::from_iter(self.0);
             rows.sort_unstable();
-            let bytes =
-                Vec::from_iter(rows.into_iter().flat_map(|(key, cells)| key.0.into_iter().chain(cells)));
+            // One line of JSON comes before the rows.
+            let mut bytes = [&wire::json(&self.1)[..], b"\n"].concat();
+            bytes.extend(rows.into_iter().flat_map(|(key, cells)| key.0.into_iter().chain(cells)));
             Bytes::from(zstd::bulk::compress(&bytes, 1).expect("memory takes any write"))
         };
         store.save(&folder(run, listing), blocking(compress).await).await.map(drop)
@@ -44,8 +58,12 @@ impl Waiting {
         let found = found.context("its store lacks the table's rows for new customers; run `refresh`")?;
         blocking(move || {
             let bytes = zstd::decode_all(&found[..])?;
-            let rows = bytes.chunks_exact(KEY_BYTES + columns).filter_map(<[u8]>::split_first_chunk);
-            Ok(Self(rows.map(|(key, cells)| (CustomerKey(*key), cells.to_vec())).collect()))
+            let mut parts = bytes.splitn(2, |&byte| byte == b'\n');
+            let lost = serde_json::from_slice(parts.next().unwrap_or_default())
+                .context("the table's rows for new customers are in an older format; run `refresh`")?;
+            let rows = parts.next().unwrap_or_default().chunks_exact(KEY_BYTES + columns);
+            let rows = rows.filter_map(<[u8]>::split_first_chunk);
+            Ok(Self(rows.map(|(key, cells)| (CustomerKey(*key), cells.to_vec())).collect(), lost))
         })
         .await
     }

@@ -34,6 +34,9 @@ pub struct Submitting {
     /// Names this submission, so that running the command again applies it only once. The default is random
     #[arg(long)]
     id: Option<String>,
+    /// After the store has lost updates: this ID was first sent after the log had reached this position
+    #[arg(long, requires = "id", value_name = "POSITION")]
+    made_after: Option<u64>,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -96,13 +99,17 @@ impl Command {
         match self {
             Self::Update(Update { submitting, member, file }) => {
                 let (intake, rows) = (local::intake_in(&submitting.dir, &member)?, read_rows(&file)?);
-                submitting.submit(&intake, "updated", async |id| intake.update(id, rows.into()).await).await
+                submitting
+                    .submit(intake, "updated", async |intake, id| intake.update(id, rows.into()).await)
+                    .await
             }
             Self::Erase(Erase { submitting, customers }) => {
                 let operator = cluster::config::OperatorConfig::in_folder(&submitting.dir)?;
                 let charter: Charter = cluster::config::read(&operator.identity.charter)?;
                 let intake = local::intake_in(&submitting.dir, &charter.label_holder)?;
-                submitting.submit(&intake, "erased", async |id| intake.erase(id, &customers).await).await
+                submitting
+                    .submit(intake, "erased", async |intake, id| intake.erase(id, &customers).await)
+                    .await
             }
         }
     }
@@ -111,12 +118,16 @@ impl Command {
 impl Submitting {
     async fn submit(
         self,
-        intake: &Intake,
+        intake: Intake,
         done: &str,
-        send: impl AsyncFnOnce(&str) -> anyhow::Result<Accepted>,
+        send: impl AsyncFnOnce(&Intake, &str) -> anyhow::Result<Accepted>,
     ) -> anyhow::Result<()> {
-        let id = self.id.map_or_else(random_id, Ok)?;
-        let Accepted { rows, position, unknown } = send(&id).await?;
+        let (id, made_after) = match self.id {
+            Some(id) => (id, self.made_after.unwrap_or(0)),
+            None => (random_id()?, intake.position().await?),
+        };
+        let intake = intake.made_after(made_after);
+        let Accepted { rows, position, unknown } = send(&intake, &id).await?;
         for customer in &unknown {
             eprintln!(
                 "warning: the served version has no customer {customer}; the ID is kept off later versions"
@@ -168,8 +179,8 @@ impl LostUpdates {
             };
             bail!(
                 "no running embedder has a copy of positions {first} to {last} of {member}'s log. Start any that is \
-                 down and still has its disk. If there is none, run this again with `--give-up`. {at_stake}, and a \
-                 lost submission is applied anew if it is sent again"
+                 down and still has its disk. If there is none, run this again with `--give-up`. {at_stake}. The lost \
+                 IDs stay lost, so for about two days a feed that names its submissions must send `Made-After`"
             );
         }
         // Nothing is replaced that the log has after this position, so whatever is newest goes in first.

@@ -34,6 +34,7 @@ const FILE_AGE: Duration = Duration::from_hours(24);
 /// Appends wait for the journal, so they give up on a disk that hangs.
 const DISK_TIMEOUT: Duration = Duration::from_secs(30);
 
+#[derive(Clone)]
 pub(crate) struct Journal(Arc<Shared>);
 
 #[derive(Debug, thiserror::Error)]

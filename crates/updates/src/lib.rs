@@ -30,18 +30,15 @@ pub use self::{
 
 /// The customers whom the bank has erased, and has not added again. It fails if the log may have lost some.
 pub async fn erased(store: &Store) -> Result<HashSet<CustomerKey>> {
-    let (mut walk, mut erased) = (shelf::Walk::after(store, 0), HashSet::new());
-    let mut losses = Losses::default();
-    while let Some((_, index)) = walk.next().await? {
-        for entry in &index.entries {
-            losses.note(entry);
-            match entry.erases {
-                true => erased.extend(entry.keys()),
-                false if erased.is_empty() => {}
-                false => entry.keys().for_each(|key| _ = erased.remove(&key)),
-            }
+    let note = |(erased, losses): &mut (HashSet<_>, Losses), entry: &Entry| {
+        losses.note(entry);
+        match entry.erases {
+            true => erased.extend(entry.keys()),
+            false if erased.is_empty() => {}
+            false => entry.keys().for_each(|key| _ = erased.remove(&key)),
         }
-    }
+    };
+    let (erased, losses) = shelf::gather(store, note).await?;
     losses.open.map_or(Ok(erased), |loss| Err(loss.into()))
 }
 

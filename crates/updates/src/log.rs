@@ -25,10 +25,12 @@ use tokio::{
 
 use self::recovery::Doubts;
 use crate::{
+    ages::Ages,
+    compact,
     journal::Journal,
     losses::Losses,
     segment::{self, ENTRY_ROWS, Entry, Index, Loss, Mark, Origin, Segment, Stamps},
-    shelf::{self, LOOKS, Object, Walk},
+    shelf::{self, KeepsChanging, LOOKS, Object, WALKS, Walk},
 };
 
 /// How many of the newest submissions are recognised when they come again.
@@ -52,12 +54,19 @@ const FOLLOWED_WITHIN: Duration = Duration::from_secs(5);
 const STREAM_GAP: Duration = Duration::from_millis(500);
 
 /// Rows or erasures that are ready to be appended.
+#[derive(Clone)]
 pub struct Submission {
     id: Digest,
     body: Digest,
     entries: Vec<(Entry, Bytes)>,
     /// If it is handed in again, the position after which everything in the log is newer.
     after: Option<u64>,
+    /// It was first sent after the log had reached this position, so it is no retry of anything up to there.
+    made_after: u64,
+    /// The last position that it may follow.
+    latest: u64,
+    /// A journal appends it although the log has its ID, since that is from a retry.
+    dates_a_retry: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,6 +75,11 @@ pub enum Appended {
     At(u64),
     /// A submission with a different body has already used this ID.
     IdTaken,
+    /// The log lacks this ID, but the store has lately lost the IDs up to this position. If it is one of those, it
+    /// could undo what followed it, so it was not taken.
+    MayBeLost { through: u64 },
+    /// It was not taken, since the log has passed the last position that it may follow.
+    Overtaken,
 }
 
 pub struct Log {
@@ -104,6 +118,8 @@ struct Submissions {
     /// When this embedder last wrote the head itself.
     appended: Option<Instant>,
     stamps: Stamps,
+    /// The IDs up to this position are known to be too old to be remembered.
+    forgotten: u64,
     doubts: Doubts,
 }
 
@@ -132,12 +148,12 @@ impl Submission {
         let entry = |rows: &Rows| {
             (Entry::of(rows.customers().map(|customer| customer.key()), false), segment::compress(rows))
         };
-        Self { id, body, entries: pieces.iter().map(entry).collect(), after: None }
+        Self::new(id, body, pieces.iter().map(entry).collect())
     }
 
     pub fn of_erasures(id: Digest, body: Digest, customers: &[CustomerKey]) -> Self {
         let entry = |keys: &[CustomerKey]| (Entry::of(keys.iter().copied(), true), Bytes::new());
-        Self { id, body, entries: customers.chunks(ENTRY_ROWS).map(entry).collect(), after: None }
+        Self::new(id, body, customers.chunks(ENTRY_ROWS).map(entry).collect())
     }
 
     /// The operator's word that what was lost between these positions has been handed in again. With none, it
@@ -153,7 +169,23 @@ impl Submission {
 
     fn of_mark(id: Digest, mark: Mark) -> Self {
         let entry = Entry { mark: Some(mark), ..Entry::default() };
-        Self { id, body: Digest::default(), entries: vec![(entry, Bytes::new())], after: None }
+        Self::new(id, Digest::default(), vec![(entry, Bytes::new())])
+    }
+
+    fn new(id: Digest, body: Digest, entries: Vec<(Entry, Bytes)>) -> Self {
+        Self { id, body, entries, after: None, made_after: u64::MAX, latest: u64::MAX, dates_a_retry: false }
+    }
+
+    /// Says that it may have been sent before, though not before the log had reached this position.
+    #[must_use]
+    pub fn made_after(self, position: u64) -> Self {
+        Self { made_after: position, ..self }
+    }
+
+    /// Has it taken only if the log has not passed this position by then.
+    #[must_use]
+    pub fn no_later_than(self, position: u64) -> Self {
+        Self { latest: position, ..self }
     }
 
     /// Makes it part of a repair, which leaves out every customer of whom the log has anything after this position.
@@ -226,19 +258,33 @@ impl Log {
     }
 
     async fn read(store: Store, journal: Option<Journal>) -> Result<Self> {
+        for _ in 0..WALKS {
+            if let Some(log) = Self::try_read(store.clone(), journal.clone()).await? {
+                return Ok(log);
+            }
+        }
+        Err(KeepsChanging.into())
+    }
+
+    /// Returns nothing if a sweep has overtaken the reading.
+    async fn try_read(store: Store, journal: Option<Journal>) -> Result<Option<Self>> {
         let (submissions, customers, objects, tip, followed_ms) = Default::default();
         let log = Self { store, journal, submissions, customers, objects, tip, followed_ms };
         let (began, mut known) = (steady_ms(), log.submissions.lock().await);
         let offset = began - clock::unix_ms() as i64;
         let arrived = |entry: &Entry| (entry.accepted_ms as i64 + offset).min(steady_ms());
         known.doubts = Doubts::at_start(&log.store).await?;
-        log.read_on(&mut known, Walk::after(&log.store, 0), arrived).await?;
+        let mut walk = Walk::after(&log.store, 0);
+        log.read_on(&mut known, &mut walk, arrived).await?;
+        if walk.was_overtaken().await? {
+            return Ok(None);
+        }
         // A hole among the packs stays a hole, since the operator may yet find the pack.
         let (packed, objects) = (shelf::packed_through(&log.store).await?, log.objects.lock().await);
         known.doubts.is_stale = objects.holes.iter().any(|hole| hole.first > packed);
         log.note_followed(began);
-        drop((known, objects));
-        Ok(log)
+        drop((known, objects, walk));
+        Ok(Some(log))
     }
 
     pub fn store(&self) -> &Store {
@@ -374,13 +420,20 @@ impl Log {
         // Memory cannot vouch for a repeat, since the store may have lost it.
         let repeats =
             HashSet::<u64>::from_iter(group.iter().filter_map(|it| Some(known.known.get(&it.id)?.1)));
-        for &position in &repeats {
+        // Nor for an ID that it lacks, which another embedder may have taken since a restore.
+        let may_be_retry =
+            group.iter().any(|it| it.made_after < u64::MAX && !known.known.contains_key(&it.id));
+        for position in repeats.iter().copied().chain(may_be_retry.then_some(head)) {
             self.confirm(known, position).await?;
         }
         if known.doubts.is_stale {
             return Ok(None);
         }
         self.copy_through(repeats.into_iter().max().unwrap_or(0)).await?;
+        let made_after = group.iter().map(|it| it.made_after).min();
+        if known.lost_ids().zip(made_after).is_some_and(|(through, made_after)| made_after < through) {
+            known.forgotten = Ages::load(&self.store).await?.forgotten_through();
+        }
         let (segment, appended) = self.draft(known, group).await?;
         let is_stored = segment.last() == head || self.store_next(known, segment).await?;
         Ok(is_stored.then_some(appended))
@@ -392,8 +445,14 @@ impl Log {
         let (mut segment, mut fresh, mut appended) = (Segment::default(), HashMap::new(), Vec::new());
         (segment.index.first, segment.index.last) = (head + 1, head);
         let customers = self.customers().await;
-        for Submission { id, body, entries, after } in group {
-            if !known.known.contains_key(id) && !fresh.contains_key(id) {
+        for Submission { id, body, entries, after, made_after, latest, dates_a_retry } in group {
+            if (*dates_a_retry || !known.known.contains_key(id)) && !fresh.contains_key(id) {
+                let lost = known.lost_ids().filter(|through| made_after < through);
+                let refusal = lost.map(|through| Appended::MayBeLost { through });
+                if let Some(refusal) = refusal.or((segment.last() > *latest).then_some(Appended::Overtaken)) {
+                    appended.push(refusal);
+                    continue;
+                }
                 let drafted = after.iter().flat_map(|_| segment.entries()).flat_map(Entry::keys);
                 let drafted = HashSet::<CustomerKey>::from_iter(drafted);
                 for (at, (entry, cells)) in entries.iter().enumerate() {
@@ -486,9 +545,13 @@ impl Log {
             None => self.look_at_head(known).await?,
             Some((object, segment)) => {
                 self.confirm(known, head).await?;
+                // A sweep may have dropped an erasure that is in memory, together with the customer's return.
+                if matches!(object, Object::Pack(_)) {
+                    known.doubts.is_stale |= compact::dropped_through(&self.store).await? > head;
+                }
                 if !known.doubts.is_stale {
                     self.take_in(known, &mut walk, object, segment, |_| steady_ms()).await;
-                    self.read_on(known, walk, |_| steady_ms()).await?;
+                    self.read_on(known, &mut walk, |_| steady_ms()).await?;
                 }
             }
         }
@@ -501,11 +564,11 @@ impl Log {
     async fn read_on(
         &self,
         known: &mut Submissions,
-        mut walk: Walk<'_>,
+        walk: &mut Walk<'_>,
         arrived: impl Fn(&Entry) -> i64,
     ) -> Result<()> {
         while let Some((object, segment)) = walk.advance().await? {
-            self.take_in(known, &mut walk, object, segment, &arrived).await;
+            self.take_in(known, walk, object, segment, &arrived).await;
         }
         Ok(())
     }
@@ -565,6 +628,11 @@ impl Log {
 }
 
 impl Submissions {
+    /// The last position whose ID the store has lost, and would still be remembered. No repair brings IDs back.
+    fn lost_ids(&self) -> Option<u64> {
+        self.stamps.last_lost().filter(|&last| last > self.forgotten)
+    }
+
     fn note(&mut self, entry: &Entry) {
         self.accepted_ms = self.accepted_ms.max(entry.accepted_ms);
         self.stamps.note(entry);

@@ -26,8 +26,8 @@ use data::{Comparison, DataError, Preprocessing, RowBinner, Source};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Loss, Losses, Segment, compact,
-    shelf::{Object, Walk},
+    Entry, Loss, Losses, Segment, compact,
+    shelf::{self, Object, Walk},
 };
 
 /// Where the member's store lists the tables that its runs have read, oldest first.
@@ -115,6 +115,21 @@ impl Extent {
         let unmarked_loss = (walk.position < floor).then(|| Loss { first: walk.position + 1, last: floor });
         Ok(Self { head: walk.position, open_loss: losses.open, unmarked_loss })
     }
+
+    /// The same, once an append that a dead embedder has left half done is finished. It would otherwise land when an
+    /// embedder starts, and outrank the table that is about to be read.
+    pub async fn settled(store: &Store, floor: u64) -> anyhow::Result<Self> {
+        let (log, mut seen) = (Self::of(store, floor).await?, Vec::new());
+        let next = Object::Loose { first: log.head + 1 }.name();
+        for _ in 0..2 {
+            // A vote at a position that has been served may be a loser's, which a backup has caught.
+            store.settle_votes(shelf::LOOSE, &mut seen, |name| name == next && floor <= log.head).await?;
+            if seen.is_empty() {
+                break;
+            }
+        }
+        if store.get(&next).await?.is_some() { Self::of(store, floor).await } else { Ok(log) }
+    }
 }
 
 /// Finds the table's position, and remembers it. `log` was noted before the table was opened, so that updates which
@@ -199,32 +214,32 @@ pub async fn require_later_updates(store: &Store, position: u64) -> Result<(), P
     if position < dropped { Err(PositionError::TooOld { position, dropped }) } else { Ok(()) }
 }
 
-/// The customers for whom the log still has a row that a table at this position contains.
-pub async fn contained(store: &Store, position: u64) -> anyhow::Result<HashSet<CustomerKey>> {
-    let (mut walk, mut customers) = (Walk::after(store, 0), HashSet::new());
+/// The customers for whom the log still has a row that a table at this position contains, and the positions
+/// that may have had more, since the store has lost them.
+pub async fn contained(store: &Store, position: u64) -> anyhow::Result<(HashSet<CustomerKey>, Vec<Loss>)> {
+    let (mut walk, mut customers, mut lost) = (Walk::after(store, 0), HashSet::new(), Vec::new());
     while walk.position < position
         && let Some((_, index)) = walk.next().await?
     {
         let contained = index.entries.iter().filter(|entry| entry.position <= position && !entry.erases);
         customers.extend(contained.flat_map(|entry| entry.keys()));
+        lost.extend(index.entries.iter().filter_map(Entry::loss));
     }
-    Ok(customers)
+    lost.extend((walk.position < position).then(|| Loss { first: walk.position + 1, last: position }));
+    Ok((customers, lost))
 }
 
 /// The customers whom the bank has erased, unless it had added them again by this position. A version that starts
 /// there may leave them off its roster, since its updates will add those who come back.
 pub async fn erased_for(store: &Store, position: u64) -> anyhow::Result<HashSet<CustomerKey>> {
-    let (mut walk, mut erased) = (Walk::after(store, 0), HashSet::new());
-    while let Some((_, index)) = walk.next().await? {
-        for entry in &index.entries {
-            if entry.erases {
-                erased.extend(entry.keys());
-            } else if entry.position <= position && !erased.is_empty() {
-                entry.keys().for_each(|key| _ = erased.remove(&key));
-            }
+    let note = |erased: &mut HashSet<_>, entry: &Entry| {
+        if entry.erases {
+            erased.extend(entry.keys());
+        } else if entry.position <= position && !erased.is_empty() {
+            entry.keys().for_each(|key| _ = erased.remove(&key));
         }
-    }
-    Ok(erased)
+    };
+    shelf::gather(store, note).await
 }
 
 /// A column that a version with this preprocessing would read as null in some customer's latest update after this

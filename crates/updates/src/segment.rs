@@ -156,6 +156,10 @@ impl Stamps {
         entry.map(|at| self.entries[at].1).ok().or_else(|| is_lost().then_some(Stamp::LOST))
     }
 
+    pub fn last_lost(&self) -> Option<u64> {
+        self.lost.last().map(|loss| loss.last)
+    }
+
     /// Whether a log with this stamp at this position can be the same log, before or after a compaction.
     pub fn agree(&self, position: u64, stamp: Option<Stamp>) -> bool {
         match (self.at(position), stamp) {

@@ -31,6 +31,12 @@ pub const AGES: &str = "updates/ages";
 pub const ARCHIVE: &str = "updates/archive";
 /// A listing can miss an object that is being replaced, so one counts as lost only after so many looks.
 pub const LOOKS: usize = 3;
+/// How often the whole log is read, if a sweep overtakes the reading each time.
+pub const WALKS: usize = 8;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the log of updates keeps changing in the member's store")]
+pub struct KeepsChanging;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Pack {
@@ -125,6 +131,20 @@ pub async fn packs(store: &Store) -> Result<Vec<Pack>> {
     Ok(packs)
 }
 
+/// Gives `note` every entry in order, and begins afresh if a sweep overtakes it.
+pub async fn gather<T: Default>(store: &Store, note: impl Fn(&mut T, &Entry)) -> Result<T> {
+    for _ in 0..WALKS {
+        let (mut walk, mut gathered) = (Walk::after(store, 0), T::default());
+        while let Some((_, index)) = walk.next().await? {
+            index.entries.iter().for_each(|entry| note(&mut gathered, entry));
+        }
+        if !walk.was_overtaken().await? {
+            return Ok(gathered);
+        }
+    }
+    Err(KeepsChanging.into())
+}
+
 /// Reads the log's indexes in order, while other nodes append to it and compact it.
 pub struct Walk<'a> {
     store: &'a Store,
@@ -133,11 +153,23 @@ pub struct Walk<'a> {
     /// The positions at which the store had nothing, not even a mark.
     pub holes: Vec<Loss>,
     packs: VecDeque<Pack>,
+    read: Vec<Object>,
 }
 
 impl<'a> Walk<'a> {
     pub fn after(store: &'a Store, position: u64) -> Self {
-        Self { store, position, holes: Vec::new(), packs: VecDeque::new() }
+        Self { store, position, holes: Vec::new(), packs: VecDeque::new(), read: Vec::new() }
+    }
+
+    /// Whether it may have read one object before a sweep, and a later one after it. It could then have seen an
+    /// erasure, and missed the customer's return. Loose segments are never swept, so those at the end do not count.
+    pub async fn was_overtaken(&self) -> Result<bool> {
+        let last_pack = self.read.iter().rposition(|it| matches!(it, Object::Pack(_))).unwrap_or(0);
+        if last_pack == 0 {
+            return Ok(false);
+        }
+        let packs = packs(self.store).await?;
+        Ok(!self.read[..last_pack].iter().all(|it| matches!(it, Object::Pack(pack) if packs.contains(pack))))
     }
 
     /// The next object, with those of its entries that have not been seen. `None` at the head.
@@ -160,6 +192,7 @@ impl<'a> Walk<'a> {
             if let Some(mut segment) = found.filter(|_| packed < wanted) {
                 segment.index.entries.retain(|entry| entry.position >= wanted);
                 self.position = segment.last();
+                self.read.push(object);
                 return Ok(Some((object, segment)));
             }
             let next = if packed >= wanted {

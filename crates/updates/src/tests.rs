@@ -1,7 +1,7 @@
 mod ages;
 mod positions;
 
-use std::{collections::BTreeMap, fmt::Write, fs, path::Path, time::Duration};
+use std::{collections::BTreeMap, fmt::Write, fs, path::Path, task::Poll, time::Duration};
 
 use charter::{CustomerId, Digest, Version};
 use cluster::store::StoreConfig;
@@ -219,4 +219,75 @@ async fn sweeping_levels_the_log_off_and_the_archive_explains_the_past_until_it_
         [debt(5, returned + 3).await, debt(5, returned + 5).await, debt(900, 1).await],
         [None, Some(3), None]
     );
+}
+
+#[tokio::test]
+async fn a_submission_is_not_taken_once_another_embedder_has_used_the_room_that_it_counted_on() {
+    let member = Member::new();
+    let (one, other) = (member.embedder().await, member.embedder().await);
+    let counted = |id, position| member.rows(id, &[(1, 1)]).no_later_than(position);
+    append(&one, counted("first", 0)).await;
+    let group = [counted("second", 0), counted("first", 0), counted("third", 1), counted("fourth", 1)];
+    let expected = [Appended::Overtaken, Appended::At(1), Appended::At(2), Appended::Overtaken];
+    assert_eq!(other.append(&group, 0).await.unwrap(), expected);
+}
+
+impl Member {
+    /// Puts an erasure in one pack, and the customer's return in the next.
+    async fn erase_and_return(&self, between: impl AsyncFnOnce()) {
+        let log = self.embedder().await;
+        append(&log, erasure("erasure", 1)).await;
+        compact::pack(&self.store, 1).await.unwrap();
+        between().await;
+        append(&log, self.rows("return", &[(1, 1)])).await;
+        compact::pack(&self.store, 1).await.unwrap();
+    }
+
+    async fn drop_both(&self) {
+        compact::will_drop_through(&self.store, 2).await.unwrap();
+        let needs =
+            Needs { version: Version(1), served: 2, contained: 2, is_needless: Box::new(|_, _| true) };
+        compact::sweep(&self.store, needs).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn no_reader_that_a_sweep_overtakes_sees_an_erasure_without_the_return() {
+    for (reader, steps) in (0..3).flat_map(|reader| (0..40).map(move |steps| (reader, steps))) {
+        let member = Member::new();
+        member.erase_and_return(async || ()).await;
+        let mut is_erased = std::pin::pin!(async {
+            match reader {
+                0 => !erased(&member.store).await.unwrap().is_empty(),
+                1 => !position::erased_for(&member.store, 2).await.unwrap().is_empty(),
+                _ => {
+                    let customers = member.embedder().await.customers().await;
+                    customers.is_erased_after(&key(1), customers.row(&key(1)).unwrap_or(0))
+                }
+            }
+        });
+        // The reader stands still after so many of its waits.
+        let mut left = steps;
+        let ended = std::future::poll_fn(|context| match is_erased.as_mut().poll(context) {
+            Poll::Pending if left > 0 => {
+                left -= 1;
+                Poll::Pending
+            }
+            polled => Poll::Ready(polled),
+        });
+        if ended.await.is_pending() {
+            member.drop_both().await;
+            assert!(!is_erased.await, "reader {reader}, after {steps} steps");
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_embedder_that_sleeps_through_a_return_and_its_sweep_forgets_the_erasure() {
+    let member = Member::new();
+    let sleeper = member.embedder().await;
+    member.erase_and_return(async || sleeper.catch_up().await.unwrap()).await;
+    member.drop_both().await;
+    sleeper.catch_up().await.unwrap();
+    assert!(sleeper.customers().await.erasures.is_empty());
 }

@@ -154,6 +154,28 @@ impl Shelf {
         Ok(announced.or_later(stored))
     }
 
+    /// Where to go on from if the entry at this revision is damaged or forged. All that it shows is that its revision
+    /// is taken, but the newest entry that the bank has signed may have higher floors than the `known` head.
+    pub async fn past_damage(
+        &self,
+        known: Head,
+        revision: Revision,
+        bank: &[PublicKey],
+    ) -> Result<Head, StoreError> {
+        let (mut loose, mut packs, mut found) = (self.loose().await?, self.packs().await?, None);
+        while found.is_none()
+            && let Some(number) = loose.pop().filter(|&number| number > known.revision.0)
+        {
+            found = self.entry(number).await?.filter(|entry| entry.is_by(bank));
+        }
+        while found.is_none()
+            && let Some(span) = packs.pop().filter(|span| *span.end() > known.revision.0)
+        {
+            found = self.pack(&span).await?.into_iter().rfind(|entry| entry.is_by(bank));
+        }
+        Ok(Head { revision, ..found.map(|entry| entry.head).into_iter().fold(known, Head::or_later) })
+    }
+
     /// One entry, loose or packed.
     pub(crate) async fn find(&self, revision: Revision) -> Result<Stored, ReadError> {
         let mut found = self.entry(revision.0).await?;

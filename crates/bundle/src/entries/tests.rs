@@ -88,3 +88,29 @@ async fn packing_changes_nothing_that_is_read_and_entries_go_with_their_version(
     assert!(shelf.packs().await.unwrap().is_empty());
     assert_eq!(store.list("overlay/entries").await.unwrap().len(), 1);
 }
+
+#[tokio::test]
+async fn an_old_ledger_and_a_damaged_or_forged_entry_lower_no_floor() {
+    for is_forged in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let shelf = Shelf(Store::open(&StoreConfig::folder(folder.path())).unwrap());
+        let mut heads = vec![Head::default()];
+        for (floor, signer) in [(1, "bank"), (7, "bank"), (9, if is_forged { "telecom" } else { "bank" })] {
+            let (last, floors) = (heads.last().unwrap(), [("telecom".into(), floor)].into());
+            let summary = Summary { floors, ..Summary::default() };
+            let entry =
+                Stored::sign((last.revision.next(), last.digest), summary, Vec::new(), &secret(signer));
+            assert!(shelf.write(&entry).await.unwrap());
+            heads.push(entry.head);
+        }
+        if !is_forged {
+            shelf.0.put("overlay/entries/000000000003", "rot".into()).await.unwrap();
+        }
+        let (old, bank) = (heads[1].clone(), &base(1).bank_keys);
+        let Err(ReadError::Lost(revision)) = shelf.later_than(old.clone(), bank).await else {
+            panic!("believed")
+        };
+        let head = shelf.past_damage(old, revision, bank).await.unwrap();
+        assert_eq!((head.revision, head.summary.floor("telecom")), (Revision(3), 7));
+    }
+}

@@ -9,10 +9,12 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
+use charter::{CustomerId, Digest};
 use cluster::store::{Store, StoreConfig};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::{sync::Notify, task::JoinHandle};
+use updates::{Log, Submission, position::Extent};
 
 const NAME: &str = "log/7";
 
@@ -161,4 +163,37 @@ async fn a_dead_losers_vote_does_not_take_the_place_of_an_object_that_is_lost_la
     }
     store.delete(NAME).await.unwrap();
     assert!(store.put_if_absent(NAME, "a mark of the loss".into()).await.unwrap());
+}
+
+/// An embedder votes for an erasure as the first entry of its log, and dies.
+async fn abandon_an_append(server: &Server, store: &Store) {
+    let log = Log::open(store.clone()).await.unwrap();
+    let erasure =
+        [Submission::of_erasures(Digest::of(b"id"), Digest::default(), &[CustomerId::from(1).key()])];
+    *server.stall_after.lock() = Some(2);
+    tokio::select! {
+        _ = log.append(&erasure, 0) => unreachable!(),
+        () = server.stalled.notified() => {}
+    }
+}
+
+#[tokio::test]
+async fn a_run_finishes_a_dead_embedders_append_before_it_reads_the_table() {
+    let (server, store) = start();
+    abandon_an_append(&server, &store).await;
+    for (served, head) in [(1, 0), (0, 1)] {
+        Extent::settled(&store, served).await.unwrap();
+        assert_eq!(Log::open(store.clone()).await.unwrap().head(), head);
+    }
+}
+
+/// A known issue. Another writer went on to win the position, which was served, and no journal has its entry.
+#[tokio::test]
+#[should_panic(expected = "the loss is unmarked")]
+async fn a_losers_vote_in_a_backup_hides_no_loss() {
+    let (server, store) = start();
+    abandon_an_append(&server, &store).await;
+    let log = Log::open(store).await.unwrap();
+    log.append(&[], 1).await.unwrap();
+    assert!(log.open_loss().is_some(), "the loss is unmarked");
 }

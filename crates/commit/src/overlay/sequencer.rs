@@ -59,6 +59,8 @@ pub struct Question {
     pub roster_changes: u64,
     /// The member's floor. It has caught up once its cursor reaches this position.
     pub floor: u64,
+    /// The bank has yet to catch up, so `roster_changes` may leave out customers whom it has added.
+    pub is_bank_behind: bool,
 }
 
 /// A member's answer to one [`Question`].
@@ -178,6 +180,7 @@ impl<C> Sequencer<C> {
                 since: cursors[place.index()],
                 roster_changes: summary.roster_changes(origin),
                 floor: summary.floor(member),
+                is_bank_behind: summary.behind(origin).contains(origin.bank),
             })
         };
         let is_moving = |writing: &Summary| {

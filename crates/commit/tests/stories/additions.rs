@@ -66,6 +66,14 @@ fn updates_that_are_collected_anew_are_announced_once_the_added_customers_are_an
 }
 
 #[test]
+fn members_are_told_that_additions_may_be_missing_until_the_bank_has_caught_up_again() {
+    let mut sequencer = leader(true);
+    assert!(sequencer.questions("payroll")[0].is_bank_behind);
+    reply(&mut sequencer, "bank", 1, 5);
+    assert!(!sequencer.questions("payroll")[0].is_bank_behind);
+}
+
+#[test]
 fn an_ordinary_addition_is_announced_at_once() {
     let mut sequencer = leader(false);
     reply(&mut sequencer, "bank", 1, 6);

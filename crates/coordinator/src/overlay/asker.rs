@@ -291,6 +291,7 @@ impl Embedder {
                     .flat_map(|at| tally.position_before(at, member).to_le_bytes())
                     .collect(),
                 floor: question.floor,
+                is_bank_behind: question.is_bank_behind,
             }
         };
         let request = wire::ChangesRequest { versions: asked.iter().map(wanted).collect() };

@@ -185,17 +185,17 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
             continue;
         };
         known = known.or_later(announced.clone());
-        let mut head = match shelf(hub).later_than(known.clone(), &signers(&leader).await).await {
-            Ok(head) => head,
-            // It is damaged or forged, so all that it shows is that its revision is taken.
+        let signers = signers(&leader).await;
+        let head = match shelf(hub).later_than(known.clone(), &signers).await {
             Err(ReadError::Lost(revision)) => {
                 is_lost = true;
-                Head { revision, ..known }
+                shelf(hub).past_damage(known.clone(), revision, &signers).await.ok()
             }
-            Err(_) => {
-                sleep(LOOK_EVERY).await;
-                continue;
-            }
+            head => head.ok(),
+        };
+        let Some(mut head) = head else {
+            sleep(LOOK_EVERY).await;
+            continue;
         };
         // The ledger and the store may both have gone back, and then only the gateways know how far they had come.
         if let Some(active) = &leader.record().serving.active {
@@ -373,6 +373,12 @@ impl Stint {
             let Ok(Some(_)) = hub.ledger.get(LOST_ENTRIES).await else { continue };
             hub.ledger.delete(LOST_ENTRIES, &[]).await.ok();
             let (head, tracks) = (self.head(), self.state.borrow().tracks.clone());
+            // Every receipt cites the newest entry, even under a version that has had no changes.
+            match shelf(hub).later_than(Head::default(), &signers(&self.leader).await).await {
+                Ok(stored) if stored.revision < head.revision => return,
+                Err(ReadError::Lost(_)) => return,
+                _ => {}
+            }
             for track in tracks {
                 let mut reader = Reader::new(hub.store(), track.base.clone());
                 loop {

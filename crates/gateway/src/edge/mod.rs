@@ -24,7 +24,7 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post},
 };
-use bundle::NoReceipt;
+use bundle::{NoReceipt, entries::ReadError};
 use cluster::{
     Node,
     net::{Caller, Site},
@@ -183,6 +183,9 @@ impl Edge {
             // The worker stays taken while the store is read, which bounds what a token can have read at once.
             let made =
                 timeout(self.receipt_timeout, account.make_receipts(move || runtime.block_on(add))).await;
+            if let Ok(Err(NoReceipt::Read(ReadError::Lost(_)))) = made {
+                self.versions.report_lost_entries().await;
+            }
             return made.ok().and_then(Result::ok).ok_or(Rejection::NoReceipt);
         }
         Ok(answers)

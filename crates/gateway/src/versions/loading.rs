@@ -111,6 +111,11 @@ impl Versions {
         tracing::info!("ready");
     }
 
+    /// Otherwise nobody might read the entry again, and the receipts that cite it would fail for the version's life.
+    pub async fn report_lost_entries(&self) {
+        keys::report_lost_entries(&self.ledger).await;
+    }
+
     async fn pause_after(&self, version: Version, error: anyhow::Error) {
         tracing::warn!("cannot load a version yet, or its latest updates: {error}");
         self.known.send_if_modified(|known| known.loading.remove(&version));

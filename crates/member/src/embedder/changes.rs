@@ -76,7 +76,7 @@ pub struct Followed {
     pub roster_changes: RosterChanges,
     /// The furthest position that any version has reached.
     floor: u64,
-    /// Whether the bank has no more roster changes to relay.
+    /// Whether the bank has caught up in the version, and has no more roster changes to relay.
     pub is_settled: bool,
     /// The head of the log when the previous question was answered.
     offered: u64,
@@ -250,8 +250,9 @@ impl Told {
                     }
                 }
             }
-            followed.is_settled =
-                wanted.roster_changes.is_empty() && since.roster_changes == held.len() as u64;
+            followed.is_settled = !wanted.is_bank_behind
+                && wanted.roster_changes.is_empty()
+                && since.roster_changes == held.len() as u64;
             followed.vetted_at.take_if(|_| since.roster_changes < followed.since.roster_changes);
             (followed.since, followed.floor) = (since, wanted.floor);
             self.versions.push(followed);
@@ -450,8 +451,9 @@ impl<'a> Draft<'a> {
             if !self.rows.contains_key(&row) {
                 self.rows.insert(row, vec![MISSING; self.columns()]);
                 // A table that contains the update has the newer row, if it has the customer at all.
-                if position.is_some_and(|position| position <= self.sealed.start)
-                    && let Some(cells) = self.home.versions.waiting(self.sealed).await?.0.get(&key)
+                if let Some(position) = position.filter(|&position| position <= self.sealed.start)
+                    && let Some(cells) =
+                        self.home.versions.waiting(self.sealed).await?.cells(&key, position)?
                 {
                     self.rows.insert(row, cells.clone());
                 } else if let Some(position) = position {
@@ -513,5 +515,25 @@ impl Drop for Draft<'_> {
     fn drop(&mut self) {
         let held = &mut self.followed.roster_changes;
         held.truncate(held.len() - self.roster_changes.len());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_sweep_trusts_the_roster_changes_of_a_version_in_which_the_bank_is_behind() {
+        let mut told = Told::default();
+        for is_bank_behind in [false, true, false] {
+            let signed = SignedVersion {
+                version: Version(1),
+                manifest: charter::Digest::default(),
+                signature: charter::Signature([0; 64]),
+            };
+            let wanted = wire::ChangesWanted { version: 1, is_bank_behind, ..Default::default() };
+            told.take_in(vec![(signed, wanted)], 0).unwrap();
+            assert_eq!(told.versions[0].is_settled, !is_bank_behind);
+        }
     }
 }

@@ -2,25 +2,24 @@
 //!
 //! A version takes the bank's log in order, so a submission that it has no room for would hold up every later one.
 //! The intake therefore refuses it. Additions may use only three quarters of the room, which keeps the rest for erasures.
+//!
+//! Other submissions may reach the log first, also through another embedder. So a count holds only until the log has
+//! grown by as many entries as would surely leave room, and a submission that comes later than that is counted again.
 
-use std::{
-    collections::HashMap,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::SeqCst},
-    },
-};
+use std::{collections::HashMap, sync::Arc};
 
 use anyhow::{Context, Result};
 use charter::{CustomerKey, Digest, SignedVersion};
 use cluster::on_own_thread;
 use data::Roster;
 use tokio::sync::Mutex;
-use updates::{Entry, Submission};
+use updates::{ENTRY_ROWS, Entry, Submission};
 
 use super::{Home, roster_changes::MAX_ROSTER_CHANGES};
 
 const MAX_WITH_ADDITIONS: usize = MAX_ROSTER_CHANGES / 4 * 3;
+/// A rough count will do if it holds for this many entries.
+const AMPLE_ENTRIES: usize = 64;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -34,13 +33,8 @@ pub struct NoRoom {
 
 #[derive(Default)]
 pub struct Headroom {
-    /// The roster changes that may be in the submissions on their way to the log.
-    reserved: Arc<AtomicUsize>,
     tally: Arc<Mutex<Tally>>,
 }
-
-/// Hold it until the submission is in the log.
-pub struct Reservation(Arc<AtomicUsize>, usize);
 
 /// The roster changes that one version makes of the log, up to a position.
 #[derive(Default)]
@@ -53,25 +47,26 @@ struct Tally {
 }
 
 impl Headroom {
-    /// Fails with [`NoRoom`], or because the changes so far cannot be counted.
-    pub async fn reserve(
+    /// The last position after which there is sure to be room for this submission. It fails with [`NoRoom`], or
+    /// because the changes so far cannot be counted.
+    pub async fn lasts_through(
         &self,
         home: &Arc<Home>,
         version: &SignedVersion,
         submission: &Submission,
-    ) -> Result<Reservation> {
+    ) -> Result<u64> {
         // Nothing need be counted while there would be room even if every row in the log were a change.
-        let whole = Reservation::new(&self.reserved, submission.rows());
-        if self.reserved.load(SeqCst) + home.log.customers().await.noted <= MAX_WITH_ADDITIONS {
-            return Ok(whole);
+        let (head, rows) = (home.log.head(), home.log.customers().await.noted + submission.rows());
+        let spare = MAX_WITH_ADDITIONS.saturating_sub(rows) / ENTRY_ROWS;
+        if spare >= AMPLE_ENTRIES {
+            return Ok(head + spare as u64);
         }
-        drop(whole);
-        let (home, version, reserved) = (home.clone(), version.clone(), self.reserved.clone());
+        let (home, version) = (home.clone(), version.clone());
         let (entries, tally) = (Vec::from_iter(submission.entries().cloned()), self.tally.clone());
         on_own_thread(async move {
             let (mut tally, (sealed, roster)) =
                 (tally.lock().await, home.versions.with_roster(&version).await?);
-            let (on_the_way, head) = (reserved.load(SeqCst), home.log.head());
+            let head = home.log.head();
             if tally.manifest != version.manifest || tally.through > head.max(sealed.start) {
                 *tally = Tally { manifest: version.manifest, through: sealed.start, ..Tally::default() };
             }
@@ -81,29 +76,13 @@ impl Headroom {
                 tally.through = segment.last();
             }
             let needed = entries.iter().map(|entry| tally.changed_by(&roster, entry).count()).sum();
-            let most =
-                if entries.iter().any(Entry::has_rows) { MAX_WITH_ADDITIONS } else { MAX_ROSTER_CHANGES };
-            let room = most.saturating_sub(tally.changes + on_the_way);
-            if needed > room {
-                Err(NoRoom { room, needed }.into())
-            } else {
-                Ok(Reservation::new(&reserved, needed))
-            }
+            let adds = needed > 0 && entries.iter().any(Entry::has_rows);
+            let room =
+                if adds { MAX_WITH_ADDITIONS } else { MAX_ROSTER_CHANGES }.saturating_sub(tally.changes);
+            let spare = room.checked_sub(needed).ok_or(NoRoom { room, needed })? / ENTRY_ROWS;
+            Ok(tally.through + spare as u64)
         })
         .await
-    }
-}
-
-impl Reservation {
-    fn new(reserved: &Arc<AtomicUsize>, changes: usize) -> Self {
-        reserved.fetch_add(changes, SeqCst);
-        Self(reserved.clone(), changes)
-    }
-}
-
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        self.0.fetch_sub(self.1, SeqCst);
     }
 }
 

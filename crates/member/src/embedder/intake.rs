@@ -37,7 +37,7 @@ use updates::{Appended, ENTRY_ROWS, Entry, Loss, Submission};
 
 use super::{
     Home,
-    headroom::{Headroom, NoRoom, Reservation},
+    headroom::{Headroom, NoRoom},
 };
 use crate::signed;
 
@@ -56,6 +56,8 @@ const SERVED_POLL: Duration = Duration::from_millis(20);
 
 /// The header that makes a submission part of a repair. It replaces nothing that the log has after this position.
 const REPAIR_AFTER: &str = "repair-after";
+/// The header by which a caller vouches that it first sent this ID after the log had reached this position.
+const MADE_AFTER: &str = "made-after";
 const EXPORT_AFRESH: &str =
     "if the store has lost the served version, export the table afresh, repair with no files, and train";
 
@@ -153,6 +155,7 @@ impl Intake {
             ("POST", "/v1/updates", _) => self.submit(request, caller, Kind::Rows).await,
             ("POST", "/v1/erasures", _) => self.submit(request, caller, Kind::Erasures).await,
             ("POST", "/v1/repairs", _) => self.submit(request, caller, Kind::Repair).await,
+            ("GET", "/v1/position", _) => self.position().await,
             ("GET", "/v1/lost", _) => self.lost().await,
             ("GET", "/v1/new-customers", _) => self.new_customers().await,
             ("GET", _, Some(position)) => self.served_as(position, id_of(&request)).await,
@@ -189,9 +192,9 @@ impl Intake {
                 self.unnamed.fetch_add(1, Relaxed),
             ))
         });
-        let after = request.headers().get(REPAIR_AFTER).map(|it| it.to_str().ok()?.parse::<u64>().ok());
-        let after =
-            after.map(|it| it.ok_or_else(|| malformed("Repair-After must be a position"))).transpose()?;
+        let (after, made_after) = (position_in(&request, REPAIR_AFTER)?, position_in(&request, MADE_AFTER)?);
+        // Nothing else is promised to be applied once, or could undo what followed it.
+        let may_be_retry = id_of(&request).is_some() && after.is_none() && kind != Kind::Repair;
         let (body, _room) = self.read(request, caller).await?;
         if kind == Kind::Erasures && !self.home.is_bank {
             return Err(Refusal(StatusCode::FORBIDDEN, "only the bank can erase a customer".into()));
@@ -199,14 +202,7 @@ impl Intake {
         // No version can be made until the bank has repaired a loss, so a repair cannot wait for one.
         let (version, is_repair) = (self.home.served_version(), self.is_repair(after).await);
         if version.is_none() && (kind == Kind::Rows || !is_repair) {
-            return Err(match signed::highest(self.home.log.store()).await.map_err(unavailable)?.0 {
-                0 => Refusal(
-                    StatusCode::CONFLICT,
-                    "no version is served yet; put the rows in the table, and train".into(),
-                ),
-                _ if is_repair => unavailable(format!("no gateway has named a version; {EXPORT_AFRESH}")),
-                _ => unavailable("no gateway has told this embedder which version is served"),
-            });
+            return Err(self.no_version(is_repair).await);
         }
         // Only rows need the version, which a store that is an old copy may lack.
         let advice = if is_repair { format!("; {EXPORT_AFRESH}") } else { String::new() };
@@ -248,49 +244,100 @@ impl Intake {
             (Err(refusal), Some(rows)) => return self.repeated(id, rows).await?.ok_or(refusal),
             (submission, _) => submission?,
         };
-        let _reservation = self.reserve(version.as_ref(), id, &submission).await?;
-        let (reply, appended) = oneshot::channel();
-        let rows = submission.rows();
         let submission = after.into_iter().fold(submission, Submission::older_than_all_after);
-        self.queue.send((submission, reply)).ok();
-        match appended.await.map_err(unavailable)?.map_err(unavailable)? {
-            Appended::At(position) => {
-                self.home.metrics.rows_accepted.inc_by(rows as u64);
-                let mut reply = json!({ "rows": rows, "position": position });
-                // An erasure stands even so, since an older version or a later file may have the customer.
-                if let Some((body, version)) = erasures.zip(version)
-                    && let Ok((_, roster)) = self.home.versions.with_roster(&version).await
-                {
-                    let customers = self.home.log.customers().await;
-                    let is_unknown =
-                        move |key| roster.row_of_key(&key).is_none() && customers.row(&key).is_none();
-                    let unknown = move || {
-                        parse_erasures(&body)
-                            .map(|ids| Vec::from_iter(ids.into_iter().filter(|it| is_unknown(it.key()))))
-                    };
-                    reply["unknown"] = json!(blocking(unknown).await?);
-                }
-                Ok(reply)
-            }
-            Appended::IdTaken => Err(Refusal(
-                StatusCode::UNPROCESSABLE_ENTITY,
-                "another submission has had this ID; give each its own".into(),
-            )),
+        let submission =
+            if may_be_retry { submission.made_after(made_after.unwrap_or(0)) } else { submission };
+        let (rows, position) = (submission.rows(), self.append(version.as_ref(), id, submission).await?);
+        self.home.metrics.rows_accepted.inc_by(rows as u64);
+        let mut reply = json!({ "rows": rows, "position": position });
+        // An erasure stands even so, since an older version or a later file may have the customer.
+        if let Some((body, version)) = erasures.zip(version)
+            && let Ok((_, roster)) = self.home.versions.with_roster(&version).await
+        {
+            let customers = self.home.log.customers().await;
+            let is_unknown = move |key| roster.row_of_key(&key).is_none() && customers.row(&key).is_none();
+            let unknown = move || {
+                parse_erasures(&body)
+                    .map(|ids| Vec::from_iter(ids.into_iter().filter(|it| is_unknown(it.key()))))
+            };
+            reply["unknown"] = json!(blocking(unknown).await?);
+        }
+        Ok(reply)
+    }
+
+    /// Returns where the submission ends, once it is durable.
+    async fn append(
+        &self,
+        version: Option<&SignedVersion>,
+        id: Digest,
+        submission: Submission,
+    ) -> Result<u64, Refusal> {
+        loop {
+            let (latest, (reply, appended)) =
+                (self.room(version, id, &submission).await?, oneshot::channel());
+            let submission = latest.into_iter().fold(submission.clone(), Submission::no_later_than);
+            self.queue.send((submission, reply)).ok();
+            return match appended.await.map_err(unavailable)?.map_err(unavailable)? {
+                Appended::At(position) => Ok(position),
+                Appended::Overtaken => continue,
+                Appended::IdTaken => Err(Refusal(
+                    StatusCode::UNPROCESSABLE_ENTITY,
+                    "another submission has had this ID; give each its own".into(),
+                )),
+                Appended::MayBeLost { through } => Err(self.may_be_lost(through)),
+            };
         }
     }
 
-    /// Only the bank's submissions change the roster.
-    async fn reserve(
+    /// While the loss is open a journal may yet bring the ID back, so the caller should try again.
+    fn may_be_lost(&self, through: u64) -> Refusal {
+        let (status, if_sent) = match self.home.log.open_loss() {
+            Some(_) => (
+                StatusCode::SERVICE_UNAVAILABLE,
+                "start any embedder that is down, or else give it to `tribunal repair lost-updates`",
+            ),
+            None => (StatusCode::CONFLICT, "do not send it again, and hand in the customers' present rows"),
+        };
+        let advice = format!(
+            "the member's store has lost the IDs of submissions up to position {through}. This may be one of them, \
+             and could undo what followed it, so it was not taken. If it was first sent after the store was put back, \
+             add `--made-after {through}`, or the header `Made-After: {through}`. If it was sent before, {if_sent}"
+        );
+        Refusal(status, advice)
+    }
+
+    async fn no_version(&self, is_repair: bool) -> Refusal {
+        match signed::highest(self.home.log.store()).await.map(|it| it.0) {
+            Err(error) => unavailable(error),
+            Ok(0) => Refusal(
+                StatusCode::CONFLICT,
+                "no version is served yet; put the rows in the table, and train".into(),
+            ),
+            _ if is_repair => unavailable(format!("no gateway has named a version; {EXPORT_AFRESH}")),
+            _ => unavailable("no gateway has told this embedder which version is served"),
+        }
+    }
+
+    /// A position that the log has reached by now. Until a gateway has been heard, a loss may have gone unnoticed.
+    async fn position(&self) -> Result<Value, Refusal> {
+        if self.home.served_version().is_none() && !self.is_repair(None).await {
+            return Err(self.no_version(false).await);
+        }
+        Ok(json!({ "position": self.home.log.head().max(self.home.gateways().highest_position) }))
+    }
+
+    /// The last position that the submission may follow. Only the bank's have one, since they change the roster.
+    async fn room(
         &self,
         version: Option<&SignedVersion>,
         id: Digest,
         submission: &Submission,
-    ) -> Result<Option<Reservation>, Refusal> {
+    ) -> Result<Option<u64>, Refusal> {
         let Some(version) = version.filter(|_| self.home.is_bank && submission.rows() > 0) else {
             return Ok(None);
         };
-        match self.headroom.reserve(&self.home, version, submission).await {
-            Ok(reservation) => Ok(Some(reservation)),
+        match self.headroom.lasts_through(&self.home, version, submission).await {
+            Ok(position) => Ok(Some(position)),
             Err(error) if error.is::<NoRoom>() => {
                 match self.home.log.position_of(id).await.map_err(unavailable)? {
                     // A repeat takes no room.
@@ -416,6 +463,13 @@ fn description(data: &Path, member: &str) -> Result<Description, Refusal> {
 
 fn id_of(request: &Request<Body>) -> Option<Digest> {
     request.headers().get("idempotency-key").map(|key| Digest::of(key.as_bytes()))
+}
+
+fn position_in(request: &Request<Body>, header: &str) -> Result<Option<u64>, Refusal> {
+    let position = request.headers().get(header).map(|it| it.to_str().ok()?.parse().ok());
+    position
+        .map(|it| it.ok_or_else(|| malformed(format!("the header {header} must be a position"))))
+        .transpose()
 }
 
 fn parse_erasures(body: &[u8]) -> Result<Vec<CustomerId>, Refusal> {

@@ -288,9 +288,10 @@ impl Session {
         if self.member() == self.charter().bank() || position == 0 {
             return Ok((file, None));
         }
-        let customers =
+        let (customers, lost) =
             updates::position::contained(self.store(), position).await.map_err(TrainerError::Log)?;
-        Ok(blocking(move || file.cells_of(&customers).map(|cells| (file, Some(Waiting(cells))))).await?)
+        Ok(blocking(move || file.cells_of(&customers).map(|cells| (file, Some(Waiting(cells, lost)))))
+            .await?)
     }
 
     /// Stores a file's rows in a roster's order.

@@ -105,7 +105,7 @@ impl Home {
         let (turn, cancel) = (self.reader.turn.clone().lock_owned().await, CancelOnDrop::default());
         let (cancelled, store) = (cancel.0.clone(), self.cache.store().clone());
         let floor = self.reader.floor.load(Ordering::Relaxed);
-        let log = Extent::of(&store, floor).await.map_err(TrainerError::Log)?;
+        let log = Extent::settled(&store, floor).await.map_err(TrainerError::Log)?;
         let signed = self.signed_position().await.map_err(TrainerError::Log)?;
         let read = move || {
             let charter = &self.node.charter;

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use charter::{CustomerKey, Digest};
 use cluster::{blocking, clock, store::Store};
@@ -24,7 +24,7 @@ use crate::{
     compact,
     journal::{Journal, Lacking, Unwritable},
     segment::{self, Entry, Index, Loss, Mark, Origin, Segment, Stamp, Stamps},
-    shelf::{self, LOOSE, Object, Pack},
+    shelf::{self, KeepsChanging, LOOSE, Object, Pack},
 };
 
 /// Each round reads the log again or mends something, and other embedders can undo only a few of them.
@@ -187,7 +187,7 @@ impl Log {
                 return Ok(());
             }
         }
-        bail!("the log of updates keeps changing in the member's store")
+        Err(KeepsChanging.into())
     }
 
     /// Takes the store's log for this embedder's own, once a loss is stored for every position that it lacks.
@@ -241,17 +241,17 @@ impl Log {
     async fn recover(&self, known: &mut Submissions) -> Result<()> {
         if let Some(journal) = &self.journal {
             let losses = self.customers().await.losses.clone();
-            let lacking = journal.lacking(known.stamps.clone(), losses.clone()).await;
+            let mut lacking = journal.lacking(known.stamps.clone(), losses.clone()).await;
             let positions = Vec::from_iter(lacking.entries.keys().map(|&(position, _)| position));
             // Entries go back to their places only if they can all go back, or they would change their order.
             let is_displaced = |&position: &u64| losses.impassable_within(position, position).is_empty();
             let is_shared = |pair: &[u64]| pair[0] == pair[1];
-            let rivals = Rivals::find(&self.store, &lacking, &known.stamps).await?;
+            let rivals = Rivals::find(&self.store, &mut lacking, &known.stamps).await?;
             let is_out_of_order = |(entry, _): &(Entry, _)| !rivals.leave_room_for(entry);
             if positions.iter().any(is_displaced)
                 || positions.windows(2).any(is_shared)
                 || lacking.entries.values().any(is_out_of_order)
-                || !rivals.undone_by_retries().is_empty()
+                || rivals.have_retries()
             {
                 return self.append_again(known, journal, lacking, rivals).await;
             }
@@ -333,12 +333,8 @@ impl Log {
         let again = |entry: &Entry, cells: Bytes, (id, body), after| {
             let Entry { position, accepted_ms, .. } = *entry;
             let origin = entry.origin.or(Some(Origin::Journal { position, accepted_ms }));
-            Submission {
-                id,
-                body,
-                entries: vec![(Entry { origin, ..entry.clone() }, cells)],
-                after: Some(after),
-            }
+            let entries = vec![(Entry { origin, ..entry.clone() }, cells)];
+            Submission { after: Some(after), ..Submission::new(id, body, entries) }
         };
         let unnamed = |entry: &Entry| (Digest::of_json(&(entry.position, entry.stamp())), Digest::default());
 
@@ -346,7 +342,7 @@ impl Log {
         let mut entries = Vec::from_iter(lacking.entries.into_values());
         entries.retain(|(entry, _)| entry.mark.is_none() && !entry.is_blank());
         entries.sort_by_key(|(entry, _)| entry.first_accepted());
-        let (mut seen, mut group) = (HashSet::new(), Vec::new());
+        let (mut seen, mut ids, mut group) = (HashSet::new(), HashSet::new(), Vec::new());
         for (entry, cells) in entries.iter().rev() {
             let is_newest = |key: &CustomerKey| {
                 !seen.contains(key)
@@ -355,12 +351,11 @@ impl Log {
             };
             let (newest, cells) = segment::retain(entry, cells, is_newest)?;
             seen.extend(entry.keys());
-            group.push(again(
-                &newest,
-                cells,
-                entry.submission.unwrap_or_else(|| unnamed(entry)),
-                self.head(),
-            ));
+            // Of two copies of one submission, the second that is appended would be left out as a repeat.
+            let name = entry.submission.filter(|(id, _)| ids.insert(*id)).unwrap_or_else(|| unnamed(entry));
+            // Otherwise the retry would pass for the newer one after another restore.
+            let dates_a_retry = entry.submission == Some(name) && rivals.have_only_a_retry_of(entry);
+            group.push(Submission { dates_a_retry, ..again(&newest, cells, name, self.head()) });
         }
         group.reverse();
         // A version may have passed those positions while they held this journal's entries, and so lack the others.
@@ -377,7 +372,7 @@ impl Log {
                     let id = Digest::of_json(&("undone", position, self.head()));
                     // It has no origin, since it must outrank the retry even after another restore.
                     let entries = vec![(Entry { origin: None, ..part }, cells)];
-                    Submission { id, body: Digest::default(), entries, after: Some(self.head()) }
+                    Submission { after: Some(self.head()), ..Submission::new(id, Digest::default(), entries) }
                 }
             });
         }

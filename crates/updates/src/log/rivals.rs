@@ -4,10 +4,13 @@
 //! has forked gave one position to two entries. But the time of acceptance never falls within one history, so clocks
 //! decide only between two forks that were both lost.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    hash::Hash,
+};
 
 use anyhow::Result;
-use charter::CustomerKey;
+use charter::{CustomerKey, Digest};
 use cluster::store::Store;
 
 use crate::{
@@ -23,6 +26,10 @@ pub(super) struct Rivals {
     ranks: HashMap<CustomerKey, Vec<(u64, Rank)>>,
     /// Every kept table was written after the lacking rows up to here. So it has them, or newer ones that are swept.
     pub in_tables: u64,
+    /// The customers of those lacking entries that were retries themselves, and when the oldest was first accepted.
+    lost_retries: HashMap<CustomerKey, (u64, u64)>,
+    /// By ID, the earliest acceptance that the log shows, for the lacking entries and those that a journal has moved.
+    logged: HashMap<Digest, (u64, u64)>,
 }
 
 #[derive(Clone, Copy)]
@@ -38,7 +45,8 @@ enum Rank {
 }
 
 impl Rivals {
-    pub async fn find(store: &Store, lacking: &Lacking, stamps: &Stamps) -> Result<Self> {
+    /// It also gives each lacking entry that was a retry the origin of the first submission with its ID.
+    pub async fn find(store: &Store, lacking: &mut Lacking, stamps: &Stamps) -> Result<Self> {
         let mut positions = lacking.entries.keys().map(|&(position, _)| position);
         let (Some(first), Some(last)) = (positions.clone().min(), positions.clone().max()) else {
             return Ok(Self::default());
@@ -48,12 +56,13 @@ impl Rivals {
         for (entry, _) in lacking.entries.values() {
             rivals.extend(entry.keys().map(|key| (key, Vec::new())));
             if let Some((id, body)) = entry.submission {
-                by_id.entry(id).or_insert(entry.first_accepted());
+                lower(&mut by_id, id, entry.first_accepted());
                 by_body.insert(body, entry.first_accepted());
             }
         }
         let (mut walk, mut forked, mut recovered) = (Walk::after(store, 0), Vec::new(), Vec::new());
         let (dropped, mut rowless) = (compact::dropped_through(store).await?, 0);
+        let (mut logged, mut names) = (HashMap::new(), HashMap::new());
         while let Some((_, index)) = walk.next().await? {
             // Only the last entry of a submission names it.
             let mut named = None;
@@ -69,10 +78,13 @@ impl Rivals {
                 {
                     rowless += held.last + 1 - held.first;
                 }
-                let retried = named.and_then(|(id, _)| by_id.get(&id));
-                let rank = match (retried, entry.origin) {
-                    (Some(&original), _) => Rank::Retry(original.min(entry.first_accepted())),
-                    (_, Some(Origin::Repair(end))) if entry.position >= first => {
+                if let Some((id, _)) = entry.submission
+                    && (by_id.contains_key(&id) || matches!(entry.origin, Some(Origin::Journal { .. })))
+                {
+                    lower(&mut logged, id, entry.first_accepted());
+                }
+                let rank = match entry.origin {
+                    Some(Origin::Repair(end)) if entry.position >= first => {
                         match named.and_then(|(_, body)| by_body.get(&body)) {
                             _ if entry.erases => Rank::Newest,
                             Some(&original) => Rank::At(original),
@@ -80,28 +92,54 @@ impl Rivals {
                             None => Rank::Newest,
                         }
                     }
-                    (_, None) if fork.is_some_and(|fork| fork <= entry.position) => {
+                    None if fork.is_some_and(|fork| fork <= entry.position) => {
                         forked.push(entry.position);
                         Rank::At(entry.first_accepted())
                     }
                     _ => Rank::At(entry.first_accepted()),
                 };
                 for key in entry.keys() {
-                    rivals.entry(key).and_modify(|all| all.push((entry.position, rank)));
+                    let Some(all) = rivals.get_mut(&key) else { continue };
+                    all.push((entry.position, rank));
+                    names.extend(named.map(|(id, _)| (entry.position, (id, entry.first_accepted()))));
                 }
             }
         }
         // What a fork has taken, and never lost, came after the restore, whatever the clocks say.
         forked.retain(|&position| !recovered.iter().any(|span| span.contains(position)));
         forked.sort_unstable();
+        let mut originals = logged.clone();
+        by_id.iter().for_each(|(&id, &accepted)| lower(&mut originals, id, accepted));
+        let retried = |position: &u64| {
+            let &(id, accepted) = names.get(position)?;
+            originals
+                .get(&id)
+                .filter(|&&it| it < accepted || by_id.contains_key(&id))
+                .map(|it| accepted.min(*it))
+        };
         for (position, rank) in rivals.values_mut().flatten() {
-            if forked.binary_search(position).is_ok() {
+            if let Some(original) = retried(position) {
+                *rank = Rank::Retry(original);
+            } else if forked.binary_search(position).is_ok() {
                 *rank = Rank::Newest;
             }
         }
         // A table gets past positions that hold no rows without being written again.
         let in_tables = if first + rowless <= dropped { dropped } else { 0 };
-        Ok(Self { ranks: rivals, in_tables })
+        Ok(Self { ranks: rivals, in_tables, lost_retries: date_retries(lacking, &originals), logged })
+    }
+
+    /// Whether the log has this entry's ID only from a retry, and so does not show how old the submission is.
+    pub fn have_only_a_retry_of(&self, entry: &Entry) -> bool {
+        entry
+            .submission
+            .and_then(|(id, _)| self.logged.get(&id))
+            .is_some_and(|&it| entry.first_accepted() < it)
+    }
+
+    /// Whether a retry has been taken for a new submission, so that positions no longer give the order.
+    pub fn have_retries(&self) -> bool {
+        !self.lost_retries.is_empty() || !self.undone_by_retries().is_empty()
     }
 
     /// Whether the log has something newer than this entry of this customer.
@@ -118,15 +156,19 @@ impl Rivals {
     }
 
     /// By position, the customers whose newest entry stands there, before a retry of an older one.
+    /// A retry that the store has lost counts too, since a version may have taken it.
     pub fn undone_by_retries(&self) -> BTreeMap<u64, HashSet<CustomerKey>> {
         let mut undone = BTreeMap::<_, HashSet<_>>::new();
         for (&key, all) in &self.ranks {
-            let Some(&(_, Rank::Retry(retried))) = all.iter().max_by_key(|it| it.0) else { continue };
-            let is_newer = |(_, rank): &&(u64, Rank)| match *rank {
-                Rank::At(accepted) | Rank::Retry(accepted) => accepted > retried,
-                Rank::Newest | Rank::BelowErasures => true,
+            let is_retry = |(_, rank): &&(u64, Rank)| matches!(rank, Rank::Retry(_));
+            let last = all.iter().max_by_key(|it| it.0).filter(is_retry).map(|it| it.1.accepted());
+            let Some(retried) = last.into_iter().chain(self.lost_retries.get(&key).copied()).min() else {
+                continue;
             };
-            if let Some(position) = all.iter().filter(is_newer).map(|it| it.0).max() {
+            // The other entries stand in their order, but retries may come in any.
+            let other = all.iter().filter(|it| !is_retry(it)).max_by_key(|it| it.0);
+            let newest = all.iter().filter(is_retry).chain(other).max_by_key(|it| it.1.accepted());
+            if let Some(&(position, _)) = newest.filter(|it| it.1.accepted() > retried) {
                 undone.entry(position).or_default().insert(key);
             }
         }
@@ -136,6 +178,39 @@ impl Rivals {
     fn of(&self, customer: &CustomerKey) -> impl Iterator<Item = (u64, Rank)> {
         self.ranks.get(customer).into_iter().flatten().copied()
     }
+}
+
+impl Rank {
+    fn accepted(self) -> (u64, u64) {
+        match self {
+            Self::At(accepted) | Self::Retry(accepted) => accepted,
+            Self::Newest | Self::BelowErasures => (u64::MAX, u64::MAX),
+        }
+    }
+}
+
+fn lower<K: Eq + Hash>(earliest: &mut HashMap<K, (u64, u64)>, key: K, accepted: (u64, u64)) {
+    earliest.entry(key).and_modify(|it| *it = accepted.min(*it)).or_insert(accepted);
+}
+
+/// Dates each lacking entry by the first submission with its ID. Returns the customers of those that came later.
+fn date_retries(
+    lacking: &mut Lacking,
+    originals: &HashMap<Digest, (u64, u64)>,
+) -> HashMap<CustomerKey, (u64, u64)> {
+    let (mut ids, mut customers) = (HashMap::new(), HashMap::new());
+    for (entry, _) in lacking.entries.values_mut().rev() {
+        // Only the last entry of a submission names it, and all of them have one time.
+        let following = ids.get(&(entry.position + 1, entry.accepted_ms)).copied();
+        let Some(id) = entry.submission.map(|(id, _)| id).or(following) else { continue };
+        ids.insert((entry.position, entry.accepted_ms), id);
+        let original @ (accepted_ms, position) = originals[&id];
+        if original < entry.first_accepted() && !matches!(entry.origin, Some(Origin::Repair(_))) {
+            entry.origin = Some(Origin::Journal { position, accepted_ms });
+            entry.keys().for_each(|key| lower(&mut customers, key, original));
+        }
+    }
+    customers
 }
 
 fn outranks((position, rank): (u64, Rank), entry: &Entry) -> bool {

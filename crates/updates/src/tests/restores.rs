@@ -354,6 +354,60 @@ async fn a_retry_that_was_taken_while_the_journal_was_away_undoes_nothing_once_t
 }
 
 #[tokio::test]
+async fn nothing_that_may_have_a_lost_id_is_taken_until_a_journal_brings_the_ids_back() {
+    let member = Member::new();
+    member.send(&member.embedder().await, 3, 3).await;
+    member.back_up();
+    let (away, monday) =
+        (member.embedder_on("away").await, || member.rows("monday", &[(1, 1)]).made_after(1));
+    append(&away, monday()).await;
+    append(&away, erasure("erasure", 1)).await;
+    member.restore();
+    let (log, known) = (member.embedder().await, member.rows("3:3", &[(3, 3)]).made_after(0));
+    let group = [monday(), known, member.rows("new", &[(2, 2)]).made_after(3)];
+    let expected = [Appended::MayBeLost { through: 3 }, Appended::At(1), Appended::At(4)];
+    assert_eq!(log.append(&group, 3).await.unwrap(), expected);
+    assert_eq!(member.stored().await.0, [(3, 3), (2, 2)]);
+
+    member.embedder_on("away").await;
+    log.catch_up().await.unwrap();
+    assert_eq!(append(&log, monday()).await, 2);
+    append(&log, member.rows("unproved", &[(2, 4)]).made_after(0)).await;
+    assert_eq!(member.standing().await, [(2, 4), (3, 3)].into());
+}
+
+#[tokio::test]
+async fn lost_ids_are_feared_after_a_repair_for_as_long_as_they_would_have_been_remembered() {
+    let (member, mut stopwatch) = (Member::new(), crate::ages::Stopwatch::default());
+    let log = member.embedder().await;
+    log.append(&[Submission::of_repair(id("repair"), None)], 2).await.unwrap();
+    let doubted = Appended::MayBeLost { through: 2 };
+    for (hours, expected) in [(0, doubted), (23, doubted), (1, Appended::At(4))] {
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_hours(hours)).await;
+        tokio::time::resume();
+        stopwatch.lap(&member.store, |_| false).await.unwrap();
+        let retry = member.rows("monday", &[(1, 1)]).made_after(0);
+        assert_eq!(log.append(&[retry], 0).await.unwrap(), [expected]);
+    }
+}
+
+#[tokio::test]
+async fn an_embedder_that_has_missed_a_restore_does_not_store_a_retry_of_what_its_peer_took_since() {
+    let member = Member::new();
+    member.back_up();
+    let stale = member.embedder().await;
+    member.send(&stale, 2, 0).await;
+    member.send(&stale, 3, 0).await;
+    member.restore();
+    let peer = member.embedder().await;
+    member.send(&peer, 1, 1).await;
+    member.send(&peer, 1, 2).await;
+    assert_eq!(append(&stale, member.rows("1:1", &[(1, 1)]).made_after(0)).await, 1);
+    assert_eq!(member.standing().await, [(1, 2)].into());
+}
+
+#[tokio::test]
 async fn a_retry_undoes_nothing_that_was_taken_since_the_restore_once_the_journal_is_back() {
     let member = Member::new();
     member.back_up();
@@ -426,6 +480,9 @@ async fn an_embedder_that_cannot_write_its_journal_recovers_once_and_goes_on_fol
     }
 }
 
+/// The histories from this seed on have four times the retries, and three times the restores.
+const HARSH: u64 = 100_000;
+
 /// Two embedders take updates, erasures and retries, stop and start, and meet restores. No disk is lost.
 async fn random_history(seed: u64) {
     let mut draws = (0u64..).map(|it| Digest::of_json(&(seed, it)).0[0] as usize);
@@ -440,6 +497,8 @@ async fn random_history(seed: u64) {
     member.back_up();
     for number in 0..30 {
         let (at, act) = (draw(2), draw(16));
+        let act =
+            if seed >= HARSH { [0, 0, 0, 0, 6, 6, 6, 6, 7, 10, 11, 12, 13, 14, 14, 14][act] } else { act };
         story.push(format!("{number}: act {act} at {at}"));
         if act < 11 && logs[at].is_none() {
             logs[at] = Some(member.embedder_on(disks[at]).await);
@@ -454,7 +513,8 @@ async fn random_history(seed: u64) {
             }
             (6, Some(log)) if !sent.is_empty() => {
                 let (number, customer, erases) = sent[draw(sent.len())];
-                let appended = log.append(&[submission(number, customer, erases)], served).await.unwrap();
+                let retry = submission(number, customer, erases).made_after(0);
+                let appended = log.append(&[retry], served).await.unwrap();
                 story.push(format!("retry of {number}, {appended:?}"));
             }
             (7..10, Some(log)) => {
@@ -488,9 +548,10 @@ async fn whatever_was_acknowledged_last_stands_after_any_restores() {
     }
 }
 
-/// A known issue. The retry comes while the only journal that has its ID is away, and another restore follows.
+/// The retry comes while the only journal that has its ID is away, and another restore follows.
 #[tokio::test]
-#[should_panic(expected = "seed 867")]
 async fn a_retry_between_two_restores_undoes_nothing() {
-    random_history(867).await;
+    for seed in [326, 867, 1997, HARSH + 329, HARSH + 468, HARSH + 796, HARSH + 901] {
+        random_history(seed).await;
+    }
 }

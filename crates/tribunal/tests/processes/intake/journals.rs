@@ -93,6 +93,44 @@ async fn a_repair_by_hand_undoes_nothing_that_is_newer() {
 }
 
 #[tokio::test]
+async fn a_retry_whose_id_is_lost_with_every_journal_undoes_no_erasure() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [erased, other] = consortium.customers().as_chunks().0[0];
+    consortium.update_with("bank", other, other).await;
+    disk::snapshot(&consortium.cluster.store("bank").join("updates")).unwrap();
+    let file = consortium.lend("bank", &[(erased, erased)]);
+    let monday = ["update", "--member", "bank", "--id", "monday", text(&file)];
+    success(consortium.command(&monday).await);
+    success(consortium.command(&["erase", erased.as_str()]).await);
+    consortium.put_back("bank", false).await;
+    let intake = consortium.intake("bank");
+    eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
+    let repair = ["repair", "lost-updates", "--member", "bank", "--give-up", "--erase", erased.as_str()];
+    success(consortium.command(&repair).await);
+
+    assert_fails_naming(consortium.command(&monday).await, &["--made-after 3"]);
+    // What is known to be new is taken, and its own retries are acknowledged with no more ado.
+    consortium.update_with("bank", other, other).await;
+    let file = consortium.lend("bank", &[(other, other)]);
+    let today = ["update", "--member", "bank", "--id", "today", text(&file)];
+    success(consortium.command(&[&today[..], &["--made-after", "3"]].concat()).await);
+    success(consortium.command(&today).await);
+    assert!(consortium.is_unknown(erased).await);
+}
+
+#[tokio::test]
+async fn a_receipt_that_finds_an_entry_lost_has_it_made_again() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [customer, other] = consortium.customers().as_chunks().0[0];
+    consortium.update_with("payroll", customer, other).await;
+    fs::remove_dir_all(consortium.cluster.store("bank").join("overlay/entries")).unwrap();
+    let score = ["score", "--receipt", customer.as_str()];
+    eventually("receipts are back", async || consortium.command(&score).await.status.success()).await;
+}
+
+#[tokio::test]
 async fn a_repair_needs_no_served_version() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;

@@ -207,3 +207,41 @@ async fn a_table_that_is_read_before_lost_updates_are_put_back_is_not_outranked_
     let held = consortium.held_from("payroll").await;
     assert_eq!(held[&customer.key()], held[&risky.key()]);
 }
+
+#[tokio::test]
+async fn a_row_that_is_put_back_after_the_table_was_read_does_not_outrank_it_for_a_new_customer() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let ([safe, risky], newcomer) = (consortium.opposites().await, "newcomer".parse().unwrap());
+    consortium.update_with("payroll", newcomer, safe).await;
+    consortium.export("payroll", &[(newcomer, risky)]);
+    consortium.state_position("payroll", 1);
+
+    consortium.kill("payroll-embedder").await;
+    let journal = consortium.nodes("payroll-embedder").remove(0).data_dir.join("updates");
+    fs::rename(&journal, journal.with_extension("away")).unwrap();
+    fs::remove_dir_all(consortium.cluster.store("payroll").join("updates")).unwrap();
+    consortium.start("payroll-embedder");
+    let intake = consortium.intake("payroll");
+    eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
+    success(consortium.command(&["refresh"]).await);
+    // The table is beyond the loss, but a lost row may be a new customer's.
+    consortium.update_with("bank", newcomer, safe).await;
+    eventually("a repair is asked for", async || consortium.is_said_to_have_lost_updates("payroll").await)
+        .await;
+
+    consortium.kill("payroll-embedder").await;
+    consortium.lose_journals("payroll");
+    fs::rename(journal.with_extension("away"), &journal).unwrap();
+    consortium.start("payroll-embedder");
+    eventually("a refresh is asked for", async || {
+        let held = consortium.held_from("payroll").await;
+        assert_ne!(held[&newcomer.key()], held[&safe.key()], "the table has replaced that row");
+        consortium.status().await.lagging.get("payroll").is_some_and(|lag| lag.contains("run `refresh`"))
+    })
+    .await;
+    success(consortium.command(&["refresh"]).await);
+    consortium.update_with("payroll", safe, safe).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&newcomer.key()], held[&risky.key()]);
+}

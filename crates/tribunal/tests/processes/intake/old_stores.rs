@@ -207,6 +207,7 @@ async fn the_reply_that_passes_a_loss_brings_the_rows_that_replace_it() {
     let intake = consortium.intake("payroll");
     eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
     let lost = intake.lost().await.unwrap().unwrap();
+    let intake = intake.made_after(lost.last);
 
     // This is what a coordinator asks for a new version.
     let signed = served.signed_versions().nth(served.manifest.contents.place("payroll").unwrap().index());

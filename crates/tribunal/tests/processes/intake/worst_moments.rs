@@ -239,6 +239,7 @@ async fn a_replayed_erasure_drops_no_row(consortium: &mut Consortium, [returned,
             roster_changes: wire::RosterChange::list(
                 &[RosterChange::Erased(customer.key())][first as usize..],
             ),
+            is_bank_behind: false,
             floor: 0,
             positions_before: position.to_le_bytes().to_vec().into(),
         };
