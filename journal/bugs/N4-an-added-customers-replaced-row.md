@@ -13,8 +13,10 @@ If the object is lost, the member is missing for that customer and `status` asks
 
 **Test.** `intake::nights::an_added_customer_gets_the_row_of_the_table_that_contains_their_update`.
 
-**Attacked.** An independent review ran rows that awaited their customers through refreshes, rollbacks and a restore of the member's store, and each customer got the table's row. By reading, one narrow gap remains. If a table states a position beyond an
-open loss, and a journal puts the lost row back only after the ingest, a customer whom the bank then adds gets that row until the next run, since the table's was not stored.
+**Attacked.** An independent review ran rows that awaited their customers through refreshes, rollbacks and a restore of the member's store, and each customer got the table's row. It found one gap by reading. If a table stated a position beyond an
+open loss, and a journal put the lost row back only after the ingest, a customer whom the bank then added got that row, since the table's was not stored.
+The ingest now notes which positions were lost. If an added customer's row stands at one of them, the member is missing, and `status` asks for a `refresh`. That stops the member's updates until then.
+Storing all of the table's other rows would avoid the wait, but has no bound. The test is `a_row_that_is_put_back_after_the_table_was_read_does_not_outrank_it_for_a_new_customer`.
 
 **Cost.** Each version of a member that sends updates stores a key, and a byte for each column, for each contained row in its log. The trainer holds those in memory, and so does an embedder once it needs one.
 A version from before this change has no such object, so the member's updates stop at such an addition until the next run.

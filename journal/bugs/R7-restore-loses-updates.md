@@ -26,7 +26,7 @@ The tests are `a_journal_puts_back_what_was_lost_at_the_same_positions_and_under
 The tests in `tests/restores.rs` from `a_journal_that_comes_back_is_not_outranked_by_the_older_rows_of_a_repair` on show these. Five of them, and six of the seeds, were seen to fail on the first form.
 Of 1,800 histories, 3 still failed. In each, a retry reached an embedder that had never seen its ID while the one journal that had it was away, and the store was restored more than once.
 So did 1 of 1,000 more that also had sweeps, and journals that came back empty, old or torn. The witness was clean on the new form too, with seed 7342.
-`a_retry_between_two_restores_undoes_nothing` is expected to fail for that. Even with one restore, such a retry is served until the journal is back.
+That became [U23](U23-a-retry-while-its-journal-is-away.md).
 
 **Cost.** Raw rows stay on the embedders' disks for up to 15 days. The log has two new kinds of mark, and a longer name for a pack with a loss in it. An earlier release reports those as damaged or lost,
 so upgrade all of a member's nodes before its store is restored. A pack in which an earlier release marked a loss is not mended.

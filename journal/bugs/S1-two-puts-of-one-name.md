@@ -32,8 +32,13 @@ three real SeaweedFS servers, which were killed three times and frozen four time
 It broke the fix twice, on real nodes, through votes that dead writers had left. A submission that got no answer landed only with the member's next one,
 and so outranked a newer table that had been served in between. And a loser's vote took the place of an object that was lost together with both journals,
 so that the loss went unmarked. Embedders now list the ballots every 5 s. A vote that is seen twice is deleted if its object exists, and is published if it is the log's
-next object. The last two tests in `late_puts` cover that, and the same feed then held again, with 1,627 updates. A vote still waits while both embedders are down, and a backup can still catch a loser's vote, which matters only
-if the journals are lost too. A dead leader's vote for a revision waits for the next revision, as a frozen leader's put could. That, and packing, were only read.
+next object. The last two tests in `late_puts` cover that, and the same feed then held again, with 1,627 updates. A dead leader's vote for a revision waits for the next revision, as a frozen leader's put could. That, and packing, were only read.
+
+A vote still waited while both embedders were down, so a trainer now finishes it before it reads its table (`a_run_finishes_a_dead_embedders_append_before_it_reads_the_table`).
+
+**Still open.** A backup can catch a loser's vote. If that store is put back, and no journal has the winner's entry, the vote is published in the place of the mark of the loss. If nothing later was lost, nothing is reported.
+`a_losers_vote_in_a_backup_hides_no_loss` is expected to fail. The vote cannot be deleted, since it looks like one whose put is still on its way. Marking a loss whenever a served name turns out to hold other bytes
+would also fire when a peer has just mended the log, and would stop a sound feed, so it was not built. A fix to try is for gateways to remember the stamp of the last entry beside its position.
 
 Of two embedders that are both fed without a pause, one can wait for as long as the other is busy. It did so before the fix as well.
 

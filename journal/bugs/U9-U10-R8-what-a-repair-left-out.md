@@ -14,7 +14,7 @@ The tests are `an_erasure_that_nobody_has_collected_outlives_a_restore` in `inta
 
 **Attacked.** An independent review ran the three cases with the journals wiped, and all three failed, since the command then asked for nothing. The refusal closes U9 and R8
 (`repair_without_journals_silently_gives_up_an_erasure.py`, `repair_without_files_or_journals_erases_a_returned_customer.py`), and `a_repair_needs_no_served_version` tests it.
-U10 remains when no copy of the ID is left (`retry_after_a_repair_without_journals_undoes_a_later_update.py`): the retry cannot be told from a new submission, and the refusal warns of it.
+U10 remained when no copy of the ID was left, and has [a fix of its own](U10-a-retry-whose-id-is-lost.md).
 
 **The changed tests** were checked by an independent review. Those that gained `--give-up` destroy the journals first and keep every assertion, and `a_repair_needs_no_served_version` shows the refusal without the flag.
 
