@@ -14,4 +14,7 @@ The normal scores stay, since they are the stricter measure for heavy tails. The
 
 **Attacked.** An independent review only read the new measure, and found nothing new.
 
+**Attacked again.** A later review fitted 20 graders to ten kinds of column, with heavy tails, rare outliers, many nulls, and values from 10^-60 to 10^300, both under a limit and beside a column that marks the extremes.
+Each grade's mean never recovered more than the printed exposure.
+
 **Cost.** `fit` reads the table once more. Under a limit, bands get wider for skewed columns, at some cost in AUC. Exposures that were measured before this change were not measured again.

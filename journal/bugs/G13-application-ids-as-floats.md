@@ -12,4 +12,7 @@
 
 **Attacked.** An independent review gave the function eleven kinds of column. Integers with a null in a categorical column still became "1001.0", and large ones lost digits. They now keep their digits, and the same test checks that.
 
+**Attacked again.** A later review drove the client from twelve threads, over HTTP/1.1, HTTP/2 and TLS, while each gateway in turn was killed, stopped or frozen during a roll-out. None of about 85,000 calls failed, was out of order,
+had a wrong risk or took a version back.
+
 **Cost.** None.

@@ -12,4 +12,6 @@
 
 **Attacked.** An independent review read the fix and its test, and found no fault. It ran nothing new.
 
+**Attacked again.** A later review sent 1,500 requests for receipts from 300 threads while the store hung, and half of those hung up. The others all got 502, every batch and single application meanwhile got 200 within 3 s, and receipts came back with the store.
+
 **Cost.** A store that takes over 5 s to give what a receipt cites now means 502, where the receipt came late. A token that asks for both receipts and batches can keep twice as many workers busy.

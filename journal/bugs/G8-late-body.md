@@ -12,4 +12,6 @@
 
 **Attacked.** An independent review read the fix and its test, and found no fault. It ran nothing new.
 
+**Attacked again.** A later review sent late bodies to a real gateway in chunks, in two parts, after `100 Continue`, as a batch, to `/v2`, over HTTP/2 and over gRPC. Each got 503, or gRPC's `UNAVAILABLE`. A body whose sender closed its side got 400.
+
 **Cost.** A gateway that was paused for over 5 s may answer 503 to a request whose body came during the pause, where it scored it.

@@ -25,4 +25,6 @@ each coordinator to over 650 MB within 20 s. `net/heads.rs` now hangs up on a me
 **Found later.** With 256 permits the case once saw a gateway gain 14 MB, against its limit of 12. Runs of 100 s showed no leak, but each channel that was given up had held 256 requests, and the allocator keeps freed
 memory for 30 s. So there are now 64 permits.
 
+**Attacked again.** A later review got past `net/heads.rs` with malformed heads for calls that were never made. That is [M21](M21-a-malformed-head-bought-interim-heads.md).
+
 **Cost.** A few allocations for each call. `unread_calls` is a new value of `resource` in the metrics and in the heartbeats' breaches.

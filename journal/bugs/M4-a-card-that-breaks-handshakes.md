@@ -16,4 +16,7 @@ own threads. `identity/direct.rs` now shows the verifiers the leaf alone. Chains
 
 **Attacked.** An independent review only read this fix and its tests, for other parts of a card that reach a handshake, and for a rotation's two authorities. It found nothing.
 
+**Attacked again.** A later review offered eight more cards on real processes. Those with 80 authorities, with none, with random bytes, or with another member's certificate, name or key were refused. One with 20 MB of text after its certificate was accepted.
+The nodes were then slow to start on an overloaded machine, but they scored and trained.
+
 **Cost.** An authority that was not made by `tribunal keys` must have a certificate of at most 2 KB.

@@ -14,4 +14,7 @@ The chain's task has none.
 **Attacked.** An independent review only read this fix, for other folders that the bank can have written, and for calls that are cancelled between a save and its deletions. It found nothing
 beyond the tenth. A bank that fills that tenth with notes stops the member's signing, which it could as well do by not asking.
 
+**Attacked again.** A later review sent a real trainer about 6,000 calls of `Retire`, `Sign` and `KeepNote` from six threads, with rising chains and extreme times, and cancelled each within 14 ms. Under a quota of 4 MB the store never
+reached 1 MB, `chain/` ended with one object, and the trainer's memory stayed level.
+
 **Cost.** A member whose kept manifests exceed a tenth of `store_quota_gb`, at 4 KiB each, signs no more until it raises that. The error says so.

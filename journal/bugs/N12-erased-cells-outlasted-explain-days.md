@@ -10,4 +10,6 @@
 
 **Attacked.** An independent review only read the fix. If a backlog is due, as after `explain_days` is lowered, each run still clears only two days of it.
 
+**Attacked again.** A later review used real processes, with `explain_days = 1`, and stamped four versions while one side's clock was 300 days out. With the clocks set and two days gone, one run removed them all.
+
 **Cost.** That of V8.

@@ -17,5 +17,8 @@ This also removes the harm of U20. A sweep that sees no additions yet only begin
 
 **Attacked.** An independent review only read it, and found nothing.
 
+**Attacked again.** A later review made 45 updates, retries, erasures and refreshes on real processes, while the dates of a few nodes at a time leapt by up to 200 days either way, and some restarted. No retry was applied twice,
+no answer was wrong, and a row that waited for its customer all the while was still there.
+
 **Cost.** One more walk of the indexes in each sweep, and one new object with 32 bytes for each stranger. The time between an embedder's last sweep and its restart is not counted, so rows and IDs
 can stay for longer than before. Every wait begins again at the upgrade.

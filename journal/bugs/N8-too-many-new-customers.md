@@ -15,5 +15,7 @@ which halts a rollback to it with that reason. Two embedders that take large sub
 
 **Attacked.** An independent review read the count and the reservations, and reran the case, which holds. It found nothing, but ran no variant, and so not the race between two embedders either.
 
+**Attacked again.** A later review ran that race on real processes, and won it in one try of two. That is [N25](N25-two-embedders-passed-the-limit-together.md).
+
 **Cost.** A version takes 3,145,728 additions where it took 4,194,304. Once the bank's log has that many rows, an embedder that takes a submission reads the log once for each served version,
 and keeps a key for each roster change. No format changes.

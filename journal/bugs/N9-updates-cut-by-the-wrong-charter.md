@@ -11,4 +11,7 @@ with a null `amount`, and every further update was refused for lacking a column 
 
 **Attacked.** An independent review only read it, and found nothing. The comparison of [N1](N1-a-date-taken-as-proof.md) passes over the columns that the table leaves out.
 
+**Attacked again.** A later review banned a member's column on real processes, and handed in rows before the next training, after it, and after a rollback. Each sound row was scored with all of its columns.
+A row that lacked the banned column, or had no number in it, was scored on a null after the rollback, which is [N24](N24-a-rollback-reads-a-lacking-column-as-null.md).
+
 **Cost.** The member's own log holds the banned columns and application fields that it hands in. A column under `ignore` is still dropped.

@@ -28,6 +28,9 @@ Of 1,800 histories, 3 still failed. In each, a retry reached an embedder that ha
 So did 1 of 1,000 more that also had sweeps, and journals that came back empty, old or torn. The witness was clean on the new form too, with seed 7342.
 `a_retry_between_two_restores_undoes_nothing` is expected to fail for that. Even with one restore, such a retry is served until the journal is back.
 
+**Attacked again.** A later review added leaps of the clock, and broke the ranking ([U36](U36-a-clock-that-was-ahead-undid-an-erasure.md)), the journal's term ([U37](U37-a-leap-of-the-clock-emptied-the-journals.md)) and the stamps ([U38](U38-two-large-submissions-passed-for-one.md)). Without leaps or retries, 2,000 random histories
+with more restores and stops than before all held. With retries, 2 of 1,000 failed.
+
 **Cost.** Raw rows stay on the embedders' disks for up to 15 days. The log has two new kinds of mark, and a longer name for a pack with a loss in it. An earlier release reports those as damaged or lost,
 so upgrade all of a member's nodes before its store is restored. A pack in which an earlier release marked a loss is not mended.
 An entry of a repair has a new field, which an earlier release reports as damage too. A recovery reads the log's indexes once more. Between two forks that were both lost, the embedders' clocks decide which entry is newer.

@@ -37,6 +37,9 @@ if the journals are lost too. A dead leader's vote for a revision waits for the 
 
 Of two embedders that are both fed without a pause, one can wait for as long as the other is busy. It did so before the fix as well.
 
+**Attacked again.** A later review attacked the settling of votes on real nodes, with a small S3 server that stalled 3% of the log's calls for up to 14 s and dropped 3%. It fed both embedders, and killed or froze them 48 times,
+44 of those while a vote was in the store. In one of the two runs it also put the store back, to backups taken at such moments. All 80 acknowledged updates were served, each at a position of its own, and no vote was left.
+
 **Cost.** A put that meets no rival takes seven calls one after another and then two deletions, in place of one call. Three of the seven are
 writes, and the bytes are sent twice. That lengthens each append to a log of updates and each revision on S3. On three SeaweedFS servers
 that shared one overloaded machine, one client's single rows went from 21 to 8 a second, and eight clients' from 93 to 36. Those figures include the cost of the embedders'

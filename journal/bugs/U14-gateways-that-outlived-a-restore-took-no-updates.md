@@ -13,6 +13,9 @@ That forgets no erasure, because its floor still holds the positions. A floor co
 
 **Attacked.** An independent review read the fix and ran the case again. In the witness's six restores of the ledger and stores, one of them under running gateways, the documented repairs brought back full service.
 
+**Attacked again.** A later review attacked the change under "Found later" on real processes, beside a steady stream of updates. It put back the ledger, the store or both, six times, with a gateway running, frozen or dead, and it paused the leader
+again and again while a gateway restarted. All 27 `update`s returned, and no gateway then gave a full answer without the change, or named a lower revision.
+
 **Cost.** The leader lists the gateways twice more each second. A gateway that cannot chain a head reads the overlay once more for that head.
 
 **Found later.** The test failed in two runs of eight. While the leader waited out forgotten leases, it held on to a head from before the overlay had begun again, and then declared that one served. No gateway answered without

@@ -13,4 +13,7 @@ would not have been enough, since the store may be copied back after the coordin
 
 **Attacked.** An independent review read the fix and found no way round it. The witness, with three restores of the ledger, was clean. Nothing else was run against it.
 
+**Attacked again.** A later review ran five variants on real processes, each with a gateway frozen on its lease. They were a backup of the ledger from before version 1, a consortium with only one version, a ledger that was lost twice,
+coordinators that restarted after the repair, and an emptied bank's store with no repair. In the first four the roll-out waited for the lease, and in the last the members halted the run. No version went back.
+
 **Cost.** A roll-out just after `restore-ledger` waits up to a lease, as it was always meant to. A restored record has one more field, `was_restored`.

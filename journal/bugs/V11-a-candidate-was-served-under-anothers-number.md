@@ -11,4 +11,7 @@ The case is `gateway_serves_another_model_under_a_reused_number.py`.
 
 **Attacked.** An independent review read the fix, found nothing, and ran the case again. It tried no variant.
 
+**Attacked again.** A later review ran two variants on real processes, in which embedders slept through the restore as well. In one the standby coordinator slept too, and then took the lead. In the other the sleepers woke before the new model was trained.
+Both gateways gave the same 300 risks, and served a later update rightly.
+
 **Cost.** None.

@@ -12,4 +12,7 @@ The 4 s are longer than a read of the ledger may take, and shorter than any leas
 
 **Attacked.** An independent review read the fix and found nothing. It ran nothing against etcd.
 
+**Attacked again.** A later review ran three variants on three etcd servers. The waking gateway found the bank's copy of the record gone, or the embedders, coordinators and other gateway frozen, or it started on an empty disk.
+It refused each time, and answered again after `restore-ledger`.
+
 **Cost.** A gateway whose lease has lapsed needs the bank's store before it answers again, as it already did after a broken connection.

@@ -14,4 +14,7 @@ after the seal loses the seal's note too, and the member then does not sign. A s
 
 **Attacked.** An independent review only read this fix, and found no way round it but the damaged shard that is named above.
 
+**Attacked again.** A later review ran five variants on real processes. An emptied store and the bank's own store were filled again, and a file that had changed meanwhile halted the run. A damaged shard passed the seal, as described above, and
+`reasons` then failed for that version. A store that went back after the member had signed gave a version under which that member's updates got 503, until the next `train`, and `status` did not name the member as lagging. Nothing acknowledged was lost.
+
 **Cost.** A trainer reads the roster from its store once more at the start of each term, and once at the seal.

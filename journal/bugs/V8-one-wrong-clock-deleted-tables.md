@@ -21,4 +21,7 @@ versions. It now expects all that are due to go at once, and its clock that goes
 **Attacked.** An independent review read what a dishonest bank can do with the new field. It can keep tables longer, as it could before, but cannot cut their days short.
 If a backlog is due, as after `explain_days` is lowered, each run still clears only two days of it. Nothing was run on real nodes. Both new tests were seen to fail with one clock and the old limit.
 
+**Attacked again.** A later review used libfaketime on real processes. One member's trainers, and then the coordinators, ran 300 days ahead and 300 days behind, and no version lost its reasons. Nor did one in 45 rounds of updates and refreshes,
+in each of which a few nodes' dates leapt by up to 200 days.
+
 **Cost.** `RetireRequest` has a new field. Without it, a member goes by its own clock.

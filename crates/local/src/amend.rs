@@ -7,9 +7,10 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use charter::{Amendment, Charter, PublicKey, Role, Secret};
+use charter::{Amendment, Charter, Digest, PublicKey, Role, Secret};
 use cluster::{
     config::{self, NodeConfig, RoleConfig, TrainerConfig, WatchedNode},
+    files::{self, Readers},
     identity::{CharterFile, Keys},
     store::StoreConfig,
 };
@@ -22,6 +23,8 @@ use crate::{
 
 /// A node is ready once one gateway or coordinator has heard from it. The others get this long.
 const SETTLING: Duration = Duration::from_secs(1);
+/// It names the nodes that an amendment is about to start, until they are ready.
+const RESTARTING: &str = "nodes/restarting";
 
 #[derive(Clone, Debug, Default)]
 pub struct Change {
@@ -40,6 +43,7 @@ impl LocalCluster {
             self.nodes.iter().all(|node| node.address.starts_with("127.")),
             "this cluster is on several machines; see \"Amend the charter\" in docs/runbook.md"
         );
+        self.install_draft()?;
         let mut charter = CharterFile::read(&self.dir.join("charter.toml"))?.signed()?;
         if !change.terms.is_empty() || change.expel.is_some() || change.admit.is_some() {
             charter = self.enact(&charter, change)?;
@@ -47,6 +51,12 @@ impl LocalCluster {
 
         let (staying, leaving): (Vec<_>, Vec<_>) =
             self.nodes.iter().cloned().partition(|node| charter.member(&node.member).is_some());
+        if let Ok(names) = fs::read_to_string(self.dir.join(RESTARTING))
+            && staying.iter().any(|node| node.running().is_some())
+        {
+            let left = staying.iter().filter(|node| names.lines().any(|name| name == node.name));
+            self.restart(&Vec::from_iter(left.cloned()), lifetime).await?;
+        }
         // A coordinator may begin a scheduled run at once, so the coordinators go last.
         let roles: [&[Role]; 4] =
             [&[Role::Ledger], &[Role::Trainer, Role::Embedder], &[Role::Gateway], &[Role::Coordinator]];
@@ -63,20 +73,50 @@ impl LocalCluster {
                     wave.extend((!has_sibling).then(|| node.clone()));
                     has_sibling
                 });
-                self.stop(&wave).await?;
-                self.start_together(&wave, lifetime).await?;
+                self.restart(&wave, lifetime).await?;
                 tokio::time::sleep(SETTLING).await;
             }
         }
 
         self.stop(&leaving).await?;
+        // An expelled member keeps the charter that it signed, and with it can still give its reasons.
+        for node in &leaving {
+            let mut config: NodeConfig = config::read(&node.config)?;
+            let mut filed = charter.amends.iter().map(|&digest| filed_at(&self.dir, digest));
+            let has_signed =
+                |it: &PathBuf| CharterFile::read(it).is_ok_and(|it| it.draft.member(&node.member).is_some());
+            config.identity.charter = filed.find(has_signed).unwrap_or(config.identity.charter);
+            write_toml(&node.config, &config)?;
+        }
         self.nodes.retain(|node| charter.member(&node.member).is_some());
         let newcomers = self.set_up_newcomers(&charter)?;
         self.nodes.extend(newcomers.iter().cloned());
         self.list_for_the_operator()?;
         let is_running = staying.iter().any(|node| node.running().is_some());
-        self.start_together(if is_running { &newcomers } else { &[] }, lifetime).await?;
+        self.restart(if is_running { &newcomers } else { &[] }, lifetime).await?;
         Ok(charter)
+    }
+
+    /// If this is cut short, the next amendment does it again before it stops any other node.
+    async fn restart(&mut self, nodes: &[LocalNode], lifetime: Lifetime) -> anyhow::Result<()> {
+        let note = self.dir.join(RESTARTING);
+        write(&note, &Vec::from_iter(nodes.iter().map(|node| node.name.as_str())).join("\n"))?;
+        self.save()?;
+        self.stop(nodes).await?;
+        self.start_together(nodes, lifetime).await?;
+        Ok(fs::remove_file(note)?)
+    }
+
+    /// An amendment counts once its signatures are in the charter's place. This makes its text follow them.
+    fn install_draft(&self) -> anyhow::Result<()> {
+        let signatures = |name: &str| fs::read(self.dir.join(name).with_extension("signatures")).ok();
+        if signatures("next").is_some_and(|next| Some(next) == signatures("charter")) {
+            if self.dir.join("next.toml").exists() {
+                fs::rename(self.dir.join("next.toml"), self.dir.join("charter.toml"))?;
+            }
+            fs::remove_file(self.dir.join("next.signatures"))?;
+        }
+        Ok(())
     }
 
     /// Puts a signed successor in the charter's place, and files the former one under `charters/`.
@@ -88,19 +128,12 @@ impl LocalCluster {
             expel: change.expel.clone(),
             admit: admit.map(|keys| keys.card().clone()),
         })?;
-        let filed = file_away(&self.dir, former)?;
-        // An expelled member keeps the charter that it signed, and with it can still give its reasons.
-        for node in self.nodes.iter().filter(|node| next.member(&node.member).is_none()) {
-            let mut config: NodeConfig = config::read(&node.config)?;
-            config.identity.charter.clone_from(&filed);
-            write_toml(&node.config, &config)?;
-        }
+        file_away(&self.dir, former)?;
         let draft = self.dir.join("next.toml");
         sign(&draft, &next, &self.keys_of_all(&next)?)?;
-        for kind in ["signatures", "toml"] {
-            fs::rename(draft.with_extension(kind), self.dir.join("charter").with_extension(kind))?;
-        }
-        Ok(next)
+        let signatures = files::read(&draft.with_extension("signatures"))?;
+        files::replace(&self.dir.join("charter.signatures"), &signatures, Readers::Anyone)?;
+        self.install_draft().map(|()| next)
     }
 
     /// A member that returns has its old keys, so that it can still read its own store.
@@ -169,9 +202,13 @@ impl LocalCluster {
 }
 
 /// Keeps a charter that is about to be replaced, since the receipts of its versions are verified against it.
-pub(crate) fn file_away(dir: &Path, charter: &Charter) -> anyhow::Result<PathBuf> {
-    let filed = dir.join(format!("charters/{:.32}.toml", charter.digest()));
+pub(crate) fn file_away(dir: &Path, charter: &Charter) -> anyhow::Result<()> {
+    let filed = filed_at(dir, charter.digest());
     write(&filed, &charter.to_toml())?;
     fs::copy(dir.join("charter.signatures"), filed.with_extension("signatures"))?;
-    Ok(filed)
+    Ok(())
+}
+
+fn filed_at(dir: &Path, charter: Digest) -> PathBuf {
+    dir.join(format!("charters/{charter:.32}.toml"))
 }

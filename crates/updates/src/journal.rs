@@ -3,6 +3,8 @@
 //! The journal is a folder of numbered files, and each file is a row of records, each after its length. A record is
 //! never changed, and no process adds to a file that another began, so a crash can tear only the end of a file.
 //! Each record has a checksum. Whatever is damaged is passed over, since the store is the first copy.
+//!
+//! A file's age is the time for which its embedder has run since, by a clock that is never set.
 
 use std::{
     collections::{BTreeMap, btree_map},
@@ -10,7 +12,7 @@ use std::{
     io::{self, Write},
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex, PoisonError,
+        Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
@@ -18,7 +20,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use cluster::{blocking, clock};
+use cluster::blocking;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -31,6 +33,8 @@ const JOURNAL_BYTES: u64 = 512 << 20;
 /// A file is closed once it is this large or this old, so that it can expire.
 const FILE_BYTES: u64 = 16 << 20;
 const FILE_AGE: Duration = Duration::from_hours(24);
+/// An idle journal notes its uptime this often, so that a restart forgets little of it.
+const NOTE_UPTIME_EVERY: Duration = Duration::from_mins(10);
 /// Appends wait for the journal, so they give up on a disk that hangs.
 const DISK_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -49,6 +53,21 @@ struct Shared {
     copied: AtomicU64,
     /// The file that is being filled, and when it was begun.
     filling: Mutex<Option<(PathBuf, Instant)>>,
+    uptime: Mutex<Uptime>,
+}
+
+/// For how long this disk's embedder has run, over all its restarts.
+struct Uptime {
+    at_start: Duration,
+    started: Instant,
+    /// What it was when each file was last written.
+    files: BTreeMap<PathBuf, Duration>,
+}
+
+impl Uptime {
+    fn now(&self) -> Duration {
+        self.at_start + self.started.elapsed()
+    }
 }
 
 /// Each record repeats the two positions, so that they outlive the files that expire.
@@ -59,6 +78,8 @@ struct Record {
     /// Entries of earlier records that have since been appended again, and are no longer this journal's to put back.
     moved: Vec<(u64, Stamp)>,
     segment: Segment,
+    #[serde(default)]
+    uptime: Duration,
 }
 
 /// What a journal has, and the store lacks.
@@ -74,9 +95,14 @@ impl Journal {
     /// A journal that cannot be read counts as empty, like a new disk.
     pub async fn open(folder: &Path, kept_for: Duration) -> Self {
         let (reached, copied, filling) = Default::default();
-        let shared = Shared { folder: folder.into(), kept_for, reached, copied, filling };
+        let uptime =
+            Uptime { at_start: Duration::ZERO, started: Instant::now(), files: BTreeMap::new() }.into();
+        let shared = Shared { folder: folder.into(), kept_for, reached, copied, filling, uptime };
         blocking(move || {
-            shared.read(|record| {
+            shared.read(|path, record| {
+                let mut uptime = shared.uptime();
+                uptime.at_start = uptime.at_start.max(record.uptime);
+                uptime.files.insert(path.into(), record.uptime);
                 shared.reached.fetch_max(record.reached, Relaxed);
                 shared.copied.store(record.copied, Relaxed);
             });
@@ -131,10 +157,17 @@ impl Journal {
                 Loss { first: position, last: position }.take_from(&mut lacking.covered);
             }
             let mut covered = losses.impassable_within(segment.index.first, segment.last());
-            for (entry, cells) in segment.index.entries.into_iter().zip(segment.cells) {
+            let mut is_forked = false;
+            for (entry, cells) in segment.index.entries.into_iter().zip(segment.cells).rev() {
+                // Only a submission's last entry has its ID. The others' stamps are just times, which forks can share.
+                if entry.submission.is_some() {
+                    is_forked = stamps.at(entry.position).is_some_and(|it| it != entry.stamp());
+                }
+                let is_there = stamps.agree(entry.position, Some(entry.stamp()))
+                    && !(is_forked && entry.keys().len() > 0 && stamps.at(entry.position).is_some());
                 match entry.loss() {
                     Some(loss) => loss.take_from(&mut covered),
-                    None if stamps.agree(entry.position, Some(entry.stamp())) => {}
+                    None if is_there => {}
                     None if entry.is_blank() && !covered.iter().any(|it| it.contains(entry.position)) => {}
                     // A later copy of the same entry may have been swept, so the first is the best.
                     None => match lacking.entries.entry((entry.position, entry.stamp())) {
@@ -146,7 +179,7 @@ impl Journal {
             covered.into_iter().for_each(|range| range.add_to(&mut lacking.covered));
         };
         blocking(move || {
-            shared.read(|record| compare(record, &mut lacking));
+            shared.read(|_, record| compare(record, &mut lacking));
             lacking
         })
         .await
@@ -172,7 +205,11 @@ impl Shared {
         Ok(files)
     }
 
-    fn read(&self, mut each: impl FnMut(Record)) {
+    fn uptime(&self) -> MutexGuard<'_, Uptime> {
+        self.uptime.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn read(&self, mut each: impl FnMut(&Path, Record)) {
         let warn = |path: &Path, error: &dyn std::fmt::Display| {
             tracing::warn!("passing over a part of the journal of updates in {}: {error}", path.display());
         };
@@ -183,7 +220,7 @@ impl Shared {
                 && let Some((record, after)) = after.split_at_checked(u64::from_le_bytes(*length) as usize)
                 && !record.is_empty()
             {
-                segment::decode(record).map_or_else(|error| warn(path, &error), &mut each);
+                segment::decode(record).map_or_else(|error| warn(path, &error), |it| each(path, it));
                 rest = after;
             }
         }
@@ -195,11 +232,13 @@ impl Shared {
         let was_copied = copied.load(Relaxed);
         record.reached = self.reached.load(Relaxed).max(last);
         record.copied = if first <= was_copied + 1 { was_copied.max(last) } else { was_copied };
+        record.uptime = self.uptime().now();
         // The file is given up if this write fails, since it may then end in half a record.
         let has_room = |(path, begun): &(PathBuf, Instant)| {
             begun.elapsed() < FILE_AGE && fs::metadata(path).is_ok_and(|it| it.len() < FILE_BYTES)
         };
         let (path, begun) = filling.take().filter(has_room).map_or_else(|| self.begin_file(), Ok)?;
+        self.uptime().files.insert(path.clone(), record.uptime);
         let (mut file, bytes) = (File::options().append(true).open(&path)?, segment::encode(&record));
         file.write_all(&[&(bytes.len() as u64).to_le_bytes(), &bytes[..]].concat())?;
         file.sync_data()?;
@@ -224,18 +263,30 @@ impl Shared {
 
     fn expire(&self) -> io::Result<()> {
         let (files, mut bytes, mut expired) = (self.files()?, 0, Vec::new());
-        let now = std::time::UNIX_EPOCH + Duration::from_millis(clock::unix_ms());
+        let (now, mut noted) = (self.uptime().now(), None);
         for path in files.values().rev() {
-            let metadata = fs::metadata(path)?;
-            if bytes > JOURNAL_BYTES || metadata.modified()? + self.kept_for < now {
+            // A file with no sound record is as old as this process.
+            let written = {
+                let uptime = self.uptime();
+                uptime.files.get(path).copied().unwrap_or(uptime.at_start)
+            };
+            if bytes > JOURNAL_BYTES || written + self.kept_for < now {
                 expired.push(path);
             }
-            bytes += metadata.len();
+            bytes += fs::metadata(path)?.len();
+            noted = noted.max(Some(written));
         }
         if !expired.is_empty() && expired.len() == files.len() {
             self.filling.lock().unwrap_or_else(PoisonError::into_inner).take();
             self.write(Record::default())?;
         }
-        expired.into_iter().rev().try_for_each(fs::remove_file)
+        for path in expired.into_iter().rev() {
+            fs::remove_file(path)?;
+            self.uptime().files.remove(path);
+        }
+        match noted.is_some_and(|noted| noted + NOTE_UPTIME_EVERY.min(self.kept_for / 2) < now) {
+            true => self.write(Record::default()),
+            false => Ok(()),
+        }
     }
 }

@@ -1,4 +1,5 @@
 mod ages;
+mod clocks;
 mod positions;
 
 use std::{collections::BTreeMap, fmt::Write, fs, path::Path, time::Duration};

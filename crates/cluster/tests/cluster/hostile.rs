@@ -176,6 +176,20 @@ async fn a_member_that_sends_interim_heads_is_hung_up_on() {
 }
 
 #[tokio::test]
+async fn a_malformed_head_for_a_call_that_was_never_made_buys_no_interim_heads() {
+    // HTTP/2 only resets the stream of a malformed head, even if that was never opened.
+    let answer = |stream: u32| {
+        let buy = |at: u32| headers(0, stream + 2048 * at, &[(":status", "200"), ("connection", "close")]);
+        let spend = headers(0, stream, &[(":status", "103")]).repeat(1000);
+        [(1..=8).flat_map(|at| [buy(at), spend.clone()].concat()).collect(), success(stream)].concat()
+    };
+    let hostile = Hostile::start(65_535, answer);
+    let mut client = hostile.client();
+    assert!(client.ping(PresenceRequest::default()).await.is_err());
+    until(|| hostile.open_connections.load(SeqCst) == 0).await;
+}
+
+#[tokio::test]
 async fn a_dropped_channel_closes_though_its_requests_were_never_read() {
     for window in [0, 1] {
         let hostile = Hostile::start(window, success);

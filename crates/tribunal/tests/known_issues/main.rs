@@ -54,4 +54,7 @@ expected_to_fail! {
     r6_status_names_an_older_version_until_a_gateway_registers,
     v28_a_restore_gives_a_run_number_out_again,
     v14_forgotten_label_draws_are_not_counted,
+    n24_a_rollback_reads_a_lacking_column_as_null_in_silence,
+    #[ignore = "it needs 6 GB of memory, and rests on a race"]
+    n25_two_embedders_together_take_too_many_new_customers,
 }

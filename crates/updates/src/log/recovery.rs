@@ -32,6 +32,8 @@ const ROUNDS: usize = 32;
 /// An idle log's last object may be large. If it took this long to read, it is next read that many times later.
 const SLOW_LOOK: Duration = if cfg!(test) { Duration::MAX } else { Duration::from_millis(100) };
 const LOOK_REST: u32 = 50;
+/// The log remembers for at least this long when each entry arrived.
+const NEWS_MS: u64 = 3_600_000;
 
 /// What an embedder has yet to do before it can trust its memory. It outlasts a call that fails or is cut short.
 #[derive(Default)]
@@ -88,7 +90,9 @@ impl Log {
             let segment = self.segment(first).await?.context("the log ends early")?;
             // Rows that have outlived the journal's term are not copied to a new disk, to begin another there.
             let oldest_ms = clock::unix_ms().saturating_sub(journal.kept_for().as_millis() as u64);
-            let old = segment.entries().iter().take_while(|entry| entry.accepted_ms < oldest_ms).last();
+            // What has only just arrived is copied whatever the clocks say.
+            let is_news = self.waited_ms(first - 1) < NEWS_MS;
+            let old = segment.entries().iter().take_while(|it| !is_news && it.accepted_ms < oldest_ms).last();
             let mut part = Segment::default();
             part.index.last = old.map_or(0, |entry| entry.position).max(first - 1);
             part.index.first = part.last() + 1;

@@ -1,8 +1,8 @@
 //! Which of a log's entries are newer than those that a journal is about to put back.
 //!
 //! Positions do not always say. A repair, a retry and another journal all put old rows at new positions, and a log that
-//! has forked gave one position to two entries. But the time of acceptance never falls within one history, so clocks
-//! decide only between two forks that were both lost.
+//! has forked gave one position to two entries. Times do not always say either, since a restore makes the log forget
+//! how far a clock was ahead. So clocks decide only if a fork shows, or a journal has moved the log's entry.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
@@ -31,6 +31,8 @@ enum Rank {
     /// The operator's rows may be newer than any that were lost. But they undo no erasure that a journal has, if that
     /// knows how the loss ended.
     BelowErasures,
+    /// It stands where it was first accepted, and nothing shows a fork between it and the lacking entries.
+    InOrder((u64, u64)),
     /// When and where it was first accepted.
     At((u64, u64)),
     /// The same, for a submission that the log has taken anew since it was lost.
@@ -44,6 +46,7 @@ impl Rivals {
             return Ok(Self::default());
         };
         let fork = positions.find(|&it| stamps.at(it).is_some_and(|stamp| stamp != Stamp::LOST));
+        let is_unforked = fork.is_none() && lacking.entries.keys().is_sorted_by(|a, b| a.0 < b.0);
         let (mut by_id, mut by_body, mut rivals) = (HashMap::new(), HashMap::new(), HashMap::new());
         for (entry, _) in lacking.entries.values() {
             rivals.extend(entry.keys().map(|key| (key, Vec::new())));
@@ -84,6 +87,7 @@ impl Rivals {
                         forked.push(entry.position);
                         Rank::At(entry.first_accepted())
                     }
+                    (_, None) if is_unforked => Rank::InOrder(entry.first_accepted()),
                     _ => Rank::At(entry.first_accepted()),
                 };
                 for key in entry.keys() {
@@ -123,6 +127,7 @@ impl Rivals {
         for (&key, all) in &self.ranks {
             let Some(&(_, Rank::Retry(retried))) = all.iter().max_by_key(|it| it.0) else { continue };
             let is_newer = |(_, rank): &&(u64, Rank)| match *rank {
+                Rank::InOrder(accepted) => accepted > retried || accepted.1 > retried.1,
                 Rank::At(accepted) | Rank::Retry(accepted) => accepted > retried,
                 Rank::Newest | Rank::BelowErasures => true,
             };
@@ -142,7 +147,16 @@ fn outranks((position, rank): (u64, Rank), entry: &Entry) -> bool {
     match (rank, entry.origin) {
         (_, Some(Origin::Repair(end))) => position > end,
         (Rank::Newest, _) => true,
+        (Rank::InOrder(accepted), _) => position > entry.position || accepted > entry.first_accepted(),
         (Rank::BelowErasures, _) => !entry.erases,
         (Rank::At(accepted) | Rank::Retry(accepted), _) => accepted > entry.first_accepted(),
+    }
+}
+
+#[cfg(test)]
+impl super::Log {
+    /// As if this embedder's clock were an hour ahead at its next append.
+    pub(crate) async fn leap_ahead(&self) {
+        self.submissions.lock().await.accepted_ms = cluster::clock::unix_ms() + 3_600_000;
     }
 }

@@ -11,7 +11,7 @@ use crate::{
     erased, shelf,
 };
 
-const WEEK: Duration = Duration::from_hours(7 * 24);
+pub(super) const WEEK: Duration = Duration::from_hours(7 * 24);
 
 fn copy(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
@@ -28,11 +28,11 @@ fn id(name: &str) -> Digest {
 }
 
 impl Member {
-    fn back_up(&self) {
+    pub(super) fn back_up(&self) {
         copy(&self.folder.path().join("store"), &self.folder.path().join("backup"));
     }
 
-    fn restore(&self) {
+    pub(super) fn restore(&self) {
         // No real restore ends within the millisecond of the last append.
         std::thread::sleep(Duration::from_millis(2));
         fs::remove_dir_all(self.folder.path().join("store")).unwrap();
@@ -40,12 +40,12 @@ impl Member {
     }
 
     /// An embedder with a journal on the disk of this name.
-    async fn embedder_on(&self, disk: &str) -> Log {
+    pub(super) async fn embedder_on(&self, disk: &str) -> Log {
         Log::open_with_journal(self.store.clone(), &self.folder.path().join(disk), WEEK).await.unwrap()
     }
 
     /// Hands in this debt for this customer, under an ID that is made of the two.
-    async fn send(&self, log: &Log, customer: u64, debt: u64) -> u64 {
+    pub(super) async fn send(&self, log: &Log, customer: u64, debt: u64) -> u64 {
         append(log, self.rows(&format!("{customer}:{debt}"), &[(customer, debt)])).await
     }
 
@@ -310,7 +310,7 @@ async fn a_repair_excuses_only_the_positions_that_it_names() {
 
 impl Member {
     /// Each customer's latest debt as a newcomer to the store finds it, or nothing if they stand erased.
-    async fn standing(&self) -> BTreeMap<u64, u64> {
+    pub(super) async fn standing(&self) -> BTreeMap<u64, u64> {
         let erased = erased(&self.store).await.unwrap();
         self.stored().await.0.into_iter().filter(|(customer, _)| !erased.contains(&key(*customer))).collect()
     }

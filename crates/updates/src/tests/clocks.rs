@@ -1,0 +1,119 @@
+//! An embedder's clock leaps, and the member's store is put back too.
+
+use std::{
+    fs,
+    time::{Duration, SystemTime},
+};
+
+use charter::Digest;
+
+use super::{Member, append, erasure, key, restores::WEEK};
+use crate::{ENTRY_ROWS, Entry, Log, Segment, Submission, erased, segment::encode, shelf::Object};
+
+#[tokio::test]
+async fn a_row_from_a_clock_that_was_ahead_undoes_nothing_that_came_after_the_restore() {
+    for restores in 1..=2 {
+        let member = Member::new();
+        member.back_up();
+        let ahead = member.embedder_on("ahead").await;
+        ahead.leap_ahead().await;
+        append(&ahead, member.rows("monday", &[(1, 1), (2, 1), (3, 1)])).await;
+        member.restore();
+        let other = member.embedder_on("other").await;
+        other.append(&[erasure("erasure", 1), member.rows("tuesday", &[(2, 2)])], 1).await.unwrap();
+        if restores == 2 {
+            member.restore();
+            other.catch_up().await.unwrap();
+        }
+        member.embedder_on("ahead").await;
+        assert_eq!(member.standing().await, [(2, 2), (3, 1)].into());
+    }
+}
+
+/// A known issue. The erasure has been moved by its journal, so only the clocks say that it is the newer.
+#[tokio::test]
+#[should_panic(expected = "the erasure was undone")]
+async fn a_row_from_a_clock_that_was_ahead_undoes_nothing_after_two_restores_and_a_fork() {
+    let member = Member::new();
+    member.back_up();
+    let ahead = member.embedder_on("ahead").await;
+    ahead.leap_ahead().await;
+    member.send(&ahead, 1, 1).await;
+    member.restore();
+    member.embedder_on("other").await.append(&[erasure("erasure", 1)], 1).await.unwrap();
+    member.restore();
+    let ignorant = member.embedder().await;
+    member.send(&ignorant, 2, 2).await;
+    member.send(&ignorant, 3, 3).await;
+    member.embedder_on("other").await;
+    member.embedder_on("ahead").await;
+    assert!(!member.standing().await.contains_key(&1), "the erasure was undone");
+}
+
+#[tokio::test]
+async fn a_journal_keeps_what_only_a_wrong_clock_calls_old() {
+    let member = Member::new();
+    member.back_up();
+    let log = member.embedder_on("disk").await;
+    append(&log, erasure("erasure", 1)).await;
+    for file in fs::read_dir(member.folder.path().join("disk")).unwrap() {
+        fs::File::open(file.unwrap().path()).unwrap().set_modified(SystemTime::now() - 2 * WEEK).unwrap();
+    }
+    log.expire_journal().await.unwrap();
+    member.embedder_on("disk").await.expire_journal().await.unwrap();
+    member.restore();
+    member.embedder_on("disk").await;
+    assert_eq!(erased(&member.store).await.unwrap(), [key(1)].into());
+}
+
+#[tokio::test]
+async fn a_journal_expires_although_its_embedder_never_runs_for_long() {
+    let member = Member::new();
+    let (disk, kept_for) = (member.folder.path().join("disk"), Duration::from_millis(200));
+    append(&member.embedder_on("disk").await, erasure("erasure", 1)).await;
+    let file = fs::read_dir(&disk).unwrap().next().unwrap().unwrap().path();
+    for _ in 0..2 {
+        let log = Log::open_with_journal(member.store.clone(), &disk, kept_for).await.unwrap();
+        tokio::time::sleep(kept_for * 3 / 5).await;
+        log.expire_journal().await.unwrap();
+    }
+    assert!(!file.exists());
+}
+
+#[tokio::test]
+async fn a_journal_copies_a_new_entry_whatever_its_date() {
+    let member = Member::new();
+    member.back_up();
+    let reader = member.embedder_on("reader").await;
+    // A peer whose clock says 1970 takes an erasure.
+    let mut segment = Segment::default();
+    (segment.index.first, segment.index.last) = (1, 1);
+    segment.push(Entry { position: 1, ..Entry::of([key(1)].into_iter(), true) }, <_>::default());
+    let name = Object::Loose { first: 1 }.name();
+    member.store.put(&name, encode(&segment)).await.unwrap();
+    reader.catch_up().await.unwrap();
+    reader.copy_through(1).await.unwrap();
+    member.restore();
+    member.embedder_on("reader").await;
+    assert_eq!(erased(&member.store).await.unwrap(), [key(1)].into());
+}
+
+#[tokio::test]
+async fn two_large_submissions_are_told_apart_while_the_logs_time_stands_still() {
+    let member = Member::new();
+    let (away, other) = (member.embedder_on("away").await, member.embedder_on("other").await);
+    away.leap_ahead().await;
+    member.send(&away, 0, 0).await;
+    member.back_up();
+    let large = |from: u64| {
+        let keys = Vec::from_iter((from..=from + ENTRY_ROWS as u64).map(key));
+        Submission::of_erasures(Digest::of_json(&from), <_>::default(), &keys)
+    };
+    append(&away, large(10_000)).await;
+    member.restore();
+    append(&other, large(20_000)).await;
+    for _ in 0..2 {
+        member.embedder_on("away").await;
+        assert_eq!(erased(&member.store).await.unwrap().len(), 2 * (ENTRY_ROWS + 1));
+    }
+}
