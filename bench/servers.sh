@@ -56,13 +56,30 @@ start_etcd() {
     --cert-file "$keys/etcd.pem" --key-file "$keys/etcd.key" \
     --peer-client-cert-auth --peer-trusted-ca-file "$keys/authority.pem" --peer-cert-allowed-cn etcd \
     --peer-cert-file "$keys/etcd.pem" --peer-key-file "$keys/etcd.key" \
-    --snapshot-count 1000 --auto-compaction-mode revision --auto-compaction-retention 10000 >>"$dir/etcd.log" 2>&1 &
+    --quota-backend-bytes 8589934592 --snapshot-count 1000 --auto-compaction-mode revision --auto-compaction-retention 10000 >>"$dir/etcd.log" 2>&1 &
+}
+
+names() {
+  etcdctl --endpoints "https://$host:2379" --cacert "$keys/authority.pem" \
+    --cert "$keys/client.pem" --key "$keys/client.key" "$@"
+}
+
+# A server that starts from an old copy of its folder never catches up. So the folder keeps a count, which etcd is told.
+count() {
+  local told own
+  told=$(names get "count.$host" --print-value-only) || return
+  own=$(cat volumes/count 2>/dev/null) || true
+  if ((own < told)) && compgen -G 'volumes/*.dat' >/dev/null; then
+    echo "this is an old copy of the server's folder, so empty it and repair the store" >&2; return 1
+  fi
+  own=$(((own > told ? own : told) + 1))
+  echo $own >volumes/count.new && sync volumes/count.new && mv volumes/count.new volumes/count && sync volumes &&
+    names put "count.$host" $own >/dev/null || true
 }
 
 start_s3() {
   start_etcd
-  until etcdctl --endpoints "https://$host:2379" --cacert "$keys/authority.pem" \
-    --cert "$keys/client.pem" --key "$keys/client.key" put filer.store.id trib >/dev/null 2>&1; do sleep 1; done
+  until names put filer.store.id trib >/dev/null 2>&1; do sleep 1; done
   mkdir -p "$dir/volumes" && cd "$dir"
   cat >filer.toml <<END
 [etcd]
@@ -77,13 +94,16 @@ END
 }
 
 serve_s3() {
+  count || return
   for volume in volumes/*.dat; do [ -s "$volume" ] || rm -f "${volume%.dat}".{dat,idx,vif}; done
   weed fix volumes || return
+  while sleep 5; do count || true; done &
   weed server -dir=volumes -ip="$host" -ip.bind=0.0.0.0 -master.telemetry=false \
     -master.peers="$(each @:9333.9334)" -master.electionTimeout=2s -master.defaultReplication=001 \
     -master.volumeSizeLimitMB=1024 -master.port.grpc=9334 -volume.max=1000 -volume.port.grpc=8081 \
     -filer -filer.port.grpc=8889 -s3 -s3.port.grpc=8334 -s3.port.iceberg=0 -s3.port.lance=0 \
-    -s3.config="$keys/access.json" -s3.cert.file="$keys/etcd.pem" -s3.key.file="$keys/etcd.key"
+    -s3.config="$keys/access.json" -s3.cert.file="$keys/etcd.pem" -s3.key.file="$keys/etcd.key" || true
+  kill $!
 }
 
 case $command in

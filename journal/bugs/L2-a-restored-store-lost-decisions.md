@@ -12,7 +12,8 @@
 **Tests.** `a_store_that_is_put_back_is_sent_again_what_it_has_lost` and `the_oldest_decisions_go_first_and_closing_records_last` in `decisions`, and the end of
 `decision_log::a_stream_that_is_deleted_after_midnight_is_missed_whatever_goes_with_it`.
 
-**What remains.** A backup that is older than all that `sent` holds still loses the decisions between the two. No bounded disk can prevent that.
+**What remains.** A backup that is older than all that `sent` holds still loses the decisions between the two. No fix is possible. The log grows without bound and the nodes' disks do not,
+so for any size of `sent` there is a backup that is old enough, and the restore then destroys the last copy. The loss is a stated gap while a closing record or the ledger names the stream. The README lists it among the limits.
 
 **Attacked.** An independent review put the store's decisions back on real processes, after wiping the disk of the gateway that had answered. `--check` failed at once, and passed a minute later,
 when the mirrors had sent all 572 answers again. The bounds of `sent` were only read.

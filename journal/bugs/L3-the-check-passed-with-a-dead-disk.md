@@ -13,6 +13,8 @@ Streams that have just ended are given 3 s for their closing records.
 **Attacked.** An independent review ran `--check` under load while a mirror kept dying, and while a gateway was frozen, and it rightly passed. It then made the store's index hang for one gateway, which broke the fix:
 one loop told both the ledger and the store, so the ledger heard of no count and no new stream. `--check` failed on a whole log, and a loss of those streams could have gone unstated.
 The two are now told apart. The test is `decision_mirrors::the_ledger_is_told_of_every_stream_and_answer_while_the_store_is_silent`, which failed before.
-From reading alone, a stream that begins between the check's last look at the ledger and its listing of the store shows as `unclosed` in that one check.
+A stream that began between the check's last look at the ledger and its listing of the store showed as `unclosed` in that one check. Now, if a stream that the ledger did not name has a gap,
+the check asks the ledger again, waits as before, and checks that stream again (`Search::check_live`). The test is `a_stream_that_begins_during_a_check_is_judged_by_what_the_witness_then_says`.
+Such a check takes a few seconds longer.
 
 **Cost.** `--check` takes a few seconds longer, and fails during an outage of the store, which is true. A stream's entry in the ledger gains `ended`, which defaults to false.

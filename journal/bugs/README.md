@@ -15,9 +15,6 @@ These gaps remain behind a fix. Most were only read from the code, and none has 
 | D1, D2 | With under about 3,000 labels, the coins can hide a stale draw, and under about 1,000 a swap. After a new draw, a rollback to towers that learned from swapped labels lets a refit through. A restored ledger repeats a verdict, for 0.04 ε that is not counted. |
 | D3, D14 | A unit that changes very slowly, or behind a grader, is not noticed. |
 | D5 | Two stray quotes on neighbouring rows can still make valid CSV. |
-| L1 | Whoever can write to the store can forge the one file before a chain that was begun again, if no other copy of the next file names it. |
-| L2 | A backup that is older than what gateways and mirrors keep loses the decisions in between. |
-| L3 | A stream that begins while `--check` runs can show as `unclosed` in that one run. |
 | S1 | A dead writer's vote waits while both of a member's embedders are down, and a backup can catch a loser's vote. |
 | U4 | A false claim of a loss in a ping's reply keeps the liar's own member missing until the gateways restart. |
 | U5 | Beside a member that has never replied, one liar makes a gateway refuse, as it could by staying away, and a restarted embedder then takes no submissions. A member that is admitted anew is held to its old log if two members' embedders slept through both changes. |

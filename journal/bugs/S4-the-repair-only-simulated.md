@@ -5,7 +5,7 @@
 **Cause.** Without `lock` and `-apply`, SeaweedFS only prints what it would do. The step had never been tested.
 
 **Fix.** The document gives the three commands. It also warns against starting a server from an old folder (S5), and says what to do about an object
-whose name has outlived its bytes (S6). Those two are not mended.
+whose name has outlived its bytes (S6). Those two have entries of their own.
 
 **Test.** `s3_has_two_copies_again_after_the_documented_repair_of_a_lost_disk` takes the commands from the document, and runs them on real servers.
 It failed at first, because SeaweedFS copies no volume from a loopback address unless it is told to. The tests' servers now are. That also showed

@@ -1,12 +1,15 @@
 //! The log's files in the bank's store. A stream's folder is `decisions/day=<date>/<stream>/`, and holds:
 //!
 //! - `<first sequence number>-<rows>-<digest>.parquet`: decisions, and the digest of the file before;
+//! - `<first sequence number>-<the one after the last>-joined-<digest>.parquet`: many of those, `joined` unchanged;
 //! - `_closed-<digest>.json`: a [`Closing`], once the stream is known to be whole;
 //! - `_damaged-<digest>.msgpack`: a segment that could be read only in part, in case more can be saved;
 //! - `_damaged-<digest>.bin`: a file that no longer matched its digest when it left an outbox, likewise.
 //!
 //! Readers of Parquet folders skip names that begin with an underscore. The digests mean that no file
 //! can replace another, and that one which is sent twice is still there once.
+
+use std::ops::Range;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -57,6 +60,7 @@ pub struct Name {
 #[derive(Clone, Copy)]
 pub enum Kind {
     Decisions { first: u64, rows: u32 },
+    Joined { first: u64, end: u64 },
     Closing,
     Damaged,
 }
@@ -92,6 +96,10 @@ impl File {
             "parquet",
             writer.into_inner()?.into(),
         ))
+    }
+
+    pub fn of_joined(stream: &Stream, rows: Range<u64>, bytes: Vec<u8>) -> Self {
+        Self::new(stream, &format!("{:012}-{:012}-joined", rows.start, rows.end), "parquet", bytes.into())
     }
 
     pub fn of_closing(stream: &Stream, closing: &Closing) -> Self {
@@ -135,9 +143,12 @@ impl Name {
             "_closed" => Kind::Closing,
             "_damaged" => Kind::Damaged,
             numbers => {
-                let (first, rows) = numbers.split_once('-')?;
+                let (first, rest) = numbers.split_once('-')?;
                 let first = first.parse().ok().filter(|&first| first < u64::MAX / 2)?;
-                Kind::Decisions { first, rows: rows.parse().ok()? }
+                match rest.strip_suffix("-joined") {
+                    Some(end) => Kind::Joined { first, end: end.parse().ok()? },
+                    None => Kind::Decisions { first, rows: rest.parse().ok()? },
+                }
             }
         };
         Some(Self { stream: path.next()?.parse().ok()?, kind, digest: digest.parse().ok()? })
@@ -148,10 +159,27 @@ pub fn folder(day: NaiveDate) -> String {
     format!("{FOLDER}/day={day}")
 }
 
-/// How many decisions the file of this name holds.
-pub fn rows(name: &str) -> u32 {
-    match Name::parse(name).map(|name| name.kind) {
-        Some(Kind::Decisions { rows, .. }) => rows,
-        _ => 0,
+pub fn folder_of(name: &str) -> &str {
+    name.rsplit_once('/').map_or(name, |(folder, _)| folder)
+}
+
+/// The sequence numbers in the file of this name, if it is one of decisions as a converter makes them.
+pub fn numbers(name: &str) -> Option<Range<u64>> {
+    match Name::parse(name)?.kind {
+        Kind::Decisions { first, rows } => Some(first..first + u64::from(rows)),
+        _ => None,
     }
+}
+
+/// The same for a joined file.
+pub fn joined_numbers(name: &str) -> Option<Range<u64>> {
+    match Name::parse(name)?.kind {
+        Kind::Joined { first, end } => Some(first..end),
+        _ => None,
+    }
+}
+
+/// How many decisions the file of this name holds, unless it is a joined one.
+pub fn rows(name: &str) -> u32 {
+    numbers(name).map_or(0, |numbers| (numbers.end - numbers.start) as u32)
 }

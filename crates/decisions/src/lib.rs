@@ -9,6 +9,7 @@
 //! 3. `converter`: each finished segment becomes a Parquet `file`, which names the digest of the one before.
 //! 4. `outbox`: the file waits on the disk until the bank's store takes it. It is then kept among the `sent`, in
 //!    case the store loses it.
+//! 5. `joiner`: the mirrors replace the store's small files with `joined` ones, so that it does not run out of names.
 //!
 //! Decisions are numbered within a [`Stream`], and the [`index`] names every stream. A [`Search`] reads them back,
 //! and states every [`Gap`].
@@ -19,6 +20,8 @@ mod disk;
 mod file;
 mod gaps;
 pub mod index;
+mod joined;
+mod joiner;
 mod log;
 mod mirror;
 mod mirrors;
@@ -33,11 +36,13 @@ mod writer;
 
 pub use chrono::NaiveDate as Day;
 pub use columns::{Decision, Logged};
+pub use file::folder;
 pub use gaps::{Coverage, Gap, Loss};
+pub use joiner::Joiner;
 pub use log::Log;
 pub use mirror::Mirror;
 pub use mirrors::{Entries, Mirrors};
 pub use outbox::Counts;
-pub use search::{Search, Witnessed, has_arrived};
+pub use search::{Search, Witnessed, count, has_arrived};
 pub use shared::{Progress, Settings, Unavailable};
 pub use stream::{Origin, Stream};

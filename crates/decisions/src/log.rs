@@ -21,7 +21,7 @@ use tokio::{
 use crate::{
     Decision, Mirrors,
     converter::{self, Converter, RESCAN},
-    outbox::Outbox,
+    outbox::{Counts, Outbox},
     shared::{Group, Lane, Outcome, Progress, Settings, Shared, Unavailable},
     stream::Stream,
     writer::{Request, Writer},
@@ -109,6 +109,10 @@ impl Log {
             settled.set(waited.ok().and_then(Result::ok).ok_or(Unavailable)).ok();
         });
         Group { rows: 0, decisions: Vec::with_capacity(GROUP_BYTES), cuts: Vec::new(), synced, outcome }
+    }
+
+    pub fn counts(&self) -> &Counts {
+        &self.shared.settings.counts
     }
 
     pub fn mirrors(&self) -> Mirrors {

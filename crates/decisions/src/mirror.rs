@@ -31,6 +31,7 @@ use tonic::Status;
 use crate::{
     converter::{self, Converter, RESCAN},
     disk,
+    joiner::Joiner,
     outbox::{Counts, Outbox},
     segment::{self, Segment},
     stream::{Origin, Stream},
@@ -149,7 +150,15 @@ impl Mirror {
             timeout(PARTING, parted).await.ok();
             self.convert_finished().await;
         };
-        self.outbox.send_during(converting).await;
+        tokio::select! {
+            () = self.outbox.send_during(converting) => {}
+            never = self.joiner().keep_joining() => match never {},
+        }
+    }
+
+    /// [`Self::ship`] runs one.
+    pub fn joiner(&self) -> Joiner {
+        Joiner::new(self.outbox.store.clone(), self.outbox.sent.clone())
     }
 
     async fn convert_finished(&self) {

@@ -37,8 +37,8 @@ pub struct Counts {
 pub struct Outbox {
     dir: PathBuf,
     disk: Store,
-    sent: Sent,
-    store: Store,
+    pub sent: Sent,
+    pub store: Store,
     counts: Counts,
     posted: Notify,
     /// Files that need no sending but could not be deleted, as on a disk that has turned read-only.

@@ -3,7 +3,7 @@
 //! Any token can fill the log with whatever it likes. So each token has a sample of its own, in which a
 //! customer appears once, and a refusal does not appear at all.
 
-use std::{collections::BTreeMap, iter};
+use std::{cmp::Reverse, collections::BTreeMap, iter};
 
 use arrow_array::{Array, RecordBatch, cast::AsArray, types::Float64Type};
 use charter::{CustomerId, CustomerKey};
@@ -17,7 +17,8 @@ use parquet::arrow::ProjectionMask;
 
 use crate::{
     columns::{APPLICATION, CUSTOMER_ID, applications},
-    file::{self, File, Kind, Name},
+    file::{self, File, Name},
+    joined::Shelf,
 };
 
 /// A week at full load has billions of decisions. This much is read of the files of each size, so that a
@@ -44,12 +45,17 @@ pub async fn sample(
 ) -> Result<BTreeMap<String, Vec<Application>>, StoreError> {
     let mut by_size = BTreeMap::<_, Vec<_>>::new();
     let today = DateTime::from_timestamp_millis(unix_ms as i64).unwrap_or_default().date_naive();
+    let mut listed = Vec::new();
     for day in iter::successors(Some(today), NaiveDate::pred_opt).take(days) {
-        for name in store.list(&file::folder(day)).await? {
-            if let Some(Name { kind: Kind::Decisions { rows, .. }, .. }) = Name::parse(&name) {
-                by_size.entry(rows.checked_ilog(16)).or_default().push((name, rows as usize));
-            }
-        }
+        listed.extend(store.list(&file::folder(day)).await?);
+    }
+    let shelf = &Shelf::of(store, listed).await?;
+    // The latest day comes first.
+    let mut names = shelf.names();
+    names.sort_by_cached_key(|name| Reverse(Name::parse(name).map(|name| name.stream.day)));
+    for name in names {
+        let rows = file::rows(&name);
+        by_size.entry(rows.checked_ilog(16)).or_default().push((name, rows as usize));
     }
     let thin_out = |files: Vec<(String, usize)>| {
         let rows: usize = files.iter().map(|(_, rows)| rows).sum();
@@ -58,8 +64,8 @@ pub async fn sample(
     };
     let names: Vec<_> = by_size.into_values().flat_map(thin_out).collect();
     let read = stream::iter(names).map(|name| async move {
-        let file = store.get(&name).await?;
-        Ok(blocking(move || read(File::checked(&name, file?)?)).await.unwrap_or_default())
+        let file = shelf.get(&name).await?;
+        Ok(blocking(move || read(file?)).await.unwrap_or_default())
     });
     let add =
         async |sample: Sample, tables| Ok::<_, StoreError>(blocking(move || sample.with(tables, most)).await);

@@ -21,6 +21,7 @@ use crate::{
     file::{self, Closing, FOLDER, File, Kind, Name},
     gaps::{Chain, Coverage},
     index,
+    joined::Shelf,
     stream::{Origin, Stream},
 };
 
@@ -57,8 +58,8 @@ pub struct Witnessed {
 /// What the store holds of one stream.
 #[derive(Default)]
 struct Inventory {
-    /// By first sequence number. An old disk can add a second file that starts at the same one.
-    parts: BTreeMap<u64, Vec<Part>>,
+    /// Its files of decisions, joined or not.
+    names: Vec<String>,
     closing: Option<Closing>,
 }
 
@@ -94,6 +95,30 @@ impl Search {
         self.each(store, |_| Ok(())).await
     }
 
+    /// The same, for a log that is being written. A stream may begin between the witness's word and the listing of the
+    /// store. So if one that it did not know has a gap, it is asked again, and that stream is checked again.
+    pub async fn check_live(
+        &self,
+        store: &Store,
+        ask_again: impl AsyncFnOnce() -> Result<Witnessed>,
+    ) -> Result<Coverage> {
+        let mut coverage = self.check(store).await?;
+        let with_gaps = BTreeSet::from_iter(coverage.gaps.iter().map(|gap| gap.stream.clone()));
+        let unknown = &with_gaps - &self.witnessed.begun;
+        if !unknown.is_empty() {
+            let later = Self { witnessed: ask_again().await?, ..self.clone() };
+            let mut streams = later.inventories(store).await?;
+            streams.retain(|stream, _| unknown.contains(stream) && later.witnessed.begun.contains(stream));
+            coverage.gaps.retain(|gap| !streams.contains_key(&gap.stream));
+            coverage.recovered.retain(|stream| !streams.contains_key(stream));
+            let Coverage { gaps, open, recovered, .. } = later.each_of(store, streams, |_| Ok(())).await?;
+            coverage.gaps.extend(gaps);
+            coverage.open.extend(open);
+            coverage.recovered.extend(recovered);
+        }
+        Ok(coverage)
+    }
+
     /// Gives `take` each answer to a real application, which leaves out what operators have asked.
     pub async fn for_each_application(
         &self,
@@ -107,12 +132,22 @@ impl Search {
         self.each(store, take).await
     }
 
-    async fn each(&self, store: &Store, mut take: impl FnMut(RecordBatch) -> Result<()>) -> Result<Coverage> {
+    async fn each(&self, store: &Store, take: impl FnMut(RecordBatch) -> Result<()>) -> Result<Coverage> {
+        self.each_of(store, self.inventories(store).await?, take).await
+    }
+
+    async fn each_of(
+        &self,
+        store: &Store,
+        streams: BTreeMap<Stream, Inventory>,
+        mut take: impl FnMut(RecordBatch) -> Result<()>,
+    ) -> Result<Coverage> {
         let mut coverage = Coverage::default();
-        for (stream, inventory) in self.inventories(store).await? {
+        for (stream, inventory) in streams {
             let (mut chain, closing) = (Chain::new(&stream, &mut coverage), inventory.closing);
-            let parts = stream::iter(self.choose(store, inventory).await?);
-            let read = async |part: Part| self.read(store, &part).await.map(|found| (part, found));
+            let shelf = Shelf::of(store, inventory.names).await?;
+            let parts = stream::iter(self.choose(&shelf, closing).await?);
+            let read = async |part: Part| self.read(&shelf, &part).await.map(|found| (part, found));
             let mut files = parts.map(read).buffered(PARALLEL_FILES);
             while let Some((part, found)) = files.try_next().await? {
                 match found {
@@ -135,16 +170,13 @@ impl Search {
         let known = index::list(store).await?.into_iter().chain(self.witnessed.begun.iter().cloned());
         let mut streams: BTreeMap<_, _> = known.map(|stream| (stream, Inventory::default())).collect();
         for name in store.list(&folder).await? {
-            let Some(Name { stream, kind, digest }) = Name::parse(&name) else {
+            let Some(Name { stream, kind, .. }) = Name::parse(&name) else {
                 tracing::warn!("{name} is not a file of the decision log, and is left out");
                 continue;
             };
             let inventory = streams.entry(stream).or_default();
             match kind {
-                Kind::Decisions { first, rows } => {
-                    let rows = first..first + u64::from(rows);
-                    inventory.parts.entry(first).or_default().push(Part { name, rows, digest });
-                }
+                Kind::Decisions { .. } | Kind::Joined { .. } => inventory.names.push(name),
                 Kind::Closing => {
                     let both = inventory.closing.into_iter().chain(closing(store, &name).await?);
                     inventory.closing =
@@ -159,12 +191,17 @@ impl Search {
     }
 
     /// One file for each place in the stream: the one that the next names, or else the longest.
-    async fn choose(&self, store: &Store, Inventory { parts, closing }: Inventory) -> Result<Vec<Part>> {
+    async fn choose(&self, shelf: &Shelf<'_>, closing: Option<Closing>) -> Result<Vec<Part>> {
+        // An old disk can add a second file that starts at the same sequence number.
+        let mut parts = BTreeMap::<u64, Vec<Part>>::new();
+        for part in shelf.names().into_iter().filter_map(Part::named) {
+            parts.entry(part.rows.start).or_default().push(part);
+        }
         let mut chosen: Vec<Part> = Vec::new();
         for rivals in parts.into_values().rev() {
             let named = match chosen.last() {
                 _ if rivals.len() == 1 => None,
-                Some(next) => self.read(store, next).await?.and_then(|(previous, _)| previous),
+                Some(next) => self.read(shelf, next).await?.and_then(|(previous, _)| previous),
                 None => closing.and_then(|closing| closing.last),
             };
             // An old image of a disk can make a closing record for a file that was cut short.
@@ -177,9 +214,9 @@ impl Search {
     }
 
     /// `None` if the file is damaged, or has just been deleted.
-    async fn read(&self, store: &Store, part: &Part) -> Result<Option<Found>> {
-        let Some(bytes) = store.get(&part.name).await? else { return Ok(None) };
-        let (name, rows) = (part.name.clone(), part.rows.end - part.rows.start);
+    async fn read(&self, shelf: &Shelf<'_>, part: &Part) -> Result<Option<Found>> {
+        let Some(file) = shelf.get(&part.name).await? else { return Ok(None) };
+        let rows = part.rows.end - part.rows.start;
         let customer = self.customer.map(|customer| customer.to_string());
         let wanted = [
             (CUSTOMER_ID, customer),
@@ -187,12 +224,18 @@ impl Search {
             ("token", self.token.clone()),
         ];
         Ok(blocking(move || {
-            let (previous, reader) = File::checked(&name, bytes)?.open().ok()?;
+            let (previous, reader) = file.open().ok()?;
             (reader.metadata().file_metadata().num_rows() as u64 == rows).then_some(())?;
             let tables = reader.build().ok()?.map(|table| wanted.iter().try_fold(table?, keep_equal));
             Some((previous, tables.collect::<Result<_>>().ok()?))
         })
         .await)
+    }
+}
+
+impl Part {
+    fn named(name: String) -> Option<Self> {
+        Some(Self { rows: file::numbers(&name)?, digest: Name::parse(&name)?.digest, name })
     }
 }
 
@@ -203,6 +246,7 @@ pub async fn has_arrived(store: &Store, stream: &Stream, logged: u64, open: bool
     for name in store.list(&format!("{}/{stream}", file::folder(stream.day))).await? {
         match Name::parse(&name).map(|name| name.kind) {
             Some(Kind::Decisions { first, rows }) => end = end.max(first + u64::from(rows)),
+            Some(Kind::Joined { end: joined, .. }) => end = end.max(joined),
             Some(Kind::Closing) => {
                 closed_at = closed_at.max(closing(store, &name).await?.map(|closing| closing.decisions));
             }
@@ -210,6 +254,14 @@ pub async fn has_arrived(store: &Store, stream: &Stream, logged: u64, open: bool
         }
     }
     Ok(end >= logged && (open || closed_at >= Some(end)))
+}
+
+/// How many decisions this day has had, by the names of its files alone.
+pub async fn count(store: &Store, day: NaiveDate) -> Result<u64> {
+    let end = |name: &String| Some(file::numbers(name).or_else(|| file::joined_numbers(name))?.end);
+    let names = store.list(&file::folder(day)).await?;
+    let streams = names.chunk_by(|a, b| file::folder_of(a) == file::folder_of(b));
+    Ok(streams.filter_map(|names| names.iter().filter_map(end).max()).fold(0, u64::saturating_add))
 }
 
 /// The rows that have this text in this column, or all of them if there is no text.

@@ -16,7 +16,8 @@ use tokio::time::sleep;
 
 use crate::{
     disk,
-    file::{FOLDER, File, Kind, Name},
+    file::{self, FOLDER, File, Kind, Name, folder_of},
+    joined,
 };
 
 /// How often the store is held to what it was sent.
@@ -28,6 +29,7 @@ const MAX_FILES: usize = 100_000;
 /// After this long, a day that is deleted from the store on purpose stays deleted.
 const MAX_AGE: Duration = Duration::from_hours(35 * 24);
 
+#[derive(Clone)]
 pub struct Sent {
     dir: PathBuf,
     disk: Store,
@@ -56,6 +58,17 @@ impl Sent {
         }
     }
 
+    /// Keeps a joined file in place of those that it holds.
+    pub async fn replace(&self, held: &[String], joined: File) -> anyhow::Result<()> {
+        let dir = self.dir.clone();
+        blocking(move || fs::create_dir_all(&dir).and_then(|()| disk::check_room(&dir))).await?;
+        self.disk.put(&joined.name, joined.bytes).await?;
+        for name in held {
+            self.disk.delete(name).await.ok();
+        }
+        Ok(())
+    }
+
     pub async fn keep_restoring(&self, store: &Store) -> Infallible {
         loop {
             if let Err(error) = self.restore(store).await {
@@ -69,7 +82,15 @@ impl Sent {
     async fn restore(&self, store: &Store) -> Result<(), StoreError> {
         let names = self.trim().await?;
         for stream in names.chunk_by(|a, b| folder_of(a) == folder_of(b)) {
-            let held = BTreeSet::from_iter(store.list(folder_of(&stream[0])).await?);
+            let listed = store.list(folder_of(&stream[0])).await?;
+            let mut held = BTreeSet::from_iter(listed.iter().cloned());
+            let gone = stream.iter().filter(|&name| !held.contains(name)).filter_map(|it| file::numbers(it));
+            let gone = BTreeSet::from_iter(gone.map(|numbers| numbers.start));
+            for name in &listed {
+                if file::joined_numbers(name).is_some_and(|it| gone.iter().any(|first| it.contains(first))) {
+                    held.extend(joined::contents(store, name).await?.into_iter().map(|(name, _)| name));
+                }
+            }
             for name in stream.iter().filter(|&name| !held.contains(name)) {
                 let bytes = self.disk.get(name).await.ok().flatten();
                 if let Some(file) = bytes.and_then(|bytes| File::checked(name, bytes)) {
@@ -125,10 +146,6 @@ fn choose(mut files: Vec<Kept>, mut room: u64) -> (Vec<String>, Vec<String>) {
         }
     }
     (kept, excess)
-}
-
-fn folder_of(name: &str) -> &str {
-    name.rsplit_once('/').map_or(name, |(folder, _)| folder)
 }
 
 #[cfg(test)]

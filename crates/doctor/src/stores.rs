@@ -11,6 +11,7 @@ use cluster::{
     folders,
     store::{Store, StoreConfig},
 };
+use decisions::Day;
 use futures::future::{join_all, try_join_all};
 use rustix::fs::{Access, access};
 use tokio::time::timeout;
@@ -29,10 +30,14 @@ const PROBE_OBJECTS: usize = 8;
 const PROBE_BYTES: usize = 1 << 20;
 /// Writers of one name give way to each other, so more would only take longer.
 const RACERS: u8 = 4;
+/// A day of the decision log has about 2,500 files at the peak, once they are joined.
+const MAX_FILES_A_DAY: usize = 10_000;
+const JOINING_ADVICE: &str = "see the logs of the bank's embedders for why they cannot join them. If the store refuses \
+    deletes, raise `limits.log_every_ms`, or it may run out of names";
 
 pub async fn works(member: &str, config: &StoreConfig) -> Finding {
     let subject = Check::Store.of(member);
-    let fix = "check its `store` settings, its servers, the free space on each of their disks, and this user's rights to it";
+    let fix = "check its `store` settings, its servers, the free space on each of their disks and in the etcd that holds their names, and this user's rights to it";
     let examine = async {
         if let Some(folder) = unmade_folder(config) {
             return can_write(folder).map(|()| subject.ok(format!("{} is yet to be made", config.url)));
@@ -59,6 +64,10 @@ pub async fn works(member: &str, config: &StoreConfig) -> Finding {
                     "use a store whose servers all list an object at once, or updates can be lost",
                 ));
             }
+            let today = report::day_of(control::clock::unix_ms());
+            if let Ok(Err(error)) = timeout(READING, joins_its_log(&servers[0], today)).await {
+                return Ok(subject.warning(error, JOINING_ADVICE));
+            }
             return Ok(subject.ok(format!("{} can be written and read", config.url)));
         };
         let detail =
@@ -70,6 +79,14 @@ pub async fn works(member: &str, config: &StoreConfig) -> Finding {
         })
     };
     examine.await.unwrap_or_else(|error| subject.failed(error, fix))
+}
+
+/// Yesterday's files may have had no time yet, so this counts those of the day before. Only the bank's store has any.
+async fn joins_its_log(store: &Store, today: Day) -> anyhow::Result<()> {
+    let day = today.pred_opt().and_then(|day| day.pred_opt()).unwrap_or(today);
+    let files = store.list(&decisions::folder(day)).await.map_or(0, |names| names.len());
+    ensure!(files <= MAX_FILES_A_DAY, "the decision log still has {files} files of {day}");
+    Ok(())
 }
 
 /// Writes an object of its own, sees it listed, reads it back, and deletes it.
@@ -176,4 +193,16 @@ async fn servers_that_each_let_a_writer_take_the_same_name_are_found_out() {
     race(&[server("shared"), server("shared")]).await.unwrap();
     let error = race(&[server("one"), server("other")]).await.unwrap_err();
     assert!(error.to_string().contains("put-if-absent"));
+}
+
+#[tokio::test]
+async fn a_day_of_decisions_that_was_never_joined_is_found_out() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
+    let day = folder.path().join("decisions/day=2027-01-02");
+    std::fs::create_dir_all(&day).unwrap();
+    (0..=MAX_FILES_A_DAY).for_each(|file| std::fs::write(day.join(file.to_string()), "").unwrap());
+    joins_its_log(&store, "2027-01-03".parse().unwrap()).await.unwrap();
+    let error = joins_its_log(&store, "2027-01-04".parse().unwrap()).await.unwrap_err();
+    assert!(error.to_string().contains("10001 files of 2027-01-02"));
 }

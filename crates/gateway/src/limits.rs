@@ -63,6 +63,10 @@ pub const MAX_WAIT_DEADLINES: u32 = 100;
 pub const DECISIONS: Rate = Rate::per_second(40_000).with_burst(50_000_000);
 /// Beyond this rate a token is refused, which holds the log's lasting growth to twice an honest lender's.
 pub const APPLICATIONS: Rate = Rate::per_second(60_000).with_burst(400_000_000);
+/// While this many decisions wait for the store, a burst would fill the disks of the gateway and its mirrors, which
+/// stops every token. So each is then also held to the rate of an honest lender, for which those disks are sized.
+pub const BACKLOG_DECISIONS: i64 = 10_000_000;
+pub const APPLICATIONS_IN_A_BACKLOG: Rate = Rate::per_second(40_000);
 /// The text that a client chooses and the decision log keeps: application IDs, and the IDs of unknown
 /// customers. It is enough for 230,000 UUIDs a second.
 pub const LOG_BYTES: Rate = Rate::per_second(8 << 20).with_burst(16 << 20);

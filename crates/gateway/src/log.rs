@@ -52,6 +52,11 @@ impl Log {
         Ok((Self { log, gateway: node.name.clone(), members: node.charter.member_names(), store }, shipping))
     }
 
+    /// How many decisions this disk holds for the store.
+    pub fn waiting(&self) -> i64 {
+        self.log.counts().waiting.get()
+    }
+
     pub fn mirrors(&self) -> Mirrors {
         self.log.mirrors()
     }

@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::limits::{
-    APPLICATIONS, BUFFER_BYTES_PER_TOKEN, DECISIONS, LOG_BYTES, OVERHEAD_BYTES, RECEIPTS, REPORTS,
+    APPLICATIONS, APPLICATIONS_IN_A_BACKLOG, BACKLOG_DECISIONS, BUFFER_BYTES_PER_TOKEN, DECISIONS, LOG_BYTES,
+    OVERHEAD_BYTES, RECEIPTS, REPORTS,
 };
 
 const RATES: [(Resource, Rate); 6] = [
@@ -40,6 +41,7 @@ pub struct Account {
 struct Buckets {
     factor: f64,
     by_resource: [(Resource, TokenBucket); RATES.len()],
+    in_a_backlog: TokenBucket,
 }
 
 impl Account {
@@ -67,6 +69,14 @@ impl Account {
     pub fn spend(&self, resource: Resource, amount: usize) -> Result<(), Exceeded> {
         let allowed = self.buckets.lock().of(resource).spend(amount);
         if allowed { Ok(()) } else { Err(self.owner.breaches.record(resource)) }
+    }
+
+    /// `waiting` is how many decisions this gateway's disk holds for the store.
+    pub fn spend_applications(&self, amount: usize, waiting: i64) -> Result<(), Exceeded> {
+        if waiting >= BACKLOG_DECISIONS && !self.buckets.lock().in_a_backlog.spend(amount) {
+            return Err(self.owner.breaches.record(Resource::Applications));
+        }
+        self.spend(Resource::Applications, amount)
     }
 
     /// For a cost that has already been incurred. If it leaves a debt, returns how long that will last.
@@ -115,6 +125,7 @@ impl Buckets {
         Self {
             factor,
             by_resource: RATES.map(|(resource, rate)| (resource, TokenBucket::new(rate.times(factor)))),
+            in_a_backlog: TokenBucket::new(APPLICATIONS_IN_A_BACKLOG.times(factor)),
         }
     }
 
@@ -145,6 +156,23 @@ mod tests {
             advance(Duration::from_secs(1)).await;
         }
         assert!(account.owner.breaches.recent().is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn while_the_store_is_away_a_token_fills_the_disk_little_faster_than_an_honest_one() {
+        let (honest, mut waiting, mut taken) = (account(), 0, 0);
+        // The gateway restarts every ten minutes, which gives the flood a new account.
+        for _ in 0..6 {
+            let flood = account();
+            for _ in 0..600 {
+                honest.spend_applications(30_000, waiting).unwrap();
+                let calls = (0..100).filter(|_| flood.spend_applications(10_000, waiting).is_ok()).count();
+                taken += calls as i64 * 10_000;
+                waiting += calls as i64 * 10_000 + 30_000;
+                advance(Duration::from_secs(1)).await;
+            }
+        }
+        assert!(taken < 3600 * 30_000 * 3 / 2, "{taken}");
     }
 
     #[tokio::test(start_paused = true)]

@@ -104,6 +104,9 @@ pub struct Dossier {
     pub total: Sheet,
     pub days: BTreeMap<NaiveDate, Sheet>,
     pub damaged_sheets: usize,
+    /// How many more answers the decision log has on these days. A gateway that restarts loses the counts that it had
+    /// yet to store.
+    pub uncounted_answers: u64,
     /// Oldest first. They come from true labels, so only the bank's own copy has them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub valuations: Option<Vec<Valuation>>,
@@ -124,6 +127,7 @@ impl Dossier {
     pub fn new(
         members: &[String],
         (mut days, damaged_sheets): (BTreeMap<NaiveDate, Sheet>, usize),
+        logged_answers: u64,
         reports: Option<&[Report]>,
     ) -> Self {
         if reports.is_none() {
@@ -139,7 +143,8 @@ impl Dossier {
             valuations.sort_by_key(|valuation| valuation.run);
             valuations
         });
-        Self { total, days, damaged_sheets, valuations }
+        let uncounted_answers = logged_answers.saturating_sub(total.answers);
+        Self { total, days, damaged_sheets, uncounted_answers, valuations }
     }
 }
 

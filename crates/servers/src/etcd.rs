@@ -12,6 +12,8 @@ use crate::{
     wait_for,
 };
 
+pub(crate) const QUOTA_BYTES: u64 = 8 << 30;
+
 /// A three-server etcd that admits only clients with a certificate from its own authority.
 pub struct Etcd {
     servers: Vec<Server>,
@@ -28,6 +30,10 @@ struct Server {
 impl Etcd {
     /// Returns once every server answers.
     pub fn start() -> Result<Self> {
+        Self::with_quota(QUOTA_BYTES)
+    }
+
+    pub(crate) fn with_quota(bytes: u64) -> Result<Self> {
         let (programs, dir) = (fetch::etcd()?, TempDir::with_prefix("tribunal-etcd-")?);
         certificates::write(dir.path(), &["etcd", "client"])?;
         let peers = (0..SERVERS).map(|_| Port::claim()).collect::<Result<Vec<_>>>()?;
@@ -43,7 +49,7 @@ impl Etcd {
                  --cert-file ../etcd.pem --key-file ../etcd.key
                  --peer-client-cert-auth --peer-trusted-ca-file ../authority.pem --peer-cert-allowed-cn etcd
                  --peer-cert-file ../etcd.pem --peer-key-file ../etcd.key
-                 --auto-compaction-mode revision --auto-compaction-retention 10000"
+                 --auto-compaction-mode revision --auto-compaction-retention 10000 --quota-backend-bytes {bytes}"
             );
             let mut process =
                 Process::new(programs.join("etcd"), &arguments, dir.path().join(n.to_string()))?;
@@ -92,6 +98,16 @@ impl Etcd {
 
     pub fn resume(&self, server: usize) -> Result<()> {
         self.servers[server].process.signal(Signal::CONT)
+    }
+
+    /// Runs a script in which `etcdctl` reaches every server.
+    pub fn script(&self, script: &str) -> Result<String> {
+        let servers = comma_separated((0..SERVERS).map(|server| format!("https://{}", self.address(server))));
+        let mut bash = Command::new("bash");
+        bash.env("PATH", format!("{}:{}", self.programs.display(), std::env::var("PATH")?));
+        bash.envs([("ETCDCTL_ENDPOINTS", &servers[..]), ("ETCDCTL_CACERT", "authority.pem")]);
+        bash.envs([("ETCDCTL_CERT", "client.pem"), ("ETCDCTL_KEY", "client.key")]);
+        run(bash.current_dir(&self.dir).args(["-ec", script]))
     }
 
     pub(crate) fn address(&self, server: usize) -> String {

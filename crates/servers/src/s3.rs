@@ -48,7 +48,13 @@ struct Ports {
 impl S3 {
     /// Returns once every server answers. A bucket's name has 3 to 63 lower-case letters, digits or `-`.
     pub fn start(buckets: &[&str]) -> Result<Self> {
-        let (weed, names, dir) = (fetch::weed()?, Etcd::start()?, TempDir::with_prefix("tribunal-s3-")?);
+        Self::with_room_for_names(buckets, crate::etcd::QUOTA_BYTES)
+    }
+
+    /// The same, with an etcd that holds only so many bytes.
+    pub fn with_room_for_names(buckets: &[&str], bytes: u64) -> Result<Self> {
+        let (weed, names) = (fetch::weed()?, Etcd::with_quota(bytes)?);
+        let dir = TempDir::with_prefix("tribunal-s3-")?;
         certificates::write(dir.path(), &["s3"])?;
         write_access_keys(dir.path(), buckets)?;
         // Filers that start together on an empty etcd each take it for a store of their own, and then

@@ -32,3 +32,51 @@ fn the_script_mends_and_starts_a_store_server_again_when_it_dies() {
     script.wait().unwrap();
     assert!(has_started_twice);
 }
+
+#[test]
+fn neither_the_script_nor_the_recipe_starts_a_store_server_from_an_old_folder() {
+    let recipe =
+        include_str!("../../../docs/etcd-and-s3.md").split("```sh\n").find(|it| it.starts_with("set -e"));
+    let recipe = recipe.unwrap().split("```").next().unwrap().replace("/var/lib/seaweedfs", "volumes");
+    let script = concat!("exec ", env!("CARGO_MANIFEST_DIR"), "/../../bench/servers.sh s3 . a,b,c a .");
+    for start in [&recipe[..], script] {
+        let dir = tempfile::tempdir().unwrap();
+        let (dir, volumes) = (dir.path(), dir.path().join("volumes"));
+        let etcdctl = r#"case "$*" in
+            *"get count."*) cat told 2>/dev/null || true;;
+            *"put count."*) shift $(($# - 1)); echo $1 >told.new; mv told.new told;;
+            esac"#;
+        let weed = "[ $1 = fix ] || { echo started >>weed.log; sleep 600; }";
+        for (program, script) in [("etcd", "true"), ("etcdctl", etcdctl), ("weed", weed)] {
+            fs::write(dir.join(program), format!("#!/bin/sh\n{script}\n")).unwrap();
+            fs::set_permissions(dir.join(program), fs::Permissions::from_mode(0o755)).unwrap();
+        }
+        let first_words = || {
+            let log = dir.join("weed.log");
+            let mut bash = Command::new("bash");
+            bash.args(["-c", start])
+                .current_dir(dir)
+                .process_group(0)
+                .stderr(fs::File::create(&log).unwrap());
+            let path = format!("{}:{}", dir.display(), env::var("PATH").unwrap());
+            let mut bash = bash.env("PATH", path).spawn().unwrap();
+            let line = |_| {
+                sleep(Duration::from_millis(100));
+                Some(fs::read_to_string(&log).ok()?.split_once('\n')?.0.to_owned())
+            };
+            let line = (0..1200).find_map(line);
+            kill_process_group(Pid::from_child(&bash), Signal::KILL).unwrap();
+            bash.wait().unwrap();
+            line.unwrap()
+        };
+        fs::create_dir(&volumes).unwrap();
+        fs::write(volumes.join("1.dat"), "objects").unwrap();
+        assert_eq!(first_words(), "started");
+        let old = fs::read(volumes.join("count")).unwrap_or_default();
+        assert_eq!(first_words(), "started");
+        fs::write(volumes.join("count"), old).unwrap();
+        assert!(first_words().contains("old copy"));
+        fs::remove_file(volumes.join("1.dat")).unwrap();
+        assert_eq!(first_words(), "started");
+    }
+}

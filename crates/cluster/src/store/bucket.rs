@@ -114,6 +114,19 @@ impl Bucket {
         .await
     }
 
+    pub async fn get_part(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, Failure> {
+        let (key, options) = (&self.key(name), &GetOptions::new().with_range(Some(range)));
+        self.ask(name, |server| async move {
+            match unless_absent(timeout(SILENCE, server.get_opts(key, options.clone())).await?) {
+                Ok(Some(found)) => download(found).await.map(Some),
+                // The object ends before the range begins.
+                Err(failure) if explain(&*failure).contains("416 Range Not") => Ok(Some(Bytes::new())),
+                absent => absent.map(|_| None),
+            }
+        })
+        .await
+    }
+
     /// Part of an object that [`Self::survey`] found, or `None` if the object no longer has that tag.
     pub async fn get_range(
         &self,

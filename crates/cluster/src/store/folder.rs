@@ -2,7 +2,8 @@
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind, Write},
+    io::{self, ErrorKind, Read, Seek, SeekFrom, Write},
+    ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -109,6 +110,15 @@ impl Folder {
 
     pub fn get(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         unless_absent(fs::read(self.root.join(name)))
+    }
+
+    pub fn get_part(&self, name: &str, range: Range<u64>) -> io::Result<Option<Vec<u8>>> {
+        let read = |mut file: File| {
+            let (mut part, length) = (Vec::new(), range.end.saturating_sub(range.start));
+            file.seek(SeekFrom::Start(range.start))?;
+            file.take(length).read_to_end(&mut part).map(|_| part)
+        };
+        unless_absent(File::open(self.root.join(name)).and_then(read))
     }
 
     pub fn list(&self, prefix: &str) -> io::Result<Vec<String>> {

@@ -13,6 +13,7 @@ mod quota;
 mod series;
 
 use std::{
+    ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -211,6 +212,19 @@ impl Store {
                 folder.run(name, get).await.map_err(Failure::from)
             }
             Place::Bucket(bucket) => bucket.get(name).await,
+        };
+        found.map_err(|reason| self.unreachable("read", name, &reason))
+    }
+
+    /// As much of this range of an object's bytes as it has.
+    pub async fn get_part(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, StoreError> {
+        check(name)?;
+        let found = match &self.place {
+            Place::Folder(folder) => {
+                let get = |folder: &Folder, name: &str| Ok(folder.get_part(name, range)?.map(Bytes::from));
+                folder.run(name, get).await.map_err(Failure::from)
+            }
+            Place::Bucket(bucket) => bucket.get_part(name, range).await,
         };
         found.map_err(|reason| self.unreachable("read", name, &reason))
     }

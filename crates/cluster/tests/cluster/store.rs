@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 async fn conforms(store: &Store) {
     an_object_is_put_replaced_and_deleted(store).await;
     a_list_covers_whole_folders(store).await;
+    a_part_is_as_much_of_a_range_as_the_object_has(store).await;
     a_load_tells_lost_from_found(store).await;
     a_reader_sees_one_whole_put_of_many(store).await;
     a_put_survives_the_emptying_of_its_folder(store).await;
@@ -49,6 +50,16 @@ async fn a_list_covers_whole_folders(store: &Store) {
     assert_eq!(store.list("").await.unwrap().len(), 3);
     assert!(store.list("runs/2").await.unwrap().is_empty());
     assert!(store.list("runs/1/a").await.unwrap().is_empty());
+}
+
+async fn a_part_is_as_much_of_a_range_as_the_object_has(store: &Store) {
+    assert_eq!(store.get_part("digits", 0..4).await.unwrap(), None);
+    store.put("digits", "0123456789".into()).await.unwrap();
+    for (range, part) in [(2..5, "234"), (7..4000, "789"), (10..12, ""), (20..30, "")] {
+        assert_eq!(store.get_part("digits", range).await.unwrap().unwrap(), part);
+    }
+    store.put("digits", Bytes::new()).await.unwrap();
+    assert_eq!(store.get_part("digits", 0..4).await.unwrap().unwrap(), "");
 }
 
 async fn a_load_tells_lost_from_found(store: &Store) {
@@ -188,6 +199,49 @@ async fn s3_has_two_copies_again_after_the_documented_repair_of_a_lost_disk() {
     assert!((0..5).any(is_whole), "{}", s3.shell(repair).unwrap());
     s3.kill(2);
     witness.save_more_and_check_all().await;
+}
+
+#[tokio::test]
+async fn s3_takes_writes_again_after_the_documented_cure_for_a_full_etcd() {
+    let cure = include_str!("../../../../docs/etcd-and-s3.md")
+        .split("CURE")
+        .nth(1)
+        .and_then(|it| it.strip_prefix('\''))
+        .unwrap();
+    let mut s3 = S3::with_room_for_names(&["bank"], 1 << 20).unwrap();
+    let store = Store::open(&s3.config("bank")).unwrap();
+    let impatient = Store::open_each_server(&s3.config("bank")).unwrap().remove(0);
+    let kept = store.save("kept", "for good".into()).await.unwrap();
+    let mut names = (0..).map(|number| format!("many/{number:0200}"));
+    while !s3.names().script("etcdctl alarm list").unwrap_or_default().contains("NOSPACE") {
+        let names = Vec::from_iter(names.by_ref().take(32));
+        join_all(names.iter().map(|name| impatient.put(name, Bytes::new()))).await;
+    }
+    for names in store.list("many").await.unwrap().chunks(32) {
+        join_all(names.iter().map(|name| store.delete(name))).await.into_iter().for_each(Result::unwrap);
+    }
+    impatient.put("next", Bytes::new()).await.unwrap_err();
+    s3.names().script(cure).unwrap();
+    store.put("next", Bytes::new()).await.unwrap();
+    store.load("kept", kept).await.unwrap();
+}
+
+#[tokio::test]
+async fn s3_that_has_lost_an_objects_bytes_names_it_and_has_lost_it_once_it_is_deleted() {
+    let mut s3 = S3::start(&["bank"]).unwrap();
+    let store = Store::open(&s3.config("bank")).unwrap();
+    let object = Bytes::from("checkpoint\n".repeat(10_000));
+    let digest = store.save("heads", object.clone()).await.unwrap();
+    (0..SERVERS).try_for_each(|server| s3.lose_disk(server)).unwrap();
+    s3.restart(&[0, 1, 2]).unwrap();
+    store.save("other", "checkpoint 2\n".repeat(10_000).into()).await.unwrap();
+    let (name, impatient) = (format!("heads/{digest}"), Store::open_each_server(&s3.config("bank")).unwrap());
+    let error = impatient[0].load("heads", digest).await.unwrap_err();
+    assert!(!error.is_lost() && error.to_string().contains(&name), "{error}");
+    store.delete(&name).await.unwrap();
+    assert!(store.load("heads", digest).await.unwrap_err().is_lost());
+    store.save("heads", object).await.unwrap();
+    store.load("heads", digest).await.unwrap();
 }
 
 #[tokio::test]

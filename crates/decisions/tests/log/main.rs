@@ -1,5 +1,6 @@
 //! The log from `record` to a search, with crashes, and with harm done to the disk and the store.
 
+mod joining;
 mod mirrors;
 
 use std::{
@@ -311,6 +312,72 @@ async fn a_stream_that_left_no_file_is_missed_by_the_index_or_by_a_witness() {
     decisions::index::add(&site.store, &[stream].into()).await.unwrap();
     stop(next).await;
     assert_eq!(site.logged().await, (vec![2, 3], vec![(0, None, Loss::Unclosed)]));
+}
+
+#[tokio::test]
+async fn a_stream_that_begins_during_a_check_is_judged_by_what_the_witness_then_says() {
+    let site = Site::with_one_segment();
+    let log = site.start(&[0..1, 1..2]).await;
+    let stream = stream_of(&log);
+    decisions::index::add(&site.store, &[stream.clone()].into()).await.unwrap();
+    let gaps = async |later: Witnessed| {
+        let coverage = Search::default().check_live(&site.store, async || Ok(later)).await.unwrap();
+        Vec::from_iter(coverage.gaps.iter().map(|gap| gap.loss))
+    };
+    let ended = Witnessed { begun: [stream.clone()].into(), ..Witnessed::default() };
+    let open = |due| Witnessed { open: [(stream.clone(), due)].into(), ..ended.clone() };
+    assert_eq!(gaps(open(0)).await, []);
+    assert_eq!(gaps(open(2)).await, [Loss::Missing]);
+    assert_eq!(gaps(ended.clone()).await, [Loss::Unclosed]);
+    assert_eq!(gaps(Witnessed::default()).await, [Loss::Unclosed]);
+}
+
+/// L8, in the README's known issues.
+#[tokio::test]
+#[should_panic(expected = "the forgery does not show")]
+async fn a_stream_that_is_rewritten_with_its_closing_record_is_a_gap() {
+    let site = Site::new();
+    let log = site.start(&[0..2, 2..4]).await;
+    let stream = stream_of(&log);
+    stop(log).await;
+    let last = site.files("store", ".parquet").pop().unwrap();
+    let closing = site.files("store", "_closed").remove(0);
+    let (old, new) = forge(&last, b"parquet-rs", b"Parquet-rs");
+    forge(&closing, old.as_bytes(), new.as_bytes());
+    let witnessed = Witnessed { logged: [(stream, 4)].into(), ..Witnessed::default() };
+    assert_ne!(
+        site.search(Search { witnessed, ..Search::default() }).await.1,
+        [],
+        "the forgery does not show"
+    );
+}
+
+/// L8 too, where the forger needs no more than one file.
+#[tokio::test]
+#[should_panic(expected = "the forgery does not show")]
+async fn a_file_that_is_rewritten_before_a_chain_that_was_begun_again_is_a_gap() {
+    let site = Site::new();
+    crash(site.start(&[0..2, 2..4]).await).await;
+    let first = site.files("disk", ".msgpack").remove(0);
+    fs::rename(&first, site.path("aside")).unwrap();
+    site.recover().await;
+    fs::rename(site.path("aside"), &first).unwrap();
+    site.recover().await;
+    fs::remove_dir_all(site.path("disk")).unwrap();
+    assert_eq!(site.logged().await, whole(0..4));
+    forge(&site.files("store", ".parquet")[0], b"parquet-rs", b"Parquet-rs");
+    assert_ne!(site.logged().await.1, [], "the forgery does not show");
+}
+
+/// Changes a file and renames it to match. Returns its old digest and its new one.
+fn forge(file: &Path, from: &[u8], to: &[u8]) -> (String, String) {
+    let mut bytes = fs::read(file).unwrap();
+    let (old, at) = (Digest::of(&bytes).to_string(), bytes.windows(from.len()).position(|it| it == from));
+    bytes[at.unwrap()..][..to.len()].copy_from_slice(to);
+    let new = Digest::of(&bytes).to_string();
+    fs::remove_file(file).unwrap();
+    fs::write(file.to_str().unwrap().replace(&old, &new), bytes).unwrap();
+    (old, new)
 }
 
 #[tokio::test]

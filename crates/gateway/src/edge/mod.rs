@@ -150,7 +150,7 @@ impl Edge {
         let permit = self.admission.admit(account.number, weight(&applications)).await;
         let scorer = match permit {
             Err(refusal) => Err(refusal),
-            Ok(_) if pay_for(&applications, account).is_err() => {
+            Ok(_) if pay_for(&applications, account, self.log.waiting()).is_err() => {
                 visit.note_applications(0);
                 Err(Refusal::Overload)
             }
@@ -201,12 +201,12 @@ impl Edge {
 }
 
 /// The log's bytes are charged once they are known, so here it is enough that they are not in debt.
-fn pay_for(applications: &[Application], account: &Account) -> Result<(), Exceeded> {
+fn pay_for(applications: &[Application], account: &Account, waiting: i64) -> Result<(), Exceeded> {
     account.spend(Resource::LogBytes, 0)?;
     if applications.iter().any(|application| application.receipt) {
         account.spend(Resource::Receipts, 1)?;
     }
-    account.spend(Resource::Applications, applications.len())
+    account.spend_applications(applications.len(), waiting)
 }
 
 fn judge(applications: Vec<Application>, scorer: Result<Scorer, Refusal>) -> Vec<Answer> {

@@ -32,6 +32,12 @@ impl Dossier {
             @if self.damaged_sheets > 0 {
                 p.warning { "The figures are too low, as " (self.damaged_sheets) " files of them are damaged." }
             }
+            @if self.uncounted_answers > 0 {
+                p.warning {
+                    "The figures leave out at least " (self.uncounted_answers) " answers that the decision log has. "
+                    "A gateway stores its counts every two seconds, and loses those that it has not stored when it restarts."
+                }
+            }
             (self.summary())
             (self.trends()?)
             (self.vetoes())
@@ -197,13 +203,29 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_page_says_how_many_logged_answers_it_has_not_counted() {
+        let page = |logged| {
+            let days = [(crate::day_of(0), Sheet { answers: 100, ..Sheet::default() })].into();
+            Dossier::new(&["telecom".into()], (days, 0), logged, None).page().unwrap()
+        };
+        assert!(page(340).contains("leave out at least 240 answers"));
+        assert!(!page(100).contains("leave out") && !page(90).contains("leave out"));
+    }
+
+    #[test]
     fn an_answer_with_two_alerts_counts_once() {
         let shown = |marks: &[(&str, u64)]| {
             let mut total = Sheet { answers: 100, ..Sheet::default() };
             total.of("telecom").marks = marks.iter().map(|&(mark, count)| (mark.into(), count)).collect();
-            Dossier { total, days: Default::default(), damaged_sheets: 0, valuations: None }
-                .summary()
-                .into_string()
+            Dossier {
+                total,
+                days: Default::default(),
+                damaged_sheets: 0,
+                uncounted_answers: 0,
+                valuations: None,
+            }
+            .summary()
+            .into_string()
         };
         assert!(shown(&[("alerted", 71), ("replay", 70), ("anomaly", 69)]).contains("<td>71.00%"));
         assert!(shown(&[("replay", 70), ("anomaly", 69)]).contains("<td>70.00%"));

@@ -57,7 +57,7 @@ impl Decisions {
             )?,
             false => witnessed(&self.cluster).await,
         };
-        let Self { day, since, customer, application_id, check, out, .. } = self;
+        let Self { cluster, day, since, customer, application_id, check, out } = self;
         let search = Search { day, since, customer, application_id, token: None, witnessed };
         let coverage = match out {
             Some(out) => {
@@ -66,7 +66,7 @@ impl Decisions {
                 eprintln!("wrote {rows} decisions to {}", out.display());
                 coverage
             }
-            None if check => search.check(&store).await?,
+            None if check => search.check_live(&store, async || wait_for_the_store(&cluster).await).await?,
             None => search.print(&store, io::stdout()).await?,
         };
         coverage.gaps.iter().for_each(|gap| eprintln!("warning: {gap}"));

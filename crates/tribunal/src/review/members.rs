@@ -1,8 +1,9 @@
 //! `tribunal review members`: the evidence for a decision to expel one.
 
-use std::path::PathBuf;
+use std::{iter, path::PathBuf};
 
 use clap::Args;
+use decisions::Day;
 use report::Dossier;
 
 use crate::common::Reporting;
@@ -25,10 +26,19 @@ pub struct Members {
 impl Members {
     pub async fn run(self) -> anyhow::Result<()> {
         let (operator, store) = (self.target.cluster.operator()?, self.target.cluster.store()?);
+        // The log is counted first, so that answers which come meanwhile do not seem to have been left out.
+        let (today, mut logged) = (report::day_of(control::clock::unix_ms()), 0_u64);
+        for day in iter::successors(Some(today), Day::pred_opt).take(self.days.into()) {
+            logged = logged.saturating_add(decisions::count(&store, day).await?);
+        }
         let sheets = control::conduct::read(&store, self.days.into()).await?;
         let reports = if self.shareable { None } else { Some(operator.reports().all().await?) };
-        let dossier =
-            Dossier::new(&operator.charter.names(operator.charter.everyone()), sheets, reports.as_deref());
+        let dossier = Dossier::new(
+            &operator.charter.names(operator.charter.everyone()),
+            sheets,
+            logged,
+            reports.as_deref(),
+        );
         let title = if self.shareable { "The page for the members" } else { "The page for the bank alone" };
         self.target.print_with_page(&dossier, (self.out, "members.html"), || dossier.page(), title)
     }

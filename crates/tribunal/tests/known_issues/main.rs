@@ -42,7 +42,6 @@ macro_rules! expected_to_fail {
 expected_to_fail! {
     u10_retry_after_a_repair_without_journals_undoes_a_later_update,
     v9_hung_reader_is_never_replaced_by_its_standby,
-    s3_decision_log_fills_the_stores_etcd,
     u15_two_updates_stop_all_scoring_without_a_coordinator,
     n11_reasons_cite_an_erased_row_that_was_not_scored,
     d15_reasons_cite_a_value_that_was_never_scored,
