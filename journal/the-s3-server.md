@@ -54,7 +54,8 @@ No S3 client can call a request back, so we checked what it could harm.
 | the bank's copies of the ledger, and members' notes of label draws | The newest wins. | **Mended.** If all that was listed was swept before it was read, there seemed to be no copy. A loss now leads to a new listing. |
 | heads of the hash chain | The highest wins. | Only names are read, from one flat listing. |
 | checkpoints, tables and sealed files | It takes space until the next sweep, which covers every ended run. | They are loaded by digest, and never found by listing. |
-| the decision log | Nothing is deleted from it. | A file that is missed shows as a gap, never as a whole log. |
+| the log of updates, and the overlay | It is below a mark or a newer pack, and the next tidying takes it. [One reader was mended](bugs/V27-a-late-put-in-the-overlay.md). | A miss is followed by another look. |
+| the decision log | A small file is also in a [joined one](bugs/S3-small-files-filled-the-etcd.md), so it is read once, and deleted again. | A file that is missed shows as a gap, never as a whole log. |
 
 One demand on the store remains: it must list an object once it has acknowledged it, as Amazon's does. `doctor` now tests that. The conformance test keeps its
 assertions, and sends an object of another name through the election first.

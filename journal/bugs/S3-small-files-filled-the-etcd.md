@@ -34,8 +34,9 @@ The recipe now sets a quota of 8 GiB, and says how to compact, defragment and di
 | models, baselines, reports and sheets of conduct | some tens for each version, and one a day for each node | None, but that is about a million in 50 years. |
 
 **Tests.** `decisions/tests/log/joining.rs`. Its first test runs a real mirror, and fails without the joiner. The others cover the rows of the first table.
+On a real cluster's store, `decisions`, `--check`, `explain`, pandas and DuckDB all read the joined files rightly, and restarted gateways sent no joined file again.
 `s3_takes_writes_again_after_the_documented_cure_for_a_full_etcd` fills a real etcd through SeaweedFS, and runs the document's commands.
 
-**Cost.** Mirrors read each decision from the store twice and write it once more, and hold about 100 MB while they do. A joined file is about a quarter larger than its files if they are tiny.
+**Cost.** Mirrors read each decision from the store twice and write it once more, and hold about 100 MB while they do. A joined file is about a fifth larger than its files if they are tiny.
 Those who read the files directly see a decision twice for ten minutes, so the documented commands now drop repeats. `--check` does not read a joined file's own footer, so damage there loses nothing and is no gap,
 but stops a direct reader. The store must serve ranges, and the bank's key must be allowed to delete.

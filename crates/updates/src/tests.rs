@@ -149,6 +149,45 @@ async fn an_embedder_that_slept_through_a_packing_does_not_take_a_freed_name() {
 }
 
 #[tokio::test]
+async fn objects_that_are_put_late_after_their_deletion_change_nothing_that_is_read() {
+    let (member, mut objects) = (Member::new(), BTreeMap::new());
+    let (log, store) = (member.embedder().await, &member.store);
+    let mut remember = async || {
+        for name in store.list("updates").await.unwrap() {
+            objects.insert(name.clone(), store.get(&name).await.unwrap().unwrap());
+        }
+    };
+    for night in 1..=6 {
+        append(&log, member.rows(&format!("night {night}"), &[(0, night), (night, night)])).await;
+        let served = append(&log, erasure(&format!("erasure {night}"), night)).await;
+        remember().await;
+        compact::pack(store, 1).await.unwrap();
+        compact::will_drop_through(store, night).await.unwrap();
+        remember().await;
+        let needs =
+            Needs { version: Version(night), served, contained: 0, is_needless: Box::new(|_, _| false) };
+        compact::sweep(store, needs).await.unwrap();
+        remember().await;
+        compact::expire(store, Version(night)).await.unwrap();
+    }
+    let all = async || {
+        let log = member.embedder().await;
+        let marks = (log.head(), compact::dropped_through(store).await.unwrap());
+        (member.read(&log).await, erased(store).await.unwrap(), marks)
+    };
+    let (before, names) = (all().await, store.list("updates").await.unwrap());
+    for (name, bytes) in objects {
+        store.put(&name, bytes).await.unwrap();
+        assert_eq!(all().await, before, "{name}");
+    }
+    compact::tidy(store).await.unwrap();
+    compact::expire(store, Version(6)).await.unwrap();
+    let mut left = store.list("updates").await.unwrap();
+    left.retain(|name| !name.starts_with(shelf::DROPPED) || names.contains(name));
+    assert_eq!(left, names, "no erased row stays");
+}
+
+#[tokio::test]
 async fn a_log_that_has_lost_entries_gives_none_of_their_positions_again() {
     let member = Member::new();
     let log = member.embedder().await;

@@ -88,3 +88,32 @@ async fn packing_changes_nothing_that_is_read_and_entries_go_with_their_version(
     assert!(shelf.packs().await.unwrap().is_empty());
     assert_eq!(store.list("overlay/entries").await.unwrap().len(), 1);
 }
+
+#[tokio::test]
+async fn objects_that_are_put_late_after_their_deletion_change_nothing_that_is_read() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
+    let (shelf, mut head, mut objects) = (Shelf(store.clone()), Head::default(), Vec::new());
+    extend(&shelf, &mut head, 149, &[(1, 1), (2, 100)]).await;
+    let early = head.clone();
+    for (through, firsts) in [(300, &[(1, 1), (2, 100)][..]), (600, &[(2, 100)])] {
+        extend(&shelf, &mut head, through, firsts).await;
+        for _ in 0..2 {
+            for name in store.list("overlay").await.unwrap() {
+                objects.push((store.get(&name).await.unwrap().unwrap(), name));
+            }
+            shelf.tidy(&head).await.unwrap();
+        }
+    }
+    let (tidy, cited) = (store.list("overlay").await.unwrap(), shelf.find(Revision(150)).await.unwrap().head);
+    // This one is a rival of the true entry, from a coordinator that has slept.
+    assert!(!shelf.write(&after(&early, &[])).await.unwrap());
+    for (bytes, name) in objects {
+        store.put_if_absent(&name, bytes).await.unwrap();
+    }
+    assert_eq!(shelf.find(Revision(150)).await.unwrap().head, cited);
+    assert_eq!(shelf.newest().await.unwrap(), head);
+    assert_eq!(read(&mut Reader::new(&store, base(2)), &head).await.unwrap(), Vec::from_iter(100..=600));
+    shelf.tidy(&head).await.unwrap();
+    assert_eq!(store.list("overlay").await.unwrap(), tidy);
+}
