@@ -41,7 +41,6 @@ macro_rules! expected_to_fail {
 
 expected_to_fail! {
     v9_hung_reader_is_never_replaced_by_its_standby,
-    s3_decision_log_fills_the_stores_etcd,
     n11_reasons_cite_an_erased_row_that_was_not_scored,
     d15_reasons_cite_a_value_that_was_never_scored,
     #[ignore = "its outcome is statistical"]

@@ -172,7 +172,8 @@ impl Rivals {
             // The other entries stand in their order, but retries may come in any.
             let other = all.iter().filter(|it| !is_retry(it)).max_by_key(|it| it.0);
             let newest = all.iter().filter(is_retry).chain(other).max_by_key(|it| it.1.accepted());
-            if let Some(&(position, _)) = newest.filter(|it| it.1.accepted() > retried) {
+            let follows = |(_, rank): &&(u64, Rank)| matches!(rank, Rank::InOrder((_, at)) if *at > retried.1);
+            if let Some(&(position, _)) = newest.filter(|it| it.1.accepted() > retried).or(other.filter(follows)) {
                 undone.entry(position).or_default().insert(key);
             }
         }
@@ -187,7 +188,7 @@ impl Rivals {
 impl Rank {
     fn accepted(self) -> (u64, u64) {
         match self {
-            Self::At(accepted) | Self::Retry(accepted) => accepted,
+            Self::InOrder(accepted) | Self::At(accepted) | Self::Retry(accepted) => accepted,
             Self::Newest | Self::BelowErasures => (u64::MAX, u64::MAX),
         }
     }
