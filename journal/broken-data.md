@@ -53,7 +53,7 @@ Taiwan also has six real months of each customer's account. Taking a month for a
 The member that held only the amount paid was halted in four of its five months, and the others never warned. So a table of one or two columns now halts only below a correlation of a quarter, and those four are warnings.
 
 Our first rule halted whenever three quarters of the columns had lost their correlation. The audit's world draws 40 of each member's 43 columns afresh every night, and would have halted on all of them.
-So one steady column now turns the halt into a warning. The price is that a file that is sorted by region, and shifted by one row, only warns. A member whose every column is fresh each night must still accept each run.
+So one steady column now turns the halt into a warning. A file that is sorted by region, and shifted by one row, gets past that rule, and is caught by [another](bugs/D26-rows-that-pass-to-other-customers.md). A member whose every column is fresh each night must still accept each run.
 
 ## The roster must not steer the checks
 

@@ -20,7 +20,10 @@ Members can see the verdict, so it is reached by the sparse vector technique.
 A small book cannot clear that margin. By arithmetic, at ε = 1 with one default in ten, a draw that has lost all meaning is noticed from about 40,000 labelled customers. Some such limit is forced:
 a verdict that keeps to 0.05 ε can become at most e^(0.05 × d) times likelier when d labels change. So a draw is also stale whenever its exact agreement is below a third, with the same allowance for the coins.
 
-**What remains.** Between a third and two thirds, a small book's run warns and goes on. Its towers still learn the right thing, from a weaker signal. And under about 3,000 labelled customers the coins themselves can hide a draw that means nothing.
+**What remains.** Between a third and two thirds, a small book's run warns and goes on. Its towers still learn the right thing, from a weaker signal. And under about 2,000 labelled customers the coins themselves can hide a draw that means nothing.
+That was 3,000 while every level had the allowance of the level of two thirds. A lower level is further from a fresh draw, so Hoeffding's bound gives the same certainty with a half of that allowance at a third, and a quarter at minus a third
+(`a_plain_level_allows_the_coins_only_what_they_could_take_from_a_fresh_draw`). What is left is the coins' own doing, and `a_draw_that_means_nothing_is_stale_in_a_book_of_a_few_hundred` shows it as an expected failure.
+Only a stored copy of the true labels at the time of the draw could close it, and that would outlive erasures.
 
 A ledger that is put back to before the verdict forgets it, and reaches it again. That second yes costs another 0.04 ε, which `status` does not count.
 

@@ -7,14 +7,16 @@
 
 **Fix.** A stale draw halts `train` and `export labels`, and the halt names `repair redraw-labels`. `--accept-data-change` does not pass it.
 
-Before a run asks whether the draw is stale, it asks whether its agreement is below −0.1. Both questions share D1's one paid yes, so this costs no more ε. On a yes, the record notes the digest of the served towers, and no refit may use them.
+Before a run asks whether the draw is stale, it asks whether its agreement is below −0.1. Both questions share D1's one paid yes, so this costs no more ε. On a yes, the record notes the digests of the towers of every kept version, and no refit may use them.
 The note names the towers and not the draw, because a new draw, a refresh or a rollback leaves them as they are. It is dropped if a training arrives at the very same towers, which shows that it was the newer labels that were wrong.
 With label privacy off, the same check is exact, and the cure is just `train`.
 
 An exact agreement below minus a third counts as a yes too. That is asked in every run, even once the draw is stale, so it also covers a later reversal, and a rollback to other towers from the same draw.
 
-**What remains.** By arithmetic, at ε = 1 with one default in ten, the coins can hide a swap among fewer than about 1,000 labelled customers.
-Once a new draw has replaced the swapped one, nothing stops a refit after a rollback to still older towers that learned from it.
+**What remains.** By arithmetic, at ε = 1 with one default in ten, the coins can hide a swap among fewer than about 500 labelled customers.
+
+The note at first named only the served towers. Once a new draw had replaced the swapped one, a rollback to still older towers that had learned from it let a refit through.
+`no_rollback_brings_back_towers_that_learned_from_swapped_labels_for_a_refit` shows that. The record does not say which draw taught which towers, so sound ones that were kept at the time are barred from a refit too.
 
 **Tests.** `training::stale_labels::corrected_labels_halt_every_run_that_would_learn_from_the_swapped_ones`, and `with_privacy_off_corrected_labels_need_only_new_towers`.
 

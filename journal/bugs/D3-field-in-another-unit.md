@@ -11,6 +11,7 @@ or if over a third must have crossed some one value, unless the bank's change is
 A `train` halts as a refit does. A plain `refresh` keeps the heads, so it does not halt, and it hands on the served profile. Otherwise it would make the wrong unit the one that the next refit is held to.
 
 **What remains.** The first version to have a field has nothing to be compared with. A unit that changes only for new loans draws a warning once a tenth of the values have moved since the last training, and halts at a third. A slower change is not noticed, as in any other column.
+No rule can notice it and pass honest data, since a book whose new loans really are larger gives the very same files. It is among the README's limits.
 
 **Tests.** `broken_data::an_application_field_in_another_unit_stops_every_run_that_would_fit_heads_to_it`, and the test in `data/src/loan_terms.rs`.
 

@@ -8,12 +8,15 @@ A stray quote in the header put a row's cells into a column's name, and so into 
 **Fix.** A small reader follows the quotes on their way to that crate (`data/src/source/csv.rs`). A quoted cell that spans lines must end at its closing quote, or the file is refused with the row's number.
 Cells on one line, such as `"Best" Bakery`, still read. A line break within a column's name is refused too.
 
-If the second stray quote is the last byte of a cell in the same column, the file is valid CSV with one long cell. That cell is refused if it has three lines or more, at least eight delimiters, and on every line just as many as rows would have left there.
+If the second stray quote is the last byte of a cell in the same column, the file is valid CSV with one long cell. That cell is refused if, with its quotes taken for stray, its lines would make whole rows.
+The first version of this rule asked for three lines and eight delimiters, to spare addresses, and so missed two neighbouring rows, a blank line between them, and lines that end in a carriage return alone.
+An address is now spared only if this row's ID is a number, and one of those rows would have words for its ID.
 
-**What remains.** That last rule misses two neighbouring rows, and rows that have quoted delimiters of their own, since a sound address can look the same.
+**What remains.** A file that mixes IDs of digits with IDs of words can still lose a row in this way.
 
-**Test.** `misreadings::two_stray_quotes_do_not_swallow_the_rows_between_them`, in `data`.
+**Tests.** `misreadings::two_stray_quotes_do_not_swallow_the_rows_between_them` and `two_stray_quotes_on_neighbouring_rows_do_not_make_one_row_of_them`, in `data`.
 
 **Attacked.** An independent review read the reader of quotes, at the edges of reads and after a byte order mark, and reran its test. It found nothing new.
 
 **Cost.** CSV that has quotes is passed over once more, which was not timed. A header whose names are wrapped over two lines must be renamed.
+A narrow table whose IDs are not numbers can be refused for a sound address of several lines. The error says to join the lines, or to use Parquet.

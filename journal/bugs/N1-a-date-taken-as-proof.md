@@ -12,12 +12,17 @@ latest update since the last signed table. Otherwise the run halts and names the
 - `data::Comparison` compares parsed values in the columns that the update and the table share. Numbers below 2^24 are compared as `f32`, so that a CSV update equals its row in a Parquet table.
 - An absent row counts as nulls, except at the bank. A bank's row makes a customer even if it has no value, so there an absent row always differs.
 - There is no proof across an open loss, whose rows cannot be compared.
-- Three things remain the member's word, and draw a warning: a changed table that repeats its position and differs from later updates, an earlier table that is put back under a later position, and a table that no run has read whose date has fallen.
+- Two things remain the member's word, and draw a warning: a changed table that repeats its position and differs from later updates, and an earlier table that is put back under a later position.
+- A table that no run has read, and whose date has fallen, halts the run unless it was compared with every update. That was a warning at first, and an older export then lost the updates that its predecessor had contained.
+  A date can so cause a halt, but never gives a position. The test is `a_table_that_is_dated_earlier_than_the_last_must_state_its_position`, which replaces the one that expected the warning.
 - A time is refused by the run and not by the parser, since the intake reads the same description, and updates must go on.
 
 The first comparison began its walk at the last table's position. That failed when the position lay within one group of submissions, so it now walks from the start.
 
 Deciding for each customer would be unsound. A row that has not changed since an update may have missed it, or have gone back.
+
+**What no fix removes.** Suppose that an update set a debt to 7, a table then contained it, and tonight's table says 1 and has a fresh date. The debt may have been paid down to 1, or this may be a copy of an export from before the update.
+The bytes, the date and the log are the same in both cases, and the right answers differ. To halt on both would halt every night on which a customer who was once updated has changed. For the same reason nothing can contradict a stated position.
 
 **Tests.** `intake::nights::no_date_decides_which_updates_a_table_contains`, and the rules one by one in `updates`' `tests::positions`. Those replace
 `files_contain_the_entries_that_were_accepted_before_they_were_written`, which pinned the old rule. The story in `intake::stories` now expects the halt, and states the position that the date used to give.

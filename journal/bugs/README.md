@@ -9,12 +9,11 @@ These gaps remain behind a fix. Most were only read from the code, and none has 
 
 | bug | what is left |
 |---|---|
-| N1 | An older export that no run has read passes for a newer one, with a warning only if its date has fallen. A position that is stated wrongly is believed. |
 | N4 | If a table states a position beyond an open loss, and a journal comes back after the ingest, an added customer gets the log's older row until the next run. |
 | N8 | Two of the bank's embedders that take huge submissions at the same moment can together pass the limit. The bank's updates then wait for a `refresh`. |
-| D1, D2 | With under about 3,000 labels, the coins can hide a stale draw, and under about 1,000 a swap. After a new draw, a rollback to towers that learned from swapped labels lets a refit through. A restored ledger repeats a verdict, for 0.04 ε that is not counted. |
-| D3, D14 | A unit that changes very slowly, or behind a grader, is not noticed. |
-| D5 | Two stray quotes on neighbouring rows can still make valid CSV. |
+| D1, D2 | A restored ledger repeats a verdict, for 0.04 ε that is not counted. |
+| D14 | Behind a grader, a new unit is noticed only if it moves a third of a column to the ends of its range. |
+| D5 | Two stray quotes can still make valid CSV if the first row has a number for its ID, and a row that they swallow has words. |
 | L1 | Whoever can write to the store can forge the one file before a chain that was begun again, if no other copy of the next file names it. |
 | L2 | A backup that is older than what gateways and mirrors keep loses the decisions in between. |
 | L3 | A stream that begins while `--check` runs can show as `unclosed` in that one run. |

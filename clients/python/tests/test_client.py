@@ -205,3 +205,11 @@ def test_a_field_that_the_charter_lacks_is_rejected(cluster):
         with pytest.raises(TypeError, match="amount"):
             client.score(customers[0], application={"amount": "12000"})
         assert client.score(customers[0], application={}).application == {}
+
+
+def test_a_thousand_long_applications_are_split_to_fit_a_gateway(cluster):
+    # JSON spells each of these letters with six bytes.
+    ids = [f"{'é' * 120}{number}" for number in range(1000)]
+    with patient(cluster) as client:
+        answers = client.score_many([UNKNOWN] * len(ids), application_ids=ids)
+    assert [answer.application_id for answer in answers] == ids

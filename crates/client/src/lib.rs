@@ -44,6 +44,8 @@ pub use pool::Reply;
 pub const SCORE_PATH: &str = "/v1/score";
 const BATCH_PATH: &str = "/v1/score/batch";
 const BATCH_CUSTOMERS: usize = 1_000;
+/// The largest body that a gateway takes.
+const BATCH_BYTES: usize = 512 << 10;
 /// How long [`Client::post`] waits for a reply, and [`Client::connect`] for its connections.
 const DIRECT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -154,7 +156,7 @@ impl Client {
         answer.filter(|answer| answer.get("status").is_some()).ok_or_else(|| Error::not_an_answer(&reply))
     }
 
-    /// One answer for each customer, in order. Each thousand customers are one call, with its own deadline.
+    /// One answer for each customer, in order. Each thousand customers, or as many as fit, are one call with its own deadline.
     pub async fn score_all(&self, customers: &[CustomerId], explain: bool) -> Result<Vec<Answer>, Error> {
         self.in_batches(customers, |some| json!({"customer_ids": some, "explain": explain})).await
     }
@@ -166,8 +168,14 @@ impl Client {
 
     async fn in_batches<T>(&self, items: &[T], body: impl Fn(&[T]) -> Value) -> Result<Vec<Answer>, Error> {
         let mut all = Vec::with_capacity(items.len());
-        for some in items.chunks(BATCH_CUSTOMERS) {
+        let mut unsent: Vec<_> = items.chunks(BATCH_CUSTOMERS).rev().collect();
+        while let Some(some) = unsent.pop() {
             let body = body(some).to_string();
+            if body.len() > BATCH_BYTES && some.len() > 1 {
+                let (first, second) = some.split_at(some.len() / 2);
+                unsent.extend([second, first]);
+                continue;
+            }
             let Batch { answers } = parse(self.0.call(BATCH_PATH, body.into(), batch_failed).await)?;
             if answers.len() != some.len() {
                 return Err(Error::WrongCount { asked: some.len(), answered: answers.len() });

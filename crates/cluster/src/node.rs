@@ -153,6 +153,7 @@ impl Node {
             tls: None,
             max_connections: MAX_METRICS_CONNECTIONS,
             runtimes: vec![Handle::current()],
+            runtime_for_floods: None,
         };
         // A node that is stopping must still be able to say so.
         listener.serve(routes.with_state(self), CancellationToken::new()).await;

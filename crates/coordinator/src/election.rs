@@ -128,6 +128,10 @@ async fn lead(hub: &Arc<Hub>, seat: Revision) {
         if leader.record().serving.next.is_some() {
             leader.update(|_| ()).await;
         }
+        // Otherwise a record could outlast a whole release, and the next would refuse it.
+        if leader.record().release.as_ref().is_some_and(|release| release != cluster::release::number()) {
+            leader.update(|_| ()).await;
+        }
         let gateways = rollout::Gateways::new(hub.charter());
         let _updates = spawn_duty(&leader.deposed, overlay::lead(leader.clone()));
         tokio::join!(

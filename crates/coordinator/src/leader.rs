@@ -119,7 +119,8 @@ impl Leader {
         wanted: impl Fn() -> bool,
         change: impl FnOnce(&mut Record),
     ) -> Option<Record> {
-        let unchanged = Record { sequence: written.0.sequence + 1, ..written.0.clone() };
+        let release = Some(cluster::release::number().into());
+        let unchanged = Record { sequence: written.0.sequence + 1, release, ..written.0.clone() };
         let mut changed = unchanged.clone();
         change(&mut changed);
         *written = loop {

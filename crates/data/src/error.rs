@@ -114,7 +114,7 @@ pub enum Problem {
     Endless { row: u64 },
     #[error(
         "row {row} has a stray quote, which would take later rows into one of its cells; remove it, or quote that \
-         cell and double the quotes within it"
+         cell and double the quotes within it. If the cell is meant to have several lines, join them, or use Parquet"
     )]
     StrayQuote { row: u64 },
     #[error(

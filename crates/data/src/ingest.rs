@@ -10,8 +10,8 @@ use charter::CustomerKey;
 use rayon::prelude::*;
 
 use crate::{
-    DataError, Doubt, MISSING, Preprocessing, Problem, Profile, Roster, SHARD_ROWS, Source, profile::Counts,
-    source::ROWS_PER_TASK, spill::Spill, table::SHARD,
+    DataError, Doubt, MISSING, Preprocessing, Problem, Profile, Roster, SHARD_ROWS, Source,
+    preprocessing::Search, profile::Counts, source::ROWS_PER_TASK, spill::Spill, table::SHARD,
 };
 
 /// Rows transposed at a time: a few cache lines of each column.
@@ -53,6 +53,29 @@ impl SortedFile {
         };
         spill.sort().map_err(|rows| source.error(twice(rows)))?;
         Ok(Self { spill, profile: Profile::of(preprocessing, &counts), doubts })
+    }
+
+    /// Looks for an earlier file's rows under other customers' IDs, and leaves the answer for
+    /// [`Profile::changes_since`], whose `bins` these are.
+    pub fn seek_former_rows(
+        &mut self,
+        earlier: &Profile,
+        bins: [&Preprocessing; 2],
+        cancelled: &AtomicBool,
+    ) -> Result<(), DataError> {
+        let search = Search::new((&earlier.cohort, bins[0]), (&self.profile.cohort, bins[1]));
+        let (Some(mut search), width, mut cells) = (search, self.spill.columns, Vec::new()) else {
+            return Ok(());
+        };
+        for part in &self.spill.parts {
+            carry_on(cancelled)?;
+            part.read(&mut cells).map_err(DataError::disk(&self.spill.scratch))?;
+            let rows =
+                part.entries.iter().map(|it| (it.key.prefix(), &cells[it.slot as usize * width..][..width]));
+            search.add(&rows.collect::<Vec<_>>());
+        }
+        self.profile.has_others_rows = search.rows_have_passed_to_others();
+        Ok(())
     }
 
     /// The cells of those of these customers whom the file has.

@@ -50,3 +50,5 @@ pub const SHARD_ROWS: usize = 65_536;
 pub const HISTORY: &str = "history";
 pub const ID_COLUMN: &str = "customer_id";
 pub const LABEL_COLUMN: &str = "default";
+/// The only column of a graded table, beside the IDs.
+pub const GRADE_COLUMN: &str = "grade";

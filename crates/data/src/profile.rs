@@ -20,7 +20,10 @@ pub struct Profile {
     /// It changes when any cell does, and not with the order of the rows.
     checksum: u64,
     columns: Vec<ColumnProfile>,
-    cohort: Cohort,
+    pub(crate) cohort: Cohort,
+    /// What [`crate::SortedFile::seek_former_rows`] found, since that takes the whole file.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) has_others_rows: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +55,8 @@ pub enum Change {
     Shifted(String, Fall),
     #[error("most customers' rows no longer resemble their last ones, as when IDs are shuffled")]
     Shuffled(Fall),
+    #[error("some customers have others' former rows, as when part of a file is shuffled or shifted")]
+    OthersRows,
 }
 
 /// A count that is lower than chance explains.
@@ -90,7 +95,7 @@ impl Change {
             | Self::NewCategories(_, fall)
             | Self::Shifted(_, fall)
             | Self::Shuffled(fall) => *fall == Fall::Collapse,
-            Self::ColumnGone(_) | Self::OtherKind { .. } => true,
+            Self::ColumnGone(_) | Self::OtherKind { .. } | Self::OthersRows => true,
             Self::Constant(_) => false,
         }
     }
@@ -114,6 +119,7 @@ impl Profile {
             checksum: counts.checksum,
             columns,
             cohort: counts.cohort.clone(),
+            has_others_rows: false,
         }
     }
 
@@ -145,6 +151,9 @@ impl Profile {
                 Change::Shifted(column, _) if refitted => Change::Shifted(column, Fall::Notable),
                 change => change,
             });
+        }
+        if self.has_others_rows && !changes.contains(&Change::Shuffled(Fall::Collapse)) {
+            changes.push(Change::OthersRows);
         }
         changes.sort_by_key(|change| !change.is_breaking());
         changes

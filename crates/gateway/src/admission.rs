@@ -221,6 +221,16 @@ mod tests {
         assert_eq!(order(vec![waiting]), [0]);
     }
 
+    /// G10. A thread works through all of these before it comes back to the other token's one application.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "beside another")]
+    async fn a_flood_takes_no_more_than_its_even_share_beside_a_token_that_asks_little() {
+        let admission = Admission::new(DEADLINE);
+        let _honest = admission.admit(1, 1).await.unwrap();
+        let flood = fill(&admission).len();
+        assert!(flood <= 500, "one token has {flood} places beside another");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn large_calls_take_turns_and_leave_room_for_single_ones() {
         let admission = Admission::new(DEADLINE);

@@ -4,6 +4,7 @@
 //! |---|---|---|---|
 //! | connections | their number, and each one's streams and head | whoever holds the most loses some | `cluster::net` |
 //! | strangers | the requests under way on a connection with no token | it is closed | `cluster::net` |
+//! | floods | one address's connections that show no token | they get a thread of their own | `cluster::net` |
 //! | the socket | one token's bytes that belong to no request | they are read slowly | `cluster::net` |
 //! | the body | its size, its memory, and the time that it takes to come | 413, 429 or 503 | `edge::body` |
 //! | workers | the cores that one token's large calls take | the call waits | `quota` |

@@ -61,7 +61,7 @@ pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grade
     let unplaced = Bands::around([].into_iter(), BAND_WIDTH);
     let mut grader =
         Grader { preprocessing, tower: lesson.tower.clone(), bands: unplaced, fullness: <_>::default() };
-    grader.fullness.add(&cells, grader.width());
+    grader.fullness.add(&cells, &grader.preprocessing);
     let scores = grader.scores(&cells);
     grader.bands = Bands::around(scores.iter().flatten().copied(), BAND_WIDTH);
     let limit = settings.max_exposure.unwrap_or(1.0);

@@ -2,7 +2,7 @@ use std::{io::Write, sync::Arc};
 
 use anyhow::{Context, Result, bail};
 use arrow_array::{ArrayRef, Int8Array, RecordBatch};
-use data::{Binned, DataError, Fall, ID_COLUMN, MISSING, Preprocessing, Source, has_record};
+use data::{Binned, DataError, Fall, GRADE_COLUMN, ID_COLUMN, MISSING, Preprocessing, Source, has_record};
 use model::LoneTower;
 use parquet::{arrow::ArrowWriter, basic::Compression, file::properties::WriterProperties};
 use serde::{Deserialize, Serialize};
@@ -28,28 +28,36 @@ pub struct Grader {
 pub(crate) struct Fullness {
     records: u64,
     values: Vec<u64>,
+    /// The values of a measurement that are in neither of its outermost bins, where the tower cannot tell them apart.
+    #[serde(default)]
+    in_range: Vec<u64>,
 }
 
 impl Fullness {
-    pub fn add(&mut self, cells: &[u8], width: usize) {
-        self.values.resize(width, 0);
-        for row in cells.chunks(width).filter(|row| has_record(row)) {
+    pub fn add(&mut self, cells: &[u8], bins: &Preprocessing) {
+        let outermost = bins.outermost_cells();
+        self.values.resize(outermost.len(), 0);
+        self.in_range.resize(outermost.len(), 0);
+        for row in cells.chunks(outermost.len()).filter(|row| has_record(row)) {
             self.records += 1;
-            self.values.iter_mut().zip(row).for_each(|(count, &cell)| *count += u64::from(cell != MISSING));
+            for (at, cell) in row.iter().enumerate().filter(|&(_, &cell)| cell != MISSING) {
+                self.values[at] += 1;
+                self.in_range[at] += u64::from(outermost[at].is_some_and(|ends| !ends.contains(cell)));
+            }
         }
     }
 
-    /// The first column that has lost over a third of its values.
-    fn collapse_since(&self, earlier: &Self) -> Option<usize> {
-        let has_collapsed = |(&before, &now)| {
-            Fall::of_part((before, earlier.records), (now, self.records)) == Some(Fall::Collapse)
+    /// The first column that has lost over a third of its values, with what has become of them.
+    fn collapse_since(&self, earlier: &Self) -> Option<(usize, &'static str)> {
+        let first = |before: &[u64], now: &[u64]| {
+            before.iter().zip(now).position(|(&before, &now)| {
+                Fall::of_part((before, earlier.records), (now, self.records)) == Some(Fall::Collapse)
+            })
         };
-        earlier
-            .values
-            .iter()
-            .zip(&self.values)
-            .position(has_collapsed)
-            .filter(|_| self.records >= MIN_CHECKED_ROWS)
+        let beyond = " to the ends of its range, as when a unit changes,";
+        let moved = first(&earlier.in_range, &self.in_range).map(|at| (at, beyond));
+        let lost = first(&earlier.values, &self.values).map(|at| (at, ""));
+        lost.or(moved).filter(|_| self.records >= MIN_CHECKED_ROWS)
     }
 }
 
@@ -120,9 +128,9 @@ impl Grader {
         let (mut out, mut writer, mut rows) = (Some(out), None, 0);
         let mut fullness = Fullness::default();
         let mut write = |binned: Binned| -> Result<()> {
-            fullness.add(&binned.cells, self.width());
+            fullness.add(&binned.cells, &self.preprocessing);
             let grades: ArrayRef = Arc::new(Int8Array::from(self.grades(&binned.cells)));
-            let columns = [(ID_COLUMN, binned.ids(), false), ("grade", grades, true)];
+            let columns = [(ID_COLUMN, binned.ids(), false), (GRADE_COLUMN, grades, true)];
             let batch = RecordBatch::try_from_iter_with_nullable(columns)?;
             // Only the first batch shows whether the IDs are integers.
             if let Some(out) = out.take() {
@@ -133,12 +141,12 @@ impl Grader {
         };
         let emit = |binned| write(binned).map_err(|error| DataError::Emit(std::io::Error::other(error)));
         table.for_each_binned(&self.preprocessing, emit)?;
-        if let Some(column) =
-            fullness.collapse_since(&self.fullness).and_then(|at| self.preprocessing.columns().nth(at))
+        if let Some((at, how)) = fullness.collapse_since(&self.fullness)
+            && let Some(column) = self.preprocessing.columns().nth(at)
         {
             bail!(
-                "column `{column}` has lost more than a third of its values since the grader was fitted; mend the table \
-                 or, if the change is meant, add `--accept-data-change`"
+                "column `{column}` has lost more than a third of its values{how} since the grader was fitted; mend the \
+                 table or, if the change is meant, add `--accept-data-change`"
             );
         }
         writer.map(ArrowWriter::close).transpose()?;

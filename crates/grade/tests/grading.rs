@@ -251,6 +251,21 @@ fn a_column_that_has_lost_its_values_is_refused_unless_the_rows_are_few_or_it_is
 }
 
 #[test]
+fn a_column_in_another_unit_is_refused_but_one_that_has_crept_is_not() {
+    let member = Member::new();
+    let (grader, _) = member.fit(|it| it.defaults, PLAIN);
+    let grader = Grader::from_json(&grader.to_json().unwrap()).unwrap();
+    let with_income = |change: fn(f64) -> f64| {
+        let line = |(id, it): (usize, &Person)| format!("{id},{},{},1,west\n", it.late, change(it.income));
+        member.file("changed.csv", "late,income,height,region", member.people.iter().enumerate().map(line))
+    };
+    let error = grader.apply(&with_income(|it| 100.0 * it), Vec::new()).err().expect("it is graded");
+    assert!(error.to_string().contains("`income`") && error.to_string().contains("unit"), "{error}");
+    grader.apply(&with_income(|it| 1.2 * it + 1.0), Vec::new()).unwrap();
+    grader.accepting_change().apply(&with_income(|it| 100.0 * it), Vec::new()).unwrap();
+}
+
+#[test]
 fn bad_input_is_refused_with_its_cause() {
     let member = Member::new();
     let refusal = |table, labels| format!("{:#}", grade::fit(table, &labels, &PLAIN).err().unwrap());

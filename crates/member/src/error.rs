@@ -38,6 +38,8 @@ pub enum TrainerError {
     DiskWentBad,
     #[error("its store has lost this run's table, and its file has changed since; start a new run")]
     TableLost,
+    #[error("it has begun to grade, and this run's table has its raw columns; start a new run")]
+    NowGraded,
     #[error("{0}; restore it, or train afresh")]
     Irreplaceable(StoreError),
     #[error("{0}, so it may be an old copy; see \"An old ledger\" in docs/recovery.md")]

@@ -71,12 +71,15 @@ impl Agreement {
         // The agreement is `found / fresh`.
         let (found, fresh) =
             (defaulted[1] - defaults * noisy_rate, signal * defaults * (1.0 - defaults / customers));
-        // By Hoeffding's bound, the coins rarely cost a fresh draw a third of `fresh` and this much more, at any size.
-        let chance = 3.0 * CERTAINTY / (8.0 * signal);
         // This rests on the noisy labels alone, which members may know.
         let sensitivity = level.abs() * signal + noisy_rate.max(1.0 - noisy_rate);
-        (level * fresh - found - chance) / sensitivity
+        (level * fresh - found - chance(level, signal)) / sensitivity
     }
+}
+
+/// By Hoeffding's bound, the coins rarely take a fresh draw down to `level` and this much further, at any size.
+fn chance(level: f64, signal: f64) -> f64 {
+    CERTAINTY / (8.0 * signal * (1.0 - level))
 }
 
 /// A number from the exponential distribution with a mean of 1.
@@ -141,6 +144,40 @@ mod tests {
             let edge = (0..).map(with).find(|it| !it.is_below(exact)).unwrap();
             assert_eq!(verdicts(edge, noisy), 1.0);
         }
+    }
+
+    /// The table that a book gives on average, if it has one default in ten, and a draw with this agreement.
+    fn on_average(customers: u64, agreement: f64) -> Agreement {
+        let flip = (1.0 - Noise::of(EPSILON).signal()) / 2.0;
+        let split =
+            |count: u64, rate: f64| [1.0 - rate, rate].map(|share| (share * count as f64).round() as u64);
+        let of_defaulters = flip + agreement * Noise::of(EPSILON).signal();
+        let counts = match agreement < 0.0 {
+            true => [split(customers * 9 / 10, 1.0 - flip), split(customers / 10, flip)],
+            false => [split(customers * 9 / 10, flip), split(customers / 10, of_defaulters)],
+        };
+        Agreement { epsilon: EPSILON, counts }
+    }
+
+    #[test]
+    fn a_plain_level_allows_the_coins_only_what_they_could_take_from_a_fresh_draw() {
+        assert!(on_average(1000, 0.0).is_below(Agreement::PLAINLY_STALE));
+        assert!(on_average(250, -1.0).is_below(Agreement::PLAINLY_REVERSED));
+        // Hoeffding's bound on what the coins take, at the certainty that is promised.
+        for customers in (1..300).map(|tens| 10 * tens) {
+            let (signal, spread) = (Noise::of(EPSILON).signal(), 0.09 * customers as f64);
+            for level in [Agreement::STALE, Agreement::PLAINLY_STALE, Agreement::PLAINLY_REVERSED] {
+                let margin = (1.0 - level) * signal * spread + chance(level, signal);
+                assert!(2.0 * margin * margin / spread >= CERTAINTY - 1e-9);
+            }
+        }
+    }
+
+    /// D1. The coins alone could give a fresh draw this table.
+    #[test]
+    #[should_panic(expected = "means nothing")]
+    fn a_draw_that_means_nothing_is_stale_in_a_book_of_a_few_hundred() {
+        assert!(on_average(400, 0.0).is_below(Agreement::PLAINLY_STALE), "it means nothing");
     }
 
     #[test]

@@ -1,5 +1,9 @@
 //! The command line. Each folder holds the commands of one subject.
 
+// It comes first, so that its macros reach the others.
+#[macro_use]
+mod printing;
+
 mod answers;
 mod common;
 #[cfg(test)]
@@ -98,7 +102,7 @@ fn main() -> ExitCode {
         Command::Upkeep(upkeep::Command::Node(node)) => node.run(),
         command => block_on(2, command.run()),
     };
-    match result {
+    match result.and(printing::check()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

@@ -7,6 +7,7 @@
 //! 2. An earlier run read the same bytes, and found their position.
 //! 3. The table has each customer's latest update since the position of the last table, so it contains them all.
 //!    That is the lower of the last that was signed and the last that was read, and none of those updates may be lost.
+//!    A table that is dated before the last one may be an older export, and does not get this far on trust.
 //! 4. Otherwise the run halts. A row that differs from its update may be older or newer, and only its owner knows.
 
 use std::{
@@ -67,6 +68,11 @@ pub enum PositionError {
          keeps. If this one has them, state `contains_updates = {dropped}` or more in its TOML file"
     )]
     FollowsOneTooOld { dropped: u64 },
+    #[error(
+        "cannot tell which updates its table contains. State its `contains_updates` in its TOML file, which is {head} \
+         if it has them all (see docs/updates.md). It is dated before the last table, so it may be an older export"
+    )]
+    DatedEarlier { head: u64 },
     #[error(transparent)]
     Table(#[from] DataError),
     #[error(transparent)]
@@ -170,15 +176,12 @@ pub async fn find(
             if differing > 0 {
                 return Err(PositionError::InDoubt { since, head: log.head, differing });
             }
-            // Only a statement takes a table further while a loss is open.
-            let position = if log.open_loss.is_some() { since } else { log.head };
-            if position > 0 && read.last().is_some_and(|last| written < last.written) {
-                warning = Some(format!(
-                    "its table is dated before the last one, and is taken to contain the updates up to position \
-                     {position}; if it is an older export, state its `contains_updates`"
-                ));
+            // The updates up to `since` were not compared, and only a table that follows the last one need have them.
+            if since > 0 && read.last().is_some_and(|last| written < last.written) {
+                return Err(PositionError::DatedEarlier { head: log.head });
             }
-            position
+            // Only a statement takes a table further while a loss is open.
+            if log.open_loss.is_some() { since } else { log.head }
         }
     };
 

@@ -25,6 +25,8 @@ Fields = Mapping[str, SupportsFloat | None]
 
 # Customers in one request.
 CHUNK = 1000
+# The largest body that a gateway takes.
+MAX_BATCH_BYTES = 512 * 1024
 MAX_ATTEMPTS = 4
 # The longest wait before a gateway is asked a second time in one call.
 BACKOFF_S = 0.2
@@ -126,9 +128,14 @@ class Client:
             rows = zip(customers, ids, nothing if applications is None else applications, strict=True)
             field, items = "applications", [_application(*row) for row in rows]
         answers: list[Answer] = []
-        for start in range(0, len(items), CHUNK):
-            request = {field: items[start : start + CHUNK], "explain": explain}
-            answers += self._ask("/v1/score/batch", request, self._batch)
+        unsent = [items[start : start + CHUNK] for start in reversed(range(0, len(items), CHUNK))]
+        while unsent:
+            some = unsent.pop()
+            request = {field: some, "explain": explain}
+            if len(some) > 1 and len(json.dumps(request)) > MAX_BATCH_BYTES:
+                unsent += [some[len(some) // 2 :], some[: len(some) // 2]]
+            else:
+                answers += self._ask("/v1/score/batch", request, self._batch)
         return answers
 
     def score_frame(

@@ -19,7 +19,10 @@ use std::{
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 
-use super::pace::{Owner, Pace};
+use super::{
+    hosts::Host,
+    pace::{Owner, Pace},
+};
 use crate::quota::{Rate, Resource, TokenBucket};
 
 /// An HTTP/2 connection can hold about as much memory as this many of HTTP/1.1.
@@ -49,6 +52,7 @@ struct Entries {
 /// One connection.
 pub struct Caller {
     arrival: u64,
+    host: Arc<Host>,
     last_heard: AtomicU64,
     pub(super) pace: Pace,
     health_checks: Mutex<Option<TokenBucket>>,
@@ -98,7 +102,10 @@ impl Signal {
 impl Caller {
     /// The caller has proved who it is, and is no longer a stranger.
     pub fn vouch_for(&self, owner: &Arc<Owner>) {
-        self.pace.owner.get_or_init(|| owner.clone());
+        self.pace.owner.get_or_init(|| {
+            self.host.note_token();
+            owner.clone()
+        });
     }
 
     /// Call this once the request's token has been looked at, and begin no work on `None`. A stranger that has too
@@ -140,10 +147,11 @@ impl ConnectionTable {
         Self { capacity, multiplexed_weight, arrivals: AtomicU64::new(0), entries: Mutex::default() }
     }
 
-    pub fn enter(&self) -> Arc<Caller> {
+    pub fn enter(&self, host: Arc<Host>) -> Arc<Caller> {
         let arrival = self.arrivals.fetch_add(1, Relaxed);
         let caller = Arc::new(Caller {
             arrival,
+            host,
             last_heard: arrival.into(),
             pace: Pace::default(),
             health_checks: Mutex::default(),
@@ -168,6 +176,9 @@ impl ConnectionTable {
     }
 
     pub fn leave(&self, caller: &Caller) {
+        if caller.pace.owner.get().is_none() {
+            caller.host.note_fruitless_connection();
+        }
         self.entries.lock().remove(caller);
     }
 
@@ -229,7 +240,7 @@ mod tests {
 
     fn clients(table: &ConnectionTable, count: usize) -> Vec<Arc<Caller>> {
         let owner = Owner::new(Breaches::unreported("lender"));
-        (0..count).map(|_| table.enter()).inspect(|client| client.vouch_for(&owner)).collect()
+        (0..count).map(|_| table.enter(Arc::default())).inspect(|client| client.vouch_for(&owner)).collect()
     }
 
     fn staying(callers: &[Arc<Caller>]) -> usize {
@@ -240,7 +251,7 @@ mod tests {
     fn a_flood_of_strangers_displaces_only_itself() {
         let table = ConnectionTable::new(100, usize::MAX);
         let clients = clients(&table, 70);
-        let flood: Vec<_> = (0..1000).map(|_| table.enter()).collect();
+        let flood: Vec<_> = (0..1000).map(|_| table.enter(Arc::default())).collect();
         assert_eq!(staying(&clients), 70);
         assert!(staying(&flood) <= 30);
         assert_eq!(staying(&flood[980..]), 20, "a newcomer has time to show its token");
@@ -249,8 +260,8 @@ mod tests {
     #[test]
     fn strangers_that_talk_do_not_outrank_a_newcomer_that_is_yet_to_be_read() {
         let table = ConnectionTable::new(64, usize::MAX);
-        let flood: Vec<_> = (0..63).map(|_| table.enter()).collect();
-        let newcomer = table.enter();
+        let flood: Vec<_> = (0..63).map(|_| table.enter(Arc::default())).collect();
+        let newcomer = table.enter(Arc::default());
         flood.iter().for_each(|it| table.hear(it, false));
         table.hear(&flood[0], true);
         assert_eq!(staying(&[newcomer]), 1);
@@ -261,7 +272,7 @@ mod tests {
         let table = ConnectionTable::new(100, usize::MAX);
         let clients = clients(&table, 100);
         table.hear(&clients[0], false);
-        let newcomers: Vec<_> = (0..10).map(|_| table.enter()).collect();
+        let newcomers: Vec<_> = (0..10).map(|_| table.enter(Arc::default())).collect();
         assert_eq!((staying(&newcomers), staying(&clients[..1]), staying(&clients[1..11])), (10, 1, 0));
     }
 
@@ -278,7 +289,8 @@ mod tests {
     #[test]
     fn multiplexed_connections_take_more_room_and_give_it_back() {
         let table = ConnectionTable::new(320, usize::MAX);
-        let flood: Vec<_> = (0..50).map(|_| table.enter()).inspect(|it| table.hear(it, true)).collect();
+        let flood: Vec<_> =
+            (0..50).map(|_| table.enter(Arc::default())).inspect(|it| table.hear(it, true)).collect();
         assert!(staying(&flood) <= 10);
         flood.iter().for_each(|caller| table.leave(caller));
         assert_eq!(staying(&clients(&table, 320)), 320);
@@ -288,7 +300,7 @@ mod tests {
     fn a_lack_of_descriptors_leaves_as_much_room_for_multiplexed_connections() {
         let table = ConnectionTable::new(3200, 800);
         let multiplexed: Vec<_> =
-            (0..100).map(|_| table.enter()).inspect(|it| table.hear(it, true)).collect();
+            (0..100).map(|_| table.enter(Arc::default())).inspect(|it| table.hear(it, true)).collect();
         assert_eq!(staying(&multiplexed), 100);
         assert!(staying(&clients(&table, 1000)) <= 800);
     }

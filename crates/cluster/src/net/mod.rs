@@ -5,6 +5,7 @@ pub(crate) mod client;
 mod connection_table;
 mod handshakes;
 mod heads;
+mod hosts;
 mod pace;
 mod page;
 mod probe;

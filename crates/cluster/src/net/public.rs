@@ -25,6 +25,7 @@ use tower::ServiceExt;
 use super::{
     ACCEPT_PAUSE, DRAIN_TIMEOUT, Tls,
     connection_table::{Caller, ConnectionTable},
+    hosts::Hosts,
     sips::Sips,
 };
 use crate::quota::meter::MeteredSocket;
@@ -33,6 +34,8 @@ use crate::quota::meter::MeteredSocket;
 /// come. A saturated one takes only this many each time its queue comes round, and the rest stay in the
 /// kernel's backlog, where they cost nothing.
 const ARRIVALS_AT_ONCE: usize = 16;
+/// The same for the runtime that takes floods. Nobody may wait behind those, so any more are closed.
+const FLOODS_ARRIVALS_AT_ONCE: usize = 256;
 /// Callers cannot take these, so that the node's own sockets and files always find a descriptor.
 const OWN_DESCRIPTORS: usize = 2048;
 const MAX_HEAD_BYTES: usize = 16 << 10;
@@ -47,6 +50,8 @@ pub struct PublicListener {
     pub max_connections: usize,
     /// Connections are dealt to these in turn.
     pub runtimes: Vec<Handle>,
+    /// If there is one, it takes the connections of any address that floods the listener, and has never shown a token.
+    pub runtime_for_floods: Option<Handle>,
 }
 
 pub trait Site: Send + Sync + 'static {
@@ -70,7 +75,7 @@ struct Server<S> {
 impl PublicListener {
     /// Returns once `stopping` is cancelled and the requests under way are answered.
     pub async fn serve(self, site: impl Site, stopping: CancellationToken) {
-        let Self { socket, tls, max_connections, runtimes } = self;
+        let Self { socket, tls, max_connections, runtimes, runtime_for_floods } = self;
         let mut http = Builder::new(TokioExecutor::new());
         http.http1().max_buf_size(MAX_HEAD_BYTES);
         http.http2()
@@ -85,12 +90,23 @@ impl PublicListener {
         let connections = TaskTracker::new();
         let runtimes: Vec<_> =
             runtimes.into_iter().map(|it| (it, Arc::new(Semaphore::new(ARRIVALS_AT_ONCE)))).collect();
+        let for_floods = runtime_for_floods.map(|it| (it, Arc::new(Semaphore::new(FLOODS_ARRIVALS_AT_ONCE))));
+        let mut hosts = Hosts::default();
         for (runtime, arrivals) in runtimes.iter().cycle() {
             let next = async { (arrivals.clone().acquire_owned().await, socket.accept().await) };
             let Some((arrival, accepted)) = stopping.run_until_cancelled(next).await else { break };
             match accepted.and_then(|(stream, from)| Ok((stream.into_std()?, from.ip()))) {
                 Ok((stream, from)) => {
-                    let (server, caller) = (server.clone(), server.table.enter());
+                    let host = hosts.at(from);
+                    let (runtime, arrival) = match for_floods.as_ref().filter(|_| host.is_flooding()) {
+                        Some((runtime, arrivals)) => (runtime, arrivals.clone().try_acquire_owned().ok()),
+                        None => (runtime, arrival.ok()),
+                    };
+                    if arrival.is_none() {
+                        host.note_fruitless_connection();
+                        continue;
+                    }
+                    let (server, caller) = (server.clone(), server.table.enter(host));
                     let connection = async move {
                         yield_now().await;
                         drop(arrival);

@@ -10,6 +10,9 @@ use crate::quota::{Account, Resource};
 /// However small an object is, it takes about this much, so the quota bounds their number too.
 const MIN_OBJECT_BYTES: u64 = 4096;
 
+/// A trainer cannot see what another writes, so it measures the store again after each such part of the quota.
+const UNMEASURED_PART: u64 = 100;
+
 /// The manifests that the member has signed, and the bank's notes of its draws.
 const RECORD_FOLDERS: [&str; 2] = ["signed", "draw-notes"];
 
@@ -22,9 +25,15 @@ pub(super) struct SpaceQuota {
 struct Share {
     folders: &'static [&'static str],
     bytes: u64,
+    estimate: Mutex<Option<Estimate>>,
+}
+
+#[derive(Clone, Copy)]
+struct Estimate {
     /// The size last measured, plus all that this process has written since. Deletions are not
     /// subtracted, so the store is measured again whenever this figure leaves no room.
-    estimate: Mutex<Option<u64>>,
+    used: u64,
+    unmeasured: u64,
 }
 
 impl SpaceQuota {
@@ -39,12 +48,16 @@ impl SpaceQuota {
             |share: &&Share| name.split_once('/').is_some_and(|(top, _)| share.folders.contains(&top));
         let Some(share) = self.shares.iter().find(holds_it) else { return Ok(()) };
         let (mut estimate, wanted) = (share.estimate.lock().await, MIN_OBJECT_BYTES.max(bytes as u64));
-        let used = match *estimate {
-            Some(used) if used + wanted <= share.bytes => used,
-            _ => *estimate.insert(measure(store, share.folders).await?),
+        let Estimate { used, unmeasured } = match estimate.filter(|it| it.used + wanted <= share.bytes) {
+            Some(known) if known.unmeasured + wanted <= share.bytes / UNMEASURED_PART => known,
+            // The earlier figure may count objects that are still on their way.
+            known => {
+                let used = measure(store, share.folders).await?.max(known.map_or(0, |it| it.used));
+                *estimate.insert(Estimate { used, unmeasured: 0 })
+            }
         };
         self.account.require(used + wanted <= share.bytes, Resource::StoreSpace)?;
-        *estimate = Some(used + wanted);
+        *estimate = Some(Estimate { used: used + wanted, unmeasured: unmeasured + wanted });
         Ok(())
     }
 }

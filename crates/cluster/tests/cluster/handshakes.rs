@@ -52,8 +52,13 @@ fn addresses_take_turns_and_a_caller_that_has_left_gets_no_answer() {
         Key::new(&Authority::generate("bank").unwrap().issue("gateway", Role::Gateway).unwrap()).unwrap();
     let (socket, server) = clients.block_on(async { listen_anywhere() });
     let tls = Some(Tls::new(key, handshakes.handle().clone()).unwrap());
-    let listener =
-        PublicListener { socket, tls, max_connections: 1000, runtimes: vec![clients.handle().clone()] };
+    let listener = PublicListener {
+        socket,
+        tls,
+        max_connections: 1000,
+        runtimes: vec![clients.handle().clone()],
+        runtime_for_floods: None,
+    };
     clients.spawn(listener.serve(axum::Router::new(), CancellationToken::new()));
 
     let mut leaver = greet(server, 2);

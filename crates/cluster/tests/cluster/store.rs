@@ -281,3 +281,16 @@ async fn manifests_and_notes_have_a_tenth_of_the_quota_even_when_runs_have_used_
         );
     }
 }
+
+#[tokio::test]
+async fn two_trainers_that_write_by_turns_share_one_quota() {
+    use crate::consortium::{BANK, Consortium, EMBEDDER};
+    let (dir, trainer) = (tempfile::tempdir().unwrap(), Consortium::new().identity(EMBEDDER));
+    let stores =
+        [(); 2].map(|()| folder(dir.path()).with_quota(100 << 12, trainer.accounts().of(BANK).clone()));
+    let mut written = 0;
+    while stores[written % 2].put(&format!("scratch/1/{written}"), Bytes::new()).await.is_ok() {
+        written += 1;
+    }
+    assert!((100..=101).contains(&written), "{written}");
+}

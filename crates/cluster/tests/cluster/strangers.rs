@@ -10,7 +10,11 @@ use std::{
 
 use axum::{body::Body, response::Response};
 use cluster::net::{Caller, PublicListener, Site};
-use tokio::{io::AsyncWriteExt, net::TcpStream, runtime::Handle};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpSocket, TcpStream},
+    runtime::{Builder, Handle},
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::consortium::listen_anywhere;
@@ -38,8 +42,13 @@ fn reset(nth: u32) -> Vec<u8> {
 /// How many requests have been begun when a connection that sends these frames ends.
 async fn begun_of(frames: impl Iterator<Item = u8>) -> usize {
     let ((socket, address), requests) = (listen_anywhere(), Arc::new(AtomicUsize::new(0)));
-    let listener =
-        PublicListener { socket, tls: None, max_connections: 1000, runtimes: vec![Handle::current()] };
+    let listener = PublicListener {
+        socket,
+        tls: None,
+        max_connections: 1000,
+        runtimes: vec![Handle::current()],
+        runtime_for_floods: None,
+    };
     tokio::spawn(listener.serve(Counter(requests.clone()), CancellationToken::new()));
 
     let mut burst = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
@@ -61,4 +70,35 @@ async fn a_stranger_gains_nothing_by_cancelling_each_request() {
     // Nine zeros are data for no stream, which ends the connection if nothing else has.
     let begun = begun_of((0..250).flat_map(|nth| [get(nth), reset(nth)].concat()).chain([0; 9])).await;
     assert!((17..50).contains(&begun), "{begun} requests were begun");
+}
+
+#[tokio::test]
+async fn a_flood_of_connections_is_moved_off_the_threads_that_serve_other_addresses() {
+    let floods = Builder::new_current_thread().enable_all().build().unwrap();
+    let ((socket, address), runtime_for_floods) = (listen_anywhere(), Some(floods.handle().clone()));
+    std::thread::Builder::new().name("aside".into()).spawn(move || floods.block_on(pending::<()>())).unwrap();
+    let listener = PublicListener {
+        socket,
+        tls: None,
+        max_connections: 1000,
+        runtimes: vec![Handle::current()],
+        runtime_for_floods,
+    };
+    let site = axum::Router::new().fallback(async || format!("{:?}", std::thread::current().name()));
+    tokio::spawn(listener.serve(site, CancellationToken::new()));
+
+    let is_set_aside = async |host: u8| {
+        let (socket, mut reply) = (TcpSocket::new_v4().unwrap(), String::new());
+        socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+        let mut stream = socket.connect(address).await.unwrap();
+        stream.write_all(b"GET / HTTP/1.0\r\n\r\n").await.unwrap();
+        stream.read_to_string(&mut reply).await.unwrap();
+        reply.ends_with("Some(\"aside\")")
+    };
+    let mut dialled = 0;
+    while !is_set_aside(2).await {
+        dialled += 1;
+        assert!(dialled < 5000, "the flood is served beside everyone else");
+    }
+    assert!(dialled >= 200 && !is_set_aside(1).await);
 }

@@ -7,7 +7,7 @@
 use charter::{Digest, LabelPrivacy, RunId};
 use serde::{Deserialize, Serialize};
 
-use crate::Record;
+use super::{Publication, Record};
 
 /// The noisy labels in force.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -44,17 +44,19 @@ impl Record {
     pub fn condemn_draw(&mut self, is_reversed: bool) {
         self.draw.iter_mut().for_each(|draw| draw.is_stale = true);
         if is_reversed {
-            self.reversed_towers = self.served_towers();
+            // A rollback could bring any of these back after the draw that shows their fault is gone.
+            self.suspect_towers =
+                self.serving.active.iter().chain(&self.serving.past).map(towers_of).collect();
         }
     }
 
     /// Whether the served towers rank customers backwards, so that monotone heads on them could only be flat.
     pub fn serves_reversed_towers(&self) -> bool {
-        self.reversed_towers.is_some() && self.reversed_towers == self.served_towers()
+        self.served_towers().is_some_and(|towers| self.suspect_towers.contains(&towers))
     }
 
-    fn served_towers(&self) -> Option<Digest> {
-        self.serving.active.as_ref().map(|active| Digest::of_json(&active.manifest.contents.towers))
+    pub(super) fn served_towers(&self) -> Option<Digest> {
+        self.serving.active.as_ref().map(towers_of)
     }
 
     /// Takes in the notes that the members hold, and brings [`Self::draw_note`] up to date.
@@ -76,6 +78,10 @@ impl Record {
                 Some(DrawNote { serial: serial + 1, labels: draw.digest, privacy: draw.privacy });
         }
     }
+}
+
+fn towers_of(publication: &Publication) -> Digest {
+    Digest::of_json(&publication.manifest.contents.towers)
 }
 
 #[cfg(test)]

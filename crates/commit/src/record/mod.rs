@@ -39,9 +39,10 @@ pub struct Record {
     pub draw: Option<Draw>,
     /// What the members are asked to remember about the draws.
     pub draw_note: Option<DrawNote>,
-    /// The digest of the towers that were served when a draw was last found to say the opposite of the true labels.
-    #[serde(default)]
-    pub reversed_towers: Option<Digest>,
+    /// The digests of the towers of every version that was kept when a draw was last found to say the opposite of
+    /// the true labels.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub suspect_towers: Vec<Digest>,
     /// The highest number ever offered for signing. None is offered twice.
     pub numbered: Version,
     pub serving: Serving,
@@ -57,6 +58,9 @@ pub struct Record {
     /// Whether it has ever been put back from the bank's copy. See [`Self::restored`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_restored: bool,
+    /// The release of the leader that wrote it. Programs that meet only in the ledger are held to the rule by this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub release: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -232,9 +236,8 @@ impl Record {
         if let Job::Train { .. } = self.run_mut().job {
             self.refit_nights = 0;
             // Training repeats itself to the bit, so the same towers come back if it was the labels that were wrong.
-            if self.serves_reversed_towers() {
-                self.reversed_towers = None;
-            }
+            let trained = self.served_towers();
+            self.suspect_towers.retain(|&towers| Some(towers) != trained);
         }
         self.end(Outcome::Served);
     }

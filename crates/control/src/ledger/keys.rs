@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use charter::{Charter, Digest, MemberSet, RunId, Step, Version};
-use cluster::ledger::{Entry, Ledger, LedgerError, Revision};
+use cluster::{
+    ledger::{Entry, Ledger, LedgerError, Revision},
+    release::{Incompatible, Release},
+};
 use commit::{Floor, rollout::Registration};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -106,6 +109,8 @@ pub enum ReadError {
     Ledger(#[from] LedgerError),
     #[error("the ledger's `{0}` is not what this release wrote: {1}")]
     Malformed(&'static str, serde_json::Error),
+    #[error("the leading coordinator has written the ledger, and {0}; {fix}", fix = Incompatible::FIX)]
+    OtherRelease(Incompatible),
 }
 
 pub async fn read<T: DeserializeOwned>(
@@ -118,7 +123,7 @@ pub async fn read<T: DeserializeOwned>(
 }
 
 pub async fn record(ledger: &Ledger) -> Result<(commit::Record, Revision), ReadError> {
-    read(ledger, RECORD).await.map(|(record, revision)| (record.unwrap_or_default(), revision))
+    record_as_stored(ledger).await.map(|(record, entry)| (record, entry.revision))
 }
 
 /// The record with the bytes that it was read from, which another release may have written.
@@ -129,6 +134,13 @@ pub async fn record_as_stored(
         let (key, value) = (RECORD.to_owned(), bytes::Bytes::new());
         return Ok((<_>::default(), cluster::ledger::Entry { key, value, revision: Revision::ABSENT }));
     };
+    // The release is read by itself, since the rest may have changed its form.
+    #[derive(Deserialize)]
+    struct Stamp {
+        release: String,
+    }
+    let stamp = serde_json::from_slice::<Stamp>(&entry.value).ok().and_then(|it| it.release.parse().ok());
+    stamp.map_or(Ok(()), Release::check).map_err(ReadError::OtherRelease)?;
     Ok((serde_json::from_slice(&entry.value).map_err(|error| ReadError::Malformed(RECORD, error))?, entry))
 }
 

@@ -4,6 +4,7 @@ mod binner;
 mod categories;
 mod exposure;
 mod layout;
+mod lookalikes;
 mod movement;
 mod numbers;
 mod picked;
@@ -19,6 +20,7 @@ pub(crate) use self::{
     binner::Binner,
     categories::{CategoryBins, MAX_FREQUENT, OTHER},
     layout::Layout,
+    lookalikes::Search,
     movement::Cohort,
 };
 pub use self::{binner::RowBinner, exposure::BinMeans};
@@ -141,6 +143,17 @@ impl Preprocessing {
             Bins::Categories(_) | Bins::Nothing => MISSING,
         };
         self.columns.iter().zip(row).map(cell).collect()
+    }
+
+    /// For each column of measurements, its lowest and its highest cell, which also take all values beyond them.
+    pub fn outermost_cells(&self) -> Vec<Option<[u8; 2]>> {
+        let outermost = |column: &Column| match &column.bins {
+            Bins::Numbers(bins) if bins.bytes().count() >= movement::MANY_VALUES => {
+                Some([bins.bytes().next()?, bins.bytes().last()?])
+            }
+            _ => None,
+        };
+        self.columns.iter().map(outermost).collect()
     }
 
     /// For each column, every cell that it can hold.

@@ -17,7 +17,7 @@ const MIN_UNUSUAL: usize = 30;
 /// Numbers are counted in bands of half a standard deviation.
 const BAND: i32 = Input::ONE.0 as i32 / 2;
 /// With this many different cells, a column is taken for a measurement, and not for a flag or a count.
-const MANY_VALUES: usize = 16;
+pub(super) const MANY_VALUES: usize = 16;
 
 /// The cells of those of a file's customers whose keys are lowest, who are much the same every night.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -34,6 +34,11 @@ impl Cohort {
                 self.0.pop_last();
             }
         }
+    }
+
+    /// Each with the prefix of its customer's key.
+    pub fn rows(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        self.0.iter().map(|(&customer, row)| (customer, &row.0[..]))
     }
 
     /// Each cohort comes with the preprocessing that made its cells.
@@ -79,7 +84,7 @@ impl Cohort {
 
 impl Bins {
     /// What a cell of `old` would be in these bins. If it could be any of several, the one nearest to `now`.
-    fn translate(&self, old: &Self, cell: u8, now: u8) -> Option<u8> {
+    pub(super) fn translate(&self, old: &Self, cell: u8, now: u8) -> Option<u8> {
         match (self, old) {
             (Self::Numbers(new), Self::Numbers(old)) => Some(new.translate(old, cell, now)),
             (Self::Categories(new), Self::Categories(old)) => Some(new.translate(old, cell, now)),

@@ -15,8 +15,6 @@ use crate::Problem;
 
 const BATCH_BYTES: usize = 4 << 20;
 const MAX_ROW_BYTES: u64 = 16 << 20;
-/// A cell with fewer delimiters than this, such as an address, could have the shape of rows by chance.
-const MIN_SWALLOWED_DELIMITERS: usize = 8;
 /// A line of our own, read after the file's. The csv crate lets an unclosed quote swallow every later row
 /// in silence; it then swallows this one too, which is how we can tell.
 const LAST_LINE: &[u8] = b"\n\0end";
@@ -29,6 +27,7 @@ pub(super) struct CsvReader {
     delimiter: u8,
     mark: DecimalMark,
     columns: Vec<usize>,
+    id_column: Option<usize>,
     records: Vec<ByteRecord>,
     finished: bool,
 }
@@ -58,9 +57,15 @@ impl CsvReader {
             delimiter,
             mark,
             columns: columns.to_vec(),
+            id_column: None,
             records: Vec::new(),
             finished: false,
         })
+    }
+
+    /// Says where the IDs are, which helps to tell a cell of several lines from several rows.
+    pub fn with_ids_in(self, id_column: Option<usize>) -> Self {
+        Self { id_column, ..self }
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -82,7 +87,7 @@ impl Reader for CsvReader {
                 // A spreadsheet writes rows that were once used as bare delimiters.
             } else if record.len() != self.header.len() {
                 return Err(Problem::Ragged { row, found: record.len(), expected: self.header.len() });
-            } else if holds_rows(record, self.delimiter) {
+            } else if holds_rows(record, self.delimiter, self.id_column) {
                 return Err(Problem::StrayQuote { row });
             } else {
                 rows += 1;
@@ -117,16 +122,24 @@ fn next_record(lines: &mut Lines, record: &mut ByteRecord, row: u64) -> Result<b
     Ok(record.as_slice() != &LAST_LINE[1..])
 }
 
-/// Whether a cell has just the shape of the rows between two stray quotes, the second of which ended its cell.
-fn holds_rows(record: &ByteRecord, delimiter: u8) -> bool {
+/// Whether a cell could be the rows between two stray quotes, the second of which ended its cell. An address can
+/// have that shape too, and is refused with it, unless those rows would have words for IDs where this one has a number.
+fn holds_rows(record: &ByteRecord, delimiter: u8, id_column: Option<usize>) -> bool {
     let is_rows = |(column, cell): (usize, &[u8])| {
-        let count = |line: &[u8]| line.iter().filter(|&&byte| byte == delimiter).count();
-        let counts: Vec<_> = cell.split(|&byte| byte == b'\n').map(count).collect();
-        let ([first, between @ .., last], in_row) = (&counts[..], record.len() - 1) else { return false };
-        let is_long = !between.is_empty() && count(cell) >= MIN_SWALLOWED_DELIMITERS;
-        is_long && (*first, *last) == (in_row - column, column) && between.iter().all(|&it| it == in_row)
+        let lines = cell.split(|byte| b"\r\n".contains(byte));
+        let mut rows: Vec<Vec<_>> = lines.map(|line| line.split(|&it| it == delimiter).collect()).collect();
+        let [first, .., last] = &mut rows[..] else { return false };
+        first.splice(..0, record.iter().take(column));
+        last.extend(record.iter().skip(column + 1));
+        rows.retain(|row| row[..] != [b""]);
+        let is_number = |id: &[u8]| id.trim_ascii().iter().all(u8::is_ascii_digit);
+        let is_words = |id: &[u8]| id.trim_ascii().contains(&b' ') || !id.iter().any(u8::is_ascii_digit);
+        let has_no_ids = |at: usize| is_number(&record[at]) && rows.iter().any(|row| is_words(row[at]));
+        rows.iter().all(|row| row.len() == record.len())
+            && !id_column.filter(|&at| at < record.len()).is_some_and(has_no_ids)
     };
-    record.as_slice().contains(&b'\n') && record.iter().enumerate().any(is_rows)
+    let text = record.as_slice();
+    (text.contains(&b'\n') || text.contains(&b'\r')) && record.iter().enumerate().any(is_rows)
 }
 
 /// Follows the quotes on their way to the csv crate, which allows text after a closing one. On one line, as in

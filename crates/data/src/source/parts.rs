@@ -96,6 +96,8 @@ pub(super) struct Part {
     pub file: Window,
     pub format: Format,
     names: Vec<String>,
+    /// `None` if the IDs are in the path.
+    id_column: Option<usize>,
     /// The columns that a path such as `region=north/part-0.parquet` gives to every row.
     partition: Vec<(String, Vec<u8>)>,
 }
@@ -116,7 +118,8 @@ impl Part {
         let pairs =
             pairs.map(|(column, text)| (value(column).decode_utf8_lossy().into(), value(text).collect()));
         let partition = pairs.filter(|(column, _)| !names.contains(column)).collect();
-        let part = Self { file, format, names, partition };
+        let id_column = names.iter().position(|name| name == table.id());
+        let part = Self { file, format, names, id_column, partition };
         // This check comes first: in a CSV file with no header the names are cells, and must not be quoted.
         if !part.names().any(|name| name == table.id()) {
             let holds = |delimiter| part.names().any(|name| name.contains(delimiter));
@@ -174,7 +177,7 @@ impl Part {
         Ok(match &self.format {
             Format::Parquet(footer) => Box::new(footer.reader(&self.file, &columns)?),
             &Format::Csv(delimiter, mark) => {
-                Box::new(CsvReader::open(&self.file, delimiter, mark, &columns)?)
+                Box::new(CsvReader::open(&self.file, delimiter, mark, &columns)?.with_ids_in(self.id_column))
             }
             Format::World(recipe) => Box::new(recipe.reader(columns)),
         })

@@ -38,6 +38,25 @@ fn two_stray_quotes_do_not_swallow_the_rows_between_them() {
     }
 }
 
+#[test]
+fn two_stray_quotes_on_neighbouring_rows_do_not_make_one_row_of_them() {
+    let customers = |text: &str| Export::csv(text).source()?.customers().map(|customers| customers.len());
+    for rows in [
+        "customer_id,employer,days|1,\"Best Bakery,31337|2,Toms 5\",0",
+        "customer_id,employer,days|1,\",31337||2,\",0",
+        "customer_id,employer|ann@example.org,\"Best|bob@example.org,Toms 5\"",
+        "employer,days,customer_id|\"Best Bakery,31337,1|Toms 5\",0,B2",
+        "employer,customer_id,days|\"Best Bakery,1,31337|Acme,2,0|Toms 5\",3,0",
+    ] {
+        for end in ["\n", "\r\n", "\r"] {
+            assert_refused(customers(&rows.replace('|', end)), &["row 1", "stray quote"]);
+        }
+    }
+    for address in ["12 High St\nLondon, UK", "Flat 3\n12 High St, London", "Flat 3, High St\nLondon"] {
+        assert_eq!(customers(&format!("customer_id,address\n1,\"{address}\"\n2,x\n")).unwrap(), 2);
+    }
+}
+
 /// A table that is a folder of these files.
 fn folder(files: &[(&str, &[u8])]) -> Export {
     let export = Export::of("bank.toml", "source = \"out\"");

@@ -33,26 +33,37 @@ fn row(customer: u64, night: u64) -> Row {
     }
 }
 
-fn read(row: impl Fn(u64) -> Row, bins: Option<&Preprocessing>) -> (Profile, Preprocessing) {
+fn export(row: impl Fn(u64) -> Row) -> Export {
     let rows = || (0..CUSTOMERS).map(&row);
-    let export = Export::parquet(vec![
+    Export::parquet(vec![
         ids(0..CUSTOMERS),
         column("income", Float64Array::from_iter_values(rows().map(|row| row.income))),
         column("arrears", Float64Array::from_iter_values(rows().map(|row| row.arrears))),
         column("spent", Float64Array::from_iter_values(rows().map(|row| row.spent))),
         column("plan", StringArray::from_iter_values(rows().map(|row| row.plan))),
-    ]);
+    ])
+}
+
+fn profile(
+    export: &Export,
+    bins: Option<&Preprocessing>,
+    earlier: Option<(&Profile, &Preprocessing)>,
+) -> (Profile, Preprocessing) {
     let (source, bins) = (export.source().unwrap(), bins.cloned().unwrap_or_else(|| export.fit().unwrap()));
     let cancelled = AtomicBool::new(false);
-    let file = SortedFile::read(&source, &bins, export.0.path(), &cancelled).unwrap();
+    let mut file = SortedFile::read(&source, &bins, export.0.path(), &cancelled).unwrap();
+    if let Some((earlier, old)) = earlier {
+        file.seek_former_rows(earlier, [old, &bins], &cancelled).unwrap();
+    }
     (file.into_shards(&roster(1), &cancelled, |_| Ok(())).unwrap().0, bins)
 }
 
 /// What stops a refresh, and what stops a training, when the second night's rows are these.
 fn halts(tonight: impl Fn(u64, Row) -> Row) -> [Vec<String>; 2] {
-    let (earlier, old) = read(|customer| row(customer, 0), None);
+    let (earlier, old) = profile(&export(|customer| row(customer, 0)), None, None);
     [Some(&old), None].map(|kept| {
-        let (now, new) = read(|customer| tonight(customer, row(customer, 1)), kept);
+        let (now, new) =
+            profile(&export(|customer| tonight(customer, row(customer, 1))), kept, Some((&earlier, &old)));
         let changes = now.changes_since(&earlier, [&old, &new], kept.is_none());
         let name = |change: &Change| match change {
             Change::Shifted(column, _) => column.clone(),
@@ -80,4 +91,78 @@ fn shuffled_ids_stop_any_run_and_a_new_unit_stops_the_old_towers() {
     assert_eq!(halts(|id, own| if id % 3 == 0 { own } else { row(id + 3, 1) }), [["Shuffled"], ["Shuffled"]]);
     assert_eq!(halts(|_, row| Row { income: row.income / 12.0, ..row }), [vec!["income"], vec![]]);
     assert_eq!(halts(|_, row| Row { arrears: row.arrears * 100.0, ..row }), [vec!["arrears"], vec![]]);
+}
+
+/// A table of these many numbers, which differ by a column's own draw, and what halts its second night.
+fn wide_halts(width: u64, cell: impl Fn(u64, u64, u64) -> f64) -> [bool; 2] {
+    let export = |night| {
+        let line =
+            |id| (0..width).fold(format!("\n{id}"), |line, at| format!("{line},{}", cell(id, at, night)));
+        let header = (0..width).fold("customer_id".into(), |line: String, at| format!("{line},c{at}"));
+        Export::csv(header + &(0..CUSTOMERS).map(line).collect::<String>())
+    };
+    let ((earlier, old), tonight) = (profile(&export(0), None, None), export(1));
+    [Some(&old), None].map(|kept| {
+        let (now, new) = profile(&tonight, kept, Some((&earlier, &old)));
+        now.changes_since(&earlier, [&old, &new], kept.is_none()).iter().any(Change::is_breaking)
+    })
+}
+
+/// An amount that drifts by up to 2% a night.
+fn amount(customer: u64, column: u64, night: u64) -> f64 {
+    let drift = 0.04 * (chance(customer, 1000 * (night + 1) + column) - 0.5);
+    (4.0 * chance(customer, column) + drift).exp()
+}
+
+/// Whose row a customer has, if every so many pass theirs on in the second night.
+fn passed_on(every: u64, id: u64, night: u64) -> u64 {
+    if id.is_multiple_of(every) { (id + night * every) % CUSTOMERS } else { id }
+}
+
+#[test]
+fn a_file_that_is_partly_shuffled_or_is_shifted_by_a_row_stops_any_run() {
+    for (width, every) in [(6, 4), (6, 20), (60, 4), (60, 20)] {
+        let halts = wide_halts(width, |id, at, night| amount(passed_on(every, id, night), at, night));
+        assert_eq!(halts, [true; 2], "{width} columns, one row in {every}");
+    }
+    let sorted_by_region = |id: u64, at, night| match at {
+        0 => ((id + night) / 400) as f64,
+        _ => amount(id + night, at, night),
+    };
+    assert_eq!(wide_halts(8, sorted_by_region), [true; 2]);
+    let half_new_each_night =
+        |id, at, night| amount(passed_on(4, id, night), at + 50 * night * (at % 2), night);
+    assert_eq!(wide_halts(20, half_new_each_night), [true; 2]);
+}
+
+#[test]
+fn rows_that_change_honestly_are_not_taken_for_other_customers() {
+    type Night = fn(u64, u64, u64) -> f64;
+    let nights: [(&str, Night); 6] = [
+        ("replaced", |id, at, night| amount(id + night * CUSTOMERS * u64::from(id % 3 == 0), at, night)),
+        ("copied", |id, at, night| amount(id + night * u64::from(id % 3 == 0), at, night)),
+        ("joint accounts part", |id, at, night| {
+            amount(id / 2 + night * CUSTOMERS * u64::from(id % 8 == 0), at, 0)
+        }),
+        (
+            "mostly dormant",
+            |id, at, night| if id % 5 == 0 { amount(id + night * CUSTOMERS, at, 0) } else { 0.0 },
+        ),
+        ("closed", |id, at, night| if night == 1 && id % 20 == 0 { 0.0 } else { amount(id, at, night) }),
+        ("columns agree", |id, at, night| amount(id + night * CUSTOMERS * u64::from(id % 3 == 0), at / 3, 0)),
+    ];
+    for ((name, night), width) in nights.into_iter().flat_map(|it| [3, 6, 60].map(|width| (it, width))) {
+        assert_eq!(wide_halts(width, night), [false; 2], "{name}, in {width} columns");
+    }
+}
+
+/// D26. Many customers share each row of so narrow a table, so none can be told for another's.
+#[test]
+#[should_panic(expected = "partly shuffled")]
+fn a_partly_shuffled_table_of_two_columns_stops_a_run() {
+    assert_eq!(
+        wide_halts(2, |id, at, night| amount(passed_on(4, id, night), at, 0)),
+        [true; 2],
+        "partly shuffled"
+    );
 }

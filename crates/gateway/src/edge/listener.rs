@@ -18,6 +18,7 @@ pub fn open(socket: TcpListener, tls: Option<Key>, max_connections: usize) -> an
         tls: tls.map(|key| anyhow::Ok(Tls::new(key, client_thread("handshakes")?)?)).transpose()?,
         max_connections,
         runtimes: (0..cores).map(|_| client_thread("clients")).collect::<Result<_, _>>()?,
+        runtime_for_floods: Some(client_thread("floods")?),
     })
 }
 

@@ -83,3 +83,13 @@ async fn gateways_that_all_fail_get_a_tenth_more_requests_at_most() {
     }
     assert!((1000..=1108).contains(&failing.iter().map(Gateway::requests).sum::<u64>()));
 }
+
+#[tokio::test]
+async fn no_call_is_larger_than_a_gateway_takes() {
+    let well = Gateway::start(Health::Well);
+    // JSON spells each of these characters with six bytes.
+    let long = |id| format!("{}{id}", "\u{1}".repeat(120)).parse::<CustomerId>().unwrap();
+    let customers: Vec<_> = (0..1_000).map(long).collect();
+    let answers = Client::new(gateways(&[&well])).unwrap().score_all(&customers, false).await.unwrap();
+    assert_eq!((answers.len(), well.requests()), (1_000, 2));
+}

@@ -106,6 +106,7 @@ pub async fn serve(home: Arc<Home>, config: IntakeConfig) -> Result<()> {
         tls: node.https.clone().map(|key| Tls::new(key, Handle::current())).transpose()?,
         max_connections: MAX_CONNECTIONS,
         runtimes: vec![Handle::current()],
+        runtime_for_floods: None,
     };
     let (queue, waiting) = mpsc::unbounded_channel();
     tokio::spawn(cluster::vital(commit(home.clone(), waiting)));

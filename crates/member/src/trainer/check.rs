@@ -2,12 +2,13 @@
 //! silence. The bank says which version that is, but can only choose among those that the member has signed.
 
 use charter::{Manifest, RunId};
-use cluster::{folders, wire};
+use cluster::{blocking, folders, wire};
 use data::{Change, DataError, Fall, Kind, Preprocessing, Profile};
 use serde::{Deserialize, Serialize};
 
 use super::{
     ingest::Order,
+    reading::{CancelOnDrop, Files},
     session::{Material, Session},
 };
 use crate::{error::TrainerError, signed};
@@ -88,6 +89,22 @@ impl Session {
         Ok(())
     }
 
+    /// The part of the check that needs the whole of each file, and so comes before the roster's rows are picked.
+    pub async fn seek_former_rows(&self, mut files: Files, order: &Order) -> Result<Files, TrainerError> {
+        let (Some(earlier), _) = self.baseline(order.served_run).await? else { return Ok(files) };
+        let cancel = CancelOnDrop::default();
+        let cancelled = cancel.0.clone();
+        let seek = move || {
+            let bins = [&earlier.preprocessing, &files.preprocessing];
+            files.current.seek_former_rows(&earlier.current, bins, &cancelled)?;
+            if let Some((history, earlier)) = files.history.as_mut().zip(earlier.history.as_ref()) {
+                history.seek_former_rows(earlier, bins, &cancelled)?;
+            }
+            Ok(files)
+        };
+        blocking(seek).await
+    }
+
     /// Returns the warnings, or halts the run on a breaking change that the order does not accept.
     pub async fn check(&self, material: &Material, order: &Order) -> Result<Vec<String>, TrainerError> {
         let now = Profiles::of(material);
@@ -100,10 +117,7 @@ impl Session {
         if order.pinned.is_some() {
             return Ok(Vec::new());
         }
-        let (earlier, doubt) = match signed::highest(self.store()).await?.0 {
-            0 => (None, None),
-            _ => self.baseline(order.served_run).await?,
-        };
+        let (earlier, doubt) = self.baseline(order.served_run).await?;
         let mut changes = now.changes_beside_history(earlier.as_ref());
         changes.extend(
             earlier.iter().flat_map(|earlier| now.changes_since(earlier, order.preprocessing.is_none())),
@@ -139,6 +153,9 @@ impl Session {
         &self,
         served: Option<RunId>,
     ) -> Result<(Option<Profiles>, Option<&'static str>), TrainerError> {
+        if signed::highest(self.store()).await?.0 == 0 {
+            return Ok((None, None));
+        }
         if let Some(run) = served
             && let Some(profiles) = self.store().get_json(&version_profile(run)).await?
         {

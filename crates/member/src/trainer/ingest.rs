@@ -91,6 +91,7 @@ impl Session {
             Some(kept) => kept,
             None => self.make_tables(&order).await.inspect_err(|_| self.home.storing.abandon(self.run))?,
         };
+        self.refuse_if_graded(&preprocessing).await?;
         let training = history.as_ref().unwrap_or(&current);
         let labelled = Labelled::from_bytes(self.input(order.labelled).await?, &training.roster)?;
         let (roster_digest, epochs) = (order.roster, order.epochs);
@@ -101,7 +102,11 @@ impl Session {
             tracing::warn!(run = self.run.0, %doubt, "the table is doubtful");
             warnings.push(doubt);
         }
-        Ok((self.material.get_or_init(|| material.into()).ingested, warnings))
+        let open = || {
+            self.end_if_graded(&material.preprocessing);
+            material.into()
+        };
+        Ok((self.material.get_or_init(open).ingested, warnings))
     }
 
     async fn make_tables(
@@ -195,7 +200,8 @@ impl Session {
         let save = async |kind, bytes| self.store().save(&folders::sealed(self.run, kind), bytes).await;
         let roster = async { Ok(save("roster", self.input(order.roster).await?).await?) };
         let tables = async {
-            let Files { preprocessing, current, history, position, warning } = self.home.read(wanted).await?;
+            let files = self.seek_former_rows(self.home.read(wanted).await?, order).await?;
+            let Files { preprocessing, current, history, position, warning } = files;
             self.require_readable_updates(order, &preprocessing, position).await?;
             let current = self.require_one_reading(current, order.roster, position).await?;
             let (current, waiting) = self.waiting(current, position).await?;

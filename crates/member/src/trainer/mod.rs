@@ -2,6 +2,7 @@
 //! terms but what is in the member's store, so any of a member's trainers can take over.
 
 mod check;
+mod grading;
 mod ingest;
 mod reading;
 mod seal;

@@ -41,3 +41,20 @@ async fn the_heads_are_private_and_on_the_disk_before_they_take_their_name() {
     mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
     assert_fails_naming(consortium.command(&["heads", "--out", text(&pipe)]).await, &["a pipe or a device"]);
 }
+
+#[tokio::test]
+async fn output_that_cannot_be_written_fails_a_command_and_stops_none_of_its_work() {
+    let (folder, full) = (tempfile::tempdir().unwrap(), || fs::File::create("/dev/full").unwrap());
+    let keys = folder.path().join("keys");
+    let mut new = Command::new(PROGRAM);
+    new.args(["keys", "new", "--member", "bank", "--keys", text(&keys)]).stdout(full());
+    let output = new.stderr(std::process::Stdio::piped()).spawn().unwrap().wait_with_output().await.unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("cannot write to standard output"));
+    assert!(fs::read_dir(keys).unwrap().count() > 0);
+
+    // Words on standard error are no part of the result.
+    let mut synth = Command::new(PROGRAM);
+    synth.args(["synth", "--customers", "100", "--out", text(&folder.path().join("data"))]);
+    assert_eq!(synth.stderr(full()).status().await.unwrap().code(), Some(0));
+}

@@ -105,12 +105,13 @@ async fn a_stated_position_counts_unless_it_is_a_time_or_beyond_the_log() {
 }
 
 #[tokio::test]
-async fn a_table_that_is_dated_earlier_than_the_last_draws_a_warning() {
+async fn a_table_that_is_dated_earlier_than_the_last_must_state_its_position() {
     let member = Member::new();
     append(&member.embedder().await, member.rows("a", &[(1, 7)])).await;
     assert_eq!(member.export("1,7", "", 0).await.unwrap().warning, None);
-    let found = member.export_as(false, SystemTime::now() - HOUR, "1,8", "", 1).await.unwrap();
-    assert!(found.position == 1 && found.warning.unwrap().contains("older export"));
+    let export = async |line| member.export_as(false, SystemTime::now() - HOUR, "1,8", line, 1).await;
+    assert!(export("").await.err().unwrap().to_string().contains("older export"));
+    assert_eq!(export("contains_updates = 0").await.unwrap().position, 0);
 }
 
 #[tokio::test]

@@ -174,7 +174,7 @@ async fn the_table_of_a_run_that_has_ended_cannot_be_opened_again() {
     let grades: String = (0..200).map(|id| format!("{id},{}\n", id % 2)).collect();
     fs::write(bank.consortium.settings.data.join("telecom.csv"), format!("customer_id,grade\n{grades}"))
         .unwrap();
-    assert_eq!(bank.ingest("telecom", lists, pinned.clone()).await.unwrap().columns, ["pay"]);
+    assert!(bank.ingest("telecom", lists, pinned.clone()).await.unwrap_err().contains("begun to grade"));
 
     let chain_json = wire::json(&record(&bank.consortium).await.chain);
     let (through_run, kept_runs) = (bank.run(), vec![bank.run()]);
@@ -183,6 +183,18 @@ async fn the_table_of_a_run_that_has_ended_cannot_be_opened_again() {
     let refusal = bank.ingest("telecom", lists, pinned).await.unwrap_err();
     assert!(refusal.contains("changed"), "{refusal}");
     assert_eq!(bank.ingest("telecom", lists, None).await.unwrap().columns, ["grade"]);
+}
+
+#[tokio::test]
+async fn a_raw_table_that_the_bank_keeps_open_is_closed_once_its_member_grades() {
+    let (bank, lists) = (Bank::new().await, (&[0, 1][..], &[0][..]));
+    let [digest, _] = bank.train(lists, 0).await;
+    let from = Some(wire::freeze_request::From::Checkpoint(wire::Checkpoint { step: 1, digest }));
+    let request = wire::FreezeRequest { term: bank.term.load(Ordering::Relaxed), from };
+    let is_open = async || bank.trainer("telecom").freeze(request.clone()).await.is_ok();
+    assert!(is_open().await);
+    fs::write(bank.consortium.settings.data.join("telecom.csv"), "customer_id,grade\n0,1\n1,2\n").unwrap();
+    eventually("the raw table is closed", async || !is_open().await).await;
 }
 
 /// A table of one customer has so few possible cells that the bank could try them all against a plain digest.

@@ -4,6 +4,7 @@
 use std::process::Command;
 
 use client::Status;
+use control::ledger::keys::RECORD;
 use doctor::{Report, Severity};
 
 use super::rotation::restart;
@@ -49,6 +50,9 @@ async fn a_cluster_is_upgraded_with_no_answer_lost_and_a_member_that_skips_a_rel
         assert!(node.fetch("/metrics").await.unwrap().contains(&format!(r#"release="{next}""#)));
     }
 
+    let is_stamped = async || scene.operator.record().await.unwrap().release.as_ref() == Some(&next);
+    eventually("the new leader has put its release in the record", is_stamped).await;
+
     let too_new = install(&mut scene, "telecom", 3);
     scene.stop("telecom").await;
     scene.start("telecom");
@@ -72,4 +76,16 @@ async fn a_cluster_is_upgraded_with_no_answer_lost_and_a_member_that_skips_a_rel
     scene.settle(BOTH).await;
     scene.publish(&["refresh"]).await;
     scene.check().await;
+}
+
+/// etcd asks nobody for their release, so the record has to tell.
+#[tokio::test]
+async fn a_record_from_a_release_that_is_too_far_away_is_refused() {
+    let consortium = Consortium::without_standbys().await;
+    consortium.train().await;
+    consortium.kill("coordinator").await;
+    let (operator, release) = (consortium.operator(), format!("{}.99.0", env!("CARGO_PKG_VERSION_MAJOR")));
+    let record = commit::Record { release: Some(release.clone()), ..operator.record().await.unwrap() };
+    consortium.ledger().put(RECORD, cluster::wire::json(&record), &[]).await.unwrap();
+    assert_fails_naming(consortium.command(&["status"]).await, &[&release, "may not run beside this one"]);
 }

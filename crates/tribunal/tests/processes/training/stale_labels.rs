@@ -149,3 +149,16 @@ async fn labels_of_one_outcome_halt_before_anything_is_drawn() {
     }
     assert_eq!(consortium.status().await.label_privacy, None);
 }
+
+#[tokio::test]
+async fn no_rollback_brings_back_towers_that_learned_from_swapped_labels_for_a_refit() {
+    let consortium = consortium(&["privacy.label_epsilon = 'off'"]).await;
+    relabel(&consortium, |customer| !toss(0)(customer));
+    for epochs in ["1", "2"] {
+        success(consortium.command(&["train", "--epochs", epochs]).await);
+    }
+    relabel(&consortium, toss(0));
+    consortium.train().await;
+    success(consortium.command(&["rollback", "--to", "1"]).await);
+    assert_fails_naming(consortium.command(&["refresh", "--refit"]).await, &["opposite"]);
+}

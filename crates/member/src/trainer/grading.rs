@@ -1,0 +1,50 @@
+//! Closing a raw table once its member has begun to grade. A run goes on with the table that it has pinned, and it is
+//! the bank that says when a run is over. So the bank could otherwise train on the raw columns for ever.
+
+use std::{sync::Arc, time::Duration};
+
+use cluster::blocking;
+use data::{GRADE_COLUMN, Preprocessing};
+use tokio::time::{sleep, timeout};
+
+use super::session::Session;
+use crate::error::TrainerError;
+
+const LOOK_EVERY: Duration = Duration::from_secs(5);
+/// A run that has its table needs no file, so one that hangs holds it up for no longer than this.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+fn is_raw(bins: &Preprocessing) -> bool {
+    bins.columns().any(|column| column != GRADE_COLUMN)
+}
+
+impl Session {
+    /// Call this before the table that these bins made is put to any use.
+    pub async fn refuse_if_graded(&self, bins: &Preprocessing) -> Result<(), TrainerError> {
+        let is_graded = is_raw(bins) && timeout(PATIENCE, self.file_is_graded()).await == Ok(true);
+        if is_graded { Err(TrainerError::NowGraded) } else { Ok(()) }
+    }
+
+    /// Ends the term if the member begins to grade during it. The next term is then refused.
+    pub fn end_if_graded(self: &Arc<Self>, bins: &Preprocessing) {
+        if !is_raw(bins) {
+            return;
+        }
+        let session = self.clone();
+        let watch = async move {
+            sleep(LOOK_EVERY).await;
+            while !session.file_is_graded().await {
+                sleep(LOOK_EVERY).await;
+            }
+            session.ended.cancel();
+        };
+        tokio::spawn(self.ended.clone().run_until_cancelled_owned(watch));
+    }
+
+    /// It reads only the names of the columns.
+    async fn file_is_graded(&self) -> bool {
+        let home = self.home.clone();
+        let find = move || cluster::tables::find(&home.data, home.node.identity.name());
+        blocking(move || find().is_ok_and(|file| file.features(false) == [GRADE_COLUMN])).await
+    }
+}
