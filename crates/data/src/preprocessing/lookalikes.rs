@@ -98,16 +98,22 @@ impl Search {
 
     pub fn rows_have_passed_to_others(&self) -> bool {
         // Customers are counted, and not rows, since one outlier can be the nearest to many.
-        let found = |sought: &[Sought], lead: u32| {
-            let finders = sought.iter().filter_map(|it| {
-                let [(least, customer), (next, _)] = it.nearest.0;
-                (customer != it.owner && next - least >= lead).then_some(customer)
-            });
-            finders.collect::<HashSet<_>>().len()
+        let found = |is_found: &dyn Fn(u32, u32) -> bool| {
+            [&self.former, &self.todays].map(|sought| {
+                let finders = sought.iter().filter_map(|it| {
+                    let [(least, customer), (next, _)] = it.nearest.0;
+                    (customer != it.owner && is_found(least, next)).then_some(customer)
+                });
+                finders.collect::<HashSet<_>>().len()
+            })
         };
-        LEADS.into_iter().any(|lead| {
-            found(&self.former, lead) >= MIN_FOUND + FOUND_FOR_EACH_BY_CHANCE * found(&self.todays, lead)
-        })
+        let by_lead = LEADS.map(|lead| found(&|least, next| next - least >= lead));
+        // A narrow table gives no long leads, but a row that has only moved is still the same to the last cell.
+        let [exactly, by_chance] = found(&|least, next| least == 0 && next > 0);
+        exactly >= SOUGHT / 2 + by_chance
+            || by_lead
+                .iter()
+                .any(|&[found, by_chance]| found >= MIN_FOUND + FOUND_FOR_EACH_BY_CHANCE * by_chance)
     }
 }
 
