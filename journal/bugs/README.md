@@ -9,12 +9,11 @@ These gaps remain behind a fix. Most were only read from the code, and none has 
 
 | bug | what is left |
 |---|---|
-| N1 | An older export that no run has read passes for a newer one, with a warning only if its date has fallen. A position that is stated wrongly is believed. |
-| D1, D2 | With under about 3,000 labels, the coins can hide a stale draw, and under about 1,000 a swap. After a new draw, a rollback to towers that learned from swapped labels lets a refit through. A restored ledger repeats a verdict, for 0.04 ε that is not counted. |
-| D3, D14 | A unit that changes very slowly, or behind a grader, is not noticed. |
-| D5 | Two stray quotes on neighbouring rows can still make valid CSV. |
 | U5 | Beside a member that has never replied, one liar makes a gateway refuse, as it could by staying away, and a restarted embedder then takes no submissions. That has a test, and is a known issue. |
 | S1 | A backup can catch a loser's vote, which hides the loss of a log's last object if the journals are lost too. It has a test that is expected to fail. |
+| D1, D2 | A restored ledger repeats a verdict, for 0.04 ε that is not counted. |
+| D14 | Behind a grader, a new unit is noticed only if it moves a third of a column to the ends of its range. |
+| D5 | Two stray quotes can still make valid CSV if the first row has a number for its ID, and a row that they swallow has words. |
 | V2 | If every store and nearly every gateway's and embedder's disk are lost together, no command can say which version numbers were spent. |
 | V6 | A shard that is in the store but damaged is not noticed at the seal. |
 | V13 | The simulator still drops the writes that showed it, so only tests on real ledgers cover it. |
