@@ -3,21 +3,23 @@
 use std::{
     fs::{self, File},
     io::{self, Write},
+    marker::PhantomData,
     path::{Path, PathBuf},
 };
 
 use anyhow::Context;
 use charter::{Charter, Digest};
 use commit::Floor;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{blocking, files, wire};
 
 #[derive(Clone)]
-pub struct FloorFile {
+pub struct FloorFile<T = Floor> {
     path: PathBuf,
     /// The digest of the charter that founded the consortium.
     consortium: Digest,
+    holds: PhantomData<T>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -30,27 +32,33 @@ struct Contents {
 
 impl FloorFile {
     pub fn new(data_dir: &Path, charter: &Charter) -> Self {
+        Self::at(data_dir.join("floor.json"), charter)
+    }
+}
+
+impl<T: Default + Serialize + DeserializeOwned> FloorFile<T> {
+    pub(crate) fn at(path: PathBuf, charter: &Charter) -> Self {
         let consortium = charter.amends.last().copied().unwrap_or_else(|| charter.digest());
-        Self { path: data_dir.join("floor.json"), consortium }
+        Self { path, consortium, holds: PhantomData }
     }
 
     /// A file that cannot be believed counts as none, since other nodes remember the same.
-    pub fn read(&self) -> Floor {
+    pub fn read(&self) -> T {
         let parse = |bytes: Vec<u8>| {
             let Contents { floor, check } = serde_json::from_slice(&bytes).ok()?;
             serde_json::from_str(&floor).ok().filter(|_| check == self.check(&floor))
         };
         match fs::read(&self.path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Floor::default(),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => T::default(),
             read => read.ok().and_then(parse).unwrap_or_else(|| {
                 tracing::warn!("ignoring {}, which is damaged or another consortium's", self.path.display());
-                Floor::default()
+                T::default()
             }),
         }
     }
 
     /// A power cut leaves either the earlier floor or this one.
-    pub async fn write(&self, floor: &Floor) -> anyhow::Result<()> {
+    pub async fn write(&self, floor: &T) -> anyhow::Result<()> {
         let floor = serde_json::to_string(floor)?;
         let (path, bytes) = (self.path.clone(), wire::json(&Contents { check: self.check(&floor), floor }));
         blocking(move || {
@@ -82,7 +90,11 @@ mod tests {
     #[tokio::test]
     async fn a_damaged_floor_or_another_consortiums_is_ignored() {
         let folder = tempfile::tempdir().unwrap();
-        let file = FloorFile { path: folder.path().join("disk/floor.json"), consortium: Digest::default() };
+        let file = FloorFile {
+            path: folder.path().join("disk/floor.json"),
+            consortium: Digest::default(),
+            holds: PhantomData,
+        };
         let floor = Floor { version: Version(4321), ..Floor::default() };
         file.write(&floor).await.unwrap();
         assert_eq!(file.read(), floor);

@@ -9,6 +9,7 @@ pub mod files;
 mod floor_file;
 pub mod folders;
 pub mod identity;
+mod last_run;
 pub mod ledger;
 pub mod metrics;
 pub mod net;
@@ -24,6 +25,7 @@ pub mod wire;
 use std::error::Error;
 
 pub use floor_file::FloorFile;
+pub use last_run::LastRun;
 pub use node::Node;
 pub use threads::{blocking, give_way, in_background, on_own_thread, vital};
 

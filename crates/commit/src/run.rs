@@ -3,6 +3,8 @@ use std::{collections::BTreeMap, fmt};
 use charter::{Candidate, CustomerId, Digest, MemberId, MemberSet, RunId, Step, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::record::LONGEST_SKIP;
+
 /// Where a report lies: under the run that made the assessment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StoredReport {
@@ -76,6 +78,9 @@ pub enum Job {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Run {
     pub id: RunId,
+    /// The number that its order asked for, if a run that the ledger has forgotten had had that one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ordered_as: Option<RunId>,
     pub job: Job,
     pub accepted_changes: MemberSet,
     pub cleared: Option<Clearance>,
@@ -192,6 +197,7 @@ impl Run {
     pub fn new(order: &Order, charter: Digest, members: usize) -> Self {
         Self {
             id: order.run,
+            ordered_as: None,
             job: order.job,
             accepted_changes: order.accepted_changes,
             cleared: order.cleared.clone(),
@@ -207,6 +213,26 @@ impl Run {
             outcome: None,
             warnings: Vec::new(),
             reached_unix_ms: BTreeMap::new(),
+        }
+    }
+
+    /// Gives a run that has yet to start a number above `spent`. One wild number must not use them all up.
+    pub fn skip_past(&mut self, spent: RunId) {
+        if spent >= self.id {
+            self.ordered_as = Some(self.id);
+            self.id = RunId(spent.0.min(self.id.0.saturating_add(LONGEST_SKIP))).next();
+        }
+    }
+
+    /// The committed step that clients may be told, given the newest that is known to be `copied` to the bank's store.
+    /// A restore would take a later one back. No commit is made until the one before it has been copied.
+    pub fn durable_step(&self, copied: Option<(RunId, Step)>) -> Step {
+        match &self.commits[..] {
+            _ if self.outcome.is_some() || copied >= Some((self.id, self.committed_step())) => {
+                self.committed_step()
+            }
+            [.., before, _] => before.step,
+            _ => Step(0),
         }
     }
 

@@ -15,6 +15,22 @@ pub async fn file(store: &Store, charter: &SignedCharter) -> Result<(), StoreErr
     store.put(&name(Digest::of(charter.text.as_bytes())), wire::json(charter)).await
 }
 
+/// Copies each of this charter's ancestors that only one of two stores has intact to the other.
+pub async fn reconcile(one: &Store, other: &Store, charter: &Charter) -> Result<(), StoreError> {
+    for &earlier in &charter.amends {
+        let intact = async |store: &Store| {
+            let filed: Option<SignedCharter> = store.get_json(&name(earlier)).await?;
+            Ok::<_, StoreError>(filed.filter(|it| Digest::of(it.text.as_bytes()) == earlier))
+        };
+        match (intact(one).await?, intact(other).await?) {
+            (Some(filed), None) => file(other, &filed).await?,
+            (None, Some(filed)) => file(one, &filed).await?,
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
 /// What [`Charter::may_follow`] needs to know of the charters before this one. Usually that is nothing.
 pub async fn before(
     store: &Store,

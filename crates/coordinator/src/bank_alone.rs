@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use charter::{Charter, Epsilon, Row, RunId};
-use cluster::blocking;
+use cluster::{blocking, tables::watched};
 use data::{CustomerList, DataError, Preprocessing};
 use futures::{
     FutureExt,
@@ -63,8 +63,8 @@ fn risks(
     if held_out.is_empty() || trained.rows.is_empty() {
         return Ok(Risks::default());
     }
-    let data = data::history_in(data).unwrap_or(data.into());
-    let source = cluster::tables::find(&data, &charter.label_holder)?.without(|column| charter.bans(column));
+    let data = watched::history_in(data)?.unwrap_or(data.into());
+    let source = watched::find(&data, &charter.label_holder)?.without(|column| charter.bans(column));
     let preprocessing = Preprocessing::fit(&source, true)?;
     let mut rows = [&trained.rows[..], held_out].concat();
     rows.sort_unstable();

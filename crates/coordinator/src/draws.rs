@@ -146,8 +146,9 @@ pub async fn add_noise(
     if lost.is_some() || reused.is_none_or(|reused| reused.digest != digest) {
         hub.store().save(&folder(filed_under), file).await?;
     }
+    let now = hub.hearsay.unix_ms().unwrap_or_else(clock::unix_ms);
     let (drawn_unix_ms, threshold_seed) =
-        kept.map_or_else(|| (clock::unix_ms(), Some(seed)), |kept| (kept.drawn_unix_ms, kept.threshold_seed));
+        kept.map_or((now, Some(seed)), |kept| (kept.drawn_unix_ms, kept.threshold_seed));
     Ok((Draw { privacy, drawn_unix_ms, run: filed_under, digest, threshold_seed, is_stale: false }, labels))
 }
 
@@ -161,7 +162,8 @@ pub async fn is_stale_and_in_force(hub: &Hub, record: &Record) -> Result<bool, R
 
 async fn is_in_force(hub: &Hub, draw: &Draw) -> Result<bool, RunError> {
     let terms = &hub.charter().privacy;
-    let age_ms = clock::unix_ms().saturating_sub(draw.drawn_unix_ms);
+    // A new draw cannot be taken back, so this coordinator's clock alone does not bring one about.
+    let age_ms = clock::unix_ms().min(hub.hearsay.unix_ms().unwrap_or(0)).saturating_sub(draw.drawn_unix_ms);
     let has_expired = terms.redraw_days.is_some_and(|days| age_ms >= u64::from(days) * DAY_MS);
     let (given_up, _) = keys::read::<Draw>(&hub.ledger, keys::GIVEN_UP_DRAW).await?;
     let is_given_up = given_up.is_some_and(|it| it.drawn_unix_ms == draw.drawn_unix_ms);
@@ -241,8 +243,18 @@ pub fn tag_note(bank_secret: &Secret, note: &DrawNote) -> wire::DrawNote {
     }
 }
 
+/// Which of the members' notes are believed. One that was tagged under a secret which the bank has since replaced counts
+/// if two members hold it, since one of those is honest.
+pub fn believed_notes(bank_secret: &Secret, held: &[Bytes]) -> Vec<DrawNote> {
+    let seconded = |tagged: &Bytes| {
+        let is_seconded = held.iter().filter(|&other| other == tagged).count() >= 2;
+        wire::document(tagged.get(blake3::OUT_LEN..).filter(|_| is_seconded)?).ok()
+    };
+    held.iter().filter_map(|tagged| genuine_note(bank_secret, tagged).or_else(|| seconded(tagged))).collect()
+}
+
 /// The note that a member has handed back, unless it is empty or forged.
-pub fn genuine_note(bank_secret: &Secret, tagged: &Bytes) -> Option<DrawNote> {
+fn genuine_note(bank_secret: &Secret, tagged: &Bytes) -> Option<DrawNote> {
     let (stated, json) = tagged.split_first_chunk()?;
     (tag(bank_secret, json) == *stated).then(|| wire::document(json).ok())?
 }
@@ -285,6 +297,16 @@ mod tests {
         };
         let (drawn, _) = extend(&[], &known(0..200, false), &Secret::new([1; 32]), Epsilon::Off);
         assert_eq!(Vec::from_iter(pairs(&drawn, &known(150..400, true))), [(true, false); 50]);
+    }
+
+    #[test]
+    fn a_note_from_before_the_bank_replaced_its_secret_counts_if_two_members_hold_it() {
+        let (old, new) = (Secret::new([1; 32]), Secret::new([2; 32]));
+        let privacy = LabelPrivacy::first_draw(Epsilon::Off);
+        let note = DrawNote { serial: 1, labels: Digest::default(), privacy };
+        let (held, none) = (tag_note(&old, &note).tagged, Bytes::new());
+        assert_eq!(believed_notes(&new, &[held.clone(), none.clone(), none.clone()]), []);
+        assert_eq!(believed_notes(&new, &[held.clone(), none, held]), [note.clone(), note]);
     }
 
     #[test]

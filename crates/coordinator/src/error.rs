@@ -79,7 +79,7 @@ pub enum RunError {
         if *.needs_a_draw { "`tribunal repair redraw-labels`, which spends more label privacy, and then " } else { "" }
     )]
     TowersReversed { needs_a_draw: bool },
-    #[error("{}: recomputing step {step} gave other results than before", suspects.join(" or "))]
+    #[error("{}", divergence(*.step, .suspects))]
     Diverged { step: Step, suspects: Vec<String> },
 
     #[error("at step {step} it {breach}")]
@@ -154,8 +154,37 @@ impl RunError {
     }
 }
 
+/// One member's change alters the gradients, and so what the others send. Only the transcripts show whose came first.
+fn divergence(step: Step, suspects: &[String]) -> String {
+    let what = format!("recomputing step {step} gave other results than before");
+    match suspects {
+        [only] => format!("{only}: {what}"),
+        _ => format!(
+            "{what}, and the bank cannot tell whose fault that is. It may be that of just one of {}, since one \
+             member's change alters what the others send",
+            suspects.join(", ")
+        ),
+    }
+}
+
 impl From<LedgerError> for RunError {
     fn from(error: LedgerError) -> Self {
         Self::Ledger(error.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_divergence_that_cannot_be_traced_accuses_nobody() {
+        let said = |suspects: &[&str]| {
+            let suspects = suspects.iter().map(|&name| name.into()).collect();
+            RunError::Diverged { step: Step(9), suspects }.to_string()
+        };
+        assert!(said(&["telecom"]).starts_with("telecom: recomputing"));
+        let untraced = said(&["insurer", "telecom"]);
+        assert!(untraced.starts_with("recomputing") && untraced.contains("cannot tell"), "{untraced}");
     }
 }

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use charter::{Digest, Epsilon, Row, RunId};
-use cluster::{blocking, cache::Cache, folders};
+use charter::{Digest, Epsilon, MemberSet, Row, RunId};
+use cluster::{blocking, cache::Cache, folders, tables::watched};
 use commit::{Draw, Inputs, Job, Record, Run};
 use data::{CustomerList, Labelled, LoanTerms, Roster, Tensor};
 use model::Plan;
@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use safetensors::Dtype;
 
 use super::{
-    Hub, draws,
+    draws,
     error::RunError,
     held_out::{HoldOutHash, Sample},
     label_checks,
@@ -69,7 +69,7 @@ pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, RunError> {
             loaded => return loaded,
         }
     }
-    let (file, warnings) = read_file(hub, &leader.record(), run).await?;
+    let (file, warnings) = read_file(leader, run).await?;
     let (inputs, draw, doubt) = read(leader, run, file).await?;
     if run.inputs.as_ref().is_some_and(|pinned| *pinned != inputs) {
         return Err(RunError::LabelsLost(run.id));
@@ -150,20 +150,19 @@ struct BankFile {
 }
 
 /// Also returns the warnings that the file draws.
-async fn read_file(hub: &Hub, record: &Record, run: &Run) -> Result<(BankFile, Vec<String>), RunError> {
+async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>), RunError> {
+    let (hub, record) = (&leader.hub, &*leader.record());
     let (data, bank, secret) = (hub.data.clone(), hub.charter().label_holder.clone(), hub.secret.clone());
     let fields = hub.charter().application.clone();
     // The bank's files may still hold a customer whom it has erased. No new version may.
     let erased = updates::erased(hub.store()).await.map_err(RunError::Erasures)?;
     let read = move || {
-        let history = data::history_in(&data);
+        let history = watched::history_in(&data)?;
         let current = history.as_ref().map(|_| {
-            let customers =
-                cluster::tables::find(&data, &bank)?.customers()?.without(&erased, &mut Vec::<()>::new());
+            let customers = watched::find(&data, &bank)?.customers()?.without(&erased, &mut Vec::<()>::new());
             Roster::new(&customers, &secret).map(|roster| (roster, customers))
         });
-        let (current, source) =
-            (current.transpose()?, cluster::tables::find(&history.unwrap_or(data), &bank)?);
+        let (current, source) = (current.transpose()?, watched::find(&history.unwrap_or(data), &bank)?);
         let (customers, mut outcomes) = source.labels()?;
         let customers = customers.without(&erased, &mut outcomes);
         let roster = Roster::new(&customers, &secret)?;
@@ -173,7 +172,15 @@ async fn read_file(hub: &Hub, record: &Record, run: &Run) -> Result<(BankFile, V
             .label_copies(true, &roster, &outcomes)
             .map(|copies| (BankFile { current, roster, customers, outcomes, loan_terms }, profiles, copies))
     };
-    let (file, profiles, copies) = blocking(read).await?;
+    // The pause goes on through the next try, so that a standby has the time to take over.
+    let pause = hub.table.is_failing(run.id).then(|| {
+        let reason = "the coordinator's table has failed to answer, and is being read again";
+        leader.progress.hold(MemberSet::only(hub.charter().bank()), reason)
+    });
+    let read = blocking(read).await;
+    hub.table.note(run.id, read.as_ref().is_err_and(|error| !error.is_bad_input()));
+    drop(pause);
+    let (file, profiles, copies) = read?;
     let scored = file.current.as_ref().map_or(&file.roster, |(roster, _)| roster);
     let mut warnings = label_checks::check(hub, (record, run), scored, &file.outcomes, profiles).await?;
     warnings.extend(copies.iter().map(ToString::to_string));

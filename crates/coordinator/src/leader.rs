@@ -3,7 +3,7 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use charter::{MemberSet, Secret};
+use charter::{MemberSet, RunId, Secret, Step};
 use cluster::{
     ledger::{Entry, LedgerError, Revision},
     store::StoreError,
@@ -13,7 +13,7 @@ use commit::{Moment, Record};
 use control::{
     clock,
     ledger::{
-        keys::{LEADER, PULSE, Pulse, RECORD},
+        keys::{COPIED, LEADER, PULSE, Pulse, RECORD},
         mirror,
     },
 };
@@ -41,6 +41,8 @@ pub struct Leader {
     /// The record as the ledger has it. The lock is held across each write, which that entry fences.
     written: Arc<Mutex<(Record, Entry)>>,
     mirrored: watch::Sender<Arc<Record>>,
+    /// What this leader last wrote under [`COPIED`].
+    copied: Mutex<Option<(RunId, Step)>>,
     /// When the record was last checked against the copy in the bank's store, and found to be up to date.
     compared: Mutex<Moment>,
     /// The ledger's `unbroken_since`, just after it last took a record from this leader.
@@ -58,6 +60,7 @@ impl Leader {
             seat,
             written: Arc::new(Mutex::new(written)),
             mirrored: watch::Sender::default(),
+            copied: Mutex::default(),
             compared: Mutex::default(),
             wrote_over: parking_lot::Mutex::default(),
             deposed: CancellationToken::new(),
@@ -178,6 +181,19 @@ impl Leader {
         record
     }
 
+    /// One try at telling `status` that the last commit is in the bank's store too, so that it may be shown.
+    pub async fn show_commit(&self) {
+        let mut copied = self.copied.lock().await;
+        let newest = self.record().active_run().and_then(|run| Some((run.id, run.commits.last()?.step)));
+        if newest > *copied {
+            let (written, seat) = (self.written.lock().await, [(LEADER, self.seat)]);
+            let put = self.hub.ledger.put_while(COPIED, wire::json(&newest), &seat, Some(&written.1)).await;
+            if let Ok(Some(_)) = put {
+                *copied = newest;
+            }
+        }
+    }
+
     /// Returns only if the ledger is no older than the bank's store says it must be.
     pub async fn check_ledger(&self) {
         let record = self.written.lock().await.0.clone();
@@ -197,8 +213,12 @@ impl Leader {
 
     /// For a small read or write of the bank's store, which is a pause if it takes long.
     pub async fn promptly<T>(&self, call: impl Future<Output = T>) -> T {
+        self.within(SLOW, call).await
+    }
+
+    pub async fn within<T>(&self, usual: Duration, call: impl Future<Output = T>) -> T {
         let mut call = pin!(call);
-        if let Ok(result) = timeout(SLOW, &mut call).await {
+        if let Ok(result) = timeout(usual, &mut call).await {
             return result;
         }
         let bank = MemberSet::only(self.hub.charter().bank());
@@ -226,6 +246,7 @@ impl Leader {
 
     pub async fn beat(self: Arc<Self>) {
         loop {
+            self.show_commit().await;
             let written = self.written.lock().await;
             let pulse = self.progress.pulse(self.hub.charter(), &written.0, *self.hub.reach.borrow());
             let pulse = Pulse { lagging: self.hub.overlay.lagging(), ..pulse };

@@ -11,6 +11,7 @@ mod election;
 mod error;
 mod examine;
 mod excusal;
+mod hearsay;
 mod held_out;
 mod label_checks;
 mod labels;
@@ -40,25 +41,29 @@ use std::{
 
 use charter::{Charter, Role, Secret};
 use cluster::{
-    Node,
+    LastRun, Node,
     cache::Cache,
     config::{self, CoordinatorConfig},
     identity::Peer,
     ledger::Ledger,
     net,
-    store::Store,
+    store::{Store, StoreConfig},
     wire::directory_server::DirectoryServer,
 };
 use commit::Moment;
+use control::charters;
 use control::ledger::{
     directory::Directory,
     heartbeat::{self, News},
-    keys::Reach,
+    keys::{self, PULSE, Pulse, Reach},
 };
 use tokio::{net::TcpListener, sync::watch};
 use tonic::service::Routes;
 
-use self::{bank_alone::BankAlone, metrics::Metrics, overlay::Overlay, registry::Registry};
+use self::{
+    bank_alone::BankAlone, hearsay::Hearsay, metrics::Metrics, overlay::Overlay, reach::TableHealth,
+    registry::Registry,
+};
 
 pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListener) -> anyhow::Result<()> {
     let ledger = Ledger::connect(&config.ledger, &node.identity)?;
@@ -71,6 +76,9 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         directory: directory.clone(),
         metrics: Metrics::new(&node),
         reach: watch::Sender::default(),
+        table: TableHealth::default(),
+        last_run: LastRun::of(&node),
+        hearsay: Arc::new(Hearsay::new(node.charter.members.len())),
         founded: OnceLock::new(),
         highest_floor: AtomicU64::default(),
         bank_alone: BankAlone::default(),
@@ -79,7 +87,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         node: node.clone(),
     });
     let admit = |peer: Peer| matches!(peer.role, Role::Trainer | Role::Embedder);
-    let registry = Arc::new(Registry::start(&node, directory));
+    let registry = Arc::new(Registry::start(&node, directory, hub.hearsay.clone()));
     let routes = Routes::new(DirectoryServer::from_arc(registry.clone()));
     tokio::select! {
         served = net::serve(listener, &node.identity, admit, routes, node.stopping.clone()) => Ok(served?),
@@ -87,17 +95,35 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         never = heartbeat::keep(&node, &hub.ledger, || News::Coordinator(registry.attendance())) => match never {},
         never = control::conduct::keep(&node, hub.store(), || hub.metrics.conduct(hub.charter())) => match never {},
         never = file_charter(&hub) => match never {},
+        never = follow_runs(&hub) => match never {},
+        never = hub.last_run.keep() => match never {},
         never = overlay::follow(&hub) => match never {},
         never = reach::keep(&hub) => match never {},
         never = rollout::witness_founding(&hub) => match never {},
     }
 }
 
-/// It is filed again now and then, since a store that has been restored may have lost it.
-async fn file_charter(hub: &Hub) -> Infallible {
-    const AGAIN: Duration = Duration::from_mins(10);
+/// A standby remembers the runs too, since it may be the first to lead after a restore.
+async fn follow_runs(hub: &Hub) -> Infallible {
     loop {
-        let filed = control::charters::file(hub.store(), &hub.node.signed_charter).await;
+        if let Ok((Some(pulse), _)) = keys::read::<Pulse>(&hub.ledger, PULSE).await {
+            hub.last_run.raise_to(pulse.run);
+        }
+        tokio::time::sleep(2 * leader::BEAT).await;
+    }
+}
+
+/// A store that has been restored may have lost this charter or an earlier one. So they are kept on this node's disk
+/// too, and filed again now and then.
+async fn file_charter(hub: &Hub) -> Infallible {
+    const AGAIN: Duration = Duration::from_mins(1);
+    loop {
+        let Node { signed_charter, charter, data_dir, .. } = &*hub.node;
+        let filed = charters::file(hub.store(), signed_charter).await;
+        if let Ok(disk) = Store::open(&StoreConfig::folder(&data_dir.join("kept"))) {
+            charters::file(&disk, signed_charter).await.ok();
+            charters::reconcile(hub.store(), &disk, charter).await.ok();
+        }
         tokio::time::sleep(if filed.is_ok() { AGAIN } else { 5 * leader::BEAT }).await;
     }
 }
@@ -112,6 +138,9 @@ struct Hub {
     directory: Directory,
     metrics: Metrics,
     reach: watch::Sender<Option<Reach>>,
+    table: TableHealth,
+    last_run: LastRun,
+    hearsay: Arc<Hearsay>,
     /// A moment at which no version had ever been served, if this process was there to see it.
     founded: OnceLock<Moment>,
     /// The highest version that a gateway has registered as its floor.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use charter::{Contents, Digest, MemberId, Version};
 use cluster::wire;
-use commit::{DrawNote, Ingested, Record};
+use commit::{Ingested, Record};
 use futures::{StreamExt, stream};
 
 use super::{
@@ -34,7 +34,7 @@ pub struct Reading<'a> {
 #[derive(Clone)]
 struct Memory {
     signed: Version,
-    draw_note: Option<DrawNote>,
+    draw_note: Bytes,
 }
 
 impl Attempt<'_> {
@@ -91,10 +91,7 @@ impl Attempt<'_> {
             trainer.supply(pieces).await?;
         }
         self.leader.progress.end_supply(member);
-        Ok(Memory {
-            signed: Version(signed),
-            draw_note: draws::genuine_note(&self.leader.hub.secret, &draw_note),
-        })
+        Ok(Memory { signed: Version(signed), draw_note })
     }
 
     async fn ingest(
@@ -159,7 +156,8 @@ impl Attempt<'_> {
             memories.into_iter().map(|it| (it.signed, it.draw_note)).unzip();
         // Take the second highest number, since one lying member could otherwise use up every number.
         signed.sort_unstable();
-        let (spent, notes) = (signed[signed.len() - 2], Vec::from_iter(notes.into_iter().flatten()));
+        let (spent, notes) =
+            (signed[signed.len() - 2], draws::believed_notes(&self.leader.hub.secret, &notes));
         let recall = move |record: &mut Record| {
             record.reconcile_draws(&notes);
             record.numbered = record.numbered.max(spent);

@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use charter::{Charter, Role};
+use charter::{Charter, Role, RunId};
 use cluster::{
     Node,
     identity::Peer,
@@ -29,6 +29,8 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Request, Response, Status};
 
+use super::hearsay::Hearsay;
+
 /// A node that has not called for this long is taken to be down.
 const ABSENCE: Duration = Duration::from_millis(3500);
 /// The least time between one writer's uses of the ledger.
@@ -43,6 +45,7 @@ type Call = (EnlistRequest, oneshot::Sender<Result<(), Status>>);
 pub struct Registry {
     charter: Arc<Charter>,
     opened: Instant,
+    hearsay: Arc<Hearsay>,
     writers: BTreeMap<Peer, WriterHandle>,
 }
 
@@ -53,7 +56,7 @@ struct WriterHandle {
 }
 
 impl Registry {
-    pub fn start(node: &Node, directory: Directory) -> Self {
+    pub fn start(node: &Node, directory: Directory, hearsay: Arc<Hearsay>) -> Self {
         let start = |peer: Peer| {
             let ((calls, queue), (hear, heard)) = (mpsc::channel(MAX_BATCH), watch::channel(Heard::new()));
             let account = node.identity.accounts().of(peer.member).clone();
@@ -70,6 +73,7 @@ impl Registry {
         Self {
             charter: node.charter.clone(),
             opened: Instant::now(),
+            hearsay,
             writers: directory.peers().map(start).collect(),
         }
     }
@@ -98,6 +102,9 @@ impl directory_server::Directory for Registry {
         request.name =
             request.name.chars().filter(|&c| !cluster::is_control(c)).take(MAX_NAME_CHARS).collect();
 
+        if peer.role == Role::Trainer {
+            self.hearsay.note(peer.member, RunId(request.last_run), request.unix_ms);
+        }
         let writer = self.writers.get(&peer);
         let writer = writer.ok_or_else(|| Status::permission_denied("only trainers and embedders enlist"))?;
         let (reply, outcome) = oneshot::channel();
@@ -157,7 +164,10 @@ struct Edit<'a> {
 }
 
 impl Edit<'_> {
-    fn apply(&mut self, EnlistRequest { address, leaving, name }: &EnlistRequest) -> Result<(), Exceeded> {
+    fn apply(
+        &mut self,
+        EnlistRequest { address, leaving, name, .. }: &EnlistRequest,
+    ) -> Result<(), Exceeded> {
         let is_change = self.nodes.contains_key(address) == *leaving;
         if is_change {
             self.account.may_change_addresses()?;

@@ -17,12 +17,16 @@ use super::{
     leader::Leader,
     pace::{RELAPSE, backoff},
     progress::Hold,
+    reach,
     rollout::Gateways,
     schedule::Scheduler,
     term::{self, Ending},
     trainers::{self, TrainerQueues},
 };
 
+const PROBE_EVERY: Duration = Duration::from_secs(5);
+/// Long enough for a small write that has to queue behind the term's large ones.
+const HUNG_STORE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(100);
 /// A stage's time reaches the ledger at least this often.
 const LONGEST_TICK: Duration = Duration::from_mins(1);
@@ -46,7 +50,7 @@ pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallib
                 Ok(_) => {
                     if let Some((order, night)) = scheduler.tick(leader, &record).await {
                         start(leader, &order, Some(night)).await;
-                        tracing::info!(run = order.run.0, %night, "the night's run has begun");
+                        tracing::info!(run = leader.record().last_run().0, %night, "the night's run has begun");
                     }
                 }
                 // A night claimed during an outage would be long past by the time that its run began.
@@ -61,6 +65,7 @@ pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallib
 async fn start(leader: &Arc<Leader>, order: &Order, night: Option<Night>) {
     let charter = leader.hub.charter();
     let mut run = Run::new(order, charter.digest(), charter.members.len());
+    run.skip_past(leader.hub.hearsay.last_run().await.max(leader.hub.last_run.get()));
     run.reach(Stage::Ingest, clock::unix_ms());
     run.nonce = Digest(*leader.coin_key.derive(&format!("nonce of run {}", run.id)).expose());
     leader.progress.begin_run();
@@ -68,7 +73,7 @@ async fn start(leader: &Arc<Leader>, order: &Order, night: Option<Night>) {
         Some(night) => record.start_night(run, night),
         None => record.start(run),
     };
-    leader.update(start).await;
+    leader.hub.last_run.raise_to(leader.update(start).await.last_run());
 }
 
 async fn order(leader: &Leader) -> Option<Order> {
@@ -77,7 +82,8 @@ async fn order(leader: &Leader) -> Option<Order> {
 
 async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
     // Only a rollback is ever ordered while another run is active, and it takes that one's place.
-    let ends_it = |order: Order| order.run > run || order.run == run && order.cancelled;
+    let ends_it =
+        |order: Order| order.run > run || leader.record().number_of(order.run) == run && order.cancelled;
     let cancelled = async {
         while leader.record().is_switching() || !order(leader).await.is_some_and(ends_it) {
             sleep(POLL).await;
@@ -192,6 +198,7 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
                 leader.progress.set_working(MemberSet::EMPTY);
                 continue;
             }
+            never = watch_store(leader) => match never {},
             never = end_on_progress(leader, &before, &mut pause) => match never {},
         };
         let error = match worked {
@@ -225,9 +232,23 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
                 (charter.name(member).to_owned(), before.stage_clock.as_ref().map(|it| it.taken));
             leader.update(move |record| record.count_lost_term(began.unwrap_or_default(), &name)).await;
         }
+        if let Some(member) = error.member()
+            && leader.settled().await.has_timed_a_later_stage()
+        {
+            let (name, began) = (charter.name(member).to_owned(), before.stage_clock.clone());
+            leader.update(move |record| record.count_ended_term(began, &name)).await;
+        }
         let is_fruitless = error.member().is_some() && leader.settled().await.runs == before.runs;
         fruitless = if is_fruitless { fruitless + 1 } else { 0 };
         sleep(backoff(fruitless, began.elapsed())).await;
+    }
+}
+
+/// A large read or write may rightly take long, so only a small one beside it can show that the bank's store hangs.
+async fn watch_store(leader: &Leader) -> Infallible {
+    loop {
+        sleep(PROBE_EVERY).await;
+        leader.within(HUNG_STORE, reach::probe(&leader.hub)).await.ok();
     }
 }
 

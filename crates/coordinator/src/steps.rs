@@ -343,6 +343,7 @@ async fn write_commit(leader: Arc<Leader>, course: Course, commit: Commit) -> Re
             return std::future::pending().await;
         };
         if run.committed_step() == commit.step {
+            leader.show_commit().await;
             leader.hub.metrics.committed_step.set(commit.step.0 as i64);
             return Ok(Written::Commit(run.commits.clone()));
         }

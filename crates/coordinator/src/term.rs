@@ -5,11 +5,12 @@ use std::{sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use charter::{
-    Blinded, Candidate, CarriedOver, Contents, Digest, MemberId, Publication, Signature, SignedVersion,
-    Version,
+    Blinded, Candidate, CarriedOver, Contents, Digest, MemberId, MemberSet, Publication, Role, Signature,
+    SignedVersion, Version,
 };
 use cluster::{
     blocking,
+    tables::watched,
     wire::{self, freeze_request},
 };
 use commit::{Ingested, Job, Record, Reply, Run, Stage};
@@ -26,9 +27,9 @@ use super::{
     error::RunError,
     label_checks,
     labels::{self, Pinned},
-    leader::Leader,
+    leader::{BEAT, Leader},
     opening::Reading,
-    overlay, rollout, steps,
+    overlay, reach, rollout, steps,
     trainers::{TrainerQueues, Trainers},
 };
 
@@ -64,10 +65,6 @@ pub async fn work(
             let served = served(leader, &record).await?;
             Task::Refresh(pin_labels(leader, queues, run, Some(&served.contents)).await?, served.into())
         }
-        // The first export does without the members, since one that grades needs labels before it starts a node.
-        Job::ExportLabels if record.draw_note.is_none() => {
-            return labels::export(leader, run).await.map(Ending::Exported);
-        }
         Job::ExportLabels => Task::Export(labels::export(leader, run).await?),
         // A rollback is the operator's way out of trouble, so it meets no gate and needs no approval.
         Job::Rollback { to } => {
@@ -92,12 +89,16 @@ pub async fn work(
     if let Task::Sign = task {
         require_bundle(leader).await?;
     }
+    let members = match task {
+        Task::Export(_) if record.serving.active.is_none() => witnesses(leader).await?,
+        _ => excused.into_iter().fold(charter.everyone(), MemberSet::without),
+    };
     let head_start = began.elapsed();
     let term = leader.update(|record| record.term = record.term.next()).await.term;
     leader.hub.metrics.terms.inc();
     let attempt = Attempt {
         leader,
-        trainers: Trainers::new(leader, excused),
+        trainers: Trainers::new(leader, members),
         run: run.id,
         term,
         layout: Layout::of(leader.hub.charter()),
@@ -114,6 +115,23 @@ pub async fn work(
     work.instrument(tracing::info_span!("term", term = term.0)).await
 }
 
+/// Who keeps a note of labels that are exported before the first version. A member that grades needs them before it starts
+/// a node, so any two members will do.
+async fn witnesses(leader: &Leader) -> Result<MemberSet, RunError> {
+    let (hub, mut pause) = (&leader.hub, None);
+    loop {
+        let present = reach::answering(hub, hub.directory.addresses(Role::Trainer).await?).await;
+        if present.len() >= 2 {
+            return Ok(present);
+        }
+        let absent = hub.charter().everyone().iter().filter(|&it| !present.contains(it)).collect();
+        let reason =
+            "two members must keep a note of the draw; start a trainer, which needs no table for that";
+        leader.progress.keep_holding(&mut pause, absent, reason.into());
+        tokio::time::sleep(BEAT).await;
+    }
+}
+
 /// Reading the bank's file takes a minute at full size. The members read their own meanwhile.
 async fn pin_labels(
     leader: &Arc<Leader>,
@@ -123,7 +141,7 @@ async fn pin_labels(
 ) -> Result<Pinned, RunError> {
     let prepare = async {
         let data = leader.hub.data.clone();
-        let history = blocking(move || data::history_in(&data).is_some()).await;
+        let history = blocking(move || matches!(watched::history_in(&data), Ok(Some(_)))).await;
         let summary = overlay::announced(&leader.hub).await;
         let request = |member: MemberId| wire::PrepareRequest {
             run: run.id.0,

@@ -107,7 +107,7 @@ impl Queue {
     }
 }
 
-/// One trainer for each member, but for one that a rollback does without.
+/// One trainer for each member, but for any that a rollback or a first export does without.
 pub struct Trainers<'a> {
     leader: &'a Leader,
     members: MemberSet,
@@ -122,8 +122,7 @@ pub struct Trainers<'a> {
 
 impl<'a> Trainers<'a> {
     /// Nobody is seated yet.
-    pub fn new(leader: &'a Leader, excused: Option<MemberId>) -> Self {
-        let members = leader.hub.charter().everyone().iter().filter(|&it| Some(it) != excused).collect();
+    pub fn new(leader: &'a Leader, members: MemberSet) -> Self {
         let (seated, working, busy, delayed) = Default::default();
         Self { leader, members, seated, working, busy, delayed }
     }
@@ -286,7 +285,7 @@ impl<'a> Trainers<'a> {
         is_long_work: bool,
         mut working: watch::Receiver<MemberSet>,
     ) -> Infallible {
-        working.changed().await.ok();
+        until_two_have_answered(self.members, &mut working).await;
         let mut hold: Option<Hold> = None;
         loop {
             let (others, mut idle_since) = (began.elapsed(), [Instant::now(); MAX_MEMBERS]);
@@ -321,6 +320,12 @@ impl<'a> Trainers<'a> {
     fn iter(&self) -> impl Iterator<Item = (MemberId, Client)> {
         self.seated.borrow().clone().into_iter()
     }
+}
+
+/// One answer is no measure, since a member that answered at once could have all the others called late.
+async fn until_two_have_answered(members: MemberSet, working: &mut watch::Receiver<MemberSet>) {
+    let due = members.len().saturating_sub(2).max(1);
+    working.wait_for(|working| working.len() <= due).await.ok();
 }
 
 async fn watch(
@@ -382,4 +387,19 @@ pub async fn retire_everywhere(hub: &Hub, request: wire::RetireRequest) -> Resul
     }
     join_all(calls).await;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn nobody_is_late_beside_one_members_answer() {
+        let members = MemberSet::all(5);
+        let (working, mut watched) = watch::channel(members);
+        set(&working, MemberId(4), false);
+        assert!(until_two_have_answered(members, &mut watched).now_or_never().is_none());
+        set(&working, MemberId(1), false);
+        assert!(until_two_have_answered(members, &mut watched).now_or_never().is_some());
+    }
 }

@@ -35,7 +35,7 @@ impl DataError {
     /// Whether the same input would fail again. If not, a retry is worth it.
     pub fn is_bad_input(&self) -> bool {
         match self {
-            Self::File { problem, .. } => !matches!(problem, Problem::Unreachable(_)),
+            Self::File { problem, .. } => !problem.may_pass(),
             _ => matches!(self, Self::Damaged { .. } | Self::Collapsed { .. } | Self::Settings(_)),
         }
     }
@@ -53,6 +53,8 @@ pub enum Problem {
     /// The advice comes first, since a server's words may be cut short on their way to the operator.
     #[error("cannot be reached; check the server, and `s3.endpoints` or AWS_ENDPOINT_URL: {0}")]
     Unreachable(String),
+    #[error("has not answered for {0} s; check the disk or the mount that it is on")]
+    Hung(u64),
     #[error("cannot be opened; check the bucket's name, and `s3.credentials` or the AWS_* variables: {0}")]
     Refused(String),
     #[error("is in S3, and only a file on this machine will do here; copy it")]
@@ -173,6 +175,11 @@ pub enum Problem {
 }
 
 impl Problem {
+    /// Whether it is a fault of the place where the table is kept, and not of the table.
+    pub fn may_pass(&self) -> bool {
+        matches!(self, Self::Unreachable(_) | Self::Hung(_))
+    }
+
     pub fn at(self, path: &Path) -> DataError {
         DataError::File { path: path.into(), problem: self }
     }
@@ -180,9 +187,7 @@ impl Problem {
     /// Adds which file of a folder has the problem. An outage is left as it is, since no file is to blame.
     pub(crate) fn within(self, place: Option<String>) -> Self {
         match place {
-            Some(place) if !matches!(self, Self::Unreachable(_)) => {
-                Self::Within { problem: self.into(), place }
-            }
+            Some(place) if !self.may_pass() => Self::Within { problem: self.into(), place },
             _ => self,
         }
     }

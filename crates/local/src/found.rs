@@ -245,7 +245,18 @@ impl<'a> Founding<'a> {
         let (role, threads) = match post.role {
             Role::Trainer => {
                 let store_quota_gb = TrainerConfig::default_store_quota_gb();
-                (RoleConfig::Trainer(TrainerConfig { data, secret, store, store_quota_gb, enlist }), learning)
+                let max_roster_mb = TrainerConfig::default_max_roster_mb();
+                (
+                    RoleConfig::Trainer(TrainerConfig {
+                        data,
+                        secret,
+                        store,
+                        store_quota_gb,
+                        max_roster_mb,
+                        enlist,
+                    }),
+                    learning,
+                )
             }
             Role::Coordinator => {
                 (RoleConfig::Coordinator(CoordinatorConfig { data, secret, store, ledger }), learning)

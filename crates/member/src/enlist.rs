@@ -1,10 +1,10 @@
 //! How a trainer or an embedder tells the bank where it is.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use charter::Role;
 use cluster::{
-    Node,
+    LastRun, Node, clock,
     config::EnlistConfig,
     net::{self, Channel},
     wire::{EnlistRequest, directory_client::DirectoryClient},
@@ -21,6 +21,7 @@ pub struct Enlistment {
     name: String,
     address: String,
     coordinators: Vec<DirectoryClient<Channel>>,
+    last_run: Option<Arc<LastRun>>,
 }
 
 impl Enlistment {
@@ -36,7 +37,13 @@ impl Enlistment {
             name: node.name.clone(),
             address: config.advertise.clone(),
             coordinators: coordinators.collect::<Result<_, _>>()?,
+            last_run: None,
         })
+    }
+
+    /// A trainer also says which run it began last.
+    pub fn telling(self, last_run: Arc<LastRun>) -> Self {
+        Self { last_run: Some(last_run), ..self }
     }
 
     /// Keeps this node in the directory until it is told to stop, and then takes it out.
@@ -65,7 +72,13 @@ impl Enlistment {
 
     async fn tell(&self, leaving: bool) -> Result<(), String> {
         let calls = self.coordinators.iter().cloned().map(|mut coordinator| {
-            let request = EnlistRequest { address: self.address.clone(), leaving, name: self.name.clone() };
+            let request = EnlistRequest {
+                address: self.address.clone(),
+                leaving,
+                name: self.name.clone(),
+                last_run: self.last_run.as_ref().map_or(0, |it| it.get().0),
+                unix_ms: clock::unix_ms(),
+            };
             Box::pin(async move { coordinator.enlist(request).await })
         });
         let first = timeout(PATIENCE, select_ok(calls)).await.map_err(|_| "no answer")?;

@@ -47,6 +47,10 @@ pub enum TrainerError {
     Breach(#[from] Breach),
     #[error("an input may have at most {max_bytes} bytes")]
     InputTooLarge { max_bytes: usize },
+    #[error(
+        "an input may have at most {max_mb} MB; if the roster is that long, raise its trainers' `max_roster_mb`"
+    )]
+    RosterTooLong { max_mb: f64 },
     #[error("that table was made for another roster, or with other preprocessing")]
     OtherRoster,
     #[error(

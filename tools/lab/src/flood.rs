@@ -196,7 +196,9 @@ impl Attacker {
 }
 
 async fn enlist(channel: Channel, address: String, leaving: bool) -> Result<()> {
-    DirectoryClient::new(channel).enlist(EnlistRequest { address, leaving, name: "flood".into() }).await?;
+    DirectoryClient::new(channel)
+        .enlist(EnlistRequest { address, leaving, name: "flood".into(), ..Default::default() })
+        .await?;
     Ok(())
 }
 

@@ -48,6 +48,9 @@ pub struct TrainerConfig {
     /// The most that the bank's runs may keep in the store, in gigabytes.
     #[serde(default = "TrainerConfig::default_store_quota_gb")]
     pub store_quota_gb: f64,
+    /// The longest roster that the bank may supply, in megabytes. A customer takes about 16 bytes.
+    #[serde(default = "TrainerConfig::default_max_roster_mb")]
+    pub max_roster_mb: f64,
     pub enlist: EnlistConfig,
 }
 
@@ -55,6 +58,11 @@ impl TrainerConfig {
     /// Room for several versions of a table of 40 million customers by 2,000 columns.
     pub fn default_store_quota_gb() -> f64 {
         500.0
+    }
+
+    /// Fits about 130 million customers.
+    pub fn default_max_roster_mb() -> f64 {
+        2150.0
     }
 }
 

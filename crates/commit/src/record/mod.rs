@@ -22,8 +22,8 @@ use crate::{Chain, Commit, Job, Order, Outcome, Run};
 const KEPT_COMMITS: usize = 4;
 /// How many runs are kept, so that a slow `tribunal train` still finds how its run ended.
 const KEPT_RUNS: usize = 3;
-/// No backup lacks more versions than this.
-const LONGEST_SKIP: u64 = 100_000;
+/// No backup lacks more versions or runs than this.
+pub(crate) const LONGEST_SKIP: u64 = 100_000;
 
 /// All that the cluster has decided. The leading coordinator replaces it whole, by
 /// compare-and-swap, so every change is atomic.
@@ -146,6 +146,11 @@ impl Record {
     /// If no run is active.
     pub fn run_mut(&mut self) -> &mut Run {
         self.runs.last_mut().filter(|run| run.outcome.is_none()).expect("a run is active")
+    }
+
+    /// The number of the run that was ordered under this one. It differs only after a restore.
+    pub fn number_of(&self, ordered: RunId) -> RunId {
+        self.runs.iter().find(|run| run.ordered_as == Some(ordered)).map_or(ordered, |run| run.id)
     }
 
     pub fn awaits(&self, order: &Order) -> bool {

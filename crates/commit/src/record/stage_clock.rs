@@ -1,7 +1,10 @@
 //! How long the active run's stage has taken. Each leader adds the time that it has watched pass, so the sum needs
 //! no wall clock, and a member cannot set it back by having the coordinators take turns.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use charter::{RunId, Step};
 use serde::{Deserialize, Serialize};
@@ -18,6 +21,9 @@ pub struct StageClock {
     /// The committed step when work was last lost, and the lowest step that training has gone back to from there.
     #[serde(default)]
     lost: Option<(Step, Step)>,
+    /// The members that have ended a term in this stage, if it comes after training.
+    #[serde(default)]
+    ended_by: BTreeSet<String>,
 }
 
 impl StageClock {
@@ -30,7 +36,14 @@ impl StageClock {
 impl Record {
     pub fn count_time(&mut self, run: RunId, stage: Stage, time: Duration, waiting_for: &[impl AsRef<str>]) {
         self.stage_clock.take_if(|clock| (clock.run, clock.stage) != (run, stage));
-        let new = StageClock { run, stage, taken: Duration::ZERO, waited_for: BTreeMap::new(), lost: None };
+        let new = StageClock {
+            run,
+            stage,
+            taken: Duration::ZERO,
+            waited_for: BTreeMap::new(),
+            lost: None,
+            ended_by: BTreeSet::new(),
+        };
         let clock = self.stage_clock.get_or_insert(new);
         clock.taken += time;
         waiting_for
@@ -72,6 +85,25 @@ impl Record {
             *clock.waited_for.entry(member.into()).or_default() += taken.saturating_sub(began);
         }
     }
+
+    /// Whether the clock runs for a stage that has no checkpoints, so that each term does all of its work again.
+    pub fn has_timed_a_later_stage(&self) -> bool {
+        let timed = self.stage_clock.as_ref().map(|clock| (clock.run, clock.stage));
+        self.active_run()
+            .is_some_and(|run| run.stage() > Stage::Training && timed == Some((run.id, run.stage())))
+    }
+
+    /// `member` has ended a term in such a stage, which `began` with that clock. Once may be a crash while another member
+    /// stalled. From the second time on, the whole term's time is this member's, whoever it was spent waiting for.
+    pub fn count_ended_term(&mut self, began: Option<StageClock>, member: &str) {
+        let Some(clock) = self.stage_clock.as_mut() else { return };
+        if !clock.ended_by.insert(member.into())
+            && let Some(began) = began.filter(|it| (it.run, it.stage) == (clock.run, clock.stage))
+        {
+            clock.waited_for = began.waited_for;
+            *clock.waited_for.entry(member.into()).or_default() += clock.taken.saturating_sub(began.taken);
+        }
+    }
 }
 
 #[cfg(test)]
@@ -90,6 +122,23 @@ mod tests {
         record.count_time(RunId(1), Stage::Sealing, hours(1), &[honest]);
         let clock = record.stage_clock.unwrap();
         assert_eq!((clock.taken, clock.slowest()), (hours(6), Some(staller)));
+    }
+
+    #[test]
+    fn a_member_that_keeps_ending_terms_after_training_is_charged_for_the_work_that_is_done_again() {
+        let (mut record, hours) = (Record::default(), Duration::from_hours);
+        record.start(Run::new(&Order::new(RunId(1), Job::Refresh), Digest::default(), 0));
+        record.run_mut().reach(Stage::Sealing, 0);
+        let mut end_a_term = || {
+            let began = record.stage_clock.clone();
+            record.count_time(RunId(1), Stage::Sealing, hours(1), &["large"]);
+            assert!(record.has_timed_a_later_stage());
+            record.count_ended_term(began, "spoiler");
+            record.stage_clock.as_ref().unwrap().slowest().unwrap().to_owned()
+        };
+        assert_eq!(end_a_term(), "large");
+        end_a_term();
+        assert_eq!(end_a_term(), "spoiler");
     }
 
     #[test]

@@ -13,6 +13,8 @@ pub const LEADER: &str = "leader";
 pub const PULSE: &str = "pulse";
 /// The [`commit::Record`].
 pub const RECORD: &str = "record";
+/// The run and the step of the newest commit that the bank's store has a copy of.
+pub const COPIED: &str = "copied";
 /// The [`commit::overlay::Head`] that gateways should serve.
 pub const OVERLAY: &str = "overlay";
 /// The newest [`commit::overlay::Head`] that no gateway will answer without.
@@ -73,6 +75,9 @@ pub struct Reach {
     pub store: bool,
     /// How many members have a trainer that answers it, or can be done without.
     pub members: usize,
+    /// False if its own table has lately failed to answer in this run.
+    #[serde(default)]
+    pub table: bool,
 }
 
 /// A gateway's registration and its floor, with what operators want to know of it. No promise rests on the last.

@@ -96,6 +96,8 @@ impl Operator {
         let (mut ordered, mut following, mut stalled) = (None, None, Duration::ZERO);
         loop {
             let (status, seen) = self.look_patiently(&report).await?;
+            let number_of = |run| seen.record.number_of(run);
+            (ordered, following) = (ordered.map(number_of), following.map(number_of));
             let ours = |&(run, its): &(RunId, Job)| Some(run) == ordered && its == job;
             let attaches = seen
                 .active()
@@ -119,6 +121,8 @@ impl Operator {
                 None if seen.active().is_none() || overtakes => {
                     ordered = Some(self.order(job, waivers.clone(), &seen).await?)
                 }
+                // Until the leader has taken the order up, the status is that of the run before.
+                _ if stage.is_none() => {}
                 _ => report(Ok(&status.training)),
             }
             sleep(POLL).await;
@@ -200,6 +204,7 @@ impl Operator {
         let (run, job) = self.look().await?.1.active().context("no run is active")?;
         loop {
             let (_, seen) = self.look().await?;
+            let run = seen.record.number_of(run);
             if let Some(outcome) =
                 seen.record.runs.iter().find(|r| r.id == run).and_then(|run| run.outcome.clone())
             {

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use super::Operator;
 use crate::ledger::{
-    keys::{self, PULSE, RECORD, ReadError},
+    keys::{self, COPIED, PULSE, RECORD, ReadError},
     mirror,
 };
 
@@ -34,6 +34,9 @@ impl Operator {
         ensure!(record.is_behind(&copy), "the ledger is not behind the bank's store, so it was left alone");
         let mut restored = copy.restored();
         restored.sequence = restored.sequence.max(record.sequence + 1);
+        if let Some(run) = restored.active_run() {
+            self.ledger.put(COPIED, wire::json(&(run.id, run.committed_step())), &[]).await?;
+        }
         let written = self.ledger.put(RECORD, wire::json(&restored), &[(RECORD, revision)]).await?;
         written.context("the ledger changed meanwhile; try again")?;
         // The pulse still says that the leader refuses to work, but the write above has deposed that leader.

@@ -13,7 +13,7 @@ use crate::{
     clock,
     ledger::{
         heartbeat::Heartbeat,
-        keys::{self, HEARTBEATS, ORDER, PULSE, Pause, Pulse, ReadError},
+        keys::{self, COPIED, HEARTBEATS, ORDER, PULSE, Pause, Pulse, ReadError},
         mirror,
     },
 };
@@ -60,8 +60,10 @@ pub struct QuotaBreach {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Training {
+    /// The last run that has begun.
     pub run: Option<RunId>,
     pub state: State,
+    /// The last step whose commit is both in the ledger and in the bank's store.
     pub committed_step: Step,
     pub waiting_for: Vec<String>,
     pub paused_since_unix_ms: Option<u64>,
@@ -120,6 +122,11 @@ impl Operator {
         // The floors come first, or a switch between the two reads would make the record look old.
         let floors = keys::floors(&self.ledger).await?;
         let (record, stale) = self.newest_record().await?;
+        let copied = match record.active_run().filter(|run| !run.commits.is_empty()) {
+            Some(run) if stale => Some((run.id, run.committed_step())),
+            Some(_) => keys::read(&self.ledger, COPIED).await?.0,
+            None => None,
+        };
         let forgotten = floors.iter().filter(|it| it.is_above(&record.serving)).map(|it| it.version).max();
         if stale {
             pulse.refusal = Some(mirror::STALE_LEDGER.into());
@@ -154,46 +161,51 @@ impl Operator {
             label_privacy: seen.record.label_privacy(),
             rejected: seen.record.rejected.clone(),
             next_night: self.charter.schedule.as_ref().map(|it| it.after(it.night(clock::unix_ms()))),
-            training: self.training(&seen, pulse),
+            training: self.training(&seen, pulse, copied),
             quota_breaches: Vec::new(),
         };
         Ok((status, seen))
     }
 
-    fn training(&self, seen: &Seen, pulse: Pulse) -> Training {
-        let latest = seen.active().map(|(run, _)| run).or(seen.record.runs.last().map(|run| run.id));
-        let run = seen.record.runs.last().filter(|run| Some(run.id) == latest);
+    fn training(&self, seen: &Seen, pulse: Pulse, copied: Option<(RunId, Step)>) -> Training {
+        // An order has no number to show until the leader has taken it up, since a forgotten run may have had that one.
+        let run = seen.record.runs.last();
+        let (latest, is_active) = (run.map(|run| run.id), seen.record.active_run().is_some());
+        let order_waits = !is_active && seen.active().is_some() && pulse.pause.is_some();
         let inputs = run.and_then(|run| run.inputs.as_ref());
         let committed_step = run.map_or(Step(0), Run::committed_step);
         let mut training = Training {
             run: latest,
-            committed_step,
+            committed_step: run.map_or(Step(0), |run| run.durable_step(copied)),
             step: committed_step,
             steps: inputs.map_or(0, |inputs| inputs.steps),
             warning: run.and_then(Run::warning),
-            stage: seen.active().map(|_| run.map_or(Stage::Ingest, Run::stage)),
+            stage: seen.record.active_run().map(Run::stage).or(order_waits.then_some(Stage::Ingest)),
             ..Training::default()
         };
         let outcome = match (run.and_then(|run| run.outcome.clone()), seen.below_the_floor()) {
+            _ if order_waits => None,
             (halted @ Some(Outcome::Halted { .. }), _) => halted,
-            (_, Some(reason)) if seen.active().is_none() => Some(Outcome::Halted { reason }),
+            (_, Some(reason)) if !is_active => Some(Outcome::Halted { reason }),
             (outcome, _) => outcome,
         };
         (training.state, training.reason) = match (pulse.refusal.clone(), outcome, pulse.pause.clone()) {
             (Some(reason), ..) | (_, Some(Outcome::Halted { reason }), _) => (State::Halted, Some(reason)),
             (_, Some(Outcome::Cancelled), _) => (State::Idle, Some("cancelled".into())),
             (_, Some(Outcome::Rejected { reason }), _) => (State::Idle, Some(format!("rejected: {reason}"))),
-            _ if seen.active().is_none() => (State::Idle, None),
+            _ if !is_active && !order_waits => (State::Idle, None),
             (.., Some(pause)) => {
                 training.waiting_for = pulse.names(pause.members);
                 training.paused_since_unix_ms = Some(pause.since_unix_ms);
-                (State::Paused, Some(pause.reason))
+                let preface =
+                    if order_waits { "the next run has been ordered, and cannot begin: " } else { "" };
+                (State::Paused, Some(format!("{preface}{}", pause.reason)))
             }
             (.., None) => {
                 (State::Running, (pulse.resuming_at == Some(committed_step)).then(|| RESUMING.into()))
             }
         };
-        if seen.active().is_some() && Some(pulse.run) == latest {
+        if is_active && Some(pulse.run) == latest {
             training.step = pulse.step;
             training.working = pulse.names(pulse.working);
         }

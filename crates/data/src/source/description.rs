@@ -174,9 +174,13 @@ impl Description {
 
     /// Opens a table on this machine. This crate has no network code, so one in S3 needs [`Self::open_in`].
     pub fn open(self) -> Result<Source, DataError> {
-        let local = if self.bucket().is_some() { Err(Problem::NotLocal) } else { storage::at(&self.source) };
-        let local = local.map_err(|problem| problem.at(&self.source))?;
+        let local = self.local_storage()?;
         self.open_in(local)
+    }
+
+    pub fn local_storage(&self) -> Result<Arc<dyn Storage>, DataError> {
+        let local = if self.bucket().is_some() { Err(Problem::NotLocal) } else { storage::at(&self.source) };
+        local.map_err(|problem| problem.at(&self.source))
     }
 
     pub fn open_in(self, storage: Arc<dyn Storage>) -> Result<Source, DataError> {

@@ -379,7 +379,7 @@ impl Source {
     fn unless_changed<T>(&self, outcome: Result<T, DataError>) -> Result<T, DataError> {
         match parts::list(&*self.storage) {
             Ok(files) if files == self.files => outcome,
-            Err(problem @ Problem::Unreachable(_)) => Err(self.error(problem)),
+            Err(problem) if problem.may_pass() => Err(self.error(problem)),
             Ok(_) | Err(_) => Err(self.error(Problem::Changed)),
         }
     }

@@ -171,7 +171,7 @@ impl Session {
     }
 
     /// Whether the store itself, and not only the cache, has all of the table that a version will need. The shards
-    /// are too large to read again, and are only looked for.
+    /// are only looked for.
     pub async fn store_holds(&self, ingested: Ingested) -> Result<bool, TrainerError> {
         let load = async |kind, digest| {
             unless_lost(self.store().load(&folders::sealed(self.run, kind), digest).await)
@@ -183,6 +183,22 @@ impl Session {
         Ok(current.shards.iter().all(|shard| stored.binary_search(&format!("{folder}/{shard}")).is_ok())
             && load("preprocessing", preprocessing).await?.is_some()
             && load("roster", current.roster).await?.is_some())
+    }
+
+    /// Reads the table's shards back from the store. One that is damaged is deleted, so that the next term misses it.
+    pub async fn discard_damaged_shards(&self, material: &Material) -> Result<(), TrainerError> {
+        let listing = self.store().load(&folders::sealed(self.run, "listing"), material.ingested.table).await;
+        let Some(listing) = unless_lost(listing)? else { return Ok(()) };
+        let Listing { current, .. } = wire::document(&listing)?;
+        let (store, folder) = (&self.store().for_shards(&material.preprocessing), &self.current_folder());
+        let check = |shard| async move {
+            self.home.note_headway();
+            match unless_lost(store.load(folder, shard).await)? {
+                Some(_) => Ok(()),
+                None => store.delete(&format!("{folder}/{shard}")).await,
+            }
+        };
+        Ok(stream::iter(current.shards).map(check).buffer_unordered(PARALLEL_SHARDS).try_collect().await?)
     }
 
     async fn read_files(&self, order: &Order) -> Result<(Ingested, Vec<String>), TrainerError> {

@@ -19,7 +19,7 @@ use std::{
 
 use charter::{Role, Row, RunId, Secret, Term, Version};
 use cluster::{
-    Node, blocking,
+    LastRun, Node, blocking,
     cache::Cache,
     config::{self, TrainerConfig},
     folders::Retirement,
@@ -50,14 +50,14 @@ use crate::{
     witness::Witness,
 };
 
-/// Fits a roster of about 130 million customers.
-const MAX_INPUT_BYTES: usize = 2 << 30;
 /// How many large replies may be in memory: the current term's, and one that a paused coordinator has left unread.
 const MAX_LONG_REPLIES: usize = 2;
 
 pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) -> anyhow::Result<()> {
-    let enlistment = Enlistment::new(&node, &config.enlist)?;
+    let last_run = Arc::new(LastRun::of(&node));
+    let enlistment = Enlistment::new(&node, &config.enlist)?.telling(last_run.clone());
     anyhow::ensure!(config.store_quota_gb > 0.0, "the trainer's `store_quota_gb` must be above 0");
+    anyhow::ensure!(config.max_roster_mb > 0.0, "the trainer's `max_roster_mb` must be above 0");
     let bank = node.identity.accounts().of(node.charter.bank()).clone();
     let quota_bytes = (config.store_quota_gb * 1e9) as u64;
     let store = Store::open(&config.store)?.with_quota(quota_bytes, bank);
@@ -66,6 +66,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         secret: config::read_secret(&config.secret)?,
         cache: node.cache_of(store)?,
         quota_bytes,
+        max_input_mb: config.max_roster_mb,
         step: node.register("trainer_step", "The step of the weights in memory", Gauge::default()),
         reader: Reader::default(),
         storing: Storing::default(),
@@ -80,6 +81,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         kept,
         home: Arc::new(home),
         witness,
+        last_run: last_run.clone(),
         session: Mutex::default(),
         long_replies: Semaphore::new(MAX_LONG_REPLIES).into(),
     };
@@ -97,8 +99,10 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         node.stopping.run_until_cancelled(on_own_thread(keep_tidy(archive, told))).await;
         Ok(())
     };
-    tokio::try_join!(serve, enlist, tidy)?;
-    Ok(())
+    tokio::select! {
+        ended = async { tokio::try_join!(serve, enlist, tidy) } => Ok(ended.map(drop)?),
+        never = last_run.keep() => match never {},
+    }
 }
 
 /// Tidying reads two tables, so no call waits for it. Whatever it misses is done after a later run.
@@ -119,6 +123,7 @@ struct Home {
     cache: Cache,
     /// The store's quota, which bounds the copies on this disk too.
     quota_bytes: u64,
+    max_input_mb: f64,
     step: Gauge,
     reader: Reader,
     storing: Storing,
@@ -127,6 +132,12 @@ struct Home {
 }
 
 impl Home {
+    /// The largest input is a roster, and its length sets how much memory a term takes.
+    fn admit_input(&self, bytes: usize) -> Result<(), TrainerError> {
+        let max_mb = self.max_input_mb;
+        if bytes as f64 > max_mb * 1e6 { Err(TrainerError::RosterTooLong { max_mb }) } else { Ok(()) }
+    }
+
     fn note_headway(&self) {
         self.headway.store(true, Relaxed);
     }
@@ -140,6 +151,7 @@ impl Home {
 struct Trainer {
     home: Arc<Home>,
     witness: Witness,
+    last_run: Arc<LastRun>,
     kept: watch::Sender<Option<Kept>>,
     session: Mutex<Option<Arc<Session>>>,
     long_replies: Arc<Semaphore>,
@@ -166,6 +178,7 @@ impl Trainer {
             return Err(Status::aborted(format!("term {} has already begun", later.term)));
         }
         tracing::info!(run = run.0, term = term.0, "beginning a term");
+        self.last_run.raise_to(run);
         let session = Arc::new(Session::new(self.home.clone(), run, term));
         if let Some(earlier) = current.replace(session.clone()) {
             earlier.ended.cancel();
@@ -236,11 +249,10 @@ impl trainer_server::Trainer for Trainer {
         let receive = async {
             let mut input = Vec::from(first.data);
             while let Some(piece) = pieces.message().await? {
-                if input.len() + piece.data.len() > MAX_INPUT_BYTES {
-                    return Err(TrainerError::InputTooLarge { max_bytes: MAX_INPUT_BYTES });
-                }
+                self.home.admit_input(input.len() + piece.data.len())?;
                 input.extend_from_slice(&piece.data);
             }
+            self.home.admit_input(input.len())?;
             session.keep_input(input.into()).await
         };
         session.in_turn(receive).await?;

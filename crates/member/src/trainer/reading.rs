@@ -9,7 +9,7 @@ use std::{
 };
 
 use charter::{Charter, Contents, Cursor, Digest, RunId};
-use cluster::{blocking, folders, wire};
+use cluster::{blocking, folders, tables::watched, wire};
 use data::{HISTORY, Preprocessing, SortedFile};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
@@ -112,8 +112,7 @@ impl Home {
             let name = self.node.identity.name();
             let is_label_holder = name == charter.label_holder;
             let is_left_out = |column: &str| is_left_out(charter, is_label_holder, column);
-            let find =
-                |folder: &Path| cluster::tables::find(folder, name).map(|source| source.without(is_left_out));
+            let find = |folder: &Path| watched::find(folder, name).map(|source| source.without(is_left_out));
             let current = find(&self.data)?;
             current.stated_position()?;
             let history = wanted.history.then(|| find(&self.data.join(HISTORY))).transpose()?;

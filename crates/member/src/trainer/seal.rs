@@ -44,6 +44,7 @@ impl Session {
         let values = Bytes::from(values);
         let view = material.vouch(View::of(&material.current.roster, &material.current.table, &values))?;
         view.keep(self.store(), towers_digest).await?;
+        self.discard_damaged_shards(&material).await?;
         let ingested = material.ingested;
         let seal = {
             let (contents, salt_key, values) = (contents.clone(), salt_key.clone(), values.clone());

@@ -156,7 +156,11 @@ async fn status(target: &Reporting) -> anyhow::Result<()> {
             revision => format!("Serving version {version} at revision {revision}."),
         });
     let training = &status.training;
-    let run = training.run.map_or_else(String::new, |run| format!("Run {run}: {}.", describe(training)));
+    let run = match training.run {
+        Some(run) => format!("Run {run}: {}.", describe(training)),
+        None if training.stage.is_some() => format!("The first run: {}.", describe(training)),
+        None => String::new(),
+    };
     let committed = match training.steps {
         0 => String::new(),
         steps => format!("Step {} of {steps} is committed.", training.committed_step),

@@ -41,7 +41,6 @@ macro_rules! expected_to_fail {
 
 expected_to_fail! {
     u10_retry_after_a_repair_without_journals_undoes_a_later_update,
-    v9_hung_reader_is_never_replaced_by_its_standby,
     s3_decision_log_fills_the_stores_etcd,
     u15_two_updates_stop_all_scoring_without_a_coordinator,
     n11_reasons_cite_an_erased_row_that_was_not_scored,
@@ -52,6 +51,4 @@ expected_to_fail! {
     n10_refresh_clears_an_alert_that_an_update_raised,
     n10_records_withdrawn_by_update_draw_no_warning,
     r6_status_names_an_older_version_until_a_gateway_registers,
-    v28_a_restore_gives_a_run_number_out_again,
-    v14_forgotten_label_draws_are_not_counted,
 }

@@ -94,7 +94,8 @@ async fn damaged_messages_do_not_disturb_scoring() {
     )
     .await;
 
-    let enlist = wire::EnlistRequest { address: "127.0.0.1:1".into(), leaving: false, name: "stray".into() };
+    let enlist =
+        wire::EnlistRequest { address: "127.0.0.1:1".into(), name: "stray".into(), ..Default::default() };
     // As a trainer, since nobody dials trainers between runs, wherever their addresses now point.
     let directory = line(&consortium, "telecom-trainer", "coordinator");
     harass(&directory, "/tribunal.Directory/Enlist", &[enlist.encode_to_vec()]).await;

@@ -164,18 +164,25 @@ async fn a_member_that_signed_anothers_new_key_can_be_expelled_before_the_next_v
     let filed =
         consortium.cluster.store("bank").join(format!("charters/{}", consortium.operator().charter.digest()));
     eventually("the first step is filed", async || filed.exists()).await;
+    let kept =
+        consortium.nodes("coordinator")[0].data_dir.join("kept/charters").join(filed.file_name().unwrap());
+    eventually("the coordinator keeps it too", async || kept.exists()).await;
 
     consortium.stop("").await;
     fs::remove_dir_all(consortium.cluster.dir.join("keys/telecom")).unwrap();
     rotation::amend(&consortium, &["--expel", "telecom"]).await;
-    for node in consortium.nodes("").iter().filter(|node| node.member != "telecom") {
+    for node in consortium
+        .nodes("")
+        .iter()
+        .filter(|node| node.member != "telecom" && !node.name.contains("coordinator"))
+    {
         consortium.start(&node.name);
     }
     consortium.ready("ledger").await;
-    let aside = consortium.cluster.dir.join("first-step");
-    fs::rename(&filed, &aside).unwrap();
+    fs::remove_file(&filed).unwrap();
     assert_fails_naming(consortium.command(&["train"]).await, &["unseat insurer and telecom"]);
-    fs::rename(&aside, &filed).unwrap();
+    consortium.start("coordinator");
+    eventually("the first step is filed again from the coordinator's disk", async || filed.exists()).await;
     assert_eq!(consortium.train().await.version.0, 2);
 }
 

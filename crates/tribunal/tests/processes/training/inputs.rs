@@ -3,10 +3,12 @@
 use std::{collections::BTreeSet, fs};
 
 use charter::{Epsilon, LabelPrivacy};
+use cluster::config::RoleConfig;
 use data::synth::World;
 use local::Lifetime;
 
 use super::{damage::empty, trial::*};
+use crate::support::{Consortium, assert_fails_naming, edit_config};
 
 /// The same customers, with other columns, and more defaults, though too few to make the noisy labels stale.
 fn change_files(trial: &Trial) {
@@ -98,4 +100,16 @@ async fn clocks_that_jump_change_nothing() {
     let events: Vec<_> = trial.nodes("").iter().flat_map(|node| node.events()).collect();
     let months: BTreeSet<_> = events.iter().map(|event| &event["time"].as_str().unwrap()[..7]).collect();
     assert!(months.len() >= 3, "the clocks did not jump");
+}
+
+#[tokio::test]
+async fn a_member_can_bound_the_roster_that_sets_its_trainers_memory() {
+    let mut consortium = Consortium::without_standbys().await;
+    consortium.kill("telecom-trainer").await;
+    edit_config(&consortium.nodes("telecom-trainer")[0], |config| {
+        let RoleConfig::Trainer(trainer) = &mut config.role else { unreachable!() };
+        trainer.max_roster_mb = 0.05;
+    });
+    consortium.start("telecom-trainer");
+    assert_fails_naming(consortium.command(&["train"]).await, &["telecom", "max_roster_mb"]);
 }

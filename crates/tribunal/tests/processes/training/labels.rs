@@ -124,7 +124,7 @@ async fn the_exported_labels_are_those_that_a_later_training_discloses() {
         let (customers, labels) = data::Source::at(&file).unwrap().labels().unwrap();
         customers.iter().zip(labels).collect()
     };
-    // No member takes part, since one that grades has no file yet.
+    // A member that grades has no node yet.
     bank.consortium.kill("insurer-trainer").await;
     let first = export(&bank).await;
     let flipped = first.iter().filter(|&(id, &label)| label != Some(bank.regulars[id])).count();
@@ -230,6 +230,40 @@ async fn a_forgotten_draw_is_counted_even_if_it_was_only_exported() {
         assert_eq!(bank.draws().await, draws);
         bank.restore(&backup).await;
     }
+}
+
+#[tokio::test]
+async fn so_is_one_that_was_exported_before_the_first_training() {
+    let mut bank = Bank::up().await;
+    let file = bank.consortium.cluster.dir.join("labels.parquet");
+    let (ledger, store) = bank.back_up().await;
+    for draws in [1, 2] {
+        // One member grades, and has no node yet.
+        bank.consortium.kill("insurer-trainer").await;
+        success(bank.consortium.command(&["export", "labels", "--out", text(&file)]).await);
+        assert_eq!(bank.draws().await, draws);
+        bank.while_down(|it| {
+            fs::write(it.cluster.store("ledger.redb"), &ledger).unwrap();
+            store.restore();
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_draw_expires_by_the_members_clocks_and_not_by_the_coordinators_alone() {
+    let mut consortium = Consortium::under(small_world(), &["privacy.redraw_days = 30"]).await;
+    let draws = async |it: &Consortium| {
+        it.train().await;
+        it.status().await.label_privacy.unwrap().draws
+    };
+    assert_eq!(draws(&consortium).await, 1);
+    consortium.go_to_day(40);
+    consortium.restart_with_a_movable_clock("coordinator").await;
+    assert_eq!(draws(&consortium).await, 1);
+    consortium.restart_with_a_movable_clock("trainer").await;
+    consortium.ready("trainer").await;
+    assert_eq!(draws(&consortium).await, 2);
 }
 
 #[tokio::test]

@@ -7,6 +7,7 @@ mod crashes;
 mod damage;
 mod disks;
 mod gates;
+mod hangs;
 mod hostages;
 mod inputs;
 mod labels;

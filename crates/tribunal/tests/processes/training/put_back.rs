@@ -1,12 +1,13 @@
 //! Stores that are put back, or lose objects, while their nodes stay up.
 
-use charter::Version;
+use charter::{RunId, Version};
 use cluster::{
     ledger::{Records, etcd},
     wire,
 };
 use commit::Record;
 use control::{ledger::keys::RECORD, operator::Published};
+use lab::campaign::disk::StoreOutage;
 
 use super::{damage::*, trial::*};
 use crate::support::*;
@@ -23,6 +24,75 @@ async fn what_a_store_loses_in_mid_run_is_stored_again_before_the_version_is_pub
     for folder in folders {
         assert!(folder.exists() && !files(&folder).is_empty(), "{} is lost", folder.display());
     }
+}
+
+#[tokio::test]
+async fn so_is_a_shard_that_the_store_has_damaged() {
+    let mut trial = Trial::up().await;
+    let train = trial.order_until(50).await;
+    let shard = files(&trial.store("insurer").join("sealed/1/table")).remove(0);
+    let intact = std::fs::read(&shard).unwrap();
+    std::fs::write(&shard, "rot").unwrap();
+    trial.finish(train).await;
+    assert!(std::fs::read(&shard).unwrap() == intact, "the version's table is damaged");
+}
+
+#[tokio::test]
+async fn a_runs_number_is_not_given_out_again_while_either_coordinators_or_trainers_remember_it() {
+    let mut consortium = Consortium::without_standbys().await;
+    consortium.train().await;
+    consortium.kill("").await;
+    let ledger = consortium.cluster.store("ledger.redb");
+    let old = std::fs::read(&ledger).unwrap();
+    let stores = MEMBERS.map(|member| Backup::of(&consortium.cluster.store(member)));
+    consortium.start("");
+    consortium.train().await;
+
+    for (run, forgetful) in [(3, "trainer"), (4, "coordinator")] {
+        consortium.kill("").await;
+        std::fs::write(&ledger, &old).unwrap();
+        stores.iter().for_each(Backup::restore);
+        consortium.nodes(forgetful).iter().for_each(|node| empty(&node.data_dir));
+        ["ledger", "trainer", "embedder", "gateway"].iter().for_each(|part| consortium.start(part));
+        consortium.ready("ledger").await;
+
+        let train = tokio::spawn(consortium.train());
+        let is_ordered = async || consortium.status().await.training.stage.is_some();
+        eventually("the order waits for a coordinator", is_ordered).await;
+        assert_eq!(consortium.status().await.training.run, Some(RunId(1)));
+        // The order is held back until the coordinator has heard from every trainer, however slow the machine is.
+        let outage = StoreOutage::begin(&consortium.cluster.store("bank").join("ledger")).unwrap();
+        consortium.start("coordinator");
+        consortium.ready("trainer").await;
+        outage.end().unwrap();
+        train.await.unwrap();
+        assert_eq!(consortium.status().await.training.run, Some(RunId(run)));
+    }
+}
+
+#[tokio::test]
+async fn a_commit_is_not_shown_while_a_restore_of_the_ledger_could_take_it_back() {
+    let mut trial = Trial::up().await;
+    trial.crash(&["ledger"]).await;
+    let (ledger, copies) = (trial.store("ledger.redb"), trial.store("bank").join("ledger"));
+    let old = std::fs::read(&ledger).unwrap();
+    trial.revive(&["ledger"]).await;
+    let train = trial.order_until(50).await;
+    let outage = StoreOutage::begin(&copies).unwrap();
+    trial.set(super::trap::Trap::Embeddings(60));
+    let is_in_the_ledger = async || trial.record().await.runs[0].committed_step().0 == 60;
+    trial.until("step 60 is in the ledger", is_in_the_ledger).await;
+    assert_eq!(trial.status().await.training.committed_step.0, 50);
+
+    trial.crash(&["coordinator", "ledger"]).await;
+    drop(train);
+    outage.end().unwrap();
+    trial.forget_history();
+    std::fs::write(&ledger, old).unwrap();
+    trial.revive(&["ledger"]).await;
+    trial.ready("ledger").await;
+    success(trial.command(&["repair", "restore-ledger"]).await);
+    assert_eq!(trial.status().await.training.committed_step.0, 50);
 }
 
 #[tokio::test]

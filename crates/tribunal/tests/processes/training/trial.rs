@@ -180,7 +180,10 @@ impl Trial {
     pub async fn committed(&self, step: u64) {
         let reached = async || {
             let record = self.operator.record().await.unwrap_or_default();
-            record.active_run().is_some_and(|run| run.committed_step().0 >= step)
+            // It is shown a moment later, once the bank's store has it too.
+            let is_shown =
+                async || self.operator.status().await.is_ok_and(|it| it.training.committed_step.0 >= step);
+            record.active_run().is_some_and(|run| run.committed_step().0 >= step) && is_shown().await
         };
         self.until(&format!("step {step} is committed"), reached).await;
     }

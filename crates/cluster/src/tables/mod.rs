@@ -1,6 +1,8 @@
 //! Opens a member's table wherever it is kept. The `data` crate reads it, and is given only bytes, so that
 //! it and `grade` have no network code. Every call here blocks.
 
+pub mod watched;
+
 use std::{
     ops::Range,
     path::Path,
@@ -23,6 +25,9 @@ use crate::{
 /// A run that meets a longer outage pauses, and reads the table again when it is over.
 const PERSISTENCE: Duration = Duration::from_secs(10);
 
+static RUNTIME: LazyLock<std::io::Result<Runtime>> =
+    LazyLock::new(|| Builder::new_multi_thread().worker_threads(2).enable_all().build());
+
 /// A member's table in a folder of data.
 pub fn find(folder: &Path, member: &str) -> Result<Source, DataError> {
     open(Description::find(folder, member)?)
@@ -34,12 +39,17 @@ pub fn at(path: &Path) -> Result<Source, DataError> {
 }
 
 pub fn open(table: Description) -> Result<Source, DataError> {
-    let Some(location) = table.bucket() else { return table.open() };
+    let storage = storage(&table)?;
+    table.open_in(storage)
+}
+
+fn storage(table: &Description) -> Result<Arc<dyn Storage>, DataError> {
+    let Some(location) = table.bucket() else { return table.local_storage() };
     let S3Access { endpoints, region, credentials, authority } = table.s3.clone();
     let config = StoreConfig { url: format!("s3://{location}"), endpoints, region, credentials, authority };
     let bucket = Bucket::open(location, &config, PERSISTENCE);
     let bucket = bucket.map_err(|failure| Problem::Refused(explain(&*failure)).at(&table.source))?;
-    table.open_in(Arc::new(Objects(Arc::new(bucket))))
+    Ok(Arc::new(Objects(Arc::new(bucket))))
 }
 
 /// One object, or all those below a prefix.
@@ -83,8 +93,6 @@ impl Storage for Objects {
 fn wait<T: Send + 'static>(
     request: impl Future<Output = Result<T, Failure>> + Send + 'static,
 ) -> Result<T, Failure> {
-    static RUNTIME: LazyLock<std::io::Result<Runtime>> =
-        LazyLock::new(|| Builder::new_multi_thread().worker_threads(2).enable_all().build());
     let (sender, reply) = mpsc::channel();
     RUNTIME.as_ref().map_err(ToString::to_string)?.spawn(async move { sender.send(request.await).is_ok() });
     reply.recv()?
