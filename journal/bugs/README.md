@@ -22,11 +22,12 @@ These gaps remain behind a fix. Most were only read from the code, and none has 
 | U4 | A false claim of a loss in a ping's reply keeps the liar's own member missing until the gateways restart. |
 | U5 | Beside a member that has never replied, one liar makes a gateway refuse, as it could by staying away, and a restarted embedder then takes no submissions. A member that is admitted anew is held to its old log if two members' embedders slept through both changes. |
 | V2 | If every store and nearly every gateway's and embedder's disk are lost together, no command can say which version numbers were spent. |
-| V6 | A shard that is in the store but damaged is not noticed at the seal. |
 | V7 | Gateways still refuse for a lease if the ledger restarts before it has acknowledged the decision, or if the leader is lost too. |
 | V13 | The simulator still drops the writes that showed it, so only tests on real ledgers cover it. |
-| M3 | If the bank's store loses a filed charter, `train` is refused until a coordinator runs under that charter again. |
-| M7, M8 | The roster's length still sets a trainer's memory. Only time that is lost in the training stage is charged to the member that lost it. |
+| V14 | A draw that was exported before the first version is forgotten if no member that had a trainer up then still has its note. |
+| V28 | A number can be given out again if the coordinators' disks are lost or put back too, and fewer than two members have a trainer up, with its disk, when the run is ordered. |
+| M3 | If the bank's store and every coordinator's disk lose a filed charter, `train` is refused until a coordinator runs under that charter again. |
+| M8 | The first term that a member ends in a stage after training is not charged to it, since that cannot be told from a crash while another member stalled. |
 
 Of the review's smaller items, these have been neither shown by a test nor fixed: U18 to U22, R9, R10, N16, N18, V20 to V24, V26, V27, L8, M11 to M14, M16, G10, G11, G14, D21, D25 to D30, S5 and S6.
 

@@ -1,12 +1,20 @@
-# V28. A run's number is given out again after a restore
-
-This bug is open.
+# V28. A run's number was given out again after a restore
 
 **How it showed.** An independent check put the ledger and the bank's store back to before a run, under load. The next `train` got that run's number, so a client that polled `status` saw the same run at a lower
-`committed_step`. No model or answer was affected. Members file their tables by run too, and nobody has tested what a second run of one number does to `reasons`.
+`committed_step`.
 
-**Cause.** Runs are numbered from the ledger's record. The floor that gateways and embedders keep has the version, the revision and the positions, but no run.
+**Cause.** Runs were numbered from the ledger's record alone, by the command that ordered them.
 
-**A fix to try.** Have each trainer return the highest run that it has begun, and number the next run above the second highest of those, as the floor does for versions.
+**Fix.** Coordinators and trainers keep the last run's number on their own disks, and trainers repeat it when they enlist. The leader starts a run above its own number and the second highest of the members',
+so one liar changes nothing, and no skip is longer than 100,000. The run remembers the number that it was ordered under, by which `train` and `cancel` still find it.
+`status` shows no number until the leader has taken the order up. Until then it shows the run before, and is `paused` if no coordinator leads.
 
-**Test.** `v28_a_restore_gives_a_run_number_out_again` in `known_issues`, which is expected to fail.
+**What a second use of a number does to a member.** This was read from the code. Tables and patches are named by their listing's digest as well as by their run, so `reasons` finds each version's own table.
+But a member takes the highest run for its newest table, and the first manifest of a run for the served one. So its checks of a new file could compare that with the forgotten version's table, and a table could be kept too long.
+
+**What no fix removes.** If both backups come from the middle of a run, that run is at the backup's step again. `status` reads only the ledger and the bank's store, and both are just as they were then.
+
+**Tests.** `training::put_back::a_runs_number_is_not_given_out_again_while_either_coordinators_or_trainers_remember_it` puts every store back, once without the trainers' disks and once without the coordinator's.
+`hearsay::tests::one_liar_can_neither_raise_nor_lower_what_is_believed` is in `coordinator`.
+
+**Cost.** `Enlist` and the record's runs have new fields, with defaults. A coordinator that has just started waits up to 3.5 s for every member's trainers before it begins a run. Run numbers can have gaps.

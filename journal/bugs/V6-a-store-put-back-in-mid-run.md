@@ -8,10 +8,11 @@ was content with the shards in the trainer's cache, and never looked for the ver
 
 **Fix.** The last thing that a seal does is to read the towers, listing, preprocessing and roster from the store, and to list the shards. A loss ends
 the term. A term that begins makes the same check, and so stores the table again, or halts if the member's file has changed. A store that goes back
-after the seal loses the seal's note too, and the member then does not sign. A shard that is there but damaged is not noticed.
+after the seal loses the seal's note too, and the member then does not sign.
+The seal also reads every shard back from the store, and deletes one that is damaged, which then counts as lost.
 
-**Test.** `what_a_store_loses_in_mid_run_is_stored_again_before_the_version_is_published`.
+**Test.** `what_a_store_loses_in_mid_run_is_stored_again_before_the_version_is_published`, and `so_is_a_shard_that_the_store_has_damaged`.
 
-**Attacked.** An independent review only read this fix, and found no way round it but the damaged shard that is named above.
+**Attacked.** An independent review only read this fix, and found no way round it but a damaged shard, which was then only listed.
 
-**Cost.** A trainer reads the roster from its store once more at the start of each term, and once at the seal.
+**Cost.** A trainer reads the roster from its store once more at the start of each term, and once at the seal. The seal reads the whole table back too, which is about 16 GB at full size.
