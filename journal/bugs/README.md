@@ -15,10 +15,11 @@ These gaps remain behind a fix. Most were only read from the code, and none has 
 | D14 | Behind a grader, a new unit is noticed only if it moves a third of a column to the ends of its range. |
 | D5 | Two stray quotes can still make valid CSV if the first row has a number for its ID, and a row that they swallow has words. |
 | V2 | If every store and nearly every gateway's and embedder's disk are lost together, no command can say which version numbers were spent. |
-| V6 | A shard that is in the store but damaged is not noticed at the seal. |
 | V13 | The simulator still drops the writes that showed it, so only tests on real ledgers cover it. |
-| M3 | If the bank's store loses a filed charter, `train` is refused until a coordinator runs under that charter again. |
-| M7, M8 | The roster's length still sets a trainer's memory. Only time that is lost in the training stage is charged to the member that lost it. |
+| V14 | A draw that was exported before the first version is forgotten if no member that had a trainer up then still has its note. |
+| V28 | A number can be given out again if the coordinators' disks are lost or put back too, and fewer than two members have a trainer up, with its disk, when the run is ordered. |
+| M3 | If the bank's store and every coordinator's disk lose a filed charter, `train` is refused until a coordinator runs under that charter again. |
+| M8 | The first term that a member ends in a stage after training is not charged to it, since that cannot be told from a crash while another member stalled. |
 
 Of the review's smaller items, these have been neither shown by a test nor fixed: U18 to U22, R9, R10, N16, N18, V20 to V24, V26, V27, L8, M11 to M14, M16, G10, G11, G14, D21, D25 to D30, S5 and S6.
 

@@ -40,15 +40,12 @@ macro_rules! expected_to_fail {
 }
 
 expected_to_fail! {
-    v9_hung_reader_is_never_replaced_by_its_standby,
     n11_reasons_cite_an_erased_row_that_was_not_scored,
     d15_reasons_cite_a_value_that_was_never_scored,
     #[ignore = "its outcome is statistical"]
     m9_a_gate_tells_a_member_one_true_label_each_run,
     n10_refresh_clears_an_alert_that_an_update_raised,
     n10_records_withdrawn_by_update_draw_no_warning,
-    v28_a_restore_gives_a_run_number_out_again,
-    v14_forgotten_label_draws_are_not_counted,
     n24_a_rollback_reads_a_lacking_column_as_null_in_silence,
     #[ignore = "it needs 6 GB of memory, and rests on a race"]
     n25_two_embedders_together_take_too_many_new_customers,
