@@ -12,6 +12,9 @@ These gaps remain behind a fix. Most were only read from the code, and none has 
 | N1 | An older export that no run has read passes for a newer one, with a warning only if its date has fallen. A position that is stated wrongly is believed. |
 | N4 | If a table states a position beyond an open loss, and a journal comes back after the ingest, an added customer gets the log's older row until the next run. |
 | N8 | Two of the bank's embedders that take huge submissions at the same moment can together pass the limit. The bank's updates then wait for a `refresh`. |
+| N10 | If the bank's store loses the entries of updates, the peaks between a member's latest rows go with them. For a customer who is on no roster, or late in a run, only a peak that has raised an alert is carried over. |
+| N11, N16 | With `keep_versions = 0`, or if the bank's store loses a version's entries, the slopes can lack an addition, or give it a later revision. |
+| D25 | An alert on an update is cleared and raised again, with no warning, while the member's file has a much riskier row. |
 | D1, D2 | With under about 3,000 labels, the coins can hide a stale draw, and under about 1,000 a swap. After a new draw, a rollback to towers that learned from swapped labels lets a refit through. A restored ledger repeats a verdict, for 0.04 ε that is not counted. |
 | D3, D14 | A unit that changes very slowly, or behind a grader, is not noticed. |
 | D5 | Two stray quotes on neighbouring rows can still make valid CSV. |

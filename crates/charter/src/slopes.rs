@@ -1,9 +1,9 @@
 use serde::{Deserialize, Serialize};
 
-use crate::{Cursor, Version};
+use crate::{Cursor, Digest, Revision, Version};
 
 /// What the bank hands a member, so that the member can name its reasons against any customer. It holds for one
-/// version and one point in the member's updates, and says nothing about any customer in particular.
+/// version and one point in the member's updates, and says nothing of any customer that the member does not know.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Slopes {
@@ -13,10 +13,24 @@ pub struct Slopes {
     pub signed_as: Version,
     /// How far the member's updates had been applied. Reasons are for its rows as they stood then.
     pub cursor: Cursor,
+    /// The customers whom the version had added by then, oldest first. Their sealed rows, if any, no longer counted.
+    pub added: Vec<Addition>,
     /// How the log-odds of default move with each value of the member's embedding.
     pub slopes: Vec<f32>,
     /// The mean of each of those values, among the customers that the heads were fitted to.
     pub typical: Vec<f32>,
     /// The charter that the version was made under, as TOML.
     pub charter: String,
+}
+
+/// A customer whom the bank added to a version, and what one member answered for them.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Addition {
+    /// The customer's key.
+    pub key: Digest,
+    /// The revision that added them, if the version had known them before and erased them.
+    pub returned: Option<Revision>,
+    /// If the member answered with no record, the position that it had reached. No row up to there was scored.
+    pub no_record_through: Option<u64>,
 }

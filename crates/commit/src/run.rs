@@ -1,6 +1,6 @@
 use std::{collections::BTreeMap, fmt};
 
-use charter::{Candidate, CustomerId, Digest, MemberId, MemberSet, RunId, Step, Version};
+use charter::{Candidate, CustomerId, Digest, MemberId, MemberSet, Revision, RunId, Step, Version};
 use serde::{Deserialize, Serialize};
 
 /// Where a report lies: under the run that made the assessment.
@@ -89,6 +89,12 @@ pub struct Run {
     pub commits: Vec<Commit>,
     /// By member: the digest of each reply, as it was first received.
     pub replies: Vec<BTreeMap<Reply, Digest>>,
+    /// The alerts' history takes in the served version's updates up to this revision.
+    #[serde(default)]
+    pub examined_through: Option<Revision>,
+    /// Whether [`Record::auc_verdicts`](crate::Record::auc_verdicts) has counted this run.
+    #[serde(default)]
+    pub is_judged_on_auc: bool,
     /// The candidate, once it has passed the gates.
     pub candidate: Option<Candidate>,
     /// The number under which the members are asked to sign it.
@@ -201,6 +207,8 @@ impl Run {
             ingested: vec![None; members],
             commits: Vec::new(),
             replies: vec![BTreeMap::new(); members],
+            examined_through: None,
+            is_judged_on_auc: false,
             candidate: None,
             version: None,
             report: None,

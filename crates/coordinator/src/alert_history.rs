@@ -1,20 +1,28 @@
 //! Keeping the alerts' history in the bank's store, beside the version that it belongs to.
 //!
 //! A run starts from the history of the served version. So a rollback takes the history back too, and a
-//! candidate that is never published leaves no mark on it.
+//! candidate that is never published leaves no mark on it. The run then adds what updates have said since.
 
 use std::collections::BTreeSet;
 
-use charter::{Manifest, Row};
+use charter::{CustomerId, Manifest, Publication, Row};
 use cluster::{blocking, store::unless_lost};
-use commit::Clearance;
+use commit::{Clearance, Record};
 use data::Roster;
 use model::alerts::History;
 use rayon::prelude::*;
 
-use super::{attachments, attempt::Attempt, error::RunError, labels::Pinned};
+use super::{
+    attachments,
+    attempt::Attempt,
+    error::RunError,
+    labels::Pinned,
+    overlay::{self, Track},
+};
 
 pub const KIND: &str = "alert-history";
+/// A warning lies in the ledger's record, which must stay small.
+const NAMED_CUSTOMERS: usize = 5;
 
 impl Attempt<'_> {
     /// The history to compare this run's seals with, in the order of this run's roster. Its loss must not
@@ -40,15 +48,72 @@ impl Attempt<'_> {
         }
         let empty = || History::empty(self.layout.members().len(), pinned.roster.len());
         let mut history = found.map_or_else(empty, |(_, history)| history);
-        if let Some(Clearance { member, customers, withdrawals }) = self.pinned(|run| run.cleared.clone()) {
-            let rows: BTreeSet<_> = customers.iter().filter_map(|&id| pinned.roster.row(id)).collect();
-            let is_chosen = |row| customers.is_empty() || rows.contains(&row);
-            match withdrawals {
-                true => history.clear_withdrawals(member, is_chosen),
-                false => history.clear_alerts(member, is_chosen),
-            }
+        if let Some(served) = &serving.active {
+            history = self.with_updates(history, served, pinned).await?;
+        }
+        if let Some(clearance) = self.pinned(|run| run.cleared.clone()) {
+            self.clear(&mut history, clearance, &pinned.roster).await;
         }
         Ok(history)
+    }
+
+    /// Adds the served version's updates, up to a revision that is pinned so that every term raises the same alerts.
+    /// Later ones are not in this run's tables, so the new version is sent them, and takes their alerts over then.
+    async fn with_updates(
+        &self,
+        mut history: History,
+        served: &Publication,
+        pinned: &Pinned,
+    ) -> Result<History, RunError> {
+        let hub = &self.leader.hub;
+        let head = overlay::announced_head(hub).await;
+        let revision = self.pinned(|run| run.examined_through).unwrap_or(head.revision);
+        if self.pinned(|run| run.examined_through.is_none()) {
+            self.leader
+                .update(move |record: &mut Record| record.run_mut().examined_through = Some(revision))
+                .await;
+        }
+        if head.summary.firsts.get(&served.version).is_none_or(|&first| first > revision) {
+            return Ok(history);
+        }
+        let Some(track) = Track::at(&hub.overlay.cache, self.charter(), served, (revision, &head)).await?
+        else {
+            let warning = "its store has lost the served version or its updates, so the alerts that those raised may end";
+            self.warn(self.charter().bank(), warning).await;
+            return Ok(history);
+        };
+        let (charter, roster, customers) =
+            (hub.node.charter.clone(), pinned.roster.clone(), pinned.customers.clone());
+        Ok(blocking(move || {
+            let find = |stable| roster.rows_with(stable).map(|row| (customers.key(row), row)).collect();
+            for member in charter.everyone().iter() {
+                for (row, trace) in track.traces(charter.name(member), find) {
+                    history.take_in(member, row, trace);
+                }
+            }
+            history
+        })
+        .await)
+    }
+
+    async fn clear(&self, history: &mut History, clearance: Clearance, roster: &Roster) {
+        let Clearance { member, customers, withdrawals } = clearance;
+        let rows: BTreeSet<_> = customers.iter().filter_map(|&id| roster.row(id)).collect();
+        let is_chosen = |row| customers.is_empty() || rows.contains(&row);
+        let cleared = match withdrawals {
+            true => history.clear_withdrawals(member, is_chosen),
+            false => history.clear_alerts(member, is_chosen),
+        };
+        let is_left = |id: &&CustomerId| roster.row(**id).is_none_or(|row| !cleared.contains(&row));
+        let left = Vec::from_iter(customers.iter().filter(is_left).map(CustomerId::as_str));
+        let whom = match left.len() {
+            0 if cleared.is_empty() => "anyone".into(),
+            0 => return,
+            1..=NAMED_CUSTOMERS => left.join(", "),
+            count => format!("{} and {} more", left[..NAMED_CUSTOMERS].join(", "), count - NAMED_CUSTOMERS),
+        };
+        let why = "since no such alert names it for them, or the bank's table lacks them";
+        self.warn(member, format!("nothing was cleared for {whom}, {why}")).await;
     }
 
     pub async fn keep_alert_history(&self, manifest: &Manifest, history: History) -> Result<(), RunError> {

@@ -3,14 +3,16 @@
 //! With a history, the held-out customers are the history's, and so are the figures. But it is today's rows
 //! that are served, so drift and certified answers are watched on a sample of those.
 
+use std::iter;
+
 use bytes::Bytes;
-use charter::{Candidate, Charter, CustomerKey, Row, Version};
+use charter::{Candidate, Charter, CustomerKey, Digest, Row, Version};
 use cluster::blocking;
-use commit::{Job, Reply};
+use commit::{Job, Record, Reply};
 use control::clock;
 use data::Tensor;
 use model::{Heads, alerts::Alerts};
-use report::{Answer, Comparison, Evidence, Report};
+use report::{Answer, Comparison, Evidence, Gate, Report};
 use safetensors::Dtype;
 
 use super::{
@@ -121,7 +123,7 @@ impl Attempt<'_> {
             0 => vec![Vec::new(); self.charter().members.len()],
             count => self.embeddings(Reply::HeldOutEmbeddings, rows, count).await?,
         };
-        Ok(SampledEmbeddings { held_out, alerts: vec![Alerts::default(); rows.len()] })
+        Ok(SampledEmbeddings { held_out, alerts: Vec::new() })
     }
 
     /// The served version's held-out answers. If they are lost this is `None`, so that later versions can go on.
@@ -147,13 +149,17 @@ impl Attempt<'_> {
             let Some((past, embeddings)) = assessment.history.as_deref() else {
                 return (vec![(ANSWERS.name, answers)], today.figures(), comparison);
             };
-            let evidence = past.evidence(&charter, &heads, embeddings);
+            // A history has no alerts, so each of its customers takes those of one of today's. Both are in the order of a hash.
+            let alerts = sampled.alerts.iter().copied().cycle().chain(iter::repeat(Alerts::default()));
+            let alerts = Vec::from_iter(alerts.take(past.customers.len()));
+            let evidence = Evidence { alerts: &alerts, ..past.evidence(&charter, &heads, embeddings) };
             let past_answers = evidence.answers();
-            let auc = past.compare(&past_answers).and_then(|comparison| comparison.auc);
+            let (auc, outcomes) =
+                past.compare(&past_answers).map(|it| (it.auc, it.outcomes)).unwrap_or_default();
             (
                 vec![(ANSWERS.name, answers), (HISTORY_ANSWERS, past_answers)],
                 evidence.figures().map(|figures| today.with_own_alerts(figures)),
-                comparison.map(|comparison| Comparison { auc, ..comparison }),
+                comparison.map(|comparison| Comparison { auc, outcomes, ..comparison }),
             )
         })
         .await;
@@ -166,10 +172,18 @@ impl Attempt<'_> {
         let is_kept = |name: &String| hub.charter().member(name).is_some();
         let served = self.leader.record().serving.active.clone();
         let is_standard = served.is_some_and(|it| it.manifest.contents.members.iter().all(is_kept));
+        // The nonce makes it new in each run, and the same in each term. Receipts show the nonce, so the secret is needed too.
+        let draw = candidate.heads.nonce.then(Digest::of_json(&candidate.manifest.seals));
+        let coins = hub.secret.derive(&format!("noise on the AUC of {draw}"));
+        let noise = model::laplace(&coins, hub.charter().privacy.label_epsilon);
         let checks = match is_standard {
-            true => report::check(&gates, figures.as_ref(), comparison.as_ref(), swap_set.as_ref()),
-            false => report::check(&gates, figures.as_ref(), None, None),
+            true => report::check(&gates, figures.as_ref(), comparison.as_ref(), swap_set.as_ref(), noise),
+            false => report::check(&gates, figures.as_ref(), None, None, noise),
         };
+        if checks.iter().any(|it| matches!(it.gate, Gate::MinAuc | Gate::MaxAucDrop) && it.measured.is_some())
+        {
+            self.leader.update(Record::count_auc_verdict).await;
+        }
         Ok(Report {
             run: self.run,
             version: None,

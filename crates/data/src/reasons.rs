@@ -16,7 +16,7 @@ const NEGLIGIBLE_LOG_ODDS: f32 = 0.005;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reason {
     pub column: String,
-    /// From the file if it still agrees with the cell, and otherwise as near as the cell can say.
+    /// As it was scored, or else in brackets, as near as the cell can say.
     pub value: String,
     pub log_odds: f32,
 }

@@ -24,6 +24,13 @@ impl Record {
         }
     }
 
+    /// For a record from another file than the one that was scored. Each value then says no more than its cell can.
+    #[must_use]
+    pub fn hedged(&self, preprocessing: &Preprocessing) -> Self {
+        let hedge = |(at, value): (usize, &String)| preprocessing.describe_beside(at, self.cells[at], value);
+        Self { values: self.values.iter().enumerate().map(hedge).collect(), cells: self.cells.clone() }
+    }
+
     /// Reads the whole file once. A customer that it lacks is left out.
     pub fn find(
         source: &Source,

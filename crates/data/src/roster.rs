@@ -137,6 +137,13 @@ impl Roster {
         buckets.into_iter().zip(&wanted).map(|(bucket, wanted)| self.search(bucket, wanted)).collect()
     }
 
+    /// The rows of the customers who have this [stable key](Fingerprint::stable). There is nearly always one at most.
+    pub fn rows_with(&self, stable: u64) -> impl Iterator<Item = Row> {
+        let first = self.fingerprints().partition_point(|it| it.stable() < stable);
+        let count = self.fingerprints()[first..].iter().take_while(|it| it.stable() == stable).count();
+        (first as u32..(first + count) as u32).map(Row)
+    }
+
     fn bucket_of(&self, fingerprint: &Fingerprint) -> Range<usize> {
         let starts = self.buckets.as_chunks().0;
         let bucket = bucket(fingerprint, starts.len() - 1);

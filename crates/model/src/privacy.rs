@@ -96,6 +96,18 @@ pub fn log_odds(risk: f64) -> f32 {
     libm::log(risk / (1.0 - risk)) as f32
 }
 
+/// A number from the exponential distribution with a mean of 1.
+pub(crate) fn exponential(coins: &Secret) -> f64 {
+    let toss = u64::from_le_bytes(std::array::from_fn(|at| coins.expose()[at]));
+    -libm::log((toss as f64 + 1.0) / 2_f64.powi(64))
+}
+
+/// A number from the Laplace distribution with a scale of 1 / ε, or 0 if label privacy is off.
+pub fn laplace(coins: &Secret, epsilon: Epsilon) -> f64 {
+    let Epsilon::Of(epsilon) = epsilon else { return 0.0 };
+    (exponential(&coins.derive("up")) - exponential(&coins.derive("down"))) / epsilon
+}
+
 #[cfg(test)]
 mod tests {
     use charter::CustomerId;

@@ -14,7 +14,7 @@
 
 use charter::{Epsilon, Secret};
 
-use crate::privacy::{Noise, VERDICT_SHARE};
+use crate::privacy::{Noise, VERDICT_SHARE, exponential};
 
 /// How much of the verdict's ε goes to the threshold's noise. The rest goes to that of each measurement.
 const THRESHOLD_SHARE: f64 = 0.2;
@@ -77,12 +77,6 @@ impl Agreement {
         let sensitivity = level.abs() * signal + noisy_rate.max(1.0 - noisy_rate);
         (level * fresh - found - chance) / sensitivity
     }
-}
-
-/// A number from the exponential distribution with a mean of 1.
-fn exponential(coins: &Secret) -> f64 {
-    let toss = u64::from_le_bytes(std::array::from_fn(|at| coins.expose()[at]));
-    -libm::log((toss as f64 + 1.0) / 2_f64.powi(64))
 }
 
 #[cfg(test)]

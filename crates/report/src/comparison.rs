@@ -31,6 +31,9 @@ pub struct Comparison {
     pub served_version: Version,
     /// Those whom both held out. `auc` and `certified` are over these alone, by the newest labels.
     pub customers: usize,
+    /// How many of those behind `auc` repaid, and how many defaulted.
+    #[serde(default)]
+    pub outcomes: [usize; 2],
     pub auc: Option<Pair>,
     pub certified: Option<Pair>,
     /// The population stability index over `bands`.
@@ -64,6 +67,7 @@ impl Comparison {
         Some(Self {
             served_version,
             customers: both.len(),
+            outcomes: [false, true].map(|outcome| both.iter().filter(|it| it.1 == Some(outcome)).count()),
             auc: pair(&|side| Some(Ranking::of(scored(side))?.auc)),
             certified: pair(&|side| share(both.iter().map(|(answers, _)| answers[side].certified))),
             drift: stability::index(baseline.shares, found),

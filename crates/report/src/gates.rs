@@ -1,4 +1,9 @@
 //! What the charter's gates make of a candidate.
+//!
+//! Members see whether a version is published, and the AUC depends on true labels. So its two gates judge it with
+//! Laplace noise. Counted in pairs of customers, one label moves the margin of `min_auc` by at most the number of
+//! labels, and that of `max_auc_drop` by 1 + its limit times as much. Both take the same draw of noise, so their joint
+//! verdict is one comparison with it, and shows a held-out label by no more than ε.
 
 use std::fmt;
 
@@ -32,26 +37,33 @@ pub enum Finding {
 pub struct Check {
     pub gate: Gate,
     pub limit: f64,
+    /// As it was judged. For the AUC that is with noise.
     pub measured: Option<f64>,
     pub finding: Finding,
 }
 
 /// A candidate that cannot be measured fails. One that has nothing to be compared with passes the
 /// gates that compare, or else no version could be the first, or follow one whose answers were lost.
+/// `noise` is a secret draw from the Laplace distribution with a scale of 1 / ε.
 pub fn check(
     gates: &Gates,
     figures: Option<&Figures>,
     comparison: Option<&Comparison>,
     swap_set: Option<&SwapSet>,
+    noise: f64,
 ) -> Vec<Check> {
     let drop = |pair: Pair| pair.served - pair.candidate;
-    let (auc, certified) = (figures.and_then(Figures::auc), figures.map(|it| it.at_cutoff.certified()));
+    let blur = |[repaid, defaulted]: [usize; 2]| noise * (1.0 / repaid as f64 + 1.0 / defaulted as f64);
+    let auc = figures.and_then(|it| it.served.as_ref()).map(|it| it.auc + blur(it.outcomes));
+    let auc_drop =
+        comparison.and_then(|it| Some(drop(it.auc?) - (1.0 + gates.max_auc_drop?) * blur(it.outcomes)));
+    let certified = figures.map(|it| it.at_cutoff.certified());
     let (has_labels, has_customers) = (auc.is_some(), certified.is_some());
     let changed = swap_set.and_then(SwapSet::changed);
     let measures = [
         (Gate::MinAuc, gates.min_auc, has_labels, auc),
         (Gate::MinCertified, gates.min_certified, has_customers, certified),
-        (Gate::MaxAucDrop, gates.max_auc_drop, has_labels, comparison.and_then(|it| it.auc).map(drop)),
+        (Gate::MaxAucDrop, gates.max_auc_drop, has_labels, auc_drop),
         (
             Gate::MaxCertifiedDrop,
             gates.max_certified_drop,
@@ -85,9 +97,9 @@ impl Gate {
 
     pub(crate) fn measure(self) -> &'static str {
         match self {
-            Self::MinAuc => "the AUC",
+            Self::MinAuc => "the AUC as judged",
             Self::MinCertified => "the certified share",
-            Self::MaxAucDrop => "the fall in AUC",
+            Self::MaxAucDrop => "the fall in AUC as judged",
             Self::MaxCertifiedDrop => "the fall in the certified share",
             Self::MaxDrift => "the drift",
             Self::MaxChangedActions => "the share of actions that would change",
@@ -117,10 +129,10 @@ impl fmt::Display for Check {
 
 #[cfg(test)]
 mod tests {
-    use charter::Version;
+    use charter::{CustomerKey, Version};
 
     use super::{Finding::*, *};
-    use crate::{AtCutoff, Ranking};
+    use crate::{Answer, AtCutoff, Ranking};
 
     const GATES: Gates = Gates {
         min_auc: Some(0.7),
@@ -161,7 +173,7 @@ mod tests {
     }
 
     fn findings(figures: Option<&Figures>, comparison: Option<&Comparison>) -> Vec<Finding> {
-        check(&GATES, figures, comparison, None).iter().map(|check| check.finding).collect()
+        check(&GATES, figures, comparison, None, 0.0).iter().map(|check| check.finding).collect()
     }
 
     #[test]
@@ -169,6 +181,7 @@ mod tests {
         let beside = |auc, certified, drift| Comparison {
             served_version: Version(1),
             customers: 4,
+            outcomes: [2, 2],
             auc: Some(Pair { served: auc, candidate: 0.75 }),
             certified: Some(Pair { served: certified, candidate: 0.5 }),
             drift,
@@ -183,6 +196,44 @@ mod tests {
     fn a_first_version_meets_only_the_floors_and_an_unmeasured_one_fails() {
         assert_eq!(findings(Some(&candidate()), None), [Passed, Failed, Waived, Waived, Waived]);
         assert_eq!(findings(None, None), [Failed; 5]);
-        assert_eq!(check(&Gates::default(), None, None, None), []);
+        assert_eq!(check(&Gates::default(), None, None, None, 0.0), []);
+    }
+
+    /// The chance of a pass is worked out over evenly spread quantiles of the noise, so nothing here is random.
+    #[test]
+    fn no_held_out_label_moves_the_odds_of_a_verdict_by_more_than_epsilon() {
+        const DRAWS: u32 = 4000;
+        let answers = |risk: &dyn Fn(u8) -> u8| {
+            let answer =
+                |id| Answer { customer: CustomerKey([id; 32]), risk: risk(id).into(), certified: true };
+            Vec::from_iter((0..200).map(answer))
+        };
+        // A member gives the safest customer the highest risk.
+        let (served, candidate) = (answers(&|id| id), answers(&|id| if id == 0 { 255 } else { id }));
+        let pass_rate = |gates: &Gates, has_defaulted: bool| {
+            let labels = Vec::from_iter(
+                (0..200).map(|id| Some(if id == 0 { has_defaulted } else { id > 99 && id % 5 == 0 })),
+            );
+            let scored = candidate.iter().zip(&labels).map(|(it, label)| (it.risk.into(), label.unwrap()));
+            let figures = Figures { served: Ranking::of(scored), ..self::candidate() };
+            let comparison = Comparison::new((Version(1), &served), &candidate, &labels);
+            let passes = |&draw: &u32| {
+                let quantile = (f64::from(draw) + 0.5) / f64::from(DRAWS) - 0.5;
+                let noise = (1.0 - 2.0 * quantile.abs()).ln().copysign(quantile);
+                check(gates, Some(&figures), comparison.as_ref(), None, noise)
+                    .iter()
+                    .all(|it| it.finding == Passed)
+            };
+            (0..DRAWS).filter(passes).count() as f64 / f64::from(DRAWS)
+        };
+        for (min_auc, max_auc_drop) in
+            [(None, Some(0.0)), (Some(0.765), None), (Some(0.765), Some(0.0)), (Some(0.7), Some(0.05))]
+        {
+            let gates = Gates { min_auc, max_auc_drop, ..Gates::default() };
+            let [repaid, defaulted] = [false, true].map(|label| pass_rate(&gates, label));
+            for odds in [defaulted / repaid, (1.0 - repaid) / (1.0 - defaulted)] {
+                assert!(1.0 < odds && odds < 1_f64.exp() + 0.01, "{gates:?}: {repaid} and {defaulted}");
+            }
+        }
     }
 }

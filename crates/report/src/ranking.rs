@@ -8,6 +8,9 @@ const CURVE_STEP: f64 = 0.02;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ranking {
     pub auc: f64,
+    /// How many repaid, and how many defaulted.
+    #[serde(default)]
+    pub outcomes: [usize; 2],
     /// Hanley and McNeil's estimate.
     pub auc_standard_error: f64,
     pub gini: f64,
@@ -48,7 +51,8 @@ impl Ranking {
             + (all_defaulted - 1.0) * (auc / (2.0 - auc) - auc * auc)
             + (all_repaid - 1.0) * (2.0 * auc * auc / (1.0 + auc) - auc * auc);
         let auc_standard_error = (variance.max(0.0) / pairs).sqrt();
-        Some(Self { auc, auc_standard_error, gini: 2.0 * auc - 1.0, ks, curve })
+        let outcomes = [all_repaid as usize, all_defaulted as usize];
+        Some(Self { auc, outcomes, auc_standard_error, gini: 2.0 * auc - 1.0, ks, curve })
     }
 }
 

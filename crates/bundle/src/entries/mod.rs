@@ -22,7 +22,10 @@ use cluster::{
 use commit::overlay::{Head, Origin};
 use data::Roster;
 use futures::future::try_join_all;
-use model::{Layout, alerts::Alerts};
+use model::{
+    Layout,
+    alerts::{Alerts, Steps},
+};
 use rayon::prelude::*;
 
 pub use self::basis::{Bases, Basis};
@@ -49,7 +52,12 @@ pub struct Entry {
     /// The alerts of every added or changed row. The bank signs them as changes, with the alerts and their [`Basis`]
     /// in place of an embedding.
     pub alerts: Vec<VerifiedChanges>,
+    /// What the alerts on those rows have taken over from the version before. Only coordinators need it.
+    pub peaks: Vec<Peak>,
 }
+
+/// The view that a member has leapt from, in one of the rows that it has changed.
+pub type Peak = (MemberId, Row, Steps);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReadError {
@@ -71,7 +79,7 @@ pub struct Base {
     manifest: Digest,
     charter: Charter,
     layout: Layout,
-    roster: Roster,
+    pub roster: Roster,
 }
 
 impl Base {
@@ -149,7 +157,7 @@ impl Base {
                     .derive(&format!("salts of alerts {nth} at version {version}, revision {revision}")),
             };
             let signed = changes.sign(alerts_of(self.manifest), &customers, secret)?;
-            Ok(wire::EntryPart { member: None, changes: Some((&signed).into()) })
+            Ok(wire::EntryPart { member: None, changes: Some((&signed).into()), peaks: Vec::new() })
         };
         alerts.chunks(MAX_ROWS).enumerate().map(part).collect()
     }
@@ -227,8 +235,15 @@ impl Reader {
             (None, None) => {
                 self.revision = head.revision;
                 let (cursors, behind) = (origin.cursors.clone(), head.summary.behind(origin));
-                let (changes, alerts) = (Vec::new(), Vec::new());
-                return Ok(Some(vec![Entry { revision: head.revision, cursors, behind, changes, alerts }]));
+                let (changes, alerts, peaks) = Default::default();
+                return Ok(Some(vec![Entry {
+                    revision: head.revision,
+                    cursors,
+                    behind,
+                    changes,
+                    alerts,
+                    peaks,
+                }]));
             }
         };
         let from = if self.chain.is_some() { self.revision.next() } else { first };
@@ -286,13 +301,17 @@ fn check(
     for Stored { head, mut parts, .. } in stored {
         parts.retain(|part| part.changes.as_ref().is_some_and(|it| it.version == origin.version.0));
         parts.sort_by_key(|part| part.member != Some(origin.bank.0.into()));
-        let mut signed = Vec::new();
+        let (mut signed, mut peaks) = (Vec::new(), Vec::new());
         for part in parts {
             let member = part.member.map(u8::try_from).transpose().ok()?.map(MemberId);
             let changes = SignedChanges::try_from(part.changes?).ok()?;
             if let Some(member) = member {
                 *cursors.get_mut(member.index()).filter(|it| **it == changes.changes.since)? =
                     changes.changes.until;
+                for wire::InheritedPeak { row, peak } in part.peaks {
+                    changes.changes.rows.binary_search(&Row(row)).ok()?;
+                    peaks.push((member, Row(row), peak.try_into().ok()?));
+                }
             }
             let known = added.len();
             added.extend(base.additions(&changes.changes.roster_changes));
@@ -300,8 +319,10 @@ fn check(
         }
         let (revision, behind, cursors) =
             (head.revision, head.summary.below_floors(origin, &cursors), cursors.clone());
-        unchecked
-            .push((Entry { revision, cursors, behind, changes: Vec::new(), alerts: Vec::new() }, signed));
+        unchecked.push((
+            Entry { revision, cursors, behind, changes: Vec::new(), alerts: Vec::new(), peaks },
+            signed,
+        ));
     }
     let verify = |(mut entry, signed): (Entry, Vec<_>)| {
         for (member, changes, known) in signed {

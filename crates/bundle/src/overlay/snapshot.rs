@@ -200,7 +200,7 @@ impl Writer {
     pub fn apply(&mut self, entry: Entry) {
         while self.earlier.pop_front_if(|snapshot| snapshot.strong_count() == 0).is_some() {}
         let oldest_read = self.earlier.iter().find_map(Weak::upgrade).unwrap_or(self.newest.clone()).revision;
-        let Entry { revision, cursors, behind, changes, alerts } = entry;
+        let Entry { revision, cursors, behind, changes, alerts, .. } = entry;
         let Snapshot { bundle, rows, changes: shared, .. } = &*self.newest;
         let write = |cell, value: &[u8]| shared.cells.write(cell, revision, value, oldest_read);
         let mut next = Snapshot {

@@ -52,6 +52,9 @@ pub struct Record {
     pub published_unix_ms: Option<u64>,
     /// The last candidate to be rejected, unless a version has been published since.
     pub rejected: Option<Rejection>,
+    /// How many candidates a gate on the AUC has judged. Each verdict spends ε of the held-out labels' privacy.
+    #[serde(default)]
+    pub auc_verdicts: u64,
     /// The reports that stand, oldest first.
     pub reports: Vec<ReportEntry>,
     /// Whether it has ever been put back from the bank's copy. See [`Self::restored`].
@@ -176,6 +179,11 @@ impl Record {
         self.refit_nights += u32::from(run.job == Job::Refit);
         self.nights.mark(night);
         self.start(run);
+    }
+
+    /// Counts the active run once, since all of its terms reach the same verdict.
+    pub fn count_auc_verdict(&mut self) {
+        self.auc_verdicts += u64::from(!std::mem::replace(&mut self.run_mut().is_judged_on_auc, true));
     }
 
     pub fn commit(&mut self, commit: Commit) {

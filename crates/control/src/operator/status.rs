@@ -41,6 +41,9 @@ pub struct Status {
     pub past_versions: Vec<Version>,
     /// There is none before the first draw of noisy labels.
     pub label_privacy: Option<LabelPrivacy>,
+    /// How many candidates a gate on the AUC has judged. Each verdict shows a held-out label by up to ε.
+    #[serde(default)]
+    pub auc_verdicts: u64,
     /// The last candidate that the gates rejected, unless a version has been published since.
     pub rejected: Option<Rejection>,
     /// When the schedule's next night begins, by this machine's clock.
@@ -152,6 +155,7 @@ impl Operator {
             model_digest: active.map(|active| active.candidate().model_digest()),
             past_versions: serving.past.iter().map(|past| past.version).collect(),
             label_privacy: seen.record.label_privacy(),
+            auc_verdicts: seen.record.auc_verdicts,
             rejected: seen.record.rejected.clone(),
             next_night: self.charter.schedule.as_ref().map(|it| it.after(it.night(clock::unix_ms()))),
             training: self.training(&seen, pulse),

@@ -17,7 +17,7 @@ use data::{CustomerList, Roster};
 use model::{Heads, Layout};
 
 use super::Operator;
-use crate::{ledger::keys, models};
+use crate::{ledger::keys, models, outline::Outline};
 
 const NO_VERSION: &str = "no version is served yet; run `tribunal train`";
 
@@ -168,19 +168,29 @@ impl Operator {
         Ok(models::load(&self.store, self.or_served(version).await?).await?.0.member_names())
     }
 
-    /// What a member needs to give its reasons under a published version, by default the served one. For that version
-    /// and the one before, it covers the updates so far. For older ones, it covers the rows as they were sealed.
+    /// What a member needs to give its reasons under a published version, by default the served one.
+    /// It covers all of that version's updates so far.
     pub async fn slopes(&self, version: Option<Version>, member: &str) -> anyhow::Result<Slopes> {
+        self.slopes_at(version, None, member).await
+    }
+
+    /// The same, but whoever was erased and added again after `revision` still has their place from before.
+    pub async fn slopes_at(
+        &self,
+        version: Option<Version>,
+        revision: Option<Revision>,
+        member: &str,
+    ) -> anyhow::Result<Slopes> {
         let version = self.or_served(version).await?;
         let (charter, heads) = models::load(&self.store, version).await?;
         let id = charter.member_named(member).with_context(|| format!("in version {version}"))?;
         let heads = Heads::from_bytes(&Layout::of(&charter), &heads)?;
         let (slopes, typical) = (heads.slopes(id).to_vec(), heads.typical(id).to_vec());
         let signed_as = models::signed_as(&self.store, version, id).await?;
-        let cursors = self.head().await?.summary.cursors.remove(&version).unwrap_or_default();
-        let cursor = cursors.get(id.index()).copied().unwrap_or_default();
+        let outline = self.outline(version).await?;
         Ok(Slopes {
-            cursor,
+            cursor: outline.cursor(id),
+            added: outline.additions(id, revision).collect(),
             member: member.into(),
             version,
             signed_as,
@@ -188,6 +198,20 @@ impl Operator {
             typical,
             charter: charter.to_toml(),
         })
+    }
+
+    /// If the bank's store has lost it, the version is taken to have had no updates.
+    pub async fn outline(&self, version: Version) -> anyhow::Result<Outline> {
+        let (head, serving) = (self.head().await?, self.record().await?.serving);
+        if serving.wanted().all(|it| it.version != version)
+            && let Some(outline) = Outline::filed(&self.store, version).await?
+        {
+            return Ok(outline);
+        }
+        let Some(kept) = serving.kept().find(|it| it.version == version) else {
+            return Ok(Outline::default());
+        };
+        Outline::read(&self.store, &self.charter, kept, &head).await
     }
 
     /// The charter that a version was made under.

@@ -40,10 +40,8 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::{
-    asker::Asker,
-    replica::{Replica, Track},
-};
+pub use self::replica::Track;
+use self::{asker::Asker, replica::Replica};
 use super::{
     Hub,
     leader::{BEAT, Leader},
@@ -56,6 +54,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Overlay {
+    /// It holds the bundles of the wanted versions.
+    pub cache: Cache,
     /// The leader holds the lock for as long as it leads.
     replica: Mutex<Replica>,
     stint: parking_lot::Mutex<Weak<Stint>>,
@@ -90,7 +90,11 @@ impl Overlay {
     pub fn new(node: &Node, store: &Store) -> std::io::Result<Self> {
         // The runs' cache is emptied as each run ends, and a standby's never is.
         let cache = Cache::open(&node.data_dir.join("versions"), store.clone())?;
-        Ok(Self { replica: Replica::new(cache, node.charter.clone()).into(), stint: Weak::new().into() })
+        Ok(Self {
+            cache: cache.clone(),
+            replica: Replica::new(cache, node.charter.clone()).into(),
+            stint: Weak::new().into(),
+        })
     }
 
     pub fn lagging(&self) -> BTreeMap<String, String> {
@@ -123,9 +127,13 @@ pub async fn until_another_version_is_allowed(leader: &Leader) {
 
 /// The summary that the ledger has, once it answers.
 pub async fn announced(hub: &Hub) -> Summary {
+    announced_head(hub).await.summary
+}
+
+pub async fn announced_head(hub: &Hub) -> Head {
     loop {
         match keys::overlay(&hub.ledger).await {
-            Ok((head, _)) => return head.summary,
+            Ok((head, _)) => return head,
             Err(_) => sleep(BEAT).await,
         }
     }

@@ -1,19 +1,23 @@
 //! What a coordinator must know of the entries so far to write the next: the roster's changes, and the alerts' state.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet, HashMap},
     mem,
-    sync::{Arc, LazyLock},
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use bundle::{
     Bundle, BundleError,
     changes::VerifiedChanges,
-    entries::{Base, Bases, ReadError, Reader, Stored},
+    entries::{Base, Bases, Peak, ReadError, Reader, Stored},
 };
 use charter::{
-    Charter, Fingerprint, MemberId, Publication, Revision, RosterChange, Row, Secret, SignedVersion, Version,
+    Charter, CustomerKey, Fingerprint, MemberId, Publication, Revision, RosterChange, Row, Secret,
+    SignedVersion, Version,
 };
 use cluster::{blocking, cache::Cache, wire};
 use commit::{
@@ -21,13 +25,13 @@ use commit::{
     overlay::{Draft, Head, Summary},
 };
 use futures::{FutureExt, TryFutureExt};
-use model::alerts::Watch;
+use model::alerts::{Trace, Watch};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{alert_history, attachments};
+use crate::{alert_history, attachments, error::RunError};
 
 const LOAD_RETRY: Duration = Duration::from_secs(2);
 
@@ -38,7 +42,8 @@ static EXAMINERS: LazyLock<ThreadPool> =
 pub struct Replica {
     cache: Cache,
     charter: Arc<Charter>,
-    loading: BTreeMap<Version, AbortOnDropHandle<Track>>,
+    /// Each with whether an attempt has failed.
+    loading: BTreeMap<Version, (AbortOnDropHandle<Track>, Arc<AtomicBool>)>,
     loaded: BTreeMap<Version, Following>,
     /// What each of those versions is. A restore may give its number to another.
     manifests: BTreeMap<Version, charter::Manifest>,
@@ -67,6 +72,8 @@ pub struct Track {
 pub struct Tally {
     pub roster_changes: Vec<RosterChange>,
     pub added: Vec<Fingerprint>,
+    /// Their rows, by their stable keys.
+    places: BTreeSet<(u64, Row)>,
     /// How many rows each member has sent.
     pub rows: BTreeMap<MemberId, u64>,
     bases: Bases,
@@ -87,9 +94,11 @@ impl Replica {
         Self { cache, charter, loading: BTreeMap::new(), loaded: BTreeMap::new(), manifests: BTreeMap::new() }
     }
 
-    /// Oldest first.
+    /// Oldest first. The next version takes alerts over from the active one, so it waits unless that cannot be loaded.
     pub fn tracks(&self) -> Vec<Arc<Track>> {
-        self.loaded.values().map(|following| following.track.clone()).collect()
+        let awaited = self.loading.iter().find(|(_, (_, has_failed))| !has_failed.load(Relaxed));
+        let ready = self.loaded.iter().filter(|(version, _)| awaited.is_none_or(|(it, _)| *version < it));
+        ready.map(|(_, following)| following.track.clone()).collect()
     }
 
     pub fn clear(&mut self) {
@@ -125,13 +134,15 @@ impl Replica {
             return;
         }
         self.manifests.entry(version).or_insert_with(|| publication.manifest.clone());
-        let loading = self.loading.entry(version).or_insert_with(|| {
+        let (loading, _) = self.loading.entry(version).or_insert_with(|| {
             self.cache.keep_only(
                 record.serving.wanted().map(|it| bundle::folder(it.manifest.contents.run)).collect(),
             );
             let (cache, charter, publication) =
                 (self.cache.clone(), self.charter.clone(), publication.clone());
-            AbortOnDropHandle::new(tokio::spawn(async move {
+            let has_failed = Arc::new(AtomicBool::new(false));
+            let failure = has_failed.clone();
+            let loading = tokio::spawn(async move {
                 loop {
                     match Track::load(&cache, &charter, &publication).await {
                         Ok(track) => return track,
@@ -139,9 +150,11 @@ impl Replica {
                             tracing::warn!(%error, %version, "cannot take updates to a version yet")
                         }
                     }
+                    failure.store(true, Relaxed);
                     sleep(LOAD_RETRY).await;
                 }
-            }))
+            });
+            (AbortOnDropHandle::new(loading), has_failed)
         });
         let Some(loaded) = loading.now_or_never() else { return };
         self.loading.remove(&version);
@@ -163,7 +176,7 @@ impl Replica {
         secret: Secret,
     ) -> Stored {
         let Draft { revision, previous, summary, offers } = draft;
-        let mut batches = Vec::new();
+        let (mut batches, mut earlier) = (Vec::new(), None);
         for (version, following) in &mut self.loaded {
             let offers = offers.iter().filter(|offer| offer.question.version == *version);
             let mut changes: Vec<_> =
@@ -180,11 +193,14 @@ impl Replica {
             }
             if !changes.is_empty() {
                 (following.applied, following.in_doubt) = (revision, true);
-                batches.push((following.track.clone(), changes));
+                batches.push((following.track.clone(), changes, earlier.clone()));
             }
+            earlier = Some(following.track.clone());
         }
         blocking(move || {
-            let parts = batches.iter().flat_map(|(track, changes)| track.examine(revision, changes, &secret));
+            let parts = batches.iter().flat_map(|(track, changes, earlier)| {
+                track.examine(revision, changes, earlier.as_deref(), &secret)
+            });
             Stored::sign((revision, previous), summary, parts.collect(), &secret)
         })
         .await
@@ -201,7 +217,10 @@ impl Following {
             entries.retain(|entry| entry.revision > self.applied);
             let Some(last) = entries.last().map(|entry| entry.revision) else { continue };
             let (track, was_in_doubt) = (self.track.clone(), mem::replace(&mut self.in_doubt, true));
-            blocking(move || entries.iter().for_each(|entry| drop(track.apply(&entry.changes)))).await;
+            blocking(move || {
+                entries.iter().for_each(|entry| drop(track.apply(&entry.changes, &entry.peaks)))
+            })
+            .await;
             (self.applied, self.in_doubt) = (last, was_in_doubt);
         }
         Ok(())
@@ -224,15 +243,86 @@ impl Track {
         })
     }
 
+    /// The version as it stood at `revision`, read afresh. `None` if the store has lost some of it.
+    pub async fn at(
+        cache: &Cache,
+        charter: &Charter,
+        publication: &Publication,
+        (revision, head): (Revision, &Head),
+    ) -> Result<Option<Arc<Self>>, RunError> {
+        let track = match Self::load(cache, charter, publication).await {
+            Ok(track) => Arc::new(track),
+            Err(BundleError::Store(error)) if !error.is_lost() => return Err(error.into()),
+            Err(_) => return Ok(None),
+        };
+        let mut reader = Reader::new(cache.store(), track.base.clone());
+        loop {
+            let mut entries = match reader.next(head).await {
+                Ok(Some(entries)) => entries,
+                Ok(None) => return Ok(Some(track)),
+                Err(ReadError::Store(error)) => return Err(error.into()),
+                Err(_) => return Ok(None),
+            };
+            entries.retain(|entry| entry.revision <= revision);
+            let track = track.clone();
+            blocking(move || {
+                entries.iter().for_each(|entry| drop(track.apply(&entry.changes, &entry.peaks)))
+            })
+            .await;
+        }
+    }
+
+    /// What this member's updates have said of each customer. Given a stable key, `find` lists the customers who have
+    /// it on some other roster, with their rows there.
+    pub fn traces(&self, member: &str, find: impl Fn(u64) -> Vec<(CustomerKey, Row)>) -> Vec<(Row, Trace)> {
+        let Some(member) = self.base.origin.place(member) else { return Vec::new() };
+        let (watch, tally, salt) = (self.watch.lock(), self.tally(), self.base.roster.salt());
+        let customers = self.base.customers([&tally.added, &[]]);
+        let carry = |(row, trace)| {
+            let customer = customers(row).filter(|it| self.places(&tally, it.stable())[it] == row)?;
+            let found =
+                find(customer.stable()).into_iter().find(|(key, _)| key.fingerprint(&salt) == customer);
+            Some((found?.1, trace))
+        };
+        watch.traces(member).filter_map(carry).collect()
+    }
+
+    /// The latest row of each customer who has this stable key.
+    fn places(&self, tally: &Tally, stable: u64) -> HashMap<Fingerprint, Row> {
+        let added = tally.places.range((stable, Row(0))..=(stable, Row(u32::MAX))).map(|&(_, row)| row);
+        let customers = self.base.customers([&tally.added, &[]]);
+        let rows = self.base.roster.rows_with(stable).chain(added);
+        rows.filter_map(|row| Some((customers(row)?, row))).collect()
+    }
+
+    /// The peaks of those of these changed rows that have a `replay` under the earlier version. Two rosters share only
+    /// their stable keys. Two customers who have the same one can thus share a peak, which can only refer one more.
+    fn inheritance(&self, changes: &[(MemberId, VerifiedChanges)], earlier: &Self) -> Vec<Peak> {
+        let (watch, theirs, ours) = (earlier.watch.lock(), earlier.tally(), self.tally());
+        let added =
+            Vec::from_iter(changes.iter().flat_map(|(_, it)| self.base.additions(&it.roster_changes)));
+        let (customers, mut peaks) = (self.base.customers([&ours.added, &added]), Vec::new());
+        for (member, changes) in changes {
+            let name = &self.base.origin.members[member.index()];
+            let Some(place) = earlier.base.origin.place(name) else { continue };
+            peaks.extend(changes.rows.iter().filter_map(|&row| {
+                let rows = earlier.places(&theirs, customers(row)?.stable()).into_values();
+                Some((*member, row, rows.filter_map(|row| watch.leapt_from(place, row)).max()?))
+            }));
+        }
+        peaks
+    }
+
     pub fn tally(&self) -> RwLockReadGuard<'_, Tally> {
         self.tally.read()
     }
 
     /// Takes in one entry's changes, the bank's first. Returns the rows that they add or change.
-    fn apply(&self, changes: &[(MemberId, VerifiedChanges)]) -> Vec<Row> {
+    fn apply(&self, changes: &[(MemberId, VerifiedChanges)], peaks: &[Peak]) -> Vec<Row> {
         let (mut watch, mut touched) = (self.watch.lock(), Vec::new());
         for (member, changes) in changes {
             let added: Vec<_> = self.base.additions(&changes.roster_changes).collect();
+            let first = watch.rows() as u32;
             for _ in &added {
                 touched.push(Row(watch.rows() as u32));
                 watch.add_row();
@@ -245,21 +335,25 @@ impl Track {
 
             let mut tally = self.tally.write();
             tally.roster_changes.extend(&changes.roster_changes);
+            tally.places.extend(added.iter().map(Fingerprint::stable).zip((first..).map(Row)));
             tally.added.extend(added);
             tally.bases.note(*member, changes);
             *tally.rows.entry(*member).or_default() += changes.rows.len() as u64;
         }
+        peaks.iter().for_each(|&(member, row, peak)| watch.inherit(member, row, peak));
         touched
     }
 
-    /// This version's parts of a new entry.
+    /// This version's parts of a new entry. `earlier` is the active version, if this one is rolling out.
     fn examine(
         &self,
         revision: Revision,
         changes: &[(MemberId, VerifiedChanges)],
+        earlier: Option<&Self>,
         secret: &Secret,
     ) -> Vec<wire::EntryPart> {
-        let mut touched = self.apply(changes);
+        let peaks = earlier.map(|earlier| self.inheritance(changes, earlier)).unwrap_or_default();
+        let mut touched = self.apply(changes, &peaks);
         touched.sort_unstable();
         touched.dedup();
         let (watch, tally) = (self.watch.lock(), self.tally());
@@ -270,6 +364,9 @@ impl Track {
         let part = |(member, changes): &(MemberId, VerifiedChanges)| wire::EntryPart {
             member: Some(member.0.into()),
             changes: Some(changes.signed().into()),
+            peaks: (peaks.iter().filter(|(of, ..)| of == member))
+                .map(|&(_, row, peak)| wire::InheritedPeak { row: row.0, peak: peak.into() })
+                .collect(),
         };
         changes.iter().map(part).chain(alerts.expect("only verified rows are touched")).collect()
     }

@@ -160,6 +160,14 @@ impl Preprocessing {
             Bins::Categories(_) | Bins::Nothing => "(an earlier category)".into(),
         }
     }
+
+    /// The same, beside a value from a later file that gives the same cell. The value that was scored may be another.
+    pub(crate) fn describe_beside(&self, column: usize, cell: u8, today: &str) -> String {
+        match &self.columns[column].bins {
+            Bins::Numbers(bins) => format!("({}; today's file has {today})", bins.describe(cell)),
+            Bins::Categories(_) | Bins::Nothing => format!("(scored like {today}, which today's file has)"),
+        }
+    }
 }
 
 impl Column {

@@ -21,8 +21,11 @@ use cluster::{
     wire,
 };
 
-pub use self::snapshot::{Snapshot, StandingRow};
-use self::{patch::Patch, whole::TableId};
+use self::patch::Patch;
+pub use self::{
+    snapshot::{Snapshot, StandingRow},
+    whole::TableId,
+};
 use crate::signed;
 
 /// For each version that the bank no longer keeps, the time at which this member first heard so.
@@ -110,7 +113,7 @@ impl Archive {
     async fn sweep(&self, kept: &Kept, mut tables: BTreeSet<TableId>) -> Result<Vec<TableId>> {
         let signed = tables
             .iter()
-            .flat_map(|table| ["preprocessing", "towers", "waiting"].map(|kind| (table.run, kind)));
+            .flat_map(|table| ["preprocessing", "source", "towers", "waiting"].map(|kind| (table.run, kind)));
         let (mut needed, mut whole) = (BTreeSet::from_iter(signed), Vec::new());
         while let Some(table) = tables.pop_first() {
             // A damaged patch is as good as none, and must not keep everything else from being deleted.

@@ -13,7 +13,7 @@ use data::{SHARD_ROWS, Tensor};
 use safetensors::Dtype;
 use serde::{Deserialize, Serialize};
 
-use super::whole::{TableId, Whole};
+use super::whole::{TableId, Twins, Whole};
 
 const KEYS: Tensor = Tensor { name: "patch's keys", dtype: Dtype::U64 };
 const DIFFERENCES: Tensor = Tensor { name: "patch", dtype: Dtype::U8 };
@@ -24,6 +24,8 @@ pub struct Patch {
     pub next: TableId,
     /// See [`Whole::peers`].
     pub peers: Vec<u64>,
+    #[serde(default)]
+    pub twins: Twins,
     /// For each byte of an entry, where the later table's entries have the same column.
     sources: Vec<Option<usize>>,
     /// The pieces of the patch, by their first keys. Each is a safetensors file, compressed with Zstandard.
@@ -47,7 +49,8 @@ impl Patch {
         let (mut earlier, mut later) = (Whole::open(store, table).await?, Whole::open(store, next).await?);
         let source = |column| later.preprocessing.columns().position(|it| it == column).map(|at| at + 1);
         let sources = [Some(0)].into_iter().chain(earlier.preprocessing.columns().map(source)).collect();
-        let mut patch = Self { next, peers: earlier.peers(), sources, pieces: BTreeMap::new() };
+        let (peers, twins) = (earlier.peers(), earlier.twins().await?);
+        let mut patch = Self { next, peers, twins, sources, pieces: BTreeMap::new() };
         let has_same_columns = earlier.preprocessing.columns().eq(later.preprocessing.columns());
 
         let (mut keys, mut differences, mut old, mut new) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
-use charter::{Charter, Contents, Cursor, CustomerId, Digest, MemberId, Version};
+use charter::{Addition, Charter, Contents, Cursor, CustomerId, Digest, MemberId, Slopes, Version};
 use cluster::{store::Store, wire};
 use data::{MISSING, Preprocessing, Record, RowBinner};
 use model::{Layout, Towers};
@@ -12,7 +12,7 @@ use tokio::sync::OnceCell;
 use super::{
     is_lost,
     patch::Patch,
-    whole::{TableId, Whole},
+    whole::{TableId, Twins, Whole},
 };
 use crate::{signed, waiting::Waiting};
 
@@ -31,6 +31,7 @@ pub struct Sample {
     version: Version,
     entries: BTreeMap<u64, Vec<u8>>,
     peers: Vec<u64>,
+    twins: Twins,
 }
 
 /// A customer's row as it stood at some position in the member's log.
@@ -38,6 +39,8 @@ pub struct StandingRow {
     pub cells: Vec<u8>,
     /// The update that it came in, with its position, unless it is the row that was sealed.
     pub update: Option<(u64, Record)>,
+    /// Present if the customer owed their place to the bank's update, and not to the roster.
+    pub addition: Option<Addition>,
 }
 
 impl Snapshot {
@@ -65,20 +68,27 @@ impl Snapshot {
         cursor.position.max(Cursor::at_start(&self.contents, self.member).position)
     }
 
-    /// These customers' rows as the version had them at this cursor, and the rows of its peers.
+    /// Whether the table was made from the file with this [digest](data::Source::digest), and from no other.
+    pub async fn was_read_from(&self, source: Digest) -> Result<bool> {
+        let folder = self.table.sources();
+        Ok(self.store.list(&folder).await? == [format!("{folder}/{}", Digest::of(&wire::json(&source)))])
+    }
+
+    /// These customers' rows as the version had them at the slopes' cursor, and the rows of its peers.
     pub async fn rows(
         &self,
         customers: &[CustomerId],
-        cursor: Cursor,
+        Slopes { cursor, added, .. }: &Slopes,
     ) -> Result<(Vec<StandingRow>, Vec<Vec<u8>>)> {
         let sample = self.sample(&customers.iter().map(|it| it.key().prefix()).collect::<Vec<_>>()).await?;
-        let (start, until) = (self.position(Cursor::default()), self.position(cursor));
+        let (start, until) = (self.position(Cursor::default()), self.position(*cursor));
         let (binner, mut rows) = (RowBinner::new(self.preprocessing.clone()), Vec::new());
-        let waiting = OnceCell::new();
+        let (waiting, added) = (OnceCell::new(), BTreeMap::from_iter(added.iter().map(|&it| (it.key, it))));
         for &customer in customers {
             // The row of a customer whom the bank has added may have been waiting in the log since long before.
-            let sealed = sample.cells_of(customer);
-            let (since, mut update) = (if sealed.is_ok() { start } else { 0 }, None);
+            let addition = added.get(&Digest(customer.key().0)).copied();
+            let (since, mut update) = (addition.map_or(start, |it| it.no_record_through.unwrap_or(0)), None);
+            let sealed = addition.is_none().then(|| sample.cells_of(customer)).transpose()?;
             if since < until {
                 update = updates::compact::row_as_of(&self.store, customer.key(), since, until).await?;
             }
@@ -86,19 +96,24 @@ impl Snapshot {
                 let (TableId { run, listing }, columns) = (self.table, self.preprocessing.columns().len());
                 let load = || Waiting::load(&self.store, run, listing, columns);
                 if let Some(cells) = waiting.get_or_try_init(load).await?.0.get(&customer.key()) {
-                    rows.push(StandingRow { cells: cells.clone(), update: None });
+                    rows.push(StandingRow { cells: cells.clone(), update: None, addition });
                     continue;
                 }
             }
             let update = update.map(|(position, row)| (position, Record::of(&row, &binner)));
             let cells = match (&update, sealed) {
                 (Some((_, record)), _) => record.cells.clone(),
-                (None, Err(_)) if cursor.roster_changes > 0 => {
+                (None, Some(sealed)) => sealed.to_vec(),
+                (None, None) if addition.is_some_and(|it| it.no_record_through.is_some()) => {
                     vec![MISSING; self.preprocessing.columns().len()]
                 }
-                (None, sealed) => sealed?.to_vec(),
+                (None, None) => bail!(
+                    "the log has no row up to position {until} for customer {customer}, whom version {} added; check \
+                     the position that the slopes were exported for",
+                    self.version
+                ),
             };
-            rows.push(StandingRow { cells, update });
+            rows.push(StandingRow { cells, update, addition });
         }
         Ok((rows, sample.peers()))
     }
@@ -118,7 +133,10 @@ impl Snapshot {
             patches.push((std::mem::replace(&mut table, patch.next), patch));
         }
         let mut whole = Whole::open(&self.store, table).await?;
-        let peers = patches.first().map_or_else(|| whole.peers(), |(_, patch)| patch.peers.clone());
+        let (peers, twins) = match patches.first() {
+            Some((_, patch)) => (patch.peers.clone(), patch.twins.clone()),
+            None => (whole.peers(), whole.twins().await?),
+        };
         let mut entries: BTreeMap<_, _> = keys.iter().chain(&peers).map(|&key| (key, Vec::new())).collect();
         for (&key, entry) in &mut entries {
             whole.skip_to(key);
@@ -127,7 +145,7 @@ impl Snapshot {
         for (table, patch) in patches.iter().rev() {
             patch.apply(&self.store, *table, &mut entries).await?;
         }
-        Ok(Sample { version: self.version, entries, peers })
+        Ok(Sample { version: self.version, entries, peers, twins })
     }
 }
 
@@ -143,14 +161,8 @@ impl Sample {
     }
 
     pub fn cells_of(&self, customer: CustomerId) -> Result<&[u8]> {
-        let version = self.version;
-        match &self.entries[&customer.key().prefix()][..] {
-            [1, cells @ ..] => Ok(cells),
-            [0, ..] => bail!("customer {customer} is not on version {version}'s roster"),
-            _ => bail!(
-                "the hash of the ID {customer} begins as another's does, so their rows cannot be told apart"
-            ),
-        }
+        let cells = self.cells(customer.key().prefix()).or_else(|| self.twins.cells_of(customer));
+        cells.with_context(|| format!("customer {customer} is not on version {}'s roster", self.version))
     }
 
     pub fn peers(&self) -> Vec<Vec<u8>> {

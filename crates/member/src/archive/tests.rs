@@ -24,10 +24,14 @@ impl Nights {
 
     /// Stores and signs the next version, as a run would.
     async fn seal(&mut self, customers: Range<u64>, header: &str, cells: impl Fn(u64) -> String) {
+        self.seal_rows(header, customers.map(|id| (id.into(), cells(id))).collect()).await;
+    }
+
+    async fn seal_rows(&mut self, header: &str, customers: Vec<(CustomerId, String)>) {
         let (dir, store, number) = (self.folder.path(), &self.archive.store, self.tables.len() as u64 + 1);
-        let rows: String = customers.clone().map(|id| format!("{id},{}\n", cells(id))).collect();
+        let rows: String = customers.iter().map(|(id, cells)| format!("{id},{cells}\n")).collect();
         fs::write(dir.join("a.csv"), format!("customer_id,{header}\n{rows}")).unwrap();
-        let list = CustomerList::sorted(customers.map(CustomerId::from));
+        let list = CustomerList::sorted(customers.iter().map(|&(id, _)| id));
         let (source, roster) =
             (Source::find(dir, "a").unwrap(), Roster::new(&list, &Secret::new([0; 32])).unwrap());
         let (bins, mut shards) = (Preprocessing::fit(&source, false).unwrap(), Vec::new());
@@ -208,4 +212,31 @@ async fn a_damaged_patch_is_reported_and_costs_no_later_version_nor_any_room() {
     assert!(nights.has(2).await && nights.has(3).await);
     assert!(Snapshot::load(store.clone(), "bank", Version(1)).await.unwrap().sample(&[]).await.is_err());
     assert!(check_patches(&store, "bank").await.unwrap_err().to_string().contains(&patch));
+}
+
+#[tokio::test]
+async fn two_customers_whose_keys_begin_alike_each_get_their_own_row() {
+    let twins = ["ipigdhbegleldmee", "libjdmeeoaakafpi"].map(|id| id.parse::<CustomerId>().unwrap());
+    assert_eq!(twins[0].key().prefix(), twins[1].key().prefix());
+    let mut nights = Nights::new();
+    for (night, present) in (0..).zip([2, 2, 1, 2, 2]) {
+        let customers = twins[..present].iter().copied().chain((0..48).map(CustomerId::from)).zip(0..);
+        nights
+            .seal_rows(
+                "a",
+                customers.map(|(id, at)| (id, ((at * 25 + night * 7) % 51).to_string())).collect(),
+            )
+            .await;
+    }
+    for _ in 0..2 {
+        for (version, (roster, table)) in (1..).zip(&nights.tables) {
+            let snapshot =
+                Snapshot::load(nights.archive.store.clone(), "bank", Version(version)).await.unwrap();
+            let sample = snapshot.sample(&[twins[0].key().prefix()]).await.unwrap();
+            for (twin, row) in twins.into_iter().filter_map(|twin| Some((twin, roster.row(twin)?))) {
+                assert_eq!(sample.cells_of(twin).unwrap(), table.cells(row), "version {version}");
+            }
+        }
+        nights.tidy(&[5], 0).await;
+    }
 }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use bytes::Bytes;
-use charter::{Contents, Digest, Row, RunId};
+use charter::{Contents, CustomerId, Digest, Fingerprint, RosterSalt, Row, RunId};
 use cluster::{
     folders,
     store::{Store, StoreError},
@@ -25,8 +25,28 @@ impl TableId {
         Self { run: contents.run, listing: listing.copied().unwrap_or_default() }
     }
 
+    /// The folder of the digests of the files that gave this table. They are no part of its listing, since two files
+    /// may give the same table.
+    pub fn sources(self) -> String {
+        format!("{}/{}", folders::sealed(self.run, "source"), self.listing)
+    }
+
     pub async fn load(self, store: &Store, kind: &str, digest: Digest) -> Result<Bytes, StoreError> {
         store.load(&folders::sealed(self.run, kind), digest).await
+    }
+}
+
+/// The rows of the customers who share a stable key. One full roster in 23,000 has such a pair.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Twins {
+    salt: RosterSalt,
+    rows: Vec<([u8; Fingerprint::BYTES], Vec<u8>)>,
+}
+
+impl Twins {
+    pub fn cells_of(&self, customer: CustomerId) -> Option<&[u8]> {
+        let Fingerprint(wanted) = customer.key().fingerprint(&self.salt);
+        self.rows.iter().find(|(fingerprint, _)| *fingerprint == wanted).map(|(_, cells)| &cells[..])
     }
 }
 
@@ -57,6 +77,19 @@ impl<'a> Whole<'a> {
         self.roster.fingerprints().iter().take(PEERS).map(|customer| customer.stable()).collect()
     }
 
+    pub async fn twins(&mut self) -> Result<Twins> {
+        let (roster, mut rows, mut first) = (self.roster.clone(), Vec::new(), 0);
+        for alike in roster.fingerprints().chunk_by(|a, b| a.stable() == b.stable()) {
+            if alike.len() > 1 {
+                for (at, customer) in (first..).zip(alike) {
+                    rows.push((customer.0, self.cells(at).await?.to_vec()));
+                }
+            }
+            first += alike.len();
+        }
+        Ok(Twins { salt: roster.salt(), rows })
+    }
+
     pub fn next_key(&self) -> Option<u64> {
         self.roster.fingerprints().get(self.next).map(|customer| customer.stable())
     }
@@ -67,7 +100,7 @@ impl<'a> Whole<'a> {
 
     /// Overwrites `entry` with this key's, and moves past it. No earlier key may be waiting to be read.
     pub async fn read(&mut self, key: u64, entry: &mut Vec<u8>) -> Result<()> {
-        let (shard, row) = (self.next / SHARD_ROWS, Row((self.next % SHARD_ROWS) as u32));
+        let first = self.next;
         let count =
             self.roster.fingerprints()[self.next..].iter().take_while(|it| it.stable() == key).count();
         self.next += count;
@@ -77,17 +110,22 @@ impl<'a> Whole<'a> {
             entry.resize(1 + self.preprocessing.columns().len(), data::MISSING);
             return Ok(());
         }
-        let table = match &self.loaded {
-            Some((loaded, table)) if *loaded == shard => table,
-            _ => {
-                let bytes = self
-                    .id
-                    .load(&self.store.for_shards(&self.preprocessing), "table", self.shards[shard])
-                    .await?;
-                &self.loaded.insert((shard, Table::new(self.preprocessing.clone(), vec![bytes])?)).1
+        entry.extend(self.cells(first).await?);
+        Ok(())
+    }
+
+    async fn cells(&mut self, row: usize) -> Result<&[u8]> {
+        let shard = row / SHARD_ROWS;
+        let table = match self.loaded.take().filter(|(loaded, _)| *loaded == shard) {
+            Some((_, table)) => table,
+            None => {
+                let store = self.store.for_shards(&self.preprocessing);
+                Table::new(
+                    self.preprocessing.clone(),
+                    vec![self.id.load(&store, "table", self.shards[shard]).await?],
+                )?
             }
         };
-        entry.extend(table.cells(row));
-        Ok(())
+        Ok(self.loaded.insert((shard, table)).1.cells(Row((row % SHARD_ROWS) as u32)))
     }
 }

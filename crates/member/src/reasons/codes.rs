@@ -1,7 +1,7 @@
 //! Reason codes: what a member is willing to tell the bank about why it counted against a customer.
 
 use anyhow::{Context, Result, ensure};
-use charter::{CustomerId, Version};
+use charter::{CustomerId, Revision, Version};
 use data::reasons::{Reason, principal};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,9 @@ pub struct Release {
     pub version: Version,
     /// The codes fit any decision that was made at one of these positions in the member's log of updates.
     pub stood: std::ops::RangeInclusive<u64>,
+    /// See [`Notice::returned`](super::Notice::returned).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub returned: Option<Revision>,
     /// The code that counted most against the customer comes first.
     pub codes: Vec<Code>,
 }

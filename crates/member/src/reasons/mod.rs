@@ -6,14 +6,14 @@ mod codes;
 use std::ops::RangeInclusive;
 
 use anyhow::{Result, bail, ensure};
-use charter::{Charter, CustomerId, Slopes, Version};
+use charter::{Charter, CustomerId, Revision, Slopes, Version};
 use cluster::{
     blocking,
     config::{NodeConfig, RoleConfig, TrainerConfig},
     store::Store,
 };
 use data::{
-    MISSING, Record,
+    DataError, MISSING, Record, has_record,
     reasons::{Reason, principal},
 };
 use model::{Layout, Towers};
@@ -30,6 +30,9 @@ pub struct Notice {
     pub member: String,
     /// The positions in the member's log at which this row is known to have stood. A sealed row's begin at 0.
     pub stood: RangeInclusive<u64>,
+    /// If the customer had been erased, the revision that added them again. Earlier decisions were on another row.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub returned: Option<Revision>,
     /// What the member's values add to the log-odds of default, beside a typical customer's. With `scores`
     /// it has the sign of the member's driver in the answer.
     pub log_odds: f32,
@@ -51,21 +54,40 @@ pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<Customer
     let towers = snapshot.towers(&signed).await?;
     let values = Layout::of(&signed).embedding_bytes(snapshot.member);
     ensure!([slopes.slopes.len(), slopes.typical.len()] == [values; 2], "the slopes do not fit the towers");
-    let (rows, peers) = snapshot.rows(&customers, slopes.cursor).await?;
+    let (rows, peers) = snapshot.rows(&customers, &slopes).await?;
+    let (member, preprocessing, wanted) =
+        (slopes.member.clone(), snapshot.preprocessing.clone(), customers.clone());
+    let file = blocking(move || {
+        let source = cluster::tables::find(&trainer.data, &member)?;
+        Ok::<_, DataError>((Record::find(&source, &preprocessing, &wanted)?, source.digest()?))
+    });
+    let file = file.await;
+    let is_sealed_file = match &file {
+        Ok((_, digest)) => snapshot.was_read_from(*digest).await?,
+        Err(_) => false,
+    };
     Ok(blocking(move || {
-        let records = cluster::tables::find(&trainer.data, &slopes.member)
-            .and_then(|source| Record::find(&source, &snapshot.preprocessing, &customers));
         let scales = Scales { snapshot, unrounded: towers.clone().unrounded(), towers, slopes, peers };
-        let notice = |(&customer, StandingRow { cells, update }): (&CustomerId, _)| match (update, &records) {
-            (Some((position, record)), _) => {
-                let notice = scales.notice(customer, &cells, Some(&record));
-                Notice { stood: position..=*notice.stood.end(), ..notice }
-            }
-            (None, Ok(records)) => scales.notice(customer, &cells, records.get(&customer)),
-            (None, Err(error)) => Notice {
-                changed: Some(format!("it can no longer be read: {error}")),
-                ..scales.notice(customer, &cells, None)
-            },
+        let notice = |(&customer, StandingRow { cells, update, addition }): (&CustomerId, _)| {
+            let notice = match (update, &file) {
+                (Some((position, record)), _) => {
+                    let notice = scales.notice(customer, &cells, Some(&record));
+                    Notice { stood: position..=*notice.stood.end(), ..notice }
+                }
+                // These nulls came from no file.
+                (None, _) if addition.is_some() && !has_record(&cells) => {
+                    scales.notice(customer, &cells, None)
+                }
+                (None, Ok((records, _))) => match records.get(&customer) {
+                    Some(record) if !is_sealed_file => scales.notice_beside(customer, &cells, record),
+                    record => scales.notice(customer, &cells, record),
+                },
+                (None, Err(error)) => Notice {
+                    changed: Some(format!("it can no longer be read: {error}")),
+                    ..scales.notice(customer, &cells, None)
+                },
+            };
+            Notice { returned: addition.and_then(|it| it.returned), ..notice }
         };
         customers.iter().zip(rows).map(notice).collect()
     })
@@ -73,22 +95,22 @@ pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<Customer
 }
 
 /// Fails unless these are the grades that the version had. A raw table that gives others would not
-/// explain the decision. For each, it returns what [`Notice::stood`] would be.
+/// explain the decision. For each, it returns what [`Notice::stood`] and [`Notice::returned`] would be.
 pub async fn confirm_grades(
     config: NodeConfig,
     slopes: &Slopes,
     grades: Vec<(CustomerId, Option<i8>)>,
-) -> Result<Vec<RangeInclusive<u64>>> {
+) -> Result<Vec<(RangeInclusive<u64>, Option<Revision>)>> {
     let ((_, snapshot), version) = (open(config, slopes).await?, slopes.version);
-    let (rows, _) =
-        snapshot.rows(&grades.iter().map(|&(it, _)| it).collect::<Vec<_>>(), slopes.cursor).await?;
+    let (rows, _) = snapshot.rows(&grades.iter().map(|&(it, _)| it).collect::<Vec<_>>(), slopes).await?;
     let confirm = |((customer, grade), row): ((CustomerId, Option<i8>), StandingRow)| {
         ensure!(
             snapshot.preprocessing.bin_numbers(&[grade.map_or(f64::NAN, f64::from)]) == row.cells,
             "version {version} sealed another grade for customer {customer}, or was sent one; give the grader and \
              the table that it was made from"
         );
-        Ok(row.update.map_or(0, |(position, _)| position)..=snapshot.position(slopes.cursor))
+        let stood = row.update.map_or(0, |(position, _)| position)..=snapshot.position(slopes.cursor);
+        Ok((stood, row.addition.and_then(|it| it.returned)))
     };
     grades.into_iter().zip(rows).map(confirm).collect()
 }
@@ -130,6 +152,7 @@ impl Scales {
             version: self.slopes.version,
             member: self.slopes.member.clone(),
             stood: 0..=self.snapshot.position(self.slopes.cursor),
+            returned: None,
             log_odds: self.push(&self.towers, &[cells.to_vec()]),
             reasons: principal(&effects, |reason| reason.log_odds),
             no_record: effects.is_empty(),
@@ -139,6 +162,16 @@ impl Scales {
                 None => "it no longer has this customer".into(),
             }),
         }
+    }
+
+    /// With a record from another file than the sealed one. The store holds only cells, so even a value that gives the
+    /// sealed cell may not be the one that was scored.
+    fn notice_beside(&self, customer: CustomerId, cells: &[u8], record: &Record) -> Notice {
+        let mut notice = self.notice(customer, cells, Some(&record.hedged(&self.snapshot.preprocessing)));
+        notice.changed.get_or_insert_with(|| {
+            "this customer's values are scored as before, but may be other ones".into()
+        });
+        notice
     }
 
     /// How far these rows of cells push the log-odds on average, beside a typical customer's.

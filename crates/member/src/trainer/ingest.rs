@@ -23,6 +23,7 @@ use super::{
     session::{Material, Rows, Session},
 };
 use crate::{
+    archive::TableId,
     error::TrainerError,
     listing::{Listing, Part},
     signed,
@@ -195,16 +196,26 @@ impl Session {
         let save = async |kind, bytes| self.store().save(&folders::sealed(self.run, kind), bytes).await;
         let roster = async { Ok(save("roster", self.input(order.roster).await?).await?) };
         let tables = async {
-            let Files { preprocessing, current, history, position, warning } = self.home.read(wanted).await?;
+            let Files { preprocessing, current, source, history, position, warning } =
+                self.home.read(wanted).await?;
             self.require_readable_updates(order, &preprocessing, position).await?;
             let current = self.require_one_reading(current, order.roster, position).await?;
             let (current, waiting) = self.waiting(current, position).await?;
             let cache = self.home.cache.for_shards(&preprocessing);
             let current = self.shard(current, order.roster, (&cache, &folders[0])).await?;
-            Ok::<_, TrainerError>((preprocessing, cache, current, history, position, warning, waiting))
+            Ok::<_, TrainerError>((
+                preprocessing,
+                cache,
+                current,
+                history,
+                position,
+                warning,
+                waiting,
+                source,
+            ))
         };
         // The roster goes to the store while the files are still being read.
-        let ((preprocessing, cache, (current, mut doubts), history, position, warning, waiting), _) =
+        let ((preprocessing, cache, (current, mut doubts), history, position, warning, waiting, source), _) =
             tokio::try_join!(tables, roster)?;
         let history = match history.zip(order.history) {
             Some((file, roster)) => {
@@ -219,6 +230,7 @@ impl Session {
         let salt = Digest(*self.home.secret.derive("listings' salt").expose());
         let listing = wire::json(&Listing { preprocessing, current, history, position, salt });
         let table = save("listing", listing.clone()).await?;
+        self.store().save(&TableId { run: self.run, listing: table }.sources(), wire::json(&source)).await?;
         if let Some(waiting) = waiting {
             waiting.save(self.store(), self.run, table).await?;
         }

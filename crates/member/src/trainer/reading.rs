@@ -30,6 +30,8 @@ pub struct Wanted {
 pub struct Files {
     pub preprocessing: Preprocessing,
     pub current: SortedFile,
+    /// The digest of the bytes that `current` was read from.
+    pub source: Digest,
     pub history: Option<SortedFile>,
     /// The last position in the log of updates that `current` contains.
     pub position: u64,
@@ -130,13 +132,13 @@ impl Home {
         };
         let (turn, table, current, history) = blocking(read).await?;
         // This may read the table again, so it keeps the turn until it has ended, even if nobody waits for it.
-        let preprocessing = table.preprocessing.clone();
+        let (preprocessing, source) = (table.preprocessing.clone(), table.digest);
         let find = async move {
             let _turn = turn;
             position::find(&store, table, log, signed).await
         };
         let Found { position, warning } = tokio::spawn(find).await??;
-        Ok(Files { preprocessing, current, history, position, warning })
+        Ok(Files { preprocessing, current, source, history, position, warning })
     }
 
     /// The position of the last table that this member has signed for. A rollback signs for an earlier one again.

@@ -33,6 +33,27 @@ pub(super) struct MemberHistory {
     pub withdrawn: Records,
     /// Its `replay` and `anomaly` alerts.
     pub ages: BTreeMap<Row, Age>,
+    /// The rows that it has updated under the served version. They last only until the next is examined.
+    pub updated: BTreeMap<Row, Updated>,
+}
+
+/// What one member's updates to a version have said of one customer.
+#[derive(Clone, Copy, Debug)]
+pub struct Trace {
+    pub(super) peak: Steps,
+    pub(super) view: Steps,
+    pub(super) is_replay: bool,
+    pub(super) is_anomaly: bool,
+    pub(super) has_record: bool,
+    pub(super) has_held: bool,
+}
+
+/// The member's next table may lack the update, which will then be served in place of the sealed row.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Updated {
+    pub view: Steps,
+    /// `Some(false)` if the record is withdrawn, and `Some(true)` if only the update holds it.
+    pub record: Option<bool>,
 }
 
 impl MemberHistory {
@@ -46,27 +67,63 @@ impl History {
     pub fn empty(members: usize, rows: usize) -> Self {
         let (peaks, troughs) = (vec![Steps::MIN; rows], vec![Steps::MAX; rows.min(TROUGH_ROWS)]);
         let (records, withdrawn) = (Records::none(rows), Records::none(rows));
-        let ages = BTreeMap::new();
+        let (ages, updated) = Default::default();
         Self {
             members: vec![
-                MemberHistory { peaks, troughs, threshold: 0, fade: 0, records, withdrawn, ages };
+                MemberHistory {
+                    peaks,
+                    troughs,
+                    threshold: 0,
+                    fade: 0,
+                    records,
+                    withdrawn,
+                    ages,
+                    updated
+                };
                 members
             ],
         }
     }
 
-    /// Ends the member's `replay` and `anomaly` alerts on the rows that are chosen.
-    pub fn clear_alerts(&mut self, member: MemberId, is_chosen: impl Fn(Row) -> bool) {
-        let MemberHistory { ages, peaks, .. } = &mut self.members[member.index()];
-        for (row, age) in ages.iter_mut().filter(|&(&row, _)| is_chosen(row)) {
-            age.end(&mut peaks[row.0 as usize]);
+    /// Takes in what updates have said since the history was made. The next seal is measured against that too, whether
+    /// or not its table contains them, since only the member's word says that it will send them again.
+    pub fn take_in(&mut self, member: MemberId, row: Row, trace: Trace) {
+        let (past, at, view) = (&mut self.members[member.index()], row.0 as usize, trace.view);
+        past.peaks[at] = past.peaks[at].max(trace.peak);
+        match past.ages.get_mut(&row).filter(|age| !age.has_ended()) {
+            Some(age) if trace.is_replay && age.view.saturating_sub(view) <= past.threshold => {}
+            _ if trace.is_replay => _ = past.ages.insert(row, Age { versions: 1, view }),
+            // An alert does not age while an update has taken its row's place.
+            Some(age) if !trace.is_anomaly => age.versions = 1,
+            _ => {}
         }
+        let is_sealed = trace.has_record && past.records.holds(at);
+        let record = (trace.has_held && !is_sealed).then_some(trace.has_record);
+        if record.is_some() {
+            past.records.set(at, false);
+            past.withdrawn.set(at, true);
+        }
+        past.updated.insert(row, Updated { view, record });
+    }
+
+    /// Ends the member's `replay` and `anomaly` alerts on the rows that are chosen, and returns those that had one.
+    pub fn clear_alerts(&mut self, member: MemberId, is_chosen: impl Fn(Row) -> bool) -> Vec<Row> {
+        let MemberHistory { ages, peaks, .. } = &mut self.members[member.index()];
+        let end = |(&row, age): (&Row, &mut Age)| {
+            age.end(&mut peaks[row.0 as usize]);
+            row
+        };
+        ages.iter_mut().filter(|(row, age)| is_chosen(**row) && !age.has_ended()).map(end).collect()
     }
 
     /// Forgets that the member ever held the records that it has withdrawn, on the rows that are chosen.
-    pub fn clear_withdrawals(&mut self, member: MemberId, is_chosen: impl Fn(Row) -> bool + Sync) {
+    /// Returns those that had one.
+    pub fn clear_withdrawals(&mut self, member: MemberId, is_chosen: impl Fn(Row) -> bool) -> Vec<Row> {
         let MemberHistory { withdrawn, peaks, .. } = &mut self.members[member.index()];
-        *withdrawn = Records::from_fn(peaks.len(), |row| withdrawn.holds(row) && !is_chosen(Row(row as u32)));
+        let rows = (0..peaks.len() as u32).map(Row);
+        let rows = Vec::from_iter(rows.filter(|&row| withdrawn.holds(row.0 as usize) && is_chosen(row)));
+        rows.iter().for_each(|row| withdrawn.set(row.0 as usize, false));
+        rows
     }
 
     /// Carries the history over to another membership. For each of its members, `earlier` gives their place
@@ -102,6 +159,7 @@ impl History {
             troughs: pick(&member.troughs, &earlier[..earlier.len().min(TROUGH_ROWS)], Steps::MAX),
             threshold: member.threshold,
             fade: member.fade,
+            updated: BTreeMap::new(),
             records: pick_records(&member.records),
             withdrawn: pick_records(&member.withdrawn),
             ages: member
@@ -140,6 +198,7 @@ impl History {
             let ages = reader.vector(&format!("{index}.ages"), 2 * aged.len())?;
             let ages = ages.as_chunks().0.iter().map(|&[versions, view]| Age { versions, view });
             Ok(MemberHistory {
+                updated: BTreeMap::new(),
                 ages: aged.into_iter().zip(ages).collect(),
                 peaks: reader.vector(&format!("{index}.peaks"), rows)?,
                 troughs: reader.vector(&format!("{index}.troughs"), rows.min(TROUGH_ROWS))?,

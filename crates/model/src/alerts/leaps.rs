@@ -12,6 +12,7 @@
 
 use std::cmp::Reverse;
 
+use charter::Row;
 use rayon::prelude::*;
 
 use super::{
@@ -157,7 +158,13 @@ impl Rises {
 
 fn leaps_of(members: &[Examined], history: &[MemberHistory], member: usize, threshold: Steps) -> Vec<usize> {
     let fall = |at: usize, row: usize| history[at].peaks[row].saturating_sub(members[at].views[row]);
-    let borne_out = |row| ByMember::from_fn(members.len(), |at| fall(at, row)).middle_of_others(member)[1];
+    // A table that merely lacks a riskier update has seen no improvement, so it excuses nobody.
+    let real_fall = |at: usize, row: usize| match history[at].updated.get(&Row(row as u32)) {
+        Some(updated) => fall(at, row).min(history[at].peaks[row].saturating_sub(updated.view)),
+        None => fall(at, row),
+    };
+    let borne_out =
+        |row| ByMember::from_fn(members.len(), |at| real_fall(at, row)).middle_of_others(member)[1];
     // The first test only saves asking the others about every row.
     let leaps =
         |&row: &usize| fall(member, row) > threshold && is_leap(fall(member, row), borne_out(row), threshold);

@@ -30,12 +30,13 @@ use std::collections::BTreeMap;
 use charter::{Charter, MAX_MEMBERS, MemberId, MemberSet, Row};
 
 pub(crate) use self::own_head::OwnHead;
-pub use self::{bitmap::Records, history::History, watch::Watch};
-use self::{
-    lifetime::Age,
-    own_head::{Scale, Steps},
-    spread::Boundary,
+pub use self::{
+    bitmap::Records,
+    history::{History, Trace},
+    own_head::Steps,
+    watch::Watch,
 };
+use self::{lifetime::Age, own_head::Scale, spread::Boundary};
 use crate::Layout;
 
 /// Why one customer's application must be referred, whatever the panels say.
@@ -144,9 +145,10 @@ pub struct Raised {
 pub enum Warning {
     #[error(
         "it denies holding the records of {customers} customers that it once held, and {referred} of them are \
-         referred with `no_record`"
+         referred with `no_record`{}",
+        if *.by_update { ". That counts its updates to the version that was served when this run began" } else { "" }
     )]
-    Withdrawn { customers: usize, referred: usize },
+    Withdrawn { customers: usize, referred: usize, by_update: bool },
     #[error(
         "its new towers see its customers so differently that {excused} leaps towards approval got no `replay` \
          alert. Unless it has changed its grader or its columns, they may hide replays, and you should roll back"
@@ -182,6 +184,7 @@ pub fn raise(members: &[Examined], terms: Terms, history: &mut History) -> Raise
             past.ages.insert(row, age);
         }
         warnings.extend(leaps.warning.map(|warning| (member, warning)));
+        past.updated.clear();
     }
     Raised { alerts, warnings }
 }

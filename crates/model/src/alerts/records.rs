@@ -6,7 +6,7 @@
 use charter::MemberId;
 use rayon::prelude::*;
 
-use super::{Alerts, Examined, History, Raised, Warning};
+use super::{Alerts, Examined, History, Raised, Records, Warning, history::MemberHistory};
 
 /// The operator is warned once a member has withdrawn its records of this share of the roster,
 const WITHDRAWN_SHARE: f64 = 0.01;
@@ -34,14 +34,28 @@ pub fn compare(members: &[Examined], history: &mut History) -> Raised {
     };
     let alerts: Vec<_> = (0..rows).into_par_iter().map(of_row).collect();
 
+    let (held, denied): (Vec<_>, Vec<_>) = history.members.iter().map(with_updates).unzip();
+    let is_referred = |row| 2 * held.iter().filter(|held| held.holds(row)).count() <= members.len();
     let mut warnings = Vec::new();
-    for (member, past) in everyone() {
-        let customers = past.withdrawn.count();
-        let referred = alerts.par_iter().filter(|alerts| alerts.withdrawn.contains(member)).count();
+    for ((member, past), denied) in everyone().zip(&denied) {
+        let customers = denied.count();
+        let referred = (0..rows).into_par_iter().filter(|&row| denied.holds(row) && is_referred(row)).count();
         if customers as f64 > WITHDRAWN_SHARE * rows as f64 || referred as f64 > REFERRED_SHARE * rows as f64
         {
-            warnings.push((member, Warning::Withdrawn { customers, referred }));
+            let by_update = past.updated.values().any(|updated| updated.record == Some(false));
+            warnings.push((member, Warning::Withdrawn { customers, referred, by_update }));
         }
     }
     Raised { alerts, warnings }
+}
+
+/// The records that a member holds, and those that it has withdrawn, once its updates count. Otherwise it could keep
+/// them all in its table, and withdraw them again after each run.
+fn with_updates(past: &MemberHistory) -> (Records, Records) {
+    let (mut held, mut denied) = (past.records.clone(), past.withdrawn.clone());
+    for (row, holds) in past.updated.iter().filter_map(|(row, it)| Some((row.0 as usize, it.record?))) {
+        denied.set(row, !holds && (held.holds(row) || denied.holds(row)));
+        held.set(row, holds);
+    }
+    (held, denied)
 }

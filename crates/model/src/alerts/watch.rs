@@ -3,13 +3,16 @@
 //! A member's alerts on a customer are the sealed ones until it changes that customer's row. From then on they
 //! follow from the nightly tests, and are worked out again whenever any member changes the row.
 
+use std::collections::BTreeMap;
+
 use charter::{MemberId, MemberSet, Row};
 
 use super::{
-    Alerts, ByMember, Examined, History, Records,
+    Alerts, ByMember, Examined, History, Records, Trace,
     favourites::Safest,
     history::MemberHistory,
     leaps::{Threshold, is_leap},
+    lifetime::Age,
     others_view,
     own_head::Steps,
 };
@@ -28,6 +31,8 @@ struct Past {
     peaks: Vec<Steps>,
     /// The records that the member has ever held.
     held: Records,
+    /// The alerts that have ended, with the views that were accepted.
+    ended: BTreeMap<Row, Age>,
     changed: Records,
     outlying: Records,
     threshold: Threshold,
@@ -49,12 +54,13 @@ impl Watch {
             history
         });
         let past = |(member, history): (&mut Examined, MemberHistory)| {
-            let MemberHistory { peaks, threshold, records, withdrawn, .. } = history;
+            let MemberHistory { peaks, threshold, records, withdrawn, ages, .. } = history;
             let held = Records::from_fn(rows, |row| records.holds(row) || withdrawn.holds(row));
             member.records = records;
             Past {
                 peaks,
                 held,
+                ended: ages.into_iter().filter(|(_, age)| age.has_ended()).collect(),
                 changed: Records::none(rows),
                 outlying: Records::none(rows),
                 threshold: Threshold::new(threshold, member, count),
@@ -109,6 +115,38 @@ impl Watch {
                 *peak = view.max(*peak);
             }
         }
+    }
+
+    /// The peak that the member has leapt from, if the row has a `replay`.
+    pub fn leapt_from(&self, id: MemberId, row: Row) -> Option<Steps> {
+        self.alerts(row).replay.contains(id).then(|| self.pasts[id.index()].peaks[row.0 as usize])
+    }
+
+    /// Takes over what [`Self::leapt_from`] gave under the version before, unless that alert has ended in this one.
+    /// A member sends a new version only its latest rows, and not those that it leapt from.
+    pub fn inherit(&mut self, id: MemberId, row: Row, peak: Steps) {
+        let (past, at) = (&mut self.pasts[id.index()], row.0 as usize);
+        let view = self.members[id.index()].views[at];
+        if !past.ended.get(&row).is_some_and(|age| age.still_accepts(view, past.threshold.sealed)) {
+            past.peaks[at] = peak.max(past.peaks[at]);
+        }
+    }
+
+    /// What the member's updates have said of each row that they changed, for [`History::take_in`].
+    pub fn traces(&self, id: MemberId) -> impl Iterator<Item = (Row, Trace)> {
+        let (member, past) = (&self.members[id.index()], &self.pasts[id.index()]);
+        (0..self.rows()).filter(|&at| past.changed.holds(at)).map(move |at| {
+            let Alerts { replay, anomaly, .. } = self.alerts(Row(at as u32));
+            let trace = Trace {
+                peak: past.peaks[at],
+                view: member.views[at],
+                is_replay: replay.contains(id),
+                is_anomaly: anomaly.contains(id),
+                has_record: member.records.holds(at),
+                has_held: past.held.holds(at),
+            };
+            (Row(at as u32), trace)
+        })
     }
 
     pub fn alerts(&self, row: Row) -> Alerts {

@@ -595,3 +595,51 @@ proptest! {
         prop_assert_eq!(rule.judge(missing, alerts, &risks), due);
     }
 }
+
+impl World<'_> {
+    fn take_in(&mut self, watch: &Watch) {
+        for member in self.heads.layout().members().iter() {
+            watch.traces(member).for_each(|(row, trace)| self.history.take_in(member, row, trace));
+        }
+    }
+}
+
+#[test]
+fn tables_that_lack_riskier_updates_excuse_no_leap() {
+    for mut world in World::published() {
+        let (mut watch, victims, tables) = (world.watch(), victims(10), world.opinions.clone());
+        for member in [0, 1, 3, 4].map(MemberId) {
+            world.set(member, &victims, |row| tables[member.index()][row] + 4.0);
+            world.send(&mut watch, member, &victims, true);
+        }
+        world.opinions = tables;
+        world.set(LIAR, &victims, |_| GOOD);
+        world.take_in(&watch);
+        assert_eq!(replayed(&world.publish(), &victims), 1.0);
+    }
+}
+
+#[test]
+fn a_leap_between_two_updates_is_alerted_in_thirty_versions() {
+    let mut world = World::published().next().unwrap();
+    let safe = Vec::from_iter(
+        (0..ROWS).filter(|&row| (-1.5..-1.0).contains(&world.opinions[LIAR.index()][row])).take(5),
+    );
+    let (mut watch, table) = (world.watch(), world.opinions.clone());
+    world.set(LIAR, &safe, |_| 2.5);
+    world.send(&mut watch, LIAR, &safe, true);
+    world.opinions = table;
+    for version in 1..=33 {
+        let earlier = Vec::from_iter(safe.iter().map(|&row| watch.leapt_from(LIAR, Row(row as u32))));
+        if version > 1 {
+            world.take_in(&watch);
+            watch = world.watch();
+        }
+        world.send(&mut watch, LIAR, &safe, true);
+        for (&row, peak) in safe.iter().zip(earlier) {
+            peak.inspect(|&peak| watch.inherit(LIAR, Row(row as u32), peak));
+        }
+        // The thirtieth accepts the view, and so does any update that brings it again.
+        assert_eq!(replayed(&watched(&watch), &safe), f64::from(version < 30), "version {version}");
+    }
+}

@@ -95,7 +95,8 @@ impl Report {
             @if self.history {
                 p.note {
                     "These figures come from the members' histories: the rows as they stood before the outcomes. The drift, the "
-                    "change in the certified share and each member's alerts come from today's rows."
+                    "change in the certified share and each member's alerts come from today's rows. A history has no alerts, "
+                    "so as many of its customers are taken to be referred for one as are today."
                 }
             } @else {
                 p.warning {

@@ -1,13 +1,14 @@
 //! `tribunal notice`: each member releases its reason codes, and the bank ranks them in one list.
 
 use std::{
+    collections::BTreeMap,
     fmt,
     io::{self, Write},
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, ensure};
-use charter::CustomerId;
+use anyhow::{Context, bail, ensure};
+use charter::{CustomerId, Digest, MemberId, Revision};
 use clap::{Args, Subcommand};
 use client::{Action, Answer};
 use member::reasons::{self, Code, Codebook, Release};
@@ -86,14 +87,15 @@ impl Releasing {
             notices.into_iter().map(|notice| notice.effects).zip(stood).collect()
         } else {
             let notices = reasons::notices(enter_node(&self.config)?, slopes, self.customers.clone()).await?;
-            notices.into_iter().map(|notice| (notice.effects, notice.stood)).collect()
+            notices.into_iter().map(|notice| (notice.effects, (notice.stood, notice.returned))).collect()
         };
-        for (customer_id, (effects, stood)) in self.customers.into_iter().zip(effects) {
+        for (customer_id, (effects, (stood, returned))) in self.customers.into_iter().zip(effects) {
             let release = Release {
                 member: member.clone(),
                 customer_id,
                 version,
                 stood,
+                returned,
                 codes: codebook.rank(&effects)?,
             };
             writeln!(io::stdout(), "{}", serde_json::to_string(&release)?)?;
@@ -141,10 +143,33 @@ impl Writing {
             );
             releases.push(release);
         }
+        self.require_same_place(&answer, &releases, &positions).await?;
         let reasons = rank(&answer, &releases).into_iter().take(self.most).collect();
         let Answer { customer_id, version, action, .. } = answer;
         let notice = Notice { customer_id, version, action, reasons };
         self.target.print(&notice, &notice)
+    }
+
+    /// A customer who is erased and added again gets other rows, though no member's position moves.
+    async fn require_same_place(
+        &self,
+        answer: &Answer,
+        releases: &[Release],
+        positions: &BTreeMap<String, u64>,
+    ) -> anyhow::Result<()> {
+        let Some(first) = releases.first() else { return Ok(()) };
+        let (key, revision) = (Digest(first.customer_id.key().0), answer.revision.unwrap_or_default());
+        let outline = self.target.cluster.operator()?.outline(first.version).await?;
+        let additions = outline.additions(MemberId(0), Some(Revision(revision)));
+        let returned = additions.filter(|it| it.key == key).last().and_then(|it| it.returned);
+        if let Some(Release { member, .. }) = releases.iter().find(|it| it.returned != returned) {
+            bail!(
+                "the codes from {member} are for another row than the one that was scored, since the customer has been \
+                 erased and added again; ask again, with slopes from `tribunal export slopes --position {} --revision {revision}`",
+                positions[member]
+            );
+        }
+        Ok(())
     }
 }
 

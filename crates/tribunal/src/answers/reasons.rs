@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::Context;
-use charter::{CustomerId, Role, Version};
+use charter::{CustomerId, Revision, Role, Version};
 use clap::Args;
 use data::reasons::Reason;
 use local::LocalCluster;
@@ -28,6 +28,9 @@ pub struct Slopes {
     /// For the member's rows at this position in its log, as in a logged decision's `positions` [default: now]
     #[arg(long)]
     position: Option<u64>,
+    /// With --position, that decision's `revision`. It matters for a customer who was later erased and added again
+    #[arg(long, requires = "position")]
+    revision: Option<u64>,
     /// The JSON file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -35,7 +38,8 @@ pub struct Slopes {
 
 impl Slopes {
     pub async fn run(self) -> anyhow::Result<()> {
-        let mut slopes = self.cluster.operator()?.slopes(self.version, &self.member).await?;
+        let revision = self.revision.map(Revision);
+        let mut slopes = self.cluster.operator()?.slopes_at(self.version, revision, &self.member).await?;
         slopes.cursor.position = self.position.unwrap_or(slopes.cursor.position);
         write_file(&self.out, serde_json::to_vec(&slopes)?)
     }
@@ -109,8 +113,18 @@ pub fn read_slopes(file: &Path) -> anyhow::Result<charter::Slopes> {
 
 impl fmt::Display for Notices {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for Notice { customer_id, version, member, log_odds, reasons, no_record, changed, stood, .. } in
-            &self.notices
+        for Notice {
+            customer_id,
+            version,
+            member,
+            log_odds,
+            reasons,
+            no_record,
+            changed,
+            stood,
+            returned,
+            ..
+        } in &self.notices
         {
             writeln!(
                 f,
@@ -121,6 +135,12 @@ impl fmt::Display for Notices {
             }
             if *stood.start() > 0 {
                 writeln!(f, "  This explains the row in its update at position {}.", stood.start())?;
+            }
+            if let Some(revision) = returned {
+                writeln!(
+                    f,
+                    "  This explains decisions from revision {revision}, which added the customer again."
+                )?;
             }
             if *no_record {
                 writeln!(f, "  It had no record of this customer.")?;

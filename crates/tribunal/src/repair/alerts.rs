@@ -44,6 +44,17 @@ impl ClearAlerts {
                 run.id
             );
         }
+        if !customers.is_empty() {
+            let roster = operator.roster().await?;
+            let mut unknown = Vec::from_iter(customers.iter().filter(|&&it| roster.row(it).is_none()));
+            if !unknown.is_empty() {
+                let known = operator.customers().await?;
+                known.iter().for_each(|known| unknown.retain(|&&it| it != known));
+            }
+            if let Some(customer) = unknown.first() {
+                bail!("the served version has no customer {customer}, so nothing was cleared; check the ID");
+            }
+        }
         let cleared = Some(Clearance { member, customers, withdrawals });
         let published = follow(&operator, Job::Refresh, Waivers { cleared, ..Waivers::default() }).await?;
         target.print(&published, summary(&published))

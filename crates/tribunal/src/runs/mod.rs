@@ -179,6 +179,10 @@ async fn status(target: &Reporting) -> anyhow::Result<()> {
     let warnings = training.warning.iter().flat_map(|warning| warning.lines());
     lines.extend(warnings.map(|line| format!("warning: {line}")));
     lines.extend(status.label_privacy.map(|privacy| format!("Label privacy: {privacy}")));
+    lines.extend(Some(status.auc_verdicts).filter(|&count| count > 0).map(|count| {
+        let candidates = if count == 1 { "candidate" } else { "candidates" };
+        format!("Gates on the AUC have judged {count} {candidates}. Each verdict can show a held-out label by up to ε.")
+    }));
     lines.extend(status.next_night.map(|night| format!("The next scheduled run is due at {night}.")));
     lines.extend(status.quota_breaches.iter().map(|QuotaBreach { node, breach }| {
         let Breach { spender, resource, count, seconds_ago } = breach;

@@ -44,13 +44,7 @@ expected_to_fail! {
     v9_hung_reader_is_never_replaced_by_its_standby,
     s3_decision_log_fills_the_stores_etcd,
     u15_two_updates_stop_all_scoring_without_a_coordinator,
-    n11_reasons_cite_an_erased_row_that_was_not_scored,
-    d15_reasons_cite_a_value_that_was_never_scored,
-    #[ignore = "its outcome is statistical"]
-    m9_a_gate_tells_a_member_one_true_label_each_run,
     u16_replaced_embedder_makes_a_store_outage_degrade_answers,
-    n10_refresh_clears_an_alert_that_an_update_raised,
-    n10_records_withdrawn_by_update_draw_no_warning,
     r6_status_names_an_older_version_until_a_gateway_registers,
     v28_a_restore_gives_a_run_number_out_again,
     v14_forgotten_label_draws_are_not_counted,

@@ -86,3 +86,21 @@ async fn a_history_makes_the_report_true_and_only_todays_customers_are_scored() 
     let doctor = consortium.command(&["doctor"]).await;
     assert!(!doctor.status.success() && String::from_utf8_lossy(&doctor.stdout).contains("its history"));
 }
+
+#[tokio::test]
+async fn figures_from_a_history_count_todays_share_of_alerts() {
+    let world = synth::Settings { members: 3, history: true, absent: 0.0, ..small_world() };
+    let consortium = Consortium::under(world, &["held_out = 0.2"]).await;
+    // A quarter of today's customers are known only to the bank.
+    for member in consortium.world.members().filter(|&member| member != "bank") {
+        let (file, customers) = (consortium.file(member), consortium.customers());
+        let kept = customers[customers.len() / 4..].iter().map(|&it| (it, it));
+        Records::read(&file).unwrap().borrowed(kept).unwrap().write(&file).unwrap();
+    }
+    consortium.train().await;
+    let figures = consortium.json::<Report>(&["report"]).await.figures.unwrap();
+    let referred =
+        figures.lending_at(figures.at_cutoff.cutoff).unwrap().under(charter::FlaggedPolicy::Offer).refer;
+    let certified = figures.at_cutoff.certified();
+    assert!(referred > 0.15 && certified < 0.85, "{referred} are referred, and {certified} certified");
+}

@@ -84,8 +84,17 @@ pub async fn check(consortium: &Consortium, planted: &Planted) {
     let after = &telecoms(&ids[..1]).await[0];
     assert_eq!(effects(after), effects(before));
     assert_eq!(after.changed.as_deref(), Some("it now has other values in late_bills, plan"));
-    assert_eq!(values(after)["tenure"], values(before)["tenure"]);
+    let today = format!("; today's file has {})", values(before)["tenure"]);
+    assert!(values(after)["tenure"].ends_with(&today), "{after:?}");
     assert!(values(after)["late_bills"].contains(".5"), "the edges of its bin: {after:?}");
+
+    // This stays within the highest bin.
+    let most = *worst.iter().max_by_key(|customer| customer.late_bills).unwrap();
+    let mut later = Planted(planted.0.clone());
+    later.0.iter_mut().filter(|it| it.late_bills >= most.late_bills).for_each(|it| it.late_bills = 180);
+    later.write(&consortium.settings.data);
+    let moved = &telecoms(&[most.id.as_str()]).await[0];
+    assert!(values(moved)["late_bills"].starts_with("(") && moved.changed.is_some(), "{moved:?}");
 
     fs::remove_file(consortium.settings.data.join("telecom.csv")).unwrap();
     let without = &telecoms(&ids[..1]).await[0];

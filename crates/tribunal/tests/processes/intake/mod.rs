@@ -5,6 +5,7 @@ mod far_positions;
 mod faults;
 mod headroom;
 mod journals;
+mod memory;
 mod nights;
 mod old_stores;
 mod stories;

@@ -329,6 +329,7 @@ async fn plant_entry(scene: &Scene, bank: &str, payroll: Option<&str>) {
         let signed =
             changes.sign(served.manifest.digest(), |row| Some(roster.fingerprint(row)), &secret(payroll));
         parts.push(wire::EntryPart {
+            peaks: Vec::new(),
             member: Some(member.0.into()),
             changes: Some((&signed.unwrap()).into()),
         });

@@ -15,8 +15,9 @@ use local::Records;
 use super::damage::{corrupt, empty, files};
 use crate::support::*;
 
+/// At this ε, the noise on the AUC is too small to turn any of the verdicts below by chance.
 const TERMS: [&str; 3] = [
-    "privacy.label_epsilon = 4",
+    "privacy.label_epsilon = 20",
     "held_out = 0.2",
     "gates = { min_auc = 0.6, max_auc_drop = 0.02, max_drift = 0.25 }",
 ];
@@ -160,4 +161,18 @@ async fn a_cutoff_that_approves_almost_nobody_draws_a_warning() {
     .await;
     let warning = consortium.train().await.warning.unwrap();
     assert!(warning.contains("the cut-off of 0.0001 approves only"), "{warning}");
+}
+
+#[tokio::test]
+async fn a_gate_on_the_auc_judges_a_blurred_figure_and_status_counts_its_verdicts() {
+    let terms = ["held_out = 0.2", "gates.min_auc = 0.01"];
+    let consortium = Consortium::under(synth::Settings { members: 3, ..small_world() }, &terms).await;
+    let mut noises = Vec::new();
+    for command in ["train", "refresh"] {
+        success(consortium.command(&[command]).await);
+        let report: Report = consortium.json(&["report"]).await;
+        noises.push(report.checks[0].measured.unwrap() - report.figures.unwrap().auc().unwrap());
+    }
+    assert!(!noises.contains(&0.0) && noises[0] != noises[1], "{noises:?}");
+    assert!(success(consortium.command(&["status"]).await).contains("judged 2 candidates"));
 }

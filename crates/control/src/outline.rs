@@ -1,0 +1,105 @@
+//! What reasons need to know of a version's updates: how far each member's came, and whom the bank added.
+//!
+//! The entries that say so go once the version is no longer kept, and its decisions must be explained for longer.
+//! So an outline of them is filed beside the version's [`models`](crate::models).
+
+use std::collections::HashSet;
+
+use anyhow::Result;
+use bundle::entries::{Base, Reader, bank_keys};
+use charter::{Addition, Charter, Cursor, Digest, MemberId, Publication, Revision, RosterChange, Version};
+use cluster::{
+    store::{Store, StoreError},
+    wire,
+};
+use commit::overlay::{Head, Origin};
+use data::Roster;
+use serde::{Deserialize, Serialize};
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Outline {
+    cursors: Vec<Cursor>,
+    added: Vec<Added>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Added {
+    key: Digest,
+    returned: Option<Revision>,
+    /// By member: the position at which it first answered, and whether that was with a record.
+    answers: Vec<Option<(u64, bool)>>,
+}
+
+impl Outline {
+    /// Reads a kept version's entries, up to `head`. `present` is the charter in force.
+    pub async fn read(
+        store: &Store,
+        present: &Charter,
+        publication: &Publication,
+        head: &Head,
+    ) -> Result<Self> {
+        let (origin, summary) = (Origin::of(publication, &present.label_holder), &head.summary);
+        let mut outline = Self { cursors: summary.cursors(&origin).to_vec(), added: Vec::new() };
+        let is_summed_up =
+            summary.cursors.contains_key(&origin.version) || !summary.firsts.contains_key(&origin.version);
+        if is_summed_up && summary.roster_changes(&origin) == 0 {
+            return Ok(outline);
+        }
+        let contents = &publication.manifest.contents;
+        let folder = bundle::folder(contents.run);
+        let charter = Charter::from_toml(str::from_utf8(&store.load(&folder, contents.charter).await?)?)?;
+        let roster = Roster::from_bytes(store.load(&folder, contents.roster).await?)?;
+        let keys = bank_keys(&charter, present);
+        let mut reader = Reader::new(store, Base::new(publication, charter, keys, roster.clone()).into());
+        let mut known = HashSet::new();
+        while let Some(entries) = reader.next(head).await? {
+            for entry in entries {
+                for (member, changes) in &entry.changes {
+                    for change in
+                        changes.roster_changes.iter().filter(|it| matches!(it, RosterChange::Added(_)))
+                    {
+                        let key = change.key();
+                        let has_returned = !known.insert(key) || roster.row_of_key(&key).is_some();
+                        let (returned, answers) =
+                            (has_returned.then_some(entry.revision), vec![None; origin.members.len()]);
+                        outline.added.push(Added { key: Digest(key.0), returned, answers });
+                    }
+                    for (row, &has_record) in changes.rows.iter().zip(&changes.records) {
+                        if let Some(at) = (row.0 as usize).checked_sub(roster.len()) {
+                            outline.added[at].answers[member.index()]
+                                .get_or_insert((changes.until.position, has_record));
+                        }
+                    }
+                }
+                outline.cursors = entry.cursors;
+            }
+        }
+        Ok(outline)
+    }
+
+    pub async fn file(&self, store: &Store, version: Version) -> Result<(), StoreError> {
+        store.put(&name(version), wire::json(self)).await
+    }
+
+    pub async fn filed(store: &Store, version: Version) -> Result<Option<Self>> {
+        Ok(store.get(&name(version)).await?.map(|json| wire::document(&json)).transpose()?)
+    }
+
+    pub fn cursor(&self, member: MemberId) -> Cursor {
+        self.cursors.get(member.index()).copied().unwrap_or_default()
+    }
+
+    /// Oldest first, without the returns that came after `revision`.
+    pub fn additions(&self, member: MemberId, revision: Option<Revision>) -> impl Iterator<Item = Addition> {
+        let added = self.added.iter().filter(move |it| revision.is_none() || it.returned <= revision);
+        added.map(move |Added { key, returned, answers }| {
+            let (position, has_record) =
+                answers.get(member.index()).copied().flatten().unwrap_or((u64::MAX, false));
+            Addition { key: *key, returned: *returned, no_record_through: (!has_record).then_some(position) }
+        })
+    }
+}
+
+fn name(version: Version) -> String {
+    format!("models/outlines/{version}")
+}

@@ -1,0 +1,196 @@
+//! What the alerts and the reasons remember of updates, once other versions have come.
+
+use arrow_array::new_null_array;
+use client::AlertKind;
+use control::operator::Published;
+use tokio::task::JoinSet;
+
+use super::*;
+
+impl Consortium {
+    async fn has_a_replay(&self, customer: CustomerId) -> bool {
+        let alerts = self.ask_each(customer).await.remove(0).alerts;
+        alerts.iter().any(|it| it.kind == AlertKind::Replay && it.member.as_deref() == Some("payroll"))
+    }
+
+    /// Hands in rows of nulls.
+    async fn withdraw(&self, member: &str, customers: &[CustomerId]) {
+        let file = self.lend(member, &Vec::from_iter(customers.iter().map(|&it| (it, it))));
+        let mut rows = Records::read(&file).unwrap();
+        let table = parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder::try_new(
+            fs::File::open(&file).unwrap(),
+        );
+        for field in table.unwrap().schema().fields().iter().filter(|it| it.name() != "customer_id") {
+            rows = rows.with(field.name(), new_null_array(field.data_type(), customers.len())).unwrap();
+        }
+        rows.write(&file).unwrap();
+        success(self.command(&["update", "--member", member, text(&file)]).await);
+    }
+
+    /// Three customers whom payroll finds safe and has no alert on, and the one whom it finds riskiest.
+    async fn safe_and_risky(&self) -> ([CustomerId; 3], CustomerId) {
+        let mut answers = self.client().score_all(&self.customers(), true).await.unwrap();
+        answers.retain(|it| it.alerts.is_empty());
+        let driver =
+            |it: &Answer| it.drivers.iter().flatten().find(|it| it.member == "payroll").unwrap().log_odds;
+        answers.sort_by(|a, b| driver(a).total_cmp(&driver(b)));
+        let id = |at: usize| answers[at].customer_id.parse().unwrap();
+        ([300, 301, 302].map(id), id(answers.len() - 1))
+    }
+
+    async fn payrolls_reasons(&self, customer: CustomerId, options: &[&str]) -> Value {
+        let (file, trainer) = (self.cluster.dir.join("slopes.json"), &self.nodes("payroll-trainer")[0]);
+        let export = ["export", "slopes", "--member", "payroll", "--out", text(&file)];
+        success(self.command(&[&export, options].concat()).await);
+        let ask = [
+            "reasons",
+            "--json",
+            "--config",
+            text(&trainer.config),
+            "--slopes",
+            text(&file),
+            customer.as_str(),
+        ];
+        serde_json::from_str::<Value>(&success(tribunal(&ask).await)).unwrap()["notices"][0].take()
+    }
+}
+
+#[tokio::test]
+async fn an_alert_that_updates_raised_lasts_until_it_is_cleared() {
+    let consortium =
+        Consortium::under(world(), &["privacy.label_epsilon = 'off'", "gates.approval = true"]).await;
+    let hold = async |command: &[&str]| {
+        let (mut run, operator) = (JoinSet::new(), consortium.operator());
+        run.spawn(consortium.command(command));
+        let is_held = async || operator.record().await.unwrap().active_run().is_some_and(|it| it.is_held());
+        eventually("the candidate is held", is_held).await;
+        run
+    };
+    let approve = async |run: JoinSet<_>| {
+        let published = consortium.operator().approve(None, |_| ()).await.unwrap();
+        success(run.join_all().await.remove(0));
+        published.warning.unwrap_or_default()
+    };
+    approve(hold(&["train"]).await).await;
+    let ([early, late, worse], risky) = consortium.safe_and_risky().await;
+    let added: CustomerId = "newcomer".parse().unwrap();
+    let leap = async |customer, to| {
+        consortium.update_with("payroll", customer, risky).await;
+        consortium.update_with("payroll", customer, to).await;
+        assert!(consortium.has_a_replay(customer).await);
+    };
+    let replays = async || {
+        futures::future::join_all([early, late, added, worse].map(|it| consortium.has_a_replay(it))).await
+    };
+    consortium.update_with("bank", added, early).await;
+    leap(early, early).await;
+    leap(added, early).await;
+    consortium.update_with("payroll", worse, risky).await;
+
+    // This leap comes after the candidate has been examined.
+    let run = hold(&["refresh"]).await;
+    leap(late, late).await;
+    approve(run).await;
+    assert_eq!(replays().await, [true, true, true, false]);
+    approve(hold(&["refresh"]).await).await;
+    assert_eq!(replays().await, [true, true, true, false]);
+    success(consortium.command(&["rollback", "--to", "1"]).await);
+    assert_eq!(replays().await, [true, true, true, false]);
+
+    // Once the table contains the updates, none is sent again.
+    consortium.export("payroll", &[(worse, risky), (added, early)]);
+    consortium.state_position("payroll", 7);
+    approve(hold(&["refresh"]).await).await;
+    assert_eq!(replays().await, [true, true, true, false]);
+
+    let clear = ["repair", "clear-alerts", "--member", "payroll"];
+    let warning = approve(hold(&[&clear[..], &[early.as_str(), worse.as_str()]].concat()).await).await;
+    assert_eq!(replays().await, [false, true, true, false]);
+    assert!(warning.contains(&format!("nothing was cleared for {worse},")), "{warning}");
+}
+
+#[tokio::test]
+async fn withdrawals_by_update_draw_a_warning() {
+    let consortium = Consortium::under(world(), &[]).await;
+    consortium.train().await;
+    consortium.withdraw("payroll", &consortium.customers()[..100]).await;
+    for _ in 0..2 {
+        let warning = consortium.json::<Published>(&["refresh"]).await.warning.unwrap_or_default();
+        assert!(warning.contains("payroll: it denies holding the records of 100 customers"), "{warning}");
+    }
+}
+
+#[tokio::test]
+async fn clearing_the_alerts_of_an_unknown_customer_is_refused() {
+    let consortium = Consortium::under(world(), &[]).await;
+    let version = consortium.train().await.version;
+    let cleared = consortium.command(&["repair", "clear-alerts", "--member", "payroll", "nobody"]).await;
+    assert_fails_naming(cleared, &["nobody", "nothing was cleared"]);
+    assert_eq!(consortium.status().await.version, Some(version));
+}
+
+#[tokio::test]
+async fn reasons_are_for_the_row_that_an_added_customer_was_scored_on() {
+    let consortium =
+        Consortium::under(world(), &["privacy.label_epsilon = 'off'", "keep_versions = 1"]).await;
+    consortium.train().await;
+    let ([safe, ..], risky) = consortium.safe_and_risky().await;
+    let (updated, added): (_, CustomerId) = (safe, "newcomer".parse().unwrap());
+    let before = consortium.update_with("payroll", updated, risky).await.to_string();
+    let sealed = consortium.payrolls_reasons(risky, &[]).await;
+    assert_eq!(sealed["no_record"], false);
+
+    success(consortium.command(&["erase", risky.as_str(), updated.as_str()]).await);
+    eventually("the row is dropped", async || !consortium.has_in_its_log("payroll", updated).await).await;
+    let returned = [risky, updated, added];
+    let file = consortium.lend("bank", &returned.map(|it| (it, safe)));
+    success(consortium.command(&["update", "--member", "bank", text(&file)]).await);
+    eventually("payroll has answered", async || consortium.ask_each(added).await[0].missing.is_empty()).await;
+
+    // Payroll's position has not moved with the erasure, so it does not tell the two rows apart.
+    let [slopes, codes, release] =
+        ["slopes.json", "codes.toml", "release.json"].map(|it| consortium.cluster.dir.join(it));
+    fs::write(&codes, "[[reason]]\ncode = 'P'\ntext = 'Pay'\ncolumns = ['*']").unwrap();
+    let trainer = consortium.nodes("payroll-trainer").remove(0).config;
+    let write_notice = async |options: &[&str]| {
+        consortium.payrolls_reasons(risky, options).await;
+        let files = ["--config", text(&trainer), "--slopes", text(&slopes), "--codes", text(&codes)];
+        let released = tribunal(&[&["notice", "release", risky.as_str()], &files[..]].concat()).await;
+        fs::write(&release, success(released)).unwrap();
+        consortium.command(&["notice", "write", "--logged", risky.as_str(), text(&release)]).await
+    };
+    let is_written = async || write_notice(&["--position", "0", "--revision", "0"]).await.status.success();
+    eventually("the decision is in the log", is_written).await;
+    assert_fails_naming(write_notice(&["--position", "0"]).await, &["--position 0 --revision 0"]);
+
+    // In the end the bank no longer keeps the version, nor its updates.
+    for _ in 0..3 {
+        for customer in returned {
+            let reasons = consortium.payrolls_reasons(customer, &["--version", "1"]).await;
+            assert_eq!(
+                (&reasons["no_record"], &reasons["reasons"]),
+                (&json!(true), &json!([])),
+                "{customer}"
+            );
+        }
+        let earlier = consortium
+            .payrolls_reasons(risky, &["--version", "1", "--position", "1", "--revision", &before])
+            .await;
+        assert_eq!(earlier["reasons"], sealed["reasons"]);
+        success(consortium.command(&["refresh"]).await);
+    }
+    consortium.update_with("payroll", added, risky).await;
+    assert_eq!(consortium.payrolls_reasons(added, &[]).await["reasons"], sealed["reasons"]);
+}
+
+#[tokio::test]
+async fn a_version_that_is_no_longer_kept_still_explains_a_customer_whom_it_added() {
+    let consortium = Consortium::under(world(), &["keep_versions = 0"]).await;
+    consortium.train().await;
+    let (donor, added) = (consortium.customers()[0], "newcomer".parse().unwrap());
+    consortium.update_with("bank", added, donor).await;
+    for _ in 0..2 {
+        success(consortium.command(&["refresh"]).await);
+    }
+    assert_eq!(consortium.payrolls_reasons(added, &["--version", "1"]).await["no_record"], true);
+}
