@@ -14,6 +14,9 @@ These gaps remain behind a fix. Most were only read from the code, and none has 
 | D1, D2 | A restored ledger repeats a verdict, for 0.04 ε that is not counted. |
 | D14 | Behind a grader, a new unit is noticed only if it moves a third of a column to the ends of its range. |
 | D5 | Two stray quotes can still make valid CSV if the first row has a number for its ID, and a row that they swallow has words. |
+| N10 | If the bank's store loses the entries of updates, the peaks between a member's latest rows go with them. For a customer who is on no roster, or late in a run, only a peak that has raised an alert is carried over. |
+| N11, N16 | With `keep_versions = 0`, or if the bank's store loses a version's entries, the slopes can lack an addition, or give it a later revision. |
+| D25 | An alert on an update is cleared and raised again, with no warning, while the member's file has a much riskier row. |
 | V2 | If every store and nearly every gateway's and embedder's disk are lost together, no command can say which version numbers were spent. |
 | V13 | The simulator still drops the writes that showed it, so only tests on real ledgers cover it. |
 | V14 | A draw that was exported before the first version is forgotten if no member that had a trainer up then still has its note. |

@@ -23,6 +23,7 @@ use super::{
     session::{Material, Rows, Session},
 };
 use crate::{
+    archive::TableId,
     error::TrainerError,
     listing::{Listing, Part},
     signed,
@@ -217,16 +218,25 @@ impl Session {
         let roster = async { Ok(save("roster", self.input(order.roster).await?).await?) };
         let tables = async {
             let files = self.seek_former_rows(self.home.read(wanted).await?, order).await?;
-            let Files { preprocessing, current, history, position, warning } = files;
+            let Files { preprocessing, current, source, history, position, warning } = files;
             self.require_readable_updates(order, &preprocessing, position).await?;
             let current = self.require_one_reading(current, order.roster, position).await?;
             let (current, waiting) = self.waiting(current, position).await?;
             let cache = self.home.cache.for_shards(&preprocessing);
             let current = self.shard(current, order.roster, (&cache, &folders[0])).await?;
-            Ok::<_, TrainerError>((preprocessing, cache, current, history, position, warning, waiting))
+            Ok::<_, TrainerError>((
+                preprocessing,
+                cache,
+                current,
+                history,
+                position,
+                warning,
+                waiting,
+                source,
+            ))
         };
         // The roster goes to the store while the files are still being read.
-        let ((preprocessing, cache, (current, mut doubts), history, position, warning, waiting), _) =
+        let ((preprocessing, cache, (current, mut doubts), history, position, warning, waiting, source), _) =
             tokio::try_join!(tables, roster)?;
         let history = match history.zip(order.history) {
             Some((file, roster)) => {
@@ -241,6 +251,7 @@ impl Session {
         let salt = Digest(*self.home.secret.derive("listings' salt").expose());
         let listing = wire::json(&Listing { preprocessing, current, history, position, salt });
         let table = save("listing", listing.clone()).await?;
+        self.store().save(&TableId { run: self.run, listing: table }.sources(), wire::json(&source)).await?;
         if let Some(waiting) = waiting {
             waiting.save(self.store(), self.run, table).await?;
         }
