@@ -72,15 +72,7 @@ A gateway still believes no record below a switch to which it has yielded, since
 
 ## What is left
 
-A proxy that keeps its clients' connections open hides a restore, and two ledgers that run at once are not covered. A coordinator that is paused across a restore, between finding a lease expired and deleting it,
-could delete a renewed one if the restored ledger gave that very revision out again. The simulator drops such a deletion.
+A proxy that keeps its clients' connections open hides a restore, and two ledgers that run at once are not covered.
 
-A leader's write of the record has the same weakness. It is fenced by two revisions, the seat's and the record's, and a leader that is frozen or cut off sends it when it comes back, over a new connection.
-If the restored ledger has given those numbers to other writes, it lands on top of them. What follows is read from the code. No run has shown it, and the simulator cannot, since it takes the record's sequence number for its revision.
-
-- If the backup holds that leader's seat, one coincidence is enough: `restore-ledger` must get the very revision that the leader last wrote, and the leader must come back before any standby takes the seat.
-  The repair is then undone. The leader compares with the bank's copy and stands down, and gateways do not believe a record that is behind that copy, so at worst the repair must be run again.
-- Otherwise both a successor's seat and its latest write must get exactly the old revisions. If that write was an activation, the ledger's version goes back. A gateway that has read the activation refuses the old record,
-  but one that has been cut off since before the switch, with its connections unbroken, could serve the old version.
-
-Comparing the record's value as well as its revision would close both. Until then, [the instructions](../docs/recovery.md#an-old-ledger) say to stop such a coordinator before a restore.
+A leader's writes were once fenced by revisions alone, which a restored ledger gives out again. They now depend on the bytes too, for the record ([V13](bugs/V13-a-deposed-leader-on-a-restored-ledger.md))
+and for the deletion of an expired lease ([R12](bugs/R12-a-renewed-lease-was-deleted.md)). So a coordinator that is frozen or cut off need not be stopped before a restore.

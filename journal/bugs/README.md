@@ -24,7 +24,6 @@ These gaps remain behind a fix. Most were only read from the code, and none has 
 | V2 | If every store and nearly every gateway's and embedder's disk are lost together, no command can say which version numbers were spent. |
 | V6 | A shard that is in the store but damaged is not noticed at the seal. |
 | V7 | Gateways still refuse for a lease if the ledger restarts before it has acknowledged the decision, or if the leader is lost too. |
-| V13 | The simulator still drops the writes that showed it, so only tests on real ledgers cover it. |
 | M3 | If the bank's store loses a filed charter, `train` is refused until a coordinator runs under that charter again. |
 | M7, M8 | The roster's length still sets a trainer's memory. Only time that is lost in the training stage is charged to the member that lost it. |
 

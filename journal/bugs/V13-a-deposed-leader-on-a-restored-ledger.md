@@ -8,9 +8,11 @@ version 3 to 2. The case is `deposed_leader_overwrites_a_restored_ledger.py`.
 **Fix.** A leader's writes and pulses also hold only while the record has the very bytes that it last read or wrote. An expired lease is deleted only
 while it has the bytes that were seen to expire. The embedded ledger has learnt etcd's comparison of values.
 
-The simulator's ledger still lets the record's sequence number stand for its revision, so it cannot show this bug.
+The simulator at first could not show this bug, since it took the record's sequence number for its revision, and dropped writes, deletions and declarations of "served" that were on their way at a restore.
+It now drops none of them, and gives revisions out again. With the flaw `no-value-fence`, seed 19,494 of `restores` took a version back, and without it 20,000 schedules broke nothing.
+The comparison did not protect a lease, which is [R12](R12-a-renewed-lease-was-deleted.md).
 
-**Tests.** `a_leader_does_not_write_over_another_record_that_has_its_revision`, and a new part of what every ledger must do.
+**Tests.** `a_leader_does_not_write_over_another_record_that_has_its_revision`, the simulator's `a_frozen_leaders_write_does_not_undo_a_repair_that_got_its_revision`, and a new part of what every ledger must do.
 
 **Attacked.** An independent review measured the record: 11 kB after one version, and 74 kB with five members and the most versions that can be kept. So it stays far
 from etcd's limit for a request. But etcd 3.5 holds its last 100,000 requests in memory. With a value of 25 kB to compare, a real server grew by 780 MB in 15,000

@@ -73,7 +73,7 @@ impl Rollout {
     }
 
     /// Takes in a listing that ended before `now`, and returns the entries whose leases have run
-    /// out. Delete each of those, unless its revision has changed.
+    /// out. Delete each of those, unless its revision or its bytes have changed.
     pub fn observe(
         &mut self,
         sightings: Vec<Sighting>,

@@ -76,9 +76,9 @@ impl Lease {
         record.serving.version() <= self.version() && active(record) != self.active
     }
 
-    /// What the gateway must write to the ledger to renew this lease.
+    /// What the gateway must write to the ledger to renew this lease, after [`Registration::sent_at`].
     pub fn registration(&self, ready: Option<Version>) -> Registration {
-        Registration { lease: self.term, ready, yielded_at: self.yielded_at }
+        Registration { lease: self.term, ready, yielded_at: self.yielded_at, sent: Duration::ZERO }
     }
 
     /// Takes in a read of the record. Pass a `copy` after [`Disbelief::NeedsCopy`].

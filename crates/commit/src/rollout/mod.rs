@@ -23,6 +23,8 @@ use std::time::Duration;
 use charter::{LONGEST_LEASE, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::Moment;
+
 pub use attendance::Attendance;
 pub use coordinator::{Decision, Delay, Rollout, Sighting};
 pub use lease::{Disbelief, Lease, Reading, StoredCopy};
@@ -39,11 +41,21 @@ pub struct Registration {
     pub ready: Option<Version>,
     /// The sequence number of the last switching record that it read. Only a later one can give it a lease again.
     pub yielded_at: Option<u64>,
+    /// When it was sent, by the gateway's own clock. This only makes each renewal's bytes differ. A restored ledger gives
+    /// revisions out again, so nothing else keeps the deletion of an expired entry from striking a renewed one.
+    pub sent: Duration,
+}
+
+impl Registration {
+    #[must_use]
+    pub fn sent_at(self, now: Moment) -> Self {
+        Self { sent: now.0, ..self }
+    }
 }
 
 impl Default for Registration {
     /// What must be assumed of a gateway whose entry cannot be read.
     fn default() -> Self {
-        Self { lease: LONGEST_LEASE, ready: None, yielded_at: None }
+        Self { lease: LONGEST_LEASE, ready: None, yielded_at: None, sent: Duration::ZERO }
     }
 }

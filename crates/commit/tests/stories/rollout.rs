@@ -18,7 +18,7 @@ fn seen(gateway: &str, revision: i64, yielded_at: Option<u64>) -> Sighting {
     Sighting {
         gateway: gateway.into(),
         revision,
-        registration: Registration { lease: LEASE, ready: V2, yielded_at },
+        registration: Registration { lease: LEASE, ready: V2, yielded_at, ..Registration::default() },
     }
 }
 

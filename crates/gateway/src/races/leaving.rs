@@ -5,20 +5,19 @@ use std::sync::Arc;
 use super::{Gateway, with_the_clock_stopped};
 use crate::versions::Versions;
 
+fn versions(Gateway { node, metrics, members, ledger, store, .. }: &Gateway) -> Arc<Versions> {
+    let (cache, limits) = (node.cache(store).unwrap(), Limits::default());
+    let versions =
+        Versions::new(node.clone(), ledger.clone(), cache, members.clone(), metrics.clone(), &limits);
+    Arc::new(versions.unwrap())
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_write_under_way_at_sigterm_leaves_no_registration_for_a_roll_out_to_wait_for() {
     with_the_clock_stopped(async {
-        let Gateway { node, metrics, members, ledger, registrations, store, .. } = &mut Gateway::new();
-        let cache = node.cache(store).unwrap();
-        let versions = Versions::new(
-            node.clone(),
-            ledger.clone(),
-            cache,
-            members.clone(),
-            metrics.clone(),
-            &Limits::default(),
-        );
-        let versions = Arc::new(versions.unwrap());
+        let gateway = &mut Gateway::new();
+        let versions = versions(gateway);
+        let Gateway { ledger, registrations, .. } = gateway;
 
         // SIGTERM drops the keeping, wherever it has got to.
         let write = tokio::select! {
@@ -34,4 +33,27 @@ async fn a_write_under_way_at_sigterm_leaves_no_registration_for_a_roll_out_to_w
         assert_eq!(ledger.list(keys::GATEWAYS).await.unwrap(), []);
     })
     .await;
+}
+
+/// An expired entry is deleted by its revision and its bytes, and a restored ledger gives the revision out again.
+#[tokio::test]
+async fn no_two_renewals_have_the_same_bytes() {
+    let gateway = &mut Gateway::new();
+    let versions = versions(gateway);
+    let Gateway { ledger, registrations, .. } = gateway;
+    let watch = async {
+        let mut seen = Vec::new();
+        registrations.recv().await.unwrap().land();
+        while seen.len() < 3 {
+            let next = registrations.recv().await.unwrap();
+            let entry = ledger.list(keys::GATEWAYS).await.unwrap().remove(0);
+            assert!(!seen.contains(&entry.value), "{entry:?}");
+            seen.push(entry.value);
+            next.land();
+        }
+    };
+    tokio::select! {
+        () = watch => {}
+        never = versions.keep() => match never {},
+    }
 }

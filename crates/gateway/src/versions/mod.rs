@@ -449,7 +449,8 @@ impl Versions {
 
     /// The write is a task of its own, so that it cannot be abandoned and then land after [`Self::leave`].
     async fn write(&self, key: &str, status: &GatewayStatus) -> anyhow::Result<()> {
-        let (key, status) = (key.to_owned(), wire::json(status));
+        let registration = status.registration.sent_at(clock::now());
+        let (key, status) = (key.to_owned(), wire::json(&GatewayStatus { registration, ..status.clone() }));
         let (ledger, turn) = (self.ledger.clone(), self.writing.clone().lock_owned().await);
         let put = tokio::spawn(async move {
             let _turn = turn;

@@ -8,6 +8,8 @@ pub enum Flaw {
     NoLeaderFence,
     /// Writes of the record do not depend on the record's revision.
     NoRevisionFence,
+    /// Writes of the record depend on its revision, which a restored ledger gives out again, and not on its bytes.
+    NoValueFence,
     /// A deposed coordinator finds the record that it tried to write, and takes the write for its own.
     MistakenWrite,
     /// A checkpoint is trusted by its name, without checking its digest.
@@ -18,6 +20,8 @@ pub enum Flaw {
     LeaseWithoutRegistration,
     /// The coordinator deletes an expired presence even if it has been renewed since.
     UnconditionalExpiry,
+    /// A gateway renews its lease with the very bytes that it wrote the last time.
+    RenewalsAlike,
     /// The coordinator decides to activate on the listing from before the switch.
     StaleListing,
     /// A gateway's yield in a switch that was postponed counts for the next try too.

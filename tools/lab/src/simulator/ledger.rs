@@ -10,8 +10,9 @@ pub const COORDINATORS: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Ledger {
-    /// Its sequence number stands for its revision.
     pub record: Arc<Record>,
+    /// Each key counts its own revisions, so that a restored ledger very often gives one out again.
+    record_revision: u64,
     leader_revision: u64,
 }
 
@@ -26,7 +27,8 @@ pub struct Attempt {
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Write {
     pub attempt: Attempt,
-    leader_revision: u64,
+    /// The ledger as its leader last read or wrote it.
+    over: Ledger,
     record: Arc<Record>,
 }
 
@@ -36,23 +38,30 @@ pub struct Leadership {
     pub attempt: Attempt,
     /// As it will be once the last write has succeeded.
     pub record: Arc<Record>,
+    record_revision: u64,
     leader_revision: Option<u64>,
 }
 
 impl Ledger {
     pub fn new(record: Record) -> Self {
-        Self { record: Arc::new(record), leader_revision: 0 }
+        Self { record: Arc::new(record), record_revision: 0, leader_revision: 0 }
+    }
+
+    pub fn put(&mut self, record: Arc<Record>) {
+        self.record = record;
+        self.record_revision += 1;
     }
 
     /// Returns whether the write was accepted.
     pub fn write(&mut self, write: Write, flaw: Option<Flaw>) -> Result<bool, Broken> {
-        let leads = write.leader_revision == self.leader_revision;
-        let follows = write.record.sequence == self.record.sequence + 1;
+        let leads = write.over.leader_revision == self.leader_revision;
+        let follows = write.over.record_revision == self.record_revision
+            && (write.over.record == self.record || flaw == Some(Flaw::NoValueFence));
         let accepted =
             (leads || flaw == Some(Flaw::NoLeaderFence)) && (follows || flaw == Some(Flaw::NoRevisionFence));
         if accepted {
             require(leads, Broken::DeposedWrote)?;
-            self.record = write.record;
+            self.put(write.record);
             return Ok(true);
         }
         Ok(flaw == Some(Flaw::MistakenWrite) && write.record == self.record)
@@ -61,7 +70,8 @@ impl Ledger {
 
 impl Leadership {
     pub fn new(node: usize) -> Self {
-        Self { attempt: Attempt { node, number: 0 }, record: Arc::default(), leader_revision: None }
+        let attempt = Attempt { node, number: 0 };
+        Self { attempt, record: Arc::default(), record_revision: 0, leader_revision: None }
     }
 
     /// Real standbys wait for the leader's pulse to stop. Safety may not rest on that, so these do not.
@@ -79,29 +89,27 @@ impl Leadership {
         self.leader_revision == Some(ledger.leader_revision)
     }
 
-    /// A real leader repeats a write whose call failed, until it has seen the record move on.
-    pub fn has_given_up(&self, write: &Write) -> bool {
-        write.attempt.number < self.attempt.number && write.record.sequence != self.record.sequence
-    }
-
     fn abandon(&mut self) {
         self.attempt.number += 1;
-        self.record = Arc::default();
+        (self.record, self.record_revision) = Default::default();
     }
 
     /// Reads the record and asks for the next term, if this node believes that it leads.
     pub fn begin(&mut self, ledger: &Ledger) -> Option<Write> {
         self.abandon();
-        self.record = ledger.record.clone();
+        (self.record, self.record_revision) = (ledger.record.clone(), ledger.record_revision);
         self.write(|record| record.term = record.term.next())
     }
 
     pub fn write(&mut self, change: impl FnOnce(&mut Record)) -> Option<Write> {
         let leader_revision = self.leader_revision?;
+        let over =
+            Ledger { record: self.record.clone(), record_revision: self.record_revision, leader_revision };
+        self.record_revision += 1;
         let record = Arc::make_mut(&mut self.record);
         change(record);
         record.sequence += 1;
-        Some(Write { attempt: self.attempt, leader_revision, record: self.record.clone() })
+        Some(Write { attempt: self.attempt, over, record: self.record.clone() })
     }
 }
 

@@ -68,7 +68,8 @@ enum Event {
     /// ... and declares the head served.
     Declare {
         head: u64,
-        began: Moment,
+        /// What the ledger had as served when the leader read it.
+        over: u64,
     },
     /// The other gateway tells an embedder what has been declared.
     Relay {
@@ -290,15 +291,17 @@ impl Scene {
                 self.send(Event::List { head: self.ledger.announced, began: now });
             }
             Event::List { head: revision, began } => match self.list(&head(revision), began) {
-                true => self.send(Event::Declare { head: revision, began }),
-                false => self.agenda.add(POLL_MS, Event::Look),
+                true if self.restored <= began => {
+                    self.send(Event::Declare { head: revision, over: self.ledger.served })
+                }
+                _ => self.agenda.add(POLL_MS, Event::Look),
             },
-            Event::Declare { head, began } => {
+            Event::Declare { head, over } => {
                 if self.has(Flaw::ListingBeforeHead) {
                     self.ledger.announced = self.stored;
                 }
-                // A write that was meant for the ledger before a restore fails with its connection.
-                if self.restored <= began {
+                // A leader that was paused sends this write to a ledger that may have been restored meanwhile.
+                if self.ledger.served == over {
                     let served = if self.has(Flaw::ListingBeforeHead) { self.ledger.announced } else { head };
                     self.ledger.served = served;
                     (0..2).for_each(|embedder| self.send(Event::Relay { embedder, served }));

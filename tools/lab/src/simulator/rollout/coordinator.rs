@@ -69,7 +69,7 @@ impl CoordinatorNode {
                 }
                 let noticed = if self.flaw == Some(Flaw::ForgottenLease) { Duration::ZERO } else { restored };
                 let expired = self.rollout.observe(sightings, self.clock.read(noticed), now);
-                events.extend(expired.into_iter().map(|sighting| Event::Expire(sighting, restored)));
+                events.extend(expired.into_iter().map(Event::Expire));
                 events.push(self.work(order, now).map_or(Event::List(attempt), Event::Write));
             }
             // It was meant for an attempt that has been given up.

@@ -66,7 +66,7 @@ pub enum Event {
     Written(Attempt),
     List(Attempt),
     Listed(Attempt, Vec<Sighting>, Restored),
-    Expire(Sighting, Restored),
+    Expire(Sighting),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

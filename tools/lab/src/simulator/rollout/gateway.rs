@@ -78,7 +78,8 @@ impl Gateway {
                 events.push(Event::Read(Read { by, read_at: now, renewed_at: None, in_loop: true }));
             }
             Event::Renew(to) if to == by => {
-                let registration = self.lease.registration(self.ready);
+                let sent = if self.flaw == Some(Flaw::RenewalsAlike) { Moment::default() } else { now };
+                let registration = self.lease.registration(self.ready).sent_at(sent);
                 events.push(Event::Put { by, registration, began: Some(now) });
             }
             Event::PutReturned { to, began } if to == by => {

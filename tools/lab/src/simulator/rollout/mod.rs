@@ -5,6 +5,8 @@ mod coordinator;
 mod event;
 mod gateway;
 mod schedule;
+#[cfg(test)]
+mod stories;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -16,7 +18,7 @@ use commit::{
 
 use super::{
     Broken, Flaw, World,
-    ledger::{COORDINATORS, Leadership, Ledger},
+    ledger::{COORDINATORS, Ledger},
 };
 pub use clock::Clock;
 use coordinator::CoordinatorNode;
@@ -40,8 +42,6 @@ pub struct Serving {
     copy: Arc<Record>,
     backups: Vec<Backup>,
     restored: Restored,
-    /// Each coordinator as it was at the last restore.
-    at_restore: [Leadership; COORDINATORS],
     /// The highest version that was ever active, which some client could have seen.
     seen: Option<Version>,
 }
@@ -92,7 +92,6 @@ impl Serving {
             copy: Arc::new(record.clone()),
             backups: Vec::new(),
             restored: Duration::ZERO,
-            at_restore: std::array::from_fn(Leadership::new),
             seen: record.serving.version(),
             ledger: Ledger::new(record),
             flaw,
@@ -135,12 +134,11 @@ impl Serving {
                 let Backup { ledger, order, registrations, presence_revision } = self.backups[backup].clone();
                 (self.ledger, self.order, self.restored) = (ledger, order, self.now);
                 (self.registrations, self.presence_revision) = (registrations, presence_revision);
-                self.at_restore = self.coordinators.each_ref().map(|it| it.leadership.clone());
             }
             Event::Repair if self.is_stale() => {
                 let mut record = Record::clone(&self.copy).restored();
                 record.sequence = record.sequence.max(self.ledger.record.sequence + 1);
-                self.ledger.record = Arc::new(record);
+                self.ledger.put(Arc::new(record));
                 // The leader's next pulse is refused.
                 self.coordinators.iter_mut().for_each(|node| node.leadership.resign());
             }
@@ -157,10 +155,7 @@ impl Serving {
             Event::Read(read) => {
                 Some(Event::ReadReturned(read, Some((Snapshot(self.ledger.record.clone()), self.restored))))
             }
-            // A restore has broken its connection. Only a coordinator that still waits for a write sends it again.
-            Event::Write(write) if self.at_restore[write.attempt.node].has_given_up(&write) => {
-                Some(Event::Failed(write.attempt))
-            }
+            // A restore drops no write, since a node that was frozen or cut off sends its own over a new connection.
             Event::Write(write) => {
                 let (attempt, active) = (write.attempt, self.ledger.record.serving.version());
                 let accepted = self.ledger.write(write, self.flaw)?;
@@ -170,11 +165,8 @@ impl Serving {
             Event::List(attempt) => {
                 Some(Event::Listed(attempt, self.registrations.values().cloned().collect(), self.restored))
             }
-            // It was sent over a connection that a restore has broken.
-            Event::Expire(_, restored) if restored != self.restored => None,
-            Event::Expire(seen, _) => {
-                let unchanged =
-                    self.registrations.get(&seen.gateway).is_some_and(|it| it.revision == seen.revision);
+            Event::Expire(seen) => {
+                let unchanged = self.registrations.get(&seen.gateway) == Some(&seen);
                 if unchanged || self.flaw == Some(Flaw::UnconditionalExpiry) {
                     self.registrations.remove(&seen.gateway);
                 }
