@@ -4,6 +4,8 @@
 set -euo pipefail
 seed=${1:-1} rate=${2:-1000} rounds=${3:-1}
 PATH=$(realpath "${BIN:-target/release}"):$PATH
+faketime=$(find /usr/lib* -name libfaketimeMT.so.1 -print -quit)
+[ -n "$faketime" ] && command -v jq >/dev/null || { echo "first: sudo apt-get install libfaketime jq" && exit 1; }
 cd "$(mktemp -d -t tribunal-audit-XXXX)"
 echo "A failure leaves the record and the nodes' logs in $PWD"
 
@@ -25,6 +27,7 @@ within_patience() { timeout 300 bash -c "$(declare -f await "$1"); await $*"; }
 more_orders_than() { [ "$(cat record/orders.jsonl 2>/dev/null | wc -l)" -gt "$1" ]; }
 next_order() { within_patience more_orders_than "$(cat record/orders.jsonl 2>/dev/null | wc -l)"; }
 is_training() { tribunal status --dir trial | grep -q ': training. Step [1-9]'; }
+is_up() { tribunal status --dir trial &>/dev/null; }
 is_resting() { [ -e record/resting ]; }
 rest() { : >night && within_patience is_resting; }
 night() { audit world "${world[@]}" --night "$1" --data data && echo "$1" >night; }
@@ -33,16 +36,33 @@ lose_ledger() {
   sleep 1 && rm trial/stores/ledger.redb && wait $!
   sleep 5 && tribunal repair restore-ledger --dir trial
 }
-# The decision log is left as it is, as write-once retention would leave it.
 put_back_store() {
   local store=trial/stores/$1
   cp -a "$store" backup || true # A file may go while it is copied.
   sleep 5
-  find "$store" -name decisions -prune -o -type f -printf '%P\n' | while read -r file; do
+  find "$store" -type f -printf '%P\n' | while read -r file; do
     [ -e "backup/$file" ] || rm -f "$store/$file"
   done
-  rm -rf backup/decisions && cp -a --update backup/. "$store"
+  cp -a --update backup/. "$store"
   rm -r backup
+}
+# Gives each node a date of its own, which is off by as much as its file in `clocks` says.
+loosen_clocks() {
+  mkdir clocks && for node in "${nodes[@]}"; do echo +0 >"clocks/$node"; done
+  jq --arg library "$faketime" --arg clocks "$PWD/clocks" '.nodes[] |= (.command = ["env", "LD_PRELOAD=\($library)",
+    "FAKETIME_TIMESTAMP_FILE=\($clocks)/\(.name)", "FAKETIME_CACHE_DURATION=1", "FAKETIME_DONT_FAKE_MONOTONIC=1",
+    "NO_FAKE_STAT=1"] + .command)' trial/cluster.json >cluster.json && mv cluster.json trial/
+  tribunal-lab strike --dir trial terminate 0 >/dev/null
+  rm -r trial/disks/*.old # An old disk should come from the middle of a training.
+  within_patience is_up
+}
+# These jumps are not in the fault log, so they excuse nothing.
+move_clocks() {
+  local offsets=(+0 +45 -45 +2h -2h +2d -2d +40d -40d +300d -300d)
+  RANDOM=$seed
+  while sleep 1; do
+    echo "${offsets[RANDOM % 11]}" >clocks/next && mv clocks/next "clocks/${nodes[RANDOM % 25]}"
+  done
 }
 
 night 0
@@ -50,11 +70,15 @@ tribunal up --dir trial --data data --detach --tls "${charter[@]}"
 token=a-client-that-never-backs-off
 printf '\n[[tokens]]\nname = "flood"\ntoken = "%s"\nquota_factor = 0.001\n' $token >>trial/tokens.toml
 trap 'tribunal down --dir trial' EXIT
+nodes=($(basename -s .toml trial/nodes/*.toml))
+loosen_clocks
 # Job control, so that the recorder hears the interrupt that ends it.
 set -m
 audit record "${world[@]}" --dir trial --data data --rate "$rate" --night night --clock 127.0.0.1:0 --out record &
 recorder=$!
-trap 'kill $recorder 2>/dev/null; tribunal down --dir trial' EXIT
+move_clocks &
+mover=$!
+trap 'kill $recorder $mover 2>/dev/null; tribunal down --dir trial' EXIT
 
 next_order
 within_patience is_training
@@ -79,10 +103,11 @@ for owner in "${members[seed % 4 + 1]}" bank; do
   strike terminate 1 gateway-0
   next_order
 done
+# Until gateways and mirrors have sent the store its lost decisions again, their disks have the only copies.
+sleep 70
 
 RANDOM=$seed
 everything=(kill wipe old-disk) kinds=(kill terminate pause wipe old-disk corrupt)
-nodes=($(basename -s .toml trial/nodes/*.toml))
 for ((round = 0; round < rounds; round++)); do
   rest
   night $(((round + 1) % 2))
@@ -104,6 +129,8 @@ strike random 20 --seed "$seed" trainer embedder
 sleep 35
 next_order
 kill -INT $recorder && wait $recorder
+kill $mover
+[ "$(grep -oh '"time":"[0-9-]*' trial/nodes/*.log | sort -u | wc -l)" -gt 2 ] || { echo "no clock moved" && exit 1; }
 
 sleep 6 # The gateways' last decisions reach the store within this.
 audit decisions --tribunal "$(command -v tribunal)" --dir trial --record record

@@ -254,6 +254,11 @@ const PLANTS: &[(Promise, Plant)] = &[
     (UpdatesSucceed, |e| e.record.updates[0].served_us = None),
     (UpdatesSucceed, |e| e.record.updates[0].refusal = Some("a bad cell".into())),
     (OverdueMembersAreMissing, |e| *answer(e, OVERDUE) = Answer { version: 3, ..with_rows([1, 2, 0, 0, 3]) }),
+    (OverdueMembersAreMissing, |e| {
+        // A later row, which is not yet overdue, does not excuse the lack of an earlier one.
+        e.record.updates.push(update(1, REGULAR, 1, 80, 95));
+        *answer(e, OVERDUE) = Answer { version: 3, ..with_rows([1, 2, 0, 0, 3]) };
+    }),
     (ErasedCustomersStayErased, |e| *answer(e, ERASED) = Answer { version: 3, ..with_rows([2, 0, 0, 0, 0]) }),
     (ErasedCustomersStayErased, |e| *answer(e, ERASED) = truth(0, 0).degraded(1)),
     (CertifiedIsTheHonestPrediction, |e| {

@@ -76,7 +76,6 @@ fn check_submissions(evidence: &Evidence, findings: &mut Findings) {
     }
     for update in &evidence.record.updates {
         findings.count(if update.rows[0].1 == 0 { "erasures" } else { "updates" }, true);
-        findings.count("repairs of lost updates", update.met_a_loss);
     }
 }
 
@@ -151,9 +150,7 @@ fn may_lack_members(reply: &Reply, at_bank: &[Change]) -> bool {
 }
 
 fn is_overdue(reply: &Reply, changes: &Changes) -> bool {
-    let mut latest =
-        changes.iter().filter_map(|own| own[..own.partition_point(|it| it.sent_us < reply.sent_us)].last());
-    latest.any(|change| (change.overdue_us..change.promised_us).contains(&reply.sent_us))
+    changes.iter().flatten().any(|change| (change.overdue_us..change.promised_us).contains(&reply.sent_us))
 }
 
 /// For each member, as bits: the last row that was due when the request left, and any that it sent later,

@@ -16,7 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tokio::{sync::Mutex, task::JoinSet};
+use tokio::task::JoinSet;
 
 use self::updates::Member;
 pub use self::updates::Update;
@@ -111,7 +111,7 @@ struct Recorder {
     ending: AtomicBool,
     /// How many customers the bank has begun to add.
     newcomers: AtomicU32,
-    members: Vec<Mutex<Member>>,
+    members: Vec<Member>,
     replies: mpsc::SyncSender<Reply>,
 }
 
@@ -169,7 +169,7 @@ pub async fn run(args: Args, clock: Clock, end: impl Future<Output = ()>) -> Res
     let (replies, unwritten) = mpsc::sync_channel(MAX_UNWRITTEN_REPLIES);
     let socket = timing::listen(&args.clock)?;
     std::thread::spawn(move || clock.tell(socket));
-    let members = (0..MEMBERS.len()).map(|index| Member::new(&args.operator.dir, index).map(Mutex::new));
+    let members = (0..MEMBERS.len()).map(|index| Member::new(&args.operator.dir, index));
     let members = members.collect::<Result<_>>()?;
     let recorder =
         Arc::new(Recorder { args, clock, ending: false.into(), newcomers: 0.into(), members, replies });
@@ -182,6 +182,7 @@ pub async fn run(args: Args, clock: Clock, end: impl Future<Output = ()>) -> Res
     tasks.spawn(orders::order(recorder.clone()));
     for member in 0..MEMBERS.len() {
         tasks.spawn(updates::hand_in(recorder.clone(), member));
+        tasks.spawn(updates::follow(recorder.clone(), member));
     }
     for _ in 0..POLLERS {
         tasks.spawn(orders::poll(recorder.clone()));

@@ -45,7 +45,7 @@ pub async fn order(recorder: Arc<Recorder>) -> Result<()> {
             (Some(night), turn, Some(_)) if turn == 0 || Some(night) != last_night => {
                 // Later runs leave this customer out, so the twins must know which runs those are.
                 if let Some(leaver) = leavers.next() {
-                    recorder.members[BANK].lock().await.submit(&recorder, vec![(leaver, 0)]).await?;
+                    recorder.members[BANK].erase(&recorder, leaver).await?;
                 }
                 Order::Refresh { night }
             }

@@ -1,6 +1,6 @@
 //! Members who never stop handing in rows, and a bank that also adds and erases customers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
@@ -10,19 +10,21 @@ use bytes::Bytes;
 use hyper::Request;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::{Args, RESTING, Recorder, UPDATES, clients::in_origin_form};
+use super::{Args, Recorder, UPDATES, clients::in_origin_form};
 use crate::cast::{self, FIRST_NEWCOMER, LEAVERS, REGULARS};
 use crate::files;
 use crate::gateway::{Body, Gateway, hear};
 use crate::world::{BANK, MEMBERS, customer_id};
 
 const PAUSE: Duration = Duration::from_millis(400);
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// Shorter than many faults, so that a frozen embedder wakes to a submission that the other has taken since.
 const TRY_THE_OTHER_AFTER: Duration = Duration::from_secs(3);
-/// Long enough for an order to be given, and to be wrongly served, without the updates that a store has lost.
-const REPAIR_AFTER: Duration = Duration::from_secs(15);
+/// With a third, a customer could have any stock row, and an answer that lacked an overdue one would pass.
+const MOST_UNSERVED_ROWS: usize = 2;
 
 /// One submission. It is written to the record again at each stage, and the last line counts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -36,9 +38,6 @@ pub struct Update {
     pub served_us: Option<u64>,
     pub revision: u64,
     pub refusal: Option<String>,
-    /// Whether the member had to hand in again, meanwhile, what a restored store had lost.
-    #[serde(default)]
-    pub met_a_loss: bool,
 }
 
 #[derive(Clone)]
@@ -48,9 +47,25 @@ struct Submission {
     body: Bytes,
 }
 
+/// A submission that has been acknowledged, and is not yet known to be served.
+#[derive(Clone)]
+struct Unserved {
+    update: Update,
+    id: u64,
+    position: u64,
+}
+
+/// A member's embedders, with the one that last answered first.
+struct Intakes(Vec<Arc<Gateway>>);
+
 pub struct Member {
     index: usize,
-    embedders: Vec<Arc<Gateway>>,
+    sender: Mutex<Sender>,
+    unserved: Mutex<VecDeque<Unserved>>,
+}
+
+struct Sender {
+    intakes: Intakes,
     /// The last row that it has handed in for each customer.
     held: BTreeMap<u32, u8>,
     last: Option<Submission>,
@@ -60,9 +75,9 @@ pub struct Member {
 /// they had. So it shows if one is lost, applied twice or applied out of turn.
 pub async fn hand_in(recorder: Arc<Recorder>, index: usize) -> Result<()> {
     recorder.first_version().await?;
+    let member = &recorder.members[index];
     for turn in 0.. {
         sleep(PAUSE).await;
-        let mut member = recorder.members[index].lock().await;
         let newest = FIRST_NEWCOMER + recorder.newcomers.fetch_add(u32::from(index == BANK), Relaxed);
         let regulars = (0..16).map(|place| REGULARS.start + (8 * turn + place) % REGULARS.len() as u32);
         // The others also send rows for customers who have yet to be added, and for some who are erased.
@@ -70,12 +85,18 @@ pub async fn hand_in(recorder: Arc<Recorder>, index: usize) -> Result<()> {
             BANK => vec![newest],
             _ => vec![newest + 2, newest - 3, newest - 16, LEAVERS.start + turn % 64],
         };
-        let next_row = |customer| {
-            let filed = cast::filed(customer)?[index];
-            Some((customer, member.held.get(&customer).unwrap_or(&filed) % 3 + 1))
-        };
-        let rows = regulars.chain(others).filter_map(next_row).collect();
-        member.submit(&recorder, rows).await?;
+        let mut rows = Vec::new();
+        for customer in regulars.chain(others) {
+            if let Some(filed) = cast::filed(customer)
+                && member.unserved_rows(customer).await < MOST_UNSERVED_ROWS
+            {
+                let held = member.sender.lock().await.held.get(&customer).copied();
+                rows.push((customer, held.unwrap_or(filed[index]) % 3 + 1));
+            }
+        }
+        if !rows.is_empty() {
+            member.submit(&recorder, rows).await?;
+        }
         if index == BANK && turn >= 10 && turn % 2 == 0 {
             member.submit(&recorder, vec![(newest - 10, 0)]).await?;
         }
@@ -83,65 +104,68 @@ pub async fn hand_in(recorder: Arc<Recorder>, index: usize) -> Result<()> {
     Ok(())
 }
 
+/// Notes when each of a member's submissions is served. That can take a lease, so the sending does not wait for it.
+/// It never repairs anything: what was acknowledged must be served with nobody's help, even from a restored store.
+pub async fn follow(recorder: Arc<Recorder>, index: usize) -> Result<()> {
+    let mut intakes = Intakes::of(&recorder.args.operator.dir, index)?;
+    loop {
+        let oldest = recorder.members[index].unserved.lock().await.front().cloned();
+        let Some(Unserved { update, id, position }) = oldest else {
+            sleep(LOOK_EVERY).await;
+            continue;
+        };
+        let served = intakes.call(id, |embedder| embedder.get(&format!("/v1/served/{position}"))).await?;
+        let Some(revision) = served["revision"].as_u64() else {
+            sleep(LOOK_EVERY).await;
+            continue;
+        };
+        note(&recorder, &Update { served_us: Some(recorder.now_us()), revision, ..update })?;
+        recorder.members[index].unserved.lock().await.pop_front();
+    }
+}
+
+fn note(recorder: &Recorder, update: &Update) -> Result<()> {
+    files::append_line(&recorder.args.out.join(UPDATES), update)
+}
+
 impl Member {
     pub fn new(dir: &Path, index: usize) -> Result<Self> {
-        Ok(Self {
-            index,
-            embedders: Gateway::intakes(dir, MEMBERS[index])?,
-            held: BTreeMap::new(),
-            last: None,
-        })
+        let sender = Sender { intakes: Intakes::of(dir, index)?, held: BTreeMap::new(), last: None };
+        Ok(Self { index, sender: sender.into(), unserved: Mutex::default() })
     }
 
-    /// Returns once it is served. On the way it sends the last submission again, which must change nothing.
-    pub async fn submit(&mut self, recorder: &Recorder, rows: Vec<(u32, u8)>) -> Result<()> {
-        let note = |update: &Update| files::append_line(&recorder.args.out.join(UPDATES), update);
+    /// Returns once the erasure is served.
+    pub async fn erase(&self, recorder: &Recorder, customer: u32) -> Result<()> {
+        self.submit(recorder, vec![(customer, 0)]).await?;
+        while self.unserved_rows(customer).await > 0 {
+            sleep(LOOK_EVERY).await;
+        }
+        Ok(())
+    }
+
+    async fn unserved_rows(&self, customer: u32) -> usize {
+        let unserved = self.unserved.lock().await;
+        unserved.iter().flat_map(|it| &it.update.rows).filter(|row| row.0 == customer).count()
+    }
+
+    /// Returns once it is durable. It then sends the last submission again, which must change nothing.
+    async fn submit(&self, recorder: &Recorder, rows: Vec<(u32, u8)>) -> Result<()> {
+        let mut sender = self.sender.lock().await;
         let submission = self.prepare(recorder, &rows).await?;
-        self.held.extend(rows.iter().copied());
+        sender.held.extend(rows.iter().copied());
         let mut update = Update { member: self.index, rows, sent_us: recorder.now_us(), ..Update::default() };
-        note(&update)?;
-        let accepted = self.send(&submission).await?;
+        note(recorder, &update)?;
+        let accepted = sender.intakes.send(&submission).await?;
         let Some(position) = accepted["position"].as_u64() else {
-            return note(&Update { refusal: Some(accepted.to_string()), ..update });
+            return note(recorder, &Update { refusal: Some(accepted.to_string()), ..update });
         };
         update.durable_us = Some(recorder.now_us());
-        note(&update)?;
-
-        // While the operator rests a store may be put back, which would then take a repeat for a new submission.
-        let repeatable = (!recorder.args.out.join(RESTING).exists()).then_some(submission);
-        if let Some(last) = std::mem::replace(&mut self.last, repeatable) {
-            self.send(&last).await?;
+        note(recorder, &update)?;
+        self.unserved.lock().await.push_back(Unserved { update, id: submission.id, position });
+        if let Some(last) = sender.last.replace(submission) {
+            sender.intakes.send(&last).await?;
         }
-        while update.served_us.is_none() {
-            if !self.call(|embedder| embedder.get("/v1/lost")).await?["lost"].is_null() {
-                sleep(REPAIR_AFTER).await;
-                update.refusal = self.repair(recorder).await?;
-                update.met_a_loss = true;
-            }
-            let served = self.call(|embedder| embedder.get(&format!("/v1/served/{position}"))).await?;
-            match served["revision"].as_u64() {
-                Some(revision) => (update.served_us, update.revision) = (Some(recorder.now_us()), revision),
-                None => sleep(PAUSE).await,
-            }
-        }
-        note(&update)
-    }
-
-    /// Hands in every customer's last row or erasure again, which changes no answer. Returns any refusal.
-    async fn repair(&mut self, recorder: &Recorder) -> Result<Option<String>> {
-        let (erased, kept): (Vec<_>, Vec<_>) = self.held.clone().into_iter().partition(|(_, row)| *row == 0);
-        let mut submissions = Vec::new();
-        for rows in [kept, erased].iter().filter(|rows| !rows.is_empty()) {
-            submissions.push(self.prepare(recorder, rows).await?);
-        }
-        submissions.push(Submission { id: recorder.now_us() + 1, path: "/v1/repairs", body: Bytes::new() });
-        for submission in submissions {
-            let accepted = self.send(&submission).await?;
-            if accepted["position"].is_null() {
-                return Ok(Some(format!("{}: {accepted}", submission.path)));
-            }
-        }
-        Ok(None)
+        Ok(())
     }
 
     /// The rows are all erasures, or none is.
@@ -155,26 +179,28 @@ impl Member {
         };
         Ok(Submission { id: recorder.now_us(), path, body: Vec::into(body) })
     }
+}
+
+impl Intakes {
+    fn of(dir: &Path, member: usize) -> Result<Self> {
+        Gateway::intakes(dir, MEMBERS[member]).map(Self)
+    }
 
     async fn send(&mut self, submission: &Submission) -> Result<Value> {
-        self.call(|embedder| {
-            let mut request = embedder.post(submission.path, submission.body.clone())?;
-            request.headers_mut().insert("idempotency-key", submission.id.into());
-            Ok(request)
-        })
-        .await
+        self.call(submission.id, |embedder| embedder.post(submission.path, submission.body.clone())).await
     }
 
     /// Keeps to one embedder for as long as it answers, and never gives up.
-    async fn call(&mut self, request: impl Fn(&Gateway) -> Result<Request<Body>>) -> Result<Value> {
+    async fn call(&mut self, id: u64, request: impl Fn(&Gateway) -> Result<Request<Body>>) -> Result<Value> {
         loop {
-            let embedder = &self.embedders[0];
-            let request = in_origin_form(request(embedder)?)?;
+            let embedder = &self.0[0];
+            let mut request = in_origin_form(request(embedder)?)?;
+            request.headers_mut().insert("idempotency-key", id.into());
             let heard = async { hear(embedder.http1().await?.send_request(request)).await };
             if let Ok(Ok((..500, body))) = timeout(TRY_THE_OTHER_AFTER, heard).await {
                 return Ok(serde_json::from_slice(&body).unwrap_or_else(|_| format!("{body:?}").into()));
             }
-            self.embedders.rotate_left(1);
+            self.0.rotate_left(1);
             sleep(Duration::from_millis(100)).await;
         }
     }

@@ -19,9 +19,11 @@ pub enum Damage {
 
 impl Damage {
     pub fn befall(self, disk: &Path) -> io::Result<()> {
+        // A node that was wiped a moment ago may not have made its folder again.
+        let wipe = || unless_gone(fs::remove_dir_all(disk)).map(drop);
         match self {
-            Self::Wiped => fs::remove_dir_all(disk),
-            Self::Old => fs::remove_dir_all(disk).and_then(|()| copy(&disk.with_extension("old"), disk)),
+            Self::Wiped => wipe(),
+            Self::Old => wipe().and_then(|()| copy(&disk.with_extension("old"), disk)),
             Self::Corrupt => files(disk)?.iter().try_for_each(|file| {
                 let mut bytes = fs::read(file)?;
                 let middle = bytes.len() / 2;
