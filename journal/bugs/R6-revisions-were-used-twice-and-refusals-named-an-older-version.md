@@ -8,8 +8,8 @@ The case is `refusals_and_status_name_an_older_version.py`.
 **The fix.** [The floor](U5-a-restore-of-the-banks-site-forgot-erasures.md) holds the revision and every member's position, and [the leader goes on above it](U14-gateways-that-outlived-a-restore-took-no-updates.md).
 Below its floor a gateway refuses before it has a version to name, and `status` shows none while a registered floor is above the ledger.
 
-**What is left.** `status` learns of floors from the registrations in the ledger, which are as old as the backup. So it names the older version from the start of the restored ledger until one gateway has registered anew.
-It cannot tell that from a ledger whose gateways are all down. A revision that a gateway applied in the last moment before its disk was lost, and that was never declared served, may also be given out again.
+**What is left.** `status` still named the older version until one gateway had registered anew, which is [R13](R13-status-named-an-older-version.md).
+A revision that a gateway applied in the last moment before its disk was lost, and that was never declared served, may also be given out again.
 
 **The tests** are those in `serving/floors.rs` that call `assert_refuses_below`, and `gateways_that_outlive_the_banks_restore_take_later_revisions_and_versions_by_themselves`.
 

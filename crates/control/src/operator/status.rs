@@ -3,7 +3,10 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use charter::{Digest, LabelPrivacy, MemberId, MemberSet, Night, RunId, Step, Version};
-use cluster::{ledger::Revision, quota::Breach};
+use cluster::{
+    ledger::{Entry, Revision},
+    quota::Breach,
+};
 use commit::{Job, Order, Outcome, Record, Rejection, Run, Serving, Stage, overlay::Origin};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -13,7 +16,7 @@ use crate::{
     clock,
     ledger::{
         heartbeat::Heartbeat,
-        keys::{self, HEARTBEATS, ORDER, PULSE, Pause, Pulse, ReadError},
+        keys::{self, GATEWAYS, GatewayStatus, HEARTBEATS, ORDER, PULSE, Pause, Pulse, ReadError},
         mirror,
     },
 };
@@ -22,10 +25,15 @@ use crate::{
 const SUSPECT_PULSE: Duration = Duration::from_millis(700);
 const RESUMING: &str = "resuming after a fault, once every member has loaded and checked its table";
 const WATCH_EVERY: Duration = Duration::from_millis(100);
+/// A gateway registers four times a second.
+const REGISTRATION_PATIENCE: Duration = Duration::from_secs(3);
+const LIST_EVERY: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     pub version: Option<Version>,
+    /// The ledger names a version, which is not shown because no gateway has confirmed that it is the newest.
+    pub version_is_unconfirmed: bool,
     /// The newest that gateways have been told to serve.
     pub revision: charter::Revision,
     /// The members whose updates are not being served as they come, each with the reason.
@@ -99,6 +107,26 @@ impl Operator {
         Ok(Status { quota_breaches, revision: head.revision, ..status })
     }
 
+    /// As [`Self::status`], but with a version only if a gateway registers meanwhile. If the ledger and the bank's store
+    /// have both been put back, the floors in the ledger are as old as they are, and only a running gateway knows better.
+    pub async fn vouched_status(&self) -> Result<Status, ReadError> {
+        let status = self.status().await?;
+        let Some(version) = status.version else { return Ok(status) };
+        let newest = |entries: &[Entry]| entries.iter().map(|entry| entry.revision).max();
+        let (first, began) = (newest(&self.ledger.list(GATEWAYS).await?), clock::now());
+        while first.is_some() && clock::now().since(began) < REGISTRATION_PATIENCE {
+            sleep(LIST_EVERY).await;
+            let entries = self.ledger.list(GATEWAYS).await?;
+            // Another connection may lead to a restored ledger, whose entries are new only to us.
+            if newest(&entries) > first && self.ledger.unbroken_since() <= began {
+                let is_passed = entries.iter().any(|entry| GatewayStatus::of(entry).floor.version > version);
+                return if is_passed { self.status().await } else { Ok(status) };
+            }
+        }
+        let (version, model_digest, version_age_seconds) = (None, None, None);
+        Ok(Status { version, model_digest, version_age_seconds, version_is_unconfirmed: true, ..status })
+    }
+
     async fn quota_breaches(&self) -> Result<Vec<QuotaBreach>, ReadError> {
         let mut found = Vec::new();
         for beat in self.ledger.list(HEARTBEATS).await?.iter().filter_map(Heartbeat::of) {
@@ -147,6 +175,7 @@ impl Operator {
             version_age_seconds: age.map(|age| age.as_secs()),
             version_is_old: age > Some(self.charter.max_version_age()),
             version: active.map(|active| active.version),
+            version_is_unconfirmed: false,
             revision: charter::Revision(0),
             lagging: mem::take(&mut pulse.lagging),
             model_digest: active.map(|active| active.candidate().model_digest()),

@@ -144,17 +144,20 @@ async fn explain_waiting(operator: &Operator) -> Infallible {
 
 async fn status(target: &Reporting) -> anyhow::Result<()> {
     let operator = target.cluster.operator()?;
-    let status = operator.status().await?;
+    let status = operator.vouched_status().await?;
     if operator.lacks_copy() {
         eprintln!(
             "warning: the bank's store did not answer, so nothing shows that the ledger is not an old backup"
         );
     }
-    let served =
-        status.version.map_or("No version is served yet.".into(), |version| match status.revision.0 {
-            0 => format!("Serving version {version}."),
-            revision => format!("Serving version {version} at revision {revision}."),
-        });
+    let none = match status.version_is_unconfirmed {
+        true => "No gateway is registering, so none confirms which version is served. Run `tribunal doctor`.",
+        false => "No version is served yet.",
+    };
+    let served = status.version.map_or(none.into(), |version| match status.revision.0 {
+        0 => format!("Serving version {version}."),
+        revision => format!("Serving version {version} at revision {revision}."),
+    });
     let training = &status.training;
     let run = training.run.map_or_else(String::new, |run| format!("Run {run}: {}.", describe(training)));
     let committed = match training.steps {

@@ -133,6 +133,21 @@ async fn with_every_store_restored_the_gateways_disks_keep_a_version_from_going_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_names_no_version_from_the_banks_backups_before_a_gateway_has_registered() {
+    let mut scene = Scene::with_short_leases().await;
+    let ledger = scene.back_up_the_bank();
+    scene.publish(&["refresh"]).await;
+    assert_eq!(scene.sample(BOTH).await.versions(), [2]);
+    assert_eq!(scene.status().await.version, Some(Version(2)));
+
+    scene.kill("bank-").await;
+    scene.put_the_bank_back(ledger);
+    scene.start("ledger");
+    scene.ready("ledger").await;
+    assert_eq!(scene.status().await.version, None);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_members_remember_a_later_version_than_a_backup_from_a_roll_out_would_end_on() {
     let mut scene = Scene::with_short_leases().await;
     scene.signal("gateway", Signal::STOP);

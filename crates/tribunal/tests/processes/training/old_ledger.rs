@@ -49,8 +49,10 @@ async fn restored_in_mid_run(old: impl AsyncFnOnce(&mut Trial) -> Option<Vec<u8>
         .unwrap();
     trial.revive(&["ledger", "gateway"]).await;
     trial.halts(train, &["restore-ledger"]).await;
-    let status = trial.status().await;
+    let status = trial.operator().status().await.unwrap();
     assert_eq!((status.version, status.training.committed_step.0), (Some(Version(2)), 50));
+    // The bank's copy might be an old one too, and no gateway registers with this ledger to say that it is not.
+    assert_eq!(trial.status().await.version, None);
     for gateway in trial.nodes("gateway") {
         eventually("the gateway refuses the ledger", async || gateway.log().contains("restore-ledger")).await;
     }
