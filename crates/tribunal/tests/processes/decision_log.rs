@@ -3,13 +3,16 @@
 use std::{collections::BTreeMap, fs};
 
 use bytes::Bytes;
+use charter::Version;
 use client::{Answer, Status};
+use cluster::store::Store;
 use cluster::wire::inference::{InputTensor, ModelInferRequest, TensorContents};
+use gateway::auditor::Auditor;
 use lab::campaign::disk::{Damage, StoreOutage};
 use load::Line;
 use prost::Message;
 use rustix::process::Signal;
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
 use crate::support::{Consortium, assert_fails_naming, eventually, small_world, success, text};
 
@@ -212,6 +215,38 @@ async fn a_gateway_that_cannot_write_refuses_by_every_protocol_until_it_can() {
         let rows = lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
         let found: Vec<_> = rows.map(|row| json!([row["customer_id"], row["token"]])).collect();
         assert_eq!(found, vec![json!([customer, "trial"]); 4]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_malformed_request_is_not_logged_and_a_record_with_another_outcome_is_not_explained() {
+    let mut consortium = serving(60_000).await;
+    let (client, customer) = (consortium.client(), consortium.customers()[0]);
+    for (explain, expected) in [(json!("yes"), 400), (json!(false), 200)] {
+        let body = json!({"customer_id": customer, "application_id": "A-1", "explain": explain});
+        assert_eq!(client.post(0, "/v1/score", body.to_string().into()).await.unwrap().0, expected);
+    }
+    consortium.stop(GATEWAY).await;
+    let lines = success(consortium.command(&["decisions", "--application-id", "A-1"]).await);
+    assert_eq!(lines.lines().count(), 1, "{lines}");
+
+    // This is what `explain` does with the record that it finds.
+    let record: Map<String, Value> = serde_json::from_str(&lines).unwrap();
+    let store = Store::open(&consortium.cluster.operator_config().unwrap().store).unwrap();
+    let (charter, heads) = control::models::load(&store, Version(1)).await.unwrap();
+    let auditor = Auditor::new(charter, &heads).unwrap();
+    auditor.recompute_logged(Version(1), &record).unwrap();
+    let other = |field: &str, [one, two]: [&str; 2]| json!(if record[field] == one { two } else { one });
+    for (field, forged) in [
+        ("status", other("status", ["certified", "flagged"])),
+        ("prediction", other("prediction", ["approve", "decline"])),
+        ("action", other("action", ["approve", "refer"])),
+        ("risk", json!(record["risk"].as_f64().unwrap().next_up())),
+        ("risk_bounds", json!([0.0, 1.0])),
+    ] {
+        let mut record = record.clone();
+        record[field] = forged;
+        assert!(auditor.recompute_logged(Version(1), &record).is_err(), "another {field} passed");
     }
 }
 
