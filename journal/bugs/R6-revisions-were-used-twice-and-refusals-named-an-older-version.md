@@ -10,6 +10,8 @@ Below its floor a gateway refuses before it has a version to name, and `status` 
 
 A registration in a restored ledger is as old as the backup, so `status` at first still named the older version until a gateway had registered anew. It now names a version only after it has
 seen a gateway register, with a floor in which the members have had their say. It waits 3 s for that. It cannot tell a restored ledger from one whose gateways are all down, so it names none in either case.
+**What is left.** `status` still named the older version until one gateway had registered anew, which is [R13](R13-status-named-an-older-version.md).
+A revision that a gateway applied in the last moment before its disk was lost, and that was never declared served, may also be given out again.
 
 **What is left.** A revision that a gateway applied in the last moment before its disk was lost, and that was never declared served, may be given out again.
 

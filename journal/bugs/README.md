@@ -18,7 +18,6 @@ These gaps remain behind a fix. Most were only read from the code, and none has 
 | N11, N16 | With `keep_versions = 0`, or if the bank's store loses a version's entries, the slopes can lack an addition, or give it a later revision. |
 | D25 | An alert on an update is cleared and raised again, with no warning, while the member's file has a much riskier row. |
 | V2 | If every store and nearly every gateway's and embedder's disk are lost together, no command can say which version numbers were spent. |
-| V13 | The simulator still drops the writes that showed it, so only tests on real ledgers cover it. |
 | V14 | A draw that was exported before the first version is forgotten if no member that had a trainer up then still has its note. |
 | V28 | A number can be given out again if the coordinators' disks are lost or put back too, and fewer than two members have a trainer up, with its disk, when the run is ordered. |
 | M3 | If the bank's store and every coordinator's disk lose a filed charter, `train` is refused until a coordinator runs under that charter again. |
