@@ -11,8 +11,8 @@ use charter::{
 };
 use cluster::{
     blocking,
-    tables::watched,
     store::StoreError,
+    tables::watched,
     wire::{self, freeze_request},
 };
 use commit::{Ingested, Job, Record, Reply, Run, Stage};

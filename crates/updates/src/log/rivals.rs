@@ -172,8 +172,11 @@ impl Rivals {
             // The other entries stand in their order, but retries may come in any.
             let other = all.iter().filter(|it| !is_retry(it)).max_by_key(|it| it.0);
             let newest = all.iter().filter(is_retry).chain(other).max_by_key(|it| it.1.accepted());
-            let follows = |(_, rank): &&(u64, Rank)| matches!(rank, Rank::InOrder((_, at)) if *at > retried.1);
-            if let Some(&(position, _)) = newest.filter(|it| it.1.accepted() > retried).or(other.filter(follows)) {
+            let follows =
+                |(_, rank): &&(u64, Rank)| matches!(rank, Rank::InOrder((_, at)) if *at > retried.1);
+            if let Some(&(position, _)) =
+                newest.filter(|it| it.1.accepted() > retried).or(other.filter(follows))
+            {
                 undone.entry(position).or_default().insert(key);
             }
         }
