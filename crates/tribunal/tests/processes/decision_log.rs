@@ -220,7 +220,7 @@ async fn a_gateway_that_cannot_write_refuses_by_every_protocol_until_it_can() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_malformed_request_is_not_logged_and_a_record_with_another_outcome_is_not_explained() {
-    let mut consortium = serving(60_000).await;
+    let consortium = serving(60_000).await;
     let (client, customer) = (consortium.client(), consortium.customers()[0]);
     for (explain, expected) in [(json!("yes"), 400), (json!(false), 200)] {
         let body = json!({"customer_id": customer, "application_id": "A-1", "explain": explain});

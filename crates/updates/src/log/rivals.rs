@@ -99,7 +99,7 @@ impl Rivals {
                         forked.push(entry.position);
                         Rank::At(entry.first_accepted())
                     }
-                    (_, None) if is_unforked => Rank::InOrder(entry.first_accepted()),
+                    None if is_unforked => Rank::InOrder(entry.first_accepted()),
                     _ => Rank::At(entry.first_accepted()),
                 };
                 for key in entry.keys() {
