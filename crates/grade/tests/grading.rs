@@ -259,7 +259,7 @@ fn a_column_in_another_unit_is_refused_but_one_that_has_crept_is_not() {
         let line = |(id, it): (usize, &Person)| format!("{id},{},{},1,west\n", it.late, change(it.income));
         member.file("changed.csv", "late,income,height,region", member.people.iter().enumerate().map(line))
     };
-    let error = grader.apply(&with_income(|it| 100.0 * it), Vec::new()).err().expect("it is graded");
+    let error = grader.apply(&with_income(|it| 100.0 * it), Vec::new()).expect_err("it is graded");
     assert!(error.to_string().contains("`income`") && error.to_string().contains("unit"), "{error}");
     grader.apply(&with_income(|it| 1.2 * it + 1.0), Vec::new()).unwrap();
     grader.accepting_change().apply(&with_income(|it| 100.0 * it), Vec::new()).unwrap();
