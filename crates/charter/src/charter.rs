@@ -212,6 +212,11 @@ impl Charter {
         Digest::of(self.to_toml().as_bytes())
     }
 
+    /// The digest of the charter that founded the consortium, which no amendment changes.
+    pub fn consortium(&self) -> Digest {
+        self.amends.last().copied().unwrap_or_else(|| self.digest())
+    }
+
     pub fn everyone(&self) -> MemberSet {
         MemberSet::all(self.members.len())
     }

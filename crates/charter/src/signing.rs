@@ -17,6 +17,11 @@ impl Signature {
     pub fn on_entry(entry: Digest, secret: &Secret) -> Self {
         Self::on(entry_statement(entry), secret)
     }
+
+    /// The bank's, on a declaration of what has been served.
+    pub fn on_declaration(declaration: Digest, secret: &Secret) -> Self {
+        Self::on(declaration_statement(declaration), secret)
+    }
 }
 
 /// The Ed25519 key that checks a member's signatures.
@@ -36,6 +41,10 @@ impl PublicKey {
         self.has_signed(entry_statement(entry), signature)
     }
 
+    pub fn has_signed_declaration(&self, declaration: Digest, signature: &Signature) -> bool {
+        self.has_signed(declaration_statement(declaration), signature)
+    }
+
     pub(crate) fn has_signed(&self, statement: Digest, signature: &Signature) -> bool {
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
         VerifyingKey::from_bytes(&self.0).and_then(|key| key.verify_strict(&statement.0, &signature)).is_ok()
@@ -44,6 +53,10 @@ impl PublicKey {
 
 fn entry_statement(entry: Digest) -> Digest {
     Digest::of_json(&("tribunal entry", entry))
+}
+
+fn declaration_statement(declaration: Digest) -> Digest {
+    Digest::of_json(&("tribunal served", declaration))
 }
 
 fn signing_key(secret: &Secret) -> SigningKey {

@@ -38,8 +38,7 @@ impl FloorFile {
 
 impl<T: Default + Serialize + DeserializeOwned> FloorFile<T> {
     pub(crate) fn at(path: PathBuf, charter: &Charter) -> Self {
-        let consortium = charter.amends.last().copied().unwrap_or_else(|| charter.digest());
-        Self { path, consortium, holds: PhantomData }
+        Self { path, consortium: charter.consortium(), holds: PhantomData }
     }
 
     /// A file that cannot be believed counts as none, since other nodes remember the same.

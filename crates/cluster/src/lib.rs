@@ -25,7 +25,7 @@ pub mod wire;
 use std::error::Error;
 
 pub use floor_file::FloorFile;
-pub use last_run::LastRun;
+pub use last_run::{LastRun, LastVersion};
 pub use node::Node;
 pub use threads::{blocking, give_way, in_background, on_own_thread, vital};
 

@@ -23,6 +23,8 @@ pub mod mirror {
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 /// How many added customers one question about a backlog may name.
 pub const MAX_ASKED_CUSTOMERS: usize = 4096;
+/// Fits the most members, with the longest names.
+const MAX_DECLARATION_BYTES: usize = 640;
 const CHUNK_BYTES: usize = 1 << 20;
 
 pub fn bytes(digest: Digest) -> Bytes {
@@ -96,7 +98,26 @@ impl From<&commit::Floor> for Floor {
     fn from(floor: &commit::Floor) -> Self {
         let positions = floor.positions.clone().into_iter().collect();
         let proof = floor.signed_version().as_ref().map(Into::into);
-        Self { version: floor.version.0, revision: floor.revision.0, positions, proof }
+        let declaration = floor.declaration.as_ref().map(|it| Declaration {
+            version: it.version.0,
+            revision: it.revision.0,
+            positions: it.positions.clone().into_iter().collect(),
+            signature: Bytes::copy_from_slice(&it.signature.0),
+        });
+        Self { version: floor.version.0, revision: floor.revision.0, positions, proof, declaration }
+    }
+}
+
+impl Declaration {
+    /// It may name a member that has since been expelled, so only its size is checked.
+    fn parse(self) -> Option<commit::Declaration> {
+        (prost::Message::encoded_len(&self) <= MAX_DECLARATION_BYTES).then_some(())?;
+        Some(commit::Declaration {
+            version: Version(self.version),
+            revision: charter::Revision(self.revision),
+            signature: signature(&self.signature).ok()?,
+            positions: self.positions.into_iter().collect(),
+        })
     }
 }
 
@@ -107,6 +128,7 @@ impl Floor {
         commit::Floor {
             version: Version(self.version),
             contents: None,
+            declaration: self.declaration.and_then(Declaration::parse),
             proof: signed.map(|it| (it.manifest, it.signature)),
             revision: charter::Revision(self.revision),
             positions: self

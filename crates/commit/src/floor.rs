@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use charter::{Digest, MemberId, MemberSet, Publication, Revision, Signature, SignedVersion, Version};
+use charter::{Charter, Digest, MemberId, Publication, Revision, Secret, Signature, SignedVersion, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Serving, overlay::Head};
@@ -29,11 +29,52 @@ pub struct Floor {
     pub revision: Revision,
     /// How far the log of each of that version's members had come by that revision.
     pub positions: BTreeMap<String, u64>,
+    /// The latest that has been seen. It may be behind the rest, but it is believed from any one member.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub declaration: Option<Declaration>,
+}
+
+/// The leader's word, under the bank's signature, that no gateway will answer from less than this.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Declaration {
+    pub version: Version,
+    pub revision: Revision,
+    pub positions: BTreeMap<String, u64>,
+    pub signature: Signature,
+}
+
+impl Declaration {
+    pub fn sign(head: &Head, active: &Publication, charter: &Charter, secret: &Secret) -> Self {
+        let members = active.manifest.contents.members.iter();
+        let positions = members.map(|it| (it.clone(), head.summary.floor(it))).collect();
+        let (version, revision) = (active.version, head.revision);
+        let unsigned = Self { version, revision, positions, signature: Signature([0; 64]) };
+        Self { signature: Signature::on_declaration(unsigned.digest(charter), secret), ..unsigned }
+    }
+
+    pub fn is_by_the_bank(&self, charter: &Charter) -> bool {
+        let key = &charter.members[charter.bank().index()].public_key;
+        key.has_signed_declaration(self.digest(charter), &self.signature)
+    }
+
+    /// Of two declarations, the later has the higher rank.
+    pub fn rank(&self) -> (Version, Revision) {
+        (self.version, self.revision)
+    }
+
+    fn digest(&self, charter: &Charter) -> Digest {
+        Digest::of_json(&(charter.consortium(), self.version, self.revision, &self.positions))
+    }
 }
 
 impl Floor {
     pub fn position(&self, member: &str) -> u64 {
         self.positions.get(member).copied().unwrap_or(0)
+    }
+
+    /// The rank of the declaration, which is the lowest if there is none.
+    pub fn last_declared(&self) -> (Version, Revision) {
+        self.declaration.as_ref().map(Declaration::rank).unwrap_or_default()
     }
 
     pub fn signed_version(&self) -> Option<SignedVersion> {
@@ -94,6 +135,10 @@ impl Floor {
             self.positions.retain(|member, _| gateways.positions.contains_key(member));
         }
         self.merge(gateways);
+        // One of the same rank may be under the bank's new key.
+        if gateways.declaration.is_some() && gateways.last_declared() >= self.last_declared() {
+            self.declaration.clone_from(&gateways.declaration);
+        }
     }
 
     /// The positions under an earlier version are left out, since they may be those of a member's former log.
@@ -158,22 +203,11 @@ impl Floors {
         if self.has_read { self.own.position(member) } else { 0 }
     }
 
-    pub fn members_heard(&self) -> usize {
-        self.heard.len()
-    }
-
-    /// The members that alone remember more than this floor, while one of `all` has yet to reply and might bear them
-    /// out. They count as missing meanwhile, which a liar could also achieve by staying away.
-    pub fn objectors(&self, all: MemberSet) -> MemberSet {
-        if all.iter().all(|member| self.heard.contains_key(&member)) {
-            return MemberSet::EMPTY;
-        }
-        let own = &self.own;
-        let is_further = |it: &Floor| {
-            it.revision > own.revision || own.positions.iter().any(|(member, &at)| it.position(member) > at)
-        };
-        let objects = |it: &Floor| it.version > own.version || it.version == own.version && is_further(it);
-        all.iter().filter(|member| self.heard.get(member).is_some_and(objects)).collect()
+    /// Whether the leader has yet to be seen to declare this head served under the newest version.
+    pub fn awaits_a_declaration(&self, head: &Head) -> bool {
+        let (version, revision) = self.shared.last_declared();
+        !self.shared.has_reached(head)
+            || head.revision > Revision(0) && (version < self.own.version || revision < head.revision)
     }
 
     /// Takes in a record that the lease has accepted. `bank` is the name of the label holder.
@@ -211,7 +245,23 @@ impl Floors {
         self.shared.raise_to(head);
     }
 
-    /// Takes in a reply to a ping. The caller must bound the names in it, and take out a proof that does not hold.
+    /// Takes in a declaration whose signature has been checked.
+    pub fn on_declared(&mut self, declaration: Declaration) {
+        let Declaration { version, revision, ref positions, .. } = declaration;
+        self.raise(&Floor { version, revision, positions: positions.clone(), ..Floor::default() });
+        if declaration.rank() >= self.shared.last_declared() {
+            self.shared.declaration = Some(declaration);
+        }
+    }
+
+    /// The leader remembers that this version was served.
+    pub fn on_pulse(&mut self, version: Version) {
+        if self.has_read {
+            self.raise(&Floor { version, ..Floor::default() });
+        }
+    }
+
+    /// Takes in a reply to a ping. The caller must bound the names in it, and take out what is not truly signed.
     pub fn on_reply(&mut self, member: MemberId, remembered: Option<&Floor>) {
         let heard = self.heard.entry(member).or_default();
         if let Some(remembered) = remembered {
@@ -220,10 +270,15 @@ impl Floors {
         }
     }
 
-    /// Believes the second highest of each number, so that one liar stops nothing, and any version with a proof.
+    /// Believes the second highest of each number, so that one liar stops nothing, and whatever the bank has signed.
     fn heed_the_members(&mut self) {
         if !self.has_read {
             return;
+        }
+        // These come first, since positions count only while theirs is the newest version known.
+        let declared = self.heard.values_mut().filter_map(|it| it.declaration.take());
+        if let Some(declaration) = declared.max_by_key(Declaration::rank) {
+            self.on_declared(declaration);
         }
         let proven = self.heard.values().filter(|it| it.proof.is_some()).map(|it| it.version);
         let version = proven.fold(second_highest(self.heard.values().map(|it| it.version)), Version::max);
@@ -232,9 +287,12 @@ impl Floors {
         let position = |member: &String| second_highest(recent.clone().map(|it| it.position(member)));
         let members = recent.clone().flat_map(|it| it.positions.keys());
         let positions = members.map(|it| (it.clone(), position(it))).filter(|&(_, at)| at > 0).collect();
-        let agreed = Floor { version, revision, positions, ..Floor::default() };
-        self.own.merge(&agreed);
-        self.shared.merge(&agreed);
+        self.raise(&Floor { version, revision, positions, ..Floor::default() });
+    }
+
+    fn raise(&mut self, served: &Floor) {
+        self.own.merge(served);
+        self.shared.merge(served);
     }
 }
 

@@ -26,6 +26,7 @@ use tokio_util::sync::CancellationToken;
 use super::{
     Hub,
     progress::{Progress, SLOW},
+    rollout,
 };
 
 pub const BEAT: Duration = Duration::from_millis(200);
@@ -250,7 +251,8 @@ impl Leader {
             self.show_commit().await;
             let written = self.written.lock().await;
             let pulse = self.progress.pulse(self.hub.charter(), &written.0, *self.hub.reach.borrow());
-            let pulse = Pulse { lagging: self.hub.overlay.lagging(), ..pulse };
+            let (vouches, remembered) = (rollout::vouches(&self.hub), self.hub.highest_floor.get());
+            let pulse = Pulse { lagging: self.hub.overlay.lagging(), vouches, remembered, ..pulse };
             self.hub.metrics.show(&written.0, &pulse);
             self.hub.metrics.count_pause(&written.0, &pulse, BEAT);
             let seat = [(LEADER, self.seat)];

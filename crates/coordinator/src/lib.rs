@@ -35,13 +35,13 @@ mod trainers;
 use std::{
     convert::Infallible,
     path::PathBuf,
-    sync::{Arc, OnceLock, atomic::AtomicU64},
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use charter::{Charter, Role, Secret};
 use cluster::{
-    LastRun, Node,
+    LastRun, LastVersion, Node,
     cache::Cache,
     config::{self, CoordinatorConfig},
     identity::Peer,
@@ -80,7 +80,8 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         last_run: LastRun::of(&node),
         hearsay: Arc::new(Hearsay::new(node.charter.members.len())),
         founded: OnceLock::new(),
-        highest_floor: AtomicU64::default(),
+        highest_floor: LastVersion::of(&node),
+        vouched_at: parking_lot::Mutex::default(),
         bank_alone: BankAlone::default(),
         overlay: Overlay::new(&node, cache.store())?,
         cache,
@@ -97,6 +98,8 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         never = file_charter(&hub) => match never {},
         never = follow_runs(&hub) => match never {},
         never = hub.last_run.keep() => match never {},
+        never = hub.highest_floor.keep() => match never {},
+        never = rollout::follow_floors(&hub) => match never {},
         never = overlay::follow(&hub) => match never {},
         never = reach::keep(&hub) => match never {},
         never = rollout::witness_founding(&hub) => match never {},
@@ -144,7 +147,9 @@ struct Hub {
     /// A moment at which no version had ever been served, if this process was there to see it.
     founded: OnceLock<Moment>,
     /// The highest version that a gateway has registered as its floor.
-    highest_floor: AtomicU64,
+    highest_floor: LastVersion,
+    /// When the latest look at the ledger began, if a running node had vouched for it.
+    vouched_at: parking_lot::Mutex<Option<Moment>>,
     bank_alone: BankAlone,
     overlay: Overlay,
 }

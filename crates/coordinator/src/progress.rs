@@ -177,7 +177,7 @@ impl Progress {
             pause: state.held().or_else(|| state.unheard(self.bank).filter(|_| needs_trainers)),
             reach,
             refusal: state.refusal.clone(),
-            lagging: Default::default(),
+            ..Pulse::default()
         }
     }
 }

@@ -1,24 +1,24 @@
 //! Drives the roll-out state machine against the ledger, and declares updates served once the gateways have them.
 
-use std::{
-    convert::Infallible,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use charter::{Charter, MemberSet, Version};
 use cluster::{
     ledger::{Entry, LedgerError, Revision},
     wire,
 };
 use commit::{
-    Floor, Moment, Outcome, Phase, Record, Stage,
+    Declaration, Floor, Moment, Outcome, Phase, Record, Stage,
     overlay::{Head, Origin},
     rollout::{Decision, Delay, Rollout, Sighting},
 };
 use control::{
     clock,
-    ledger::keys::{self, GATEWAYS, GatewayStatus, ReadError, SERVED, lacking_everywhere},
+    ledger::{
+        keys::{self, GATEWAYS, GatewayStatus, ReadError, SERVED, Served, lacking_everywhere},
+        vouching::Watch,
+    },
 };
 use tokio::{
     sync::{Mutex, MutexGuard},
@@ -32,6 +32,8 @@ const DECIDE_EVERY: Duration = Duration::from_millis(25);
 const DECLARE_EVERY: Duration = Duration::from_millis(40);
 /// A roll-out that waits longer, for anything but loading, is reported as paused.
 const USUAL: Duration = Duration::from_secs(3);
+/// A leader that wakes may write once before it finds its connection broken. This is too short for another to have led.
+const VOUCHES_FOR: Duration = Duration::from_secs(2);
 
 type Listing = Vec<(String, GatewayStatus)>;
 
@@ -76,12 +78,18 @@ impl Gateways {
     /// Returns whether there was a head to declare.
     async fn declare(&self, leader: &Leader, awaited: &mut Option<Awaited>) -> Result<bool, ReadError> {
         let (ledger, began) = (&leader.hub.ledger, clock::now());
-        let (served, revision) = keys::served(ledger).await?;
+        let (Served { head: served, declaration }, revision) = keys::served(ledger).await?;
         let Awaited { head, read_at, mut answered } = match awaited.take() {
             Some(awaited) => awaited,
             None => Awaited { head: keys::overlay(ledger).await?.0, read_at: began, answered: None },
         };
         if head.revision <= served.revision {
+            // A declaration holds for one version, and under one key.
+            let (version, charter) = (leader.record().serving.version(), leader.hub.charter());
+            let is_old = |it: Declaration| Some(it.version) < version || !it.is_by_the_bank(charter);
+            if head == served && declaration.is_some_and(is_old) {
+                leader.put(SERVED, declared(leader, served), revision).await?;
+            }
             return Ok(false);
         }
         if answered.is_none() {
@@ -106,7 +114,7 @@ impl Gateways {
         // A gateway that returns must find this head in the ledger, and a restored one may lack it.
         if ledger.unbroken_since() <= read_at {
             match is_served {
-                true => _ = leader.put(SERVED, wire::json(&head), revision).await?,
+                true => _ = leader.put(SERVED, declared(leader, head), revision).await?,
                 false => *awaited = Some(Awaited { head, read_at, answered }),
             }
         }
@@ -191,15 +199,36 @@ impl Gateways {
         let gateways =
             Vec::from_iter(entries.iter().map(|entry| (entry.key.clone(), GatewayStatus::of(entry))));
         for (_, gateway) in &gateways {
-            leader.hub.highest_floor.fetch_max(gateway.floor.version.0, Relaxed);
+            leader.hub.highest_floor.raise_to(gateway.floor.version);
         }
         Ok((rollout, gateways))
     }
 }
 
-/// The highest version that any gateway has been seen to remember.
-pub fn highest_floor(hub: &Hub) -> Version {
-    Version(hub.highest_floor.load(Relaxed))
+fn declared(leader: &Leader, head: Head) -> Bytes {
+    let sign = |active| Declaration::sign(&head, active, leader.hub.charter(), &leader.hub.secret);
+    let record = leader.record();
+    let declaration = record.serving.active.as_ref().map(sign);
+    wire::json(&Served { head, declaration })
+}
+
+/// A standby follows the floors too, so that it can speak for gateways that are down by the time it leads.
+pub async fn follow_floors(hub: &Hub) -> Infallible {
+    let mut watch = Watch::new(hub.ledger.clone());
+    loop {
+        let began = clock::now();
+        if let Ok(floor) = watch.look().await {
+            hub.highest_floor.raise_to(floor);
+            *hub.vouched_at.lock() = watch.is_vouched_for().then_some(began);
+        }
+        sleep(WATCH_EVERY / 2).await;
+    }
+}
+
+/// Whether this coordinator would know if the ledger had forgotten a version. See [`control::ledger::vouching`].
+pub fn vouches(hub: &Hub) -> bool {
+    let holds = |at| hub.ledger.unbroken_since() <= at && clock::now().since(at) < VOUCHES_FOR;
+    hub.vouched_at.lock().is_some_and(holds)
 }
 
 fn below_the_floor(version: Version, served: Version) -> Outcome {

@@ -32,7 +32,7 @@ use super::{
     labels::{self, Pinned},
     leader::{BEAT, Leader},
     opening::Reading,
-    overlay, reach, rollout, steps,
+    overlay, reach, steps,
     trainers::{TrainerQueues, Trainers},
 };
 
@@ -410,7 +410,7 @@ impl Attempt<'_> {
         let version = match self.pinned(|run| run.version) {
             Some(version) => version,
             None => {
-                let floor = rollout::highest_floor(&self.leader.hub);
+                let floor = self.leader.hub.highest_floor.get();
                 let number = move |record: &mut Record| {
                     record.skip_past(floor);
                     record.number();

@@ -24,8 +24,8 @@ pub struct Scorer {
     partly: Vec<Partly>,
     /// Whether every missing member was present within the charter's grace.
     recently_present: bool,
-    /// No answer may name the version. A member remembers more than it has, or anyone's erasure may be overdue, or none
-    /// of the bank's embedders, which keep the second copy of each decision, has answered a ping in time.
+    /// No answer may name the version. Anyone's erasure may be overdue, or none of the bank's embedders, which
+    /// keep the second copy of each decision, has answered a ping in time.
     is_withheld: bool,
 }
 
@@ -34,39 +34,25 @@ impl Scorer {
     pub async fn pin(versions: &Versions) -> Result<Self, Refusal> {
         // The replies to pings may raise the floor, so it is checked again after the roll call. A request that a switch
         // has overtaken meanwhile starts afresh.
-        for pin in 0..PINS {
+        for _ in 0..PINS {
             let Served { presence, .. } = versions.pin().await?;
             let absence = presence.roll_call(versions.patience).await?;
-            // A member that has never replied is missing, so nobody objects while all are present.
-            let objectors =
-                if absence.missing.is_empty() { MemberSet::EMPTY } else { versions.objectors(&presence) };
-            // An honest member may tell of a switch a moment before the ledger does.
-            if pin == 0 && !objectors.is_empty() {
-                continue;
-            }
             let partly = presence.partly(&absence);
             if let Some((snapshot, behind)) = versions.confirm(&presence) {
-                return Ok(Self::new(snapshot, absence, partly, behind, objectors));
+                return Ok(Self::new(snapshot, absence, partly, behind));
             }
         }
         Err(Refusal::CatchingUp)
     }
 
     /// A member that is `behind`, whose acknowledged updates the snapshot lacks, is missing too, and has no grace.
-    fn new(
-        snapshot: Arc<Snapshot>,
-        absence: Absence,
-        partly: Vec<Partly>,
-        behind: MemberSet,
-        objectors: MemberSet,
-    ) -> Self {
+    fn new(snapshot: Arc<Snapshot>, absence: Absence, partly: Vec<Partly>, behind: MemberSet) -> Self {
         let (charter, bank) = (&snapshot.bundle.charter, snapshot.bundle.charter.bank());
         let unlisted = partly.iter().filter(|it| !it.holds_for(&snapshot)).map(|it| it.member);
         let behind: MemberSet = unlisted.chain(behind.iter()).collect();
-        let missing = MemberSet::from_bits(absence.missing.bits() | behind.bits() | objectors.bits());
+        let missing = MemberSet::from_bits(absence.missing.bits() | behind.bits());
         let recently_present = behind.is_empty() && absence.longest < charter.policy.absence_grace();
-        let is_withheld = [absence.unheard, absence.overdue, behind].iter().any(|it| it.contains(bank))
-            || !objectors.is_empty();
+        let is_withheld = [absence.unheard, absence.overdue, behind].iter().any(|it| it.contains(bank));
         Self { snapshot, missing, partly, recently_present, is_withheld }
     }
 

@@ -34,7 +34,7 @@ pub enum Lie {
     Bereft,
     /// It has overdue updates, which erase every customer with an even row, and rows that do not exist.
     Erasing,
-    /// It remembers a later version and revision than have been served, and has forged the proof.
+    /// It remembers a later version and revision than have been served, and has forged the bank's signatures on both.
     Remembering,
     Garbled,
     /// The true reply, padded to the most that the protocol carries.
@@ -101,7 +101,11 @@ impl Embedder for Service {
             Some(Lie::Remembering) => {
                 let (manifest, signature) = (vec![1; 32].into(), vec![1; 64].into());
                 let proof = Some(wire::SignedVersion { version: 99, manifest, signature });
-                reply.served = Some(wire::Floor { version: 99, revision: 99, proof, ..Default::default() });
+                let signature = vec![1; 64].into();
+                let declaration =
+                    Some(wire::Declaration { version: 1, revision: 99, signature, ..<_>::default() });
+                reply.served =
+                    Some(wire::Floor { version: 99, revision: 99, proof, declaration, ..<_>::default() });
             }
             Some(Lie::Garbled) => reply.head_json.truncate(9),
             Some(Lie::Bloated) => reply.stands_by.resize(wire::MAX_MESSAGE_BYTES - 1024, true),

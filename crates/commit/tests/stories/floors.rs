@@ -1,6 +1,9 @@
-use charter::{Contents, Manifest, MemberId, MemberSet, Publication, Revision, RunId, Signature, Version};
+use charter::{
+    Charter, Contents, Manifest, Member, MemberId, PublicKey, Publication, Revision, RunId, Secret,
+    Signature, Version,
+};
 use commit::{
-    Floor, Floors, Record, Serving,
+    Declaration, Floor, Floors, Record, Serving,
     overlay::{Head, Summary},
 };
 
@@ -70,17 +73,28 @@ fn a_number_that_only_the_members_remember_goes_to_no_roll_out() {
 }
 
 #[test]
-fn a_member_that_alone_remembers_more_objects_until_every_other_has_replied() {
-    let all = MemberSet::all(3);
-    for (version, remembered) in [(2, head(0, 0)), (1, head(4, 1)), (1, head(3, 2))] {
-        let mut floors = having_served(1, &head(3, 1));
-        floors.on_reply(MemberId(0), Some(having_served(1, &head(2, 1)).shared()));
-        assert_eq!(floors.objectors(all), MemberSet::EMPTY);
-        floors.on_reply(MemberId(1), Some(having_served(version, &remembered).shared()));
-        assert_eq!(floors.objectors(all), MemberSet::only(MemberId(1)));
-        floors.on_reply(MemberId(2), None);
-        assert_eq!(floors.objectors(all), MemberSet::EMPTY);
-    }
+fn one_member_raises_the_positions_in_a_floor_if_it_has_the_banks_declaration() {
+    let secret = |name| Secret::of_trial(1, name);
+    let card = |name| Member {
+        name: String::from(name),
+        public_key: PublicKey::of(&secret(name)),
+        authority: name.into(),
+    };
+    let founded = |seed| Charter::new(["bank", "payroll", "telecom"].map(card).into(), "bank", seed);
+    let sign = |by| Declaration::sign(&head(9, 4), &publication(1, BOTH), &founded(1), &secret(by));
+    let (declaration, mut before) = (sign("bank"), having_served(1, &head(0, 0)));
+    let further = Declaration { positions: [("payroll".into(), 5)].into(), ..declaration.clone() };
+    let believed = [&declaration, &further, &sign("payroll")].map(|it| it.is_by_the_bank(&founded(1)));
+    assert_eq!((believed, declaration.is_by_the_bank(&founded(2))), ([true, false, false], false));
+
+    before.on_declared(declaration);
+    let position_under = |version| {
+        let mut floors = having_served(version, &head(3, 1));
+        floors.on_reply(MemberId(1), Some(before.shared()));
+        assert_eq!(floors.own().revision, Revision(9));
+        floors.position("payroll")
+    };
+    assert_eq!([1, 3].map(position_under), [4, 1], "under a later version, it may have a new log");
 }
 
 #[test]

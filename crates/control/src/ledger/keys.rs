@@ -7,7 +7,7 @@ use cluster::{
     ledger::{Entry, Ledger, LedgerError, Revision},
     release::{Incompatible, Release},
 };
-use commit::{Floor, rollout::Registration};
+use commit::{Declaration, Floor, rollout::Registration};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The name of the coordinator that leads. Its revision fences every write that the leader makes.
@@ -20,7 +20,7 @@ pub const RECORD: &str = "record";
 pub const COPIED: &str = "copied";
 /// The [`commit::overlay::Head`] that gateways should serve.
 pub const OVERLAY: &str = "overlay";
-/// The newest [`commit::overlay::Head`] that no gateway will answer without.
+/// What has been declared [`Served`].
 pub const SERVED: &str = "served";
 /// It is there while a node has found entries of updates to be lost, and the leader has yet to look into that.
 pub const LOST_ENTRIES: &str = "lost-entries";
@@ -37,7 +37,7 @@ pub const HEARTBEATS: &str = "heartbeats/";
 /// Followed by the name of a stream of the decision log: the name of the gateway that writes it.
 pub const LOG_STREAMS: &str = "log-streams/";
 
-/// The leader's sign of life, with what it is waiting for. No promise rests on its contents.
+/// The leader's sign of life, with what it is waiting for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Pulse {
     pub at_unix_ms: u64,
@@ -56,6 +56,12 @@ pub struct Pulse {
     pub refusal: Option<String>,
     /// The members whose updates are not being taken as they come, each with the reason.
     pub lagging: BTreeMap<String, String>,
+    /// The highest version that it has found in any gateway's floor.
+    #[serde(default)]
+    pub remembered: Version,
+    /// It would know of a later one. See [`super::vouching`].
+    #[serde(default)]
+    pub vouches: bool,
 }
 
 impl Pulse {
@@ -99,7 +105,7 @@ pub struct GatewayStatus {
     pub charter: Digest,
     /// It is loading a version, and has met no trouble.
     pub loading: bool,
-    /// The members have had their say in `floor`.
+    /// The members have had their say in `floor`, since the gateway started or was last away.
     #[serde(default)]
     pub has_heard: bool,
 }
@@ -109,6 +115,15 @@ impl GatewayStatus {
     pub fn of(entry: &Entry) -> Self {
         serde_json::from_slice(&entry.value).unwrap_or_default()
     }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Served {
+    /// The newest that no gateway will answer without.
+    pub head: commit::overlay::Head,
+    /// The same, in the form in which members keep it.
+    pub declaration: Option<Declaration>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -156,8 +171,8 @@ pub async fn overlay(ledger: &Ledger) -> Result<(commit::overlay::Head, Revision
     read(ledger, OVERLAY).await.map(|(head, revision)| (head.unwrap_or_default(), revision))
 }
 
-pub async fn served(ledger: &Ledger) -> Result<(commit::overlay::Head, Revision), ReadError> {
-    read(ledger, SERVED).await.map(|(head, revision)| (head.unwrap_or_default(), revision))
+pub async fn served(ledger: &Ledger) -> Result<(Served, Revision), ReadError> {
+    read(ledger, SERVED).await.map(|(served, revision)| (served.unwrap_or_default(), revision))
 }
 
 /// The floors that the gateways have registered.

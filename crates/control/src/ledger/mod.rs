@@ -5,3 +5,4 @@ pub mod heartbeat;
 pub mod keys;
 pub mod mirror;
 pub mod streams;
+pub mod vouching;

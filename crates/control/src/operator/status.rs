@@ -3,11 +3,8 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use charter::{Digest, LabelPrivacy, MemberId, MemberSet, Night, RunId, Step, Version};
-use cluster::{
-    ledger::{Entry, Revision},
-    quota::Breach,
-};
-use commit::{Job, Order, Outcome, Record, Rejection, Run, Serving, Stage, overlay::Origin};
+use cluster::{ledger::Revision, quota::Breach};
+use commit::{Floor, Job, Order, Outcome, Record, Rejection, Run, Serving, Stage, overlay::Origin};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -16,8 +13,9 @@ use crate::{
     clock,
     ledger::{
         heartbeat::Heartbeat,
-        keys::{self, COPIED, GATEWAYS, GatewayStatus, HEARTBEATS, ORDER, PULSE, Pause, Pulse, ReadError},
+        keys::{self, COPIED, HEARTBEATS, ORDER, PULSE, Pause, Pulse, ReadError},
         mirror,
+        vouching::Watch,
     },
 };
 
@@ -25,13 +23,16 @@ use crate::{
 const SUSPECT_PULSE: Duration = Duration::from_millis(700);
 const RESUMING: &str = "resuming after a fault, once every member has loaded and checked its table";
 const WATCH_EVERY: Duration = Duration::from_millis(100);
-/// Gateways register four times a second. This is how long one has to do so, and how often that is looked for.
-const GATEWAY_PATIENCE: Duration = Duration::from_secs(3);
-const GATEWAY_POLL: Duration = Duration::from_millis(20);
+/// Gateways and the leader write several times a second. This is how long they have to vouch for the ledger.
+const VOUCHING_PATIENCE: Duration = Duration::from_secs(3);
+const VOUCHING_POLL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     pub version: Option<Version>,
+    /// The ledger names a version, which is left out because no running node has vouched that it is the newest.
+    #[serde(default)]
+    pub version_is_unconfirmed: bool,
     /// The newest that gateways have been told to serve.
     pub revision: charter::Revision,
     /// The members whose updates are not being served as they come, each with the reason.
@@ -110,37 +111,27 @@ impl Operator {
         Ok(Status { quota_breaches, revision: head.revision, ..status })
     }
 
-    /// The status, with no version unless a gateway is seen to register. The ledger and the bank's store may both be old
-    /// backups, and only a gateway that is running can tell them so. Also returns whether a version was left out.
-    pub async fn confirmed_status(&self) -> Result<(Status, bool), ReadError> {
-        let is_confirmed = self.sees_a_gateway_register().await?;
-        let status = self.status().await?;
-        if is_confirmed || status.version.is_none() {
-            return Ok((status, false));
-        }
-        let (version, revision, model_digest, version_age_seconds) = Default::default();
-        Ok((Status { version, revision, model_digest, version_age_seconds, ..status }, true))
-    }
-
-    async fn sees_a_gateway_register(&self) -> Result<bool, ReadError> {
-        let (before, began) = (self.ledger.list(GATEWAYS).await?, Instant::now());
-        let is_new =
-            |entry: &Entry| before.iter().all(|it| (&it.key, it.revision) != (&entry.key, entry.revision));
-        let mut is_late = before.is_empty();
-        while !is_late {
-            sleep(GATEWAY_POLL).await;
-            is_late = began.elapsed() > GATEWAY_PATIENCE;
-            if self
-                .ledger
-                .list(GATEWAYS)
-                .await?
-                .iter()
-                .any(|it| is_new(it) && GatewayStatus::of(it).has_heard)
-            {
-                return Ok(true);
+    /// The status, with no version unless a running node [vouches](crate::ledger::vouching) for the ledger.
+    pub async fn confirmed_status(&self) -> Result<Status, ReadError> {
+        let mut watch = Watch::new(self.ledger.clone());
+        let (is_published, began) = (self.newest_record().await?.0.serving.active.is_some(), Instant::now());
+        let mut has_waited = !is_published;
+        loop {
+            watch.look().await?;
+            if has_waited || watch.is_vouched_for() {
+                let status = self.status().await?;
+                if status.version.is_none() || watch.is_vouched_for() {
+                    return Ok(status);
+                }
+                if began.elapsed() > VOUCHING_PATIENCE {
+                    let (version, revision, model_digest, version_age_seconds) = Default::default();
+                    let status = Status { version_is_unconfirmed: true, ..status };
+                    return Ok(Status { version, revision, model_digest, version_age_seconds, ..status });
+                }
             }
+            has_waited = began.elapsed() > VOUCHING_PATIENCE;
+            sleep(VOUCHING_POLL).await;
         }
-        Ok(false)
     }
 
     async fn quota_breaches(&self) -> Result<Vec<QuotaBreach>, ReadError> {
@@ -162,7 +153,8 @@ impl Operator {
         let (pulse, beat) = keys::read::<Pulse>(&self.ledger, PULSE).await?;
         let mut pulse = pulse.unwrap_or_default();
         // The floors come first, or a switch between the two reads would make the record look old.
-        let floors = keys::floors(&self.ledger).await?;
+        let mut floors = keys::floors(&self.ledger).await?;
+        floors.push(Floor { version: pulse.remembered, ..Floor::default() });
         let (record, stale) = self.newest_record().await?;
         let copied = match record.active_run().filter(|run| !run.commits.is_empty()) {
             Some(run) if stale => Some((run.id, run.committed_step())),
@@ -196,6 +188,7 @@ impl Operator {
             version_age_seconds: age.map(|age| age.as_secs()),
             version_is_old: age > Some(self.charter.max_version_age()),
             version: active.map(|active| active.version),
+            version_is_unconfirmed: false,
             revision: charter::Revision(0),
             lagging: mem::take(&mut pulse.lagging),
             model_digest: active.map(|active| active.candidate().model_digest()),

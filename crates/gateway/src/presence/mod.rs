@@ -133,12 +133,6 @@ impl Presence {
         (0..).map(MemberId).zip(absence.backlogs).filter_map(partly).collect()
     }
 
-    /// See [`Floors::objectors`]. They are given by place in the version.
-    pub fn objectors(&self, floors: &Floors) -> MemberSet {
-        let objectors = floors.objectors(self.needed);
-        places_where(&self.places, |it| it.is_some_and(|it| objectors.contains(it)))
-    }
-
     fn place_of(&self, own: MemberId) -> Option<MemberId> {
         places_where(&self.places, |it| it == Some(own)).iter().next()
     }
@@ -195,13 +189,19 @@ struct Pool {
     /// The task that pings each address.
     pinging: Mutex<BTreeMap<String, AbortOnDropHandle<()>>>,
     allowance: Allowance,
+    /// When the latest ping that any of them has answered was sent.
+    answered: Mutex<Option<Moment>>,
 }
 
 impl Members {
     pub fn new(node: Arc<Node>, metrics: Arc<Metrics>) -> Self {
         let timers = Timers::new(&node.charter.serving);
         let floor_file = FloorFile::new(&node.data_dir, &node.charter);
-        let pool = |_| Pool { pinging: Mutex::default(), allowance: Allowance::new(timers) };
+        let pool = |_| Pool {
+            pinging: Mutex::default(),
+            allowance: Allowance::new(timers),
+            answered: Mutex::default(),
+        };
         Self {
             machine: watch::Sender::new(presence::Presence::new(node.charter.members.len(), timers)),
             versions: Mutex::default(),
@@ -349,11 +349,10 @@ impl Members {
         let announced = self.announced.borrow().get(name).copied().unwrap_or(0);
         let mut ping = {
             let floors = self.floors.borrow();
-            let is_contested = versions.values().next().is_some_and(|it| !it.objectors(&floors).is_empty());
-            let is_nameless = is_unseated
-                || is_contested
-                || self.has_lapsed.load(Relaxed)
-                || !self.has_heard_enough(&floors);
+            // Until it is told a version, an embedder takes no submission, which might otherwise be given a position
+            // that only the other members know to be spent.
+            let is_nameless =
+                is_unseated || self.has_lapsed.load(Relaxed) || !self.has_heard_since(Moment::default());
             wire::PresenceRequest {
                 gateway: if is_nameless { String::new() } else { self.node.name.clone() },
                 floor: announced.max(floors.position(name)).max(self.logs[member.index()].head.load(SeqCst)),
@@ -377,33 +376,46 @@ impl Members {
         (ping, asked)
     }
 
-    /// Whether the members have had their say on what was served. Until it is told a version, an embedder takes no
-    /// submission, which might otherwise be given a position that only the other members know to be spent.
-    pub fn has_heard_enough(&self, floors: &Floors) -> bool {
-        floors.members_heard() + 1 >= self.pools.len()
-            || self.first_reply.get().is_some_and(|&at| clock::now().since(at) > limits::FLOORS_PATIENCE)
+    /// Whether the members have had their say on what was served, in replies to pings that were sent after this moment.
+    pub fn has_heard_since(&self, since: Moment) -> bool {
+        let heard = self.pools.iter().filter(|pool| *pool.answered.lock() >= Some(since)).count();
+        let has_waited = |&first: &Moment| clock::now().since(first.max(since)) > limits::FLOORS_PATIENCE;
+        heard + 1 >= self.pools.len() || heard > 0 && self.first_reply.get().is_some_and(has_waited)
     }
 
     /// Takes in what a reply says has been acknowledged or served. Call this before [`Self::hear`], so that a reply
     /// never makes its member present before that is known.
-    fn hear_of_the_past(&self, member: MemberId, reply: &mut wire::PresenceReply) {
+    fn hear_of_the_past(&self, member: MemberId, sent: Moment, reply: &mut wire::PresenceReply) {
         let log = &self.logs[member.index()];
         let announced = self.announced.borrow().get(self.node.charter.name(member)).copied().unwrap_or(0);
         let head = reply.head.min(announced.saturating_add(limits::LONGEST_BACKLOG));
         log.head.fetch_max(head, SeqCst);
         log.lost_through.fetch_max(reply.lost_through.min(head), SeqCst);
-        let (charter, known) = (&self.node.charter, self.floors.borrow().own().version);
-        let remembered = reply.served.take().map(|floor| {
-            let (floor, key) = (floor.parse(charter), &charter.members[charter.bank().index()].public_key);
-            let is_proven = floor.signed_version().is_some_and(|it| it.version > known && it.is_by(key));
-            if is_proven { floor } else { Floor { proof: None, ..floor } }
-        });
+        let remembered = reply.served.take().map(|floor| self.checked(floor.parse(&self.node.charter)));
         self.floors.send_if_modified(|floors| {
             let before = remembered.as_ref().map(|_| floors.own().clone());
             floors.on_reply(member, remembered.as_ref());
             before.is_some_and(|before| before != *floors.own())
         });
         self.first_reply.get_or_init(clock::now);
+        let mut answered = self.pools[member.index()].answered.lock();
+        *answered = answered.max(Some(sent));
+    }
+
+    /// Takes out whatever the bank has not signed. Signatures on what the gateway knows already are not worth checking.
+    fn checked(&self, floor: Floor) -> Floor {
+        let (version, declared) = {
+            let floors = self.floors.borrow();
+            (floors.own().version, floors.shared().last_declared())
+        };
+        let charter = &self.node.charter;
+        let key = &charter.members[charter.bank().index()].public_key;
+        let is_proven = floor.signed_version().is_some_and(|it| it.version > version && it.is_by(key));
+        Floor {
+            proof: floor.proof.filter(|_| is_proven),
+            declaration: floor.declaration.filter(|it| it.rank() > declared && it.is_by_the_bank(charter)),
+            ..floor
+        }
     }
 
     fn hear(&self, member: MemberId, address: &str, reply: &Reply) {

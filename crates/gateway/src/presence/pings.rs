@@ -130,7 +130,7 @@ async fn ping(
     let listed = request.listed;
     let mut reply = connection.ping(request).await.ok()?.into_inner();
     let head = wire::document(&reply.head_json).ok()?;
-    members.hear_of_the_past(member, &mut reply);
+    members.hear_of_the_past(member, sent, &mut reply);
     let Timers { staleness, recovery, .. } = members.timers;
     let waits = Vec::from_iter(reply.waited_ms.iter().map(|&ms| Duration::from_millis(ms)));
     let overdue =

@@ -162,9 +162,14 @@ impl Versions {
             let began = clock::now();
             if let Ok(head) = self.read_head().await {
                 seen.push_back((began, head.revision));
-                let is_pending = !self.members.floors().borrow().shared().has_reached(&head);
-                if is_pending && let Ok((served, _)) = keys::served(&self.ledger).await {
-                    self.members.raise_floors(|floors| floors.on_served(&served));
+                if self.members.floors().borrow().awaits_a_declaration(&head)
+                    && let Ok((keys::Served { head, declaration }, _)) = keys::served(&self.ledger).await
+                {
+                    let declaration = declaration.filter(|it| it.is_by_the_bank(&self.node.charter));
+                    self.members.raise_floors(|floors| {
+                        floors.on_served(&head);
+                        declaration.into_iter().for_each(|it| floors.on_declared(it));
+                    });
                 }
             }
             while let Some((_, revision)) = seen.pop_front_if(|(at, _)| clock::now().since(*at) >= staleness)
@@ -182,7 +187,7 @@ impl Versions {
         let announced = self.announced.borrow().clone();
         self.known.send_if_modified(|known| {
             self.members.has_lapsed.store(known.has_lapsed(clock::now()), Relaxed);
-            known.has_heard = self.members.has_heard_enough(&known.floors.borrow());
+            known.has_heard = self.members.has_heard_since(known.returned);
             let snapshot = known.active().map(|served| &served.snapshot);
             snapshot.inspect(|snapshot| self.metrics.note_freshness(snapshot, announced.revision));
             // It may also have applied the head already, as part of a version that was not yet active.

@@ -92,7 +92,9 @@ struct Known {
     remembered: Result<Version, Version>,
     /// The newest revision announced longer ago than the staleness limit. It may hold an erasure, so answers need it.
     overdue: Revision,
-    /// The members have had their say in the floors.
+    /// When the gateway started, or last came back from having been away.
+    returned: Moment,
+    /// The members have had their say in the floors since then.
     has_heard: bool,
 }
 
@@ -115,6 +117,7 @@ impl Known {
             floors,
             remembered,
             overdue: Revision(0),
+            returned: clock::now(),
             has_heard: false,
         })
     }
@@ -195,7 +198,7 @@ impl Known {
             lacking: newest.map(|newest| newest.presence.awaited(clock::now())).unwrap_or_default(),
             charter: self.charter,
             loading: !self.loading.is_empty(),
-            has_heard: self.has_heard,
+            has_heard: self.has_heard && !self.has_been_away(clock::now()),
         }
     }
 }
@@ -251,11 +254,6 @@ impl Versions {
         Some((served.snapshot.clone(), known.behind(served)?))
     }
 
-    /// The members whose memory says that this version must not be answered from, until another has been heard.
-    pub fn objectors(&self, pinned: &Presence) -> MemberSet {
-        pinned.objectors(&self.known.borrow().floors.borrow())
-    }
-
     async fn pin_under_lease(&self) -> Result<Served, Refusal> {
         let arrived = clock::now();
         let patience = match &*self.known.borrow() {
@@ -283,6 +281,7 @@ impl Versions {
             self.keep_writing(),
             self.keep_reading_heads(),
             self.keep_remembering(),
+            self.keep_heeding_the_leader(),
             self.members.watch_for_pauses()
         )
         .0
@@ -330,6 +329,16 @@ impl Versions {
                 sleep(limits::FLOOR_RETRY).await;
                 floors.mark_changed();
             }
+        }
+    }
+
+    /// The coordinators' disks may be the only ones left that remember a version.
+    async fn keep_heeding_the_leader(&self) -> Infallible {
+        loop {
+            if let Ok((Some(pulse), _)) = keys::read::<keys::Pulse>(&self.ledger, keys::PULSE).await {
+                self.members.raise_floors(|floors| floors.on_pulse(pulse.remembered));
+            }
+            sleep(RENEWAL).await;
         }
     }
 
@@ -405,6 +414,9 @@ impl Versions {
                 floors.on_record(&record.serving, &self.node.charter.label_holder);
                 floors.pledge(&head);
             });
+            if let Some(returned) = returned {
+                (known.returned, known.has_heard) = (returned, false);
+            }
             (known.lease, known.attendance, known.read) = (lease, attendance, Some(read.began));
             known.is_below_floor = floor.is_above(&record.serving);
             known.loaded.retain(|version, _| loading.contains_key(version));

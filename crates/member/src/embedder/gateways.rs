@@ -4,12 +4,26 @@
 use std::{convert::Infallible, time::Duration};
 
 use charter::{Revision, SignedVersion, Version};
-use cluster::FloorFile;
+use cluster::{
+    FloorFile,
+    store::{Store, StoreError},
+    wire,
+};
 use commit::Floor;
 use tokio::{sync::watch, time::sleep};
 
 /// However often the floor rises, the bank can make this node's disk take no more writes than this allows.
 const FLOOR_WRITE_SPACING: Duration = Duration::from_millis(200);
+/// The same for the member's store, and how long a write that it has refused is put off.
+const STORE_WRITE_SPACING: Duration = Duration::from_secs(1);
+/// A series of floors in the member's store, numbered by version. It outlasts the loss of every disk.
+const SERVED: &str = "served";
+
+/// The floor with which this member's embedders first heard of the newest version.
+pub async fn stored_floor(store: &Store) -> Result<Floor, StoreError> {
+    let json = store.series(SERVED).newest().await?;
+    Ok(json.and_then(|json| wire::document(&json).ok()).unwrap_or_default())
+}
 
 #[derive(Default)]
 pub struct Gateways {
@@ -64,6 +78,30 @@ impl Gateways {
                 }
                 failing = written.is_err();
                 sleep(FLOOR_WRITE_SPACING).await;
+            }
+        }
+    }
+
+    /// Writes the floor to the member's store whenever it has a later version than `stored`, with its proof.
+    pub fn keep_version(
+        &self,
+        store: &Store,
+        mut stored: Version,
+    ) -> impl Future<Output = Infallible> + use<> {
+        let (mut floor, series) = (self.floor.subscribe(), store.series(SERVED));
+        async move {
+            loop {
+                let is_news = |it: &Floor| it.version > stored && it.proof.is_some();
+                let newest = floor.wait_for(is_news).await.map(|it| it.clone()).unwrap_or_default();
+                let write = async {
+                    series.save(newest.version.0, wire::json(&newest)).await?;
+                    series.delete_below(newest.version.0).await
+                };
+                match write.await {
+                    Ok(()) => stored = newest.version,
+                    Err(error) => tracing::debug!("cannot store the served version yet: {error}"),
+                }
+                sleep(STORE_WRITE_SPACING).await;
             }
         }
     }

@@ -28,7 +28,7 @@ use cluster::{
     store::Store,
     wire::{self, PresenceReply, PresenceRequest, embedder_server},
 };
-use commit::Link;
+use commit::{Floor, Link};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::{net::TcpListener, sync::watch, time::sleep};
@@ -53,12 +53,20 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     let (enlistment, cache) = (Enlistment::new(&node, &config.enlist)?, node.cache(&config.store)?);
     let secret = config::read_secret(&config.secret)?;
     let opening = async { tokio::join!(recall(cache.store().clone()), open_log(&node, cache.store())) };
-    let Some(((head, _recalling), log)) = node.stopping.run_until_cancelled(opening).await else {
+    let Some(((head, stored, _recalling), log)) = node.stopping.run_until_cancelled(opening).await else {
         return Ok(());
     };
     let member = node.identity.peer().member;
     let (routes, ship) = mirror::add(Routes::default(), &node, cache.store().clone()).await?;
     let floor_file = FloorFile::new(&node.data_dir, &node.charter);
+    let mut floor = floor_file.read();
+    if stored.version > floor.version {
+        floor.remember(&stored);
+    }
+    let gateways = Gateways::new(floor);
+    let _storing = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
+        gateways.keep_version(cache.store(), stored.version),
+    )));
     let home = Arc::new(Home {
         key: node.charter.members[member.index()].public_key.clone(),
         secret,
@@ -67,7 +75,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         verified: Mutex::default(),
         log,
         versions: Versions::new(cache, node.identity.name()),
-        gateways: Gateways::new(floor_file.read()).into(),
+        gateways: gateways.into(),
         told: Arc::default(),
         listing: Arc::default(),
         metrics: Metrics::of(&node),
@@ -118,12 +126,12 @@ async fn open_log(node: &Node, store: &Store) -> Log {
     }
 }
 
-/// Follows the member's memory of the ledger. It returns once it has read that, since an embedder that
+/// Follows the member's memory of the ledger. It returns once it has read that and the stored floor, since an embedder that
 /// remembered nothing would stand by any old version. A store that goes down later does not make the member absent.
-async fn recall(store: Store) -> (watch::Receiver<Link>, AbortOnDropHandle<()>) {
-    let first = loop {
-        match witness::remembered(&store).await {
-            Ok(link) => break link,
+async fn recall(store: Store) -> (watch::Receiver<Link>, Floor, AbortOnDropHandle<()>) {
+    let (first, floor) = loop {
+        match tokio::try_join!(witness::remembered(&store), gateways::stored_floor(&store)) {
+            Ok(both) => break both,
             Err(error) => tracing::warn!("not answering until the member's store does: {error}"),
         }
         sleep(RECALL_EVERY / 3).await;
@@ -137,7 +145,7 @@ async fn recall(store: Store) -> (watch::Receiver<Link>, AbortOnDropHandle<()>) 
             }
         }
     }));
-    (head, AbortOnDropHandle::new(recalling))
+    (head, floor, AbortOnDropHandle::new(recalling))
 }
 
 /// What all of an embedder's parts share.

@@ -144,14 +144,14 @@ async fn explain_waiting(operator: &Operator) -> Infallible {
 
 async fn status(target: &Reporting) -> anyhow::Result<()> {
     let operator = target.cluster.operator()?;
-    let (status, is_unconfirmed) = operator.confirmed_status().await?;
+    let status = operator.confirmed_status().await?;
     if operator.lacks_copy() {
         eprintln!(
             "warning: the bank's store did not answer, so nothing shows that the ledger is not an old backup"
         );
     }
-    let unserved = match is_unconfirmed {
-        true => "No gateway holds a lease, so no version is served. Start one, or read its log.",
+    let unserved = match status.version_is_unconfirmed {
+        true => "No gateway confirms which version is served. Start one, or read its log.",
         false => "No version is served yet.",
     };
     let served = status.version.map_or(unserved.into(), |version| match status.revision.0 {

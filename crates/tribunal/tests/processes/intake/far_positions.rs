@@ -89,9 +89,7 @@ async fn a_false_claim_of_a_loss_ends_with_the_lie() {
     eventually("payroll is present", is_whole).await;
 }
 
-/// U5, a known issue.
 #[tokio::test]
-#[should_panic(expected = "the update is refused")]
 async fn a_false_floor_beside_a_dead_member_does_not_stop_a_restarted_embedder() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;
@@ -103,12 +101,13 @@ async fn a_false_floor_beside_a_dead_member_does_not_stop_a_restarted_embedder()
     }
     consortium.start("gateway");
     consortium.ready("gateway").await;
-    let names_the_liar =
-        |answer: &Answer| answer.missing.contains(&"telecom".into()) && answer.version.is_none();
-    eventually("the liar objects", async || consortium.ask_each(customer).await.iter().all(names_the_liar))
-        .await;
+    let hears_the_liar = r#"tribunal_embedders_up{member="telecom"}"#;
+    let gateway = consortium.nodes("gateway").remove(0);
+    eventually("the liar is heard", async || gateway.metric(hears_the_liar).await == Some(1.0)).await;
     consortium.start("payroll-embedder");
     let (intake, rows) = (consortium.intake("payroll"), consortium.lent("payroll", &[(customer, customer)]));
-    let taken = eventually("it is taken", async || intake.update("one", rows.clone()).await.is_ok());
-    tokio::time::timeout(std::time::Duration::from_secs(15), taken).await.expect("the update is refused");
+    eventually("the update is taken", async || intake.update("one", rows.clone()).await.is_ok()).await;
+    let lacks_only_the_dead = |answer: &Answer| answer.missing == ["retailer"] && answer.risk.is_some();
+    eventually("it is scored", async || consortium.ask_each(customer).await.iter().all(lacks_only_the_dead))
+        .await;
 }

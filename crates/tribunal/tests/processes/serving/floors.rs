@@ -4,17 +4,21 @@ use std::{fs, path::Path, time::Duration};
 
 use charter::{CustomerId, Version};
 use client::{Answer, Status};
-use cluster::{FloorFile, store::Store};
+use cluster::{
+    FloorFile,
+    store::{Store, StoreConfig},
+};
 use commit::{Floor, Record};
 use control::{
     ledger::{
-        keys::{GATEWAYS, GatewayStatus, RECORD},
+        keys::{self, GATEWAYS, GatewayStatus, PULSE, Pulse, RECORD},
         mirror,
+        vouching::Watch,
     },
     operator::State,
 };
 use lab::campaign::disk::{self, Damage};
-use local::Records;
+use local::{LocalNode, Records};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -120,6 +124,7 @@ async fn with_every_store_restored_the_gateways_disks_keep_a_version_from_going_
 
     scene.kill("").await;
     scene.wipe("embedder");
+    scene.wipe("coordinator");
     MEMBERS.iter().for_each(|member| Damage::Old.befall(&scene.cluster.store(member)).unwrap());
     fs::remove_file(scene.cluster.store("ledger.redb")).unwrap();
     scene.start("");
@@ -133,17 +138,38 @@ async fn with_every_store_restored_the_gateways_disks_keep_a_version_from_going_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn status_names_no_version_from_the_banks_backups_before_a_gateway_has_registered() {
+async fn status_names_the_version_while_gateways_are_down_but_none_from_the_banks_backups() {
     let mut scene = Scene::with_short_leases().await;
-    let ledger = scene.back_up_the_bank();
+    let (ledger, mut watch) = (scene.back_up_the_bank(), Watch::new(scene.ledger()));
     scene.publish(&["refresh"]).await;
     assert_eq!(scene.sample(BOTH).await.versions(), [2]);
-    assert_eq!(scene.status().await.version, Some(Version(2)));
+    let vouches = async || {
+        let pulse = keys::read::<Pulse>(&scene.ledger(), PULSE).await.ok().and_then(|(pulse, _)| pulse);
+        pulse.is_some_and(|it| it.vouches)
+    };
+    eventually("the leader has seen a gateway register", vouches).await;
+    scene.kill("gateway-0").await;
+    scene.stop("gateway-1").await;
+    eventually("the leader speaks for them", async || scene.status().await.version == Some(Version(2))).await;
 
+    // This is a `status` that is under way as the backups are put back.
+    scene.kill("coordinator").await;
+    for _ in 0..2 {
+        eventually("the ledger is read", async || watch.look().await.is_ok()).await;
+    }
     scene.kill("bank-").await;
     scene.put_the_bank_back(ledger);
     scene.start("ledger");
     scene.ready("ledger").await;
+    eventually("the restored ledger is read", async || watch.look().await.is_ok()).await;
+    assert!(!watch.is_vouched_for(), "the backup's registrations passed for new ones");
+    let status = scene.status().await;
+    assert_eq!((status.version, status.version_is_unconfirmed), (None, true));
+
+    // A leader that has heard from no gateway is no better informed.
+    scene.wipe("coordinator");
+    scene.start("coordinator");
+    scene.ready("coordinator").await;
     assert_eq!(scene.status().await.version, None);
 }
 
@@ -234,11 +260,10 @@ async fn an_erasure_that_two_members_remember_holds_while_one_of_them_is_down() 
     scene.put_the_bank_back(ledger);
     let others = MEMBERS.into_iter().filter(|&member| member != down);
     others.for_each(|member| scene.start(&format!("{member}-")));
-    for &gateway in BOTH {
-        eventually("the gateway names the two", async || {
-            let answer = scene.ask(gateway, erased).await;
-            let answer = answer.inspect(|it| assert_eq!(it.status, Status::Refused));
-            answer.is_some_and(|it| it.missing == [up, down] && it.version.is_none())
+    for (at, gateway) in scene.nodes("gateway").into_iter().enumerate() {
+        eventually("the gateway believes the one that is up", async || {
+            scene.ask(at, erased).await.inspect(|it| assert_eq!(it.status, Status::Refused));
+            FloorFile::new(&gateway.data_dir, &scene.operator.charter).read().position("bank") > 0
         })
         .await;
     }
@@ -246,9 +271,12 @@ async fn an_erasure_that_two_members_remember_holds_while_one_of_them_is_down() 
     let another = scene.command(&["erase", scene.world.customer(2).as_str()]);
     tokio::time::timeout(Duration::from_secs(3), another).await.ok();
 
-    scene.start(&format!("{down}-"));
     let intake = local::intake_in(&scene.cluster.dir, "bank").unwrap();
     eventually("the loss is noticed", async || intake.lost().await.is_ok_and(|lost| lost.is_some())).await;
+    for &gateway in BOTH {
+        let answer = scene.ask(gateway, erased).await.unwrap();
+        assert_eq!((answer.status, answer.version), (Status::Refused, None));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -343,56 +371,59 @@ async fn a_gateway_that_was_away_does_not_believe_a_ledger_that_went_back_withou
     .await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn status_names_no_version_until_a_gateway_has_spoken_to_a_restored_ledger() {
-    let mut scene = Scene::with_short_leases().await;
-    let ledger = scene.back_up_the_bank();
-    scene.publish(&["refresh"]).await;
-    scene.kill("bank-").await;
-    scene.put_the_bank_back(ledger);
-    scene.start("ledger");
-    scene.ready("ledger").await;
-    assert_eq!(scene.status().await.version, None);
+/// Who still knows of version 2, once every other disk is lost and every other store is put back.
+#[derive(Clone, Copy, PartialEq)]
+enum Survivor {
+    InsurersDisks,
+    InsurersStore,
+    CoordinatorsDisks,
 }
 
-/// After version 2, every disk is lost and every store is put back, except for what the insurer keeps.
-async fn only_the_insurer_remembers(keeps_its_disks: bool) {
+async fn a_version_is_remembered_by(survivor: Survivor) {
     let mut scene = Scene::with_short_leases().await;
-    let others = || MEMBERS.into_iter().filter(|&member| member != "insurer");
-    others().for_each(|member| disk::snapshot(&scene.cluster.store(member)).unwrap());
+    MEMBERS.iter().for_each(|member| disk::snapshot(&scene.cluster.store(member)).unwrap());
     scene.publish(&["refresh"]).await;
     scene.until_remembered("insurer-embedder", |it| it.version == Version(2)).await;
+    let is_kept = |node: &LocalNode| match survivor {
+        Survivor::InsurersDisks => node.member == "insurer",
+        Survivor::InsurersStore => false,
+        Survivor::CoordinatorsDisks => node.name.contains("coordinator"),
+    };
+    let has_it = |node: &LocalNode| {
+        fs::read_to_string(node.data_dir.join("last-version.json")).is_ok_and(|it| it.contains(r#""2""#))
+    };
+    let stored = Store::open(&StoreConfig::folder(&scene.cluster.store("insurer"))).unwrap().series("served");
+    eventually("it is written down", async || match survivor {
+        Survivor::InsurersDisks => true,
+        Survivor::InsurersStore => stored.list().await.unwrap().iter().any(|&(version, _)| version == 2),
+        Survivor::CoordinatorsDisks => scene.nodes("coordinator").iter().all(has_it),
+    })
+    .await;
 
     scene.kill("").await;
-    for member in others() {
-        scene.wipe(&format!("{member}-"));
+    scene.nodes("").iter().filter(|node| !is_kept(node)).for_each(|node| scene.wipe(&node.name));
+    for member in MEMBERS.into_iter().filter(|&it| (survivor, it) != (Survivor::InsurersStore, "insurer")) {
         Damage::Old.befall(&scene.cluster.store(member)).unwrap();
-    }
-    if !keeps_its_disks {
-        scene.wipe("insurer-");
     }
     fs::remove_file(scene.cluster.store("ledger.redb")).unwrap();
     scene.start("");
     eventually("it is repaired", async || scene.operator.restore_ledger().await.is_ok()).await;
-    for (at, gateway) in scene.nodes("gateway").into_iter().enumerate() {
-        eventually("the insurer is heard", async || gateway.log().contains("memory of insurer")).await;
-        eventually("the gateway has found that it must refuse", async || {
-            let named = scene.ask(at, scene.world.customer(0)).await.and_then(|it| it.version);
-            assert_eq!(named, None, "an older version is served");
-            FloorFile::new(&gateway.data_dir, &scene.operator.charter).read().version == Version(2)
-        })
-        .await;
-    }
+    scene.assert_refuses_below(2).await;
+    scene.until_remembered("gateway", |it| it.version == Version(2)).await;
+    assert_eq!(scene.status().await.training.state, State::Halted);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_disk_of_one_member_keeps_a_version_from_going_back() {
-    only_the_insurer_remembers(true).await;
+    a_version_is_remembered_by(Survivor::InsurersDisks).await;
 }
 
-/// V20, a known issue.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "an older version is served")]
 async fn the_store_of_one_member_keeps_a_version_from_going_back() {
-    only_the_insurer_remembers(false).await;
+    a_version_is_remembered_by(Survivor::InsurersStore).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_disks_of_the_coordinators_keep_a_version_from_going_back() {
+    a_version_is_remembered_by(Survivor::CoordinatorsDisks).await;
 }

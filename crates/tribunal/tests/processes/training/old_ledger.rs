@@ -35,6 +35,10 @@ fn lose_the_floors(trial: &Trial) {
     for node in trial.nodes("gateway").into_iter().chain(trial.nodes("embedder")) {
         fs::remove_file(node.data_dir.join("floor.json")).ok();
     }
+    for node in trial.nodes("coordinator") {
+        fs::remove_file(node.data_dir.join("last-version.json")).ok();
+    }
+    trial.world.members().for_each(|member| _ = fs::remove_dir_all(trial.store(member).join("served")));
 }
 
 async fn restored_in_mid_run(old: impl AsyncFnOnce(&mut Trial) -> Option<Vec<u8>>) {
