@@ -19,7 +19,7 @@ use cluster::{
     wire::{self, EnlistRequest, directory_server},
 };
 use control::ledger::{
-    directory::{Directory, Nodes},
+    directory::{Directory, Nodes, STRUCK_OFF, STRUCK_OFF_FOR},
     heartbeat::Attendance,
 };
 use tokio::{
@@ -60,7 +60,13 @@ impl Registry {
         let start = |peer: Peer| {
             let ((calls, queue), (hear, heard)) = (mpsc::channel(MAX_BATCH), watch::channel(Heard::new()));
             let account = node.identity.accounts().of(peer.member).clone();
-            let writer = Writer { directory: directory.clone(), peer, account, heard: hear };
+            let writer = Writer {
+                directory: directory.clone(),
+                peer,
+                account,
+                heard: hear,
+                struck_off: StruckOff::default(),
+            };
             (
                 peer,
                 WriterHandle {
@@ -120,10 +126,25 @@ struct Writer {
     peer: Peer,
     account: Arc<Account>,
     heard: watch::Sender<Heard>,
+    struck_off: StruckOff,
+}
+
+/// When this coordinator first saw that each address had been struck off.
+#[derive(Default)]
+struct StruckOff(BTreeMap<String, Instant>);
+
+impl StruckOff {
+    /// Drops from the list those that can no longer be taking updates.
+    fn expire(&mut self, nodes: &mut Nodes, now: Instant) {
+        self.0.retain(|address, _| nodes.get(address).is_some_and(|name| name == STRUCK_OFF));
+        nodes.retain(|address, name| {
+            name != STRUCK_OFF || now - *self.0.entry(address.clone()).or_insert(now) < STRUCK_OFF_FOR
+        });
+    }
 }
 
 impl Writer {
-    async fn run(self, mut queue: mpsc::Receiver<Call>) {
+    async fn run(mut self, mut queue: mpsc::Receiver<Call>) {
         let mut calls = Vec::new();
         while queue.recv_many(&mut calls, MAX_BATCH).await > 0 {
             self.serve(std::mem::take(&mut calls)).await;
@@ -132,7 +153,7 @@ impl Writer {
     }
 
     /// If the ledger fails, the calls are dropped, which tells their callers so.
-    async fn serve(&self, calls: Vec<Call>) {
+    async fn serve(&mut self, calls: Vec<Call>) {
         // A node that calls is alive, whether or not the ledger is.
         self.heard.send_modify(|heard| {
             for (request, _) in &calls {
@@ -140,6 +161,7 @@ impl Writer {
             }
         });
         let edit = |nodes: &mut Nodes| {
+            self.struck_off.expire(nodes, Instant::now());
             let heard = self.heard.borrow().clone();
             let mut edit = Edit { nodes, heard, account: &self.account, changes: 0 };
             let outcomes: Vec<_> = calls.iter().map(|(request, _)| edit.apply(request)).collect();
@@ -178,6 +200,8 @@ impl Edit<'_> {
                 self.nodes.insert(address.clone(), name.clone());
             }
             self.changes += 1;
+        } else if let Some(listed) = self.nodes.get_mut(address).filter(|it| *it == STRUCK_OFF) {
+            listed.clone_from(name);
         }
         self.heard.insert(address.clone(), Instant::now());
         Ok(())
@@ -193,5 +217,22 @@ impl Edit<'_> {
             self.nodes.remove(&address);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_embedder_that_is_struck_off_stays_listed_until_it_can_take_no_more_updates() {
+        let mut nodes = Nodes::from([("a:1".into(), STRUCK_OFF.into()), ("b:1".into(), "b".into())]);
+        let (mut struck_off, began) = (StruckOff::default(), Instant::now());
+        let stops_after = commit::presence::LONGEST_ISOLATION + charter::LONGEST_LEASE;
+        let listed = [Duration::ZERO, stops_after, STRUCK_OFF_FOR].map(|after| {
+            struck_off.expire(&mut nodes, began + after);
+            nodes.len()
+        });
+        assert_eq!(listed, [2, 2, 1]);
     }
 }

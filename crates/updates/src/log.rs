@@ -140,6 +140,8 @@ struct Tip {
     open_loss: Option<Loss>,
     /// For each group of entries that arrived together, its last position and the time when its first one arrived.
     arrivals: VecDeque<(u64, i64)>,
+    /// The last position whose entry was lost for a while, and so was acknowledged before it arrived here.
+    undated: u64,
 }
 
 impl Submission {
@@ -319,6 +321,11 @@ impl Log {
         let arrivals = &self.tip.borrow().arrivals;
         let first = arrivals.get(arrivals.partition_point(|&(last, _)| last <= position));
         first.map_or(0, |&(_, arrived)| (steady_ms() - arrived).max(0) as u64)
+    }
+
+    /// Whether an entry after this position may have waited for longer than [`Self::waited_ms`] says.
+    pub fn has_undated_after(&self, position: u64) -> bool {
+        self.tip.borrow().undated > position
     }
 
     /// The result is at least as new as the head was before this call. Appends wait while the guard is held.
@@ -624,6 +631,7 @@ impl Log {
         index.entries.iter().for_each(|entry| known.note(entry));
         self.tip.send_modify(|tip| {
             index.entries.iter().for_each(|entry| tip.note(entry.position, arrived(entry)));
+            tip.undated = index.entries.iter().filter_map(Entry::undates).fold(tip.undated, u64::max);
             (tip.head, tip.open_loss) = (index.last, open_loss);
         });
     }

@@ -94,6 +94,15 @@ pub struct Segment {
 }
 
 impl Entry {
+    /// If it shows that the store had lost entries, the last position at which one of those stands now, or may yet.
+    pub(crate) fn undates(&self) -> Option<u64> {
+        match (&self.mark, self.origin) {
+            (Some(Mark::Recovered(span)), _) => Some(span.last),
+            (Some(Mark::LostFrom(_)), _) | (_, Some(Origin::Journal { .. })) => Some(self.position),
+            _ => None,
+        }
+    }
+
     pub fn keys(&self) -> impl ExactSizeIterator<Item = CustomerKey> + Clone {
         self.keys.as_chunks().0.iter().map(|&key| CustomerKey(key))
     }

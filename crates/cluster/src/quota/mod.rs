@@ -21,7 +21,7 @@ use charter::Role;
 pub use rate::{Rate, TokenBucket};
 use serde::{Deserialize, Serialize};
 
-use crate::wire::MAX_MESSAGE_BYTES;
+use crate::wire::{MAX_ASKED_CUSTOMERS, MAX_MESSAGE_BYTES};
 
 /// The limits for one member at one node. Each is well above what honest nodes need at their worst,
 /// which is when they all retry at once, or when a node that was paused reads its backlog.
@@ -71,13 +71,14 @@ impl Quota {
     };
 
     /// The bank at an embedder: 64 gateways, each of which pings 40 times a second with up to 16 pings
-    /// in flight, and dials again 5 times a second while that fails.
+    /// in flight, and dials again 5 times a second while that fails. Each may also ask about the backlog 4 times a second.
     const SERVING: Self = Self {
         handshakes: Rate::per_second(1000),
         connections: 512,
         calls_in_flight: 4096,
         calls: Rate::per_second(5000),
-        bytes: Rate::per_second(4 << 20),
+        message_bytes: 8 * MAX_ASKED_CUSTOMERS + (1 << 10),
+        bytes: Rate::per_second(16 << 20),
         ..Self::ENLISTING
     };
 

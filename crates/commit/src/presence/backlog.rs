@@ -26,8 +26,8 @@ pub struct Listing {
     pub through: u64,
     pub changed: Vec<u32>,
     pub erased: Vec<u32>,
-    /// Some are for customers who are not on the sealed roster. Only those that the gateway asked about are listed.
-    pub has_others: bool,
+    /// If some are for customers off the sealed roster, the first added row that the member was not asked about.
+    pub unasked_from: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -38,7 +38,7 @@ pub struct Backlog {
     numbering: u64,
     changed: FixedBitSet,
     erased: FixedBitSet,
-    /// Customers from this row on were added too late to be asked about, so any of the updates may be theirs.
+    /// Customers from this row on were not asked about, so any of the updates may be theirs.
     unasked_from: Option<u32>,
 }
 
@@ -49,7 +49,7 @@ impl Backlog {
         if follows_on { self.through.max(applied.position) } else { applied.position }
     }
 
-    /// Takes in what follows [`Self::reach`]. The member must have been asked about every added row in `applied`.
+    /// Takes in what follows [`Self::reach`].
     pub fn extend(&mut self, applied: Applied, listing: &Listing) {
         if self.reach(applied) == applied.position {
             *self = Self { since: applied.position, numbering: applied.numbering, ..Self::default() };
@@ -58,9 +58,7 @@ impl Backlog {
         for (set, rows) in [(&mut self.changed, &listing.changed), (&mut self.erased, &listing.erased)] {
             set.extend(rows.iter().filter(|&&row| row < applied.rows).map(|&row| row as usize));
         }
-        if listing.has_others {
-            self.unasked_from.get_or_insert(applied.rows);
-        }
+        self.unasked_from = self.unasked_from.into_iter().chain(listing.unasked_from).min();
     }
 
     /// Whether an update may have replaced this row, or erased it.

@@ -23,6 +23,9 @@ pub use self::backlog::{Applied, Backlog, Listing};
 use self::{doubt::Doubt, memory::Memory};
 use crate::{Chain, Link, Moment};
 
+/// An embedder takes no submissions once it has neither enlisted nor been told the served version for this long.
+pub const LONGEST_ISOLATION: Duration = Duration::from_hours(1);
+
 /// Every time in the protocol. All but the last two follow from the charter's `serving.presence_ms`, and
 /// the figures here are for its default.
 #[derive(Clone, Copy, Debug)]

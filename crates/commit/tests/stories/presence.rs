@@ -84,6 +84,6 @@ fn a_backlog_begins_afresh_when_it_no_longer_follows_on_from_what_is_applied() {
     assert_eq!([3, 4, 9].map(|position| backlog.reach(applied(position))), [3, 8, 9]);
     assert_eq!(backlog.reach(Applied { numbering: 2, ..applied(5) }), 5);
 
-    backlog.extend(applied(8), &Listing { has_others: true, ..listing(9, 3) });
+    backlog.extend(applied(8), &Listing { unasked_from: Some(10), ..listing(9, 3) });
     assert_eq!(concerned(&backlog)[..3], [3, 10, 11], "whoever is added later may be among the others");
 }

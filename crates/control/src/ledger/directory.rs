@@ -4,7 +4,7 @@
 //! One member's nodes of one role are a single value in the ledger, changed by compare-and-swap. So
 //! its length stays within the quota, however many coordinators change it at once.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use charter::{Charter, Role};
 use cluster::{
@@ -31,6 +31,12 @@ pub struct Listing {
 /// The name of each of one member's nodes of one role, by its address.
 pub type Nodes = BTreeMap<String, String>;
 
+/// Stands for the name of an embedder that an operator has struck off. It may only be cut off, and still be taking
+/// updates, so gateways go on wanting its word. No node can have this name.
+pub const STRUCK_OFF: &str = "\0";
+/// By then it has passed [`commit::presence::LONGEST_ISOLATION`], even if a gateway went on naming the version to it for a lease.
+pub const STRUCK_OFF_FOR: Duration = Duration::from_hours(2);
+
 impl Directory {
     /// Every member and role that can enlist.
     pub fn peers(&self) -> impl Iterator<Item = Peer> {
@@ -44,13 +50,20 @@ impl Directory {
         let listings = |peer| {
             self.find(peer, &entries).into_iter().map(move |(address, name)| Listing { peer, address, name })
         };
-        Ok(self.peers().flat_map(listings).collect())
+        Ok(self.peers().flat_map(listings).filter(|it| it.name != STRUCK_OFF).collect())
     }
 
     /// The addresses of one role, by member.
     pub async fn addresses(&self, role: Role) -> Result<Vec<Vec<String>>, LedgerError> {
+        let listed =
+            |nodes: Nodes| nodes.into_iter().filter(|it| it.1 != STRUCK_OFF).map(|it| it.0).collect();
+        Ok(self.nodes(role).await?.into_iter().map(listed).collect())
+    }
+
+    /// The same with their names, and with those that have lately been struck off.
+    pub async fn nodes(&self, role: Role) -> Result<Vec<Nodes>, LedgerError> {
         let entries = self.ledger.list(&format!("{NODES}{role}/")).await?;
-        let of = |member| self.find(Peer { member, role }, &entries).into_keys().collect();
+        let of = |member| self.find(Peer { member, role }, &entries);
         Ok(self.charter.everyone().iter().map(of).collect())
     }
 

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use charter::MemberSet;
+use charter::{MemberSet, Role};
 use cluster::{identity::Peer, ledger::LedgerError};
 use tokio::time::sleep;
 
 use super::Operator;
 use crate::ledger::{
-    directory::Directory,
+    directory::{Directory, Nodes, STRUCK_OFF},
     keys::{self, PULSE},
 };
 
@@ -27,7 +27,11 @@ impl Operator {
         let mut listed = self.enlisted().await?;
         listed.retain(|(_, its)| its == address);
         for &(peer, _) in &listed {
-            self.directory().update(peer, |nodes| nodes.remove(address)).await?;
+            let strike_off = |nodes: &mut Nodes| match peer.role {
+                Role::Embedder => nodes.insert(address.into(), STRUCK_OFF.into()),
+                _ => nodes.remove(address),
+            };
+            self.directory().update(peer, strike_off).await?;
         }
         Ok(!listed.is_empty())
     }

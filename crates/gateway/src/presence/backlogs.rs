@@ -73,7 +73,10 @@ async fn extend(
     let mut listing =
         Listing { through: members.logs[member.index()].head.load(SeqCst), ..Listing::default() };
     let sealed = snapshot.bundle.roster.len() as u32;
-    let mut page = sealed..sealed;
+    let (mut page, mut has_others) = (sealed..sealed, false);
+    // Asking about every one of very many added customers would take until the updates were overdue for everyone.
+    let pages = members.timers.staleness.div_duration_f32(8 * limits::BACKLOG_SPACING).ceil() as u32;
+    let last = applied.rows.min(sealed.saturating_add(pages * MAX_ASKED_CUSTOMERS as u32));
     loop {
         turns.tick().await;
         let added = page.clone().filter_map(|row| Some(snapshot.fingerprint(Row(row))?.stable())).collect();
@@ -81,16 +84,17 @@ async fn extend(
         let call = embedder.backlog(BacklogRequest { version, since, first_added: page.start, added });
         let reply = timeout(limits::BACKLOG_TIMEOUT, call).await.context("no reply")??.into_inner();
         listing.through = listing.through.min(reply.through);
-        listing.has_others |= reply.has_others;
+        has_others |= reply.has_others;
         // Every reply repeats the sealed rows. Leaving those out bounds the listing.
         let is_new = |row: &u32| page.is_empty() || page.contains(row);
         listing.changed.extend(reply.changed.into_iter().filter(is_new));
         listing.erased.extend(reply.erased.into_iter().filter(is_new));
-        page = page.end..applied.rows.min(page.end.saturating_add(MAX_ASKED_CUSTOMERS as u32));
-        if !listing.has_others || page.is_empty() {
+        page = page.end..last.min(page.end.saturating_add(MAX_ASKED_CUSTOMERS as u32));
+        if !has_others || page.is_empty() {
             break;
         }
     }
+    listing.unasked_from = has_others.then_some(last);
     // Requests go on reading the old list meanwhile.
     let before = held.lock().clone();
     let mut backlog = Backlog::clone(&before);

@@ -24,7 +24,10 @@ use commit::{
     Floor, Floors, Moment, Record,
     presence::{self, Absence, Backlog, Reply, Timers},
 };
-use control::{clock, ledger::directory::Directory};
+use control::{
+    clock,
+    ledger::directory::{Directory, Nodes, STRUCK_OFF},
+};
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -188,6 +191,8 @@ pub struct Members {
 struct Pool {
     /// The task that pings each address.
     pinging: Mutex<BTreeMap<String, AbortOnDropHandle<()>>>,
+    /// As the directory last had them.
+    listed: Mutex<Nodes>,
     allowance: Allowance,
     /// When the latest ping that any of them has answered was sent.
     answered: Mutex<Option<Moment>>,
@@ -200,6 +205,7 @@ impl Members {
         let pool = |_| Pool {
             pinging: Mutex::default(),
             allowance: Allowance::new(timers),
+            listed: Mutex::default(),
             answered: Mutex::default(),
         };
         Self {
@@ -288,18 +294,19 @@ impl Members {
 
     /// Pings every embedder in the directory. While the ledger is away, those last seen there are kept.
     pub async fn keep_pinging(self: &Arc<Self>, directory: Directory) -> Infallible {
-        let mut listed = vec![Vec::new(); self.pools.len()];
+        let mut listed = vec![Nodes::new(); self.pools.len()];
         let (mut listing, mut ticks) =
-            (Box::pin(directory.addresses(Role::Embedder)), ticks(limits::DIRECTORY_REFRESH));
+            (Box::pin(directory.nodes(Role::Embedder)), ticks(limits::DIRECTORY_REFRESH));
         loop {
             ticks.tick().await;
             // The gauges must go on moving while a listing hangs.
             if let Ok(found) = timeout(limits::DIRECTORY_REFRESH, &mut listing).await {
                 listed = found.unwrap_or(listed);
-                listing = Box::pin(directory.addresses(Role::Embedder));
+                listing = Box::pin(directory.nodes(Role::Embedder));
             }
-            for (member, addresses) in (0..).map(MemberId).zip(&listed) {
-                self.discover(member, addresses);
+            for (member, nodes) in (0..).map(MemberId).zip(&listed) {
+                self.pools[member.index()].listed.lock().clone_from(nodes);
+                self.discover(member, &Vec::from_iter(nodes.keys().cloned()));
             }
         }
     }
@@ -340,7 +347,10 @@ impl Members {
 
     /// A ping to this member, and the versions that it asks about. The ping names each by the member's own signature,
     /// which is for an earlier number if a rollback did without this member.
-    fn ping_for(&self, member: MemberId) -> (wire::PresenceRequest, Vec<Version>) {
+    fn ping_for(&self, member: MemberId, address: &str) -> (wire::PresenceRequest, Vec<Version>) {
+        // Other gateways may have stopped wanting the word of one that is not listed, so it must take no submissions.
+        let is_listed =
+            self.pools[member.index()].listed.lock().get(address).is_some_and(|it| it != STRUCK_OFF);
         let versions = self.versions.lock();
         // By giving its name, the gateway says that it serves the first version in the ping. A member with a new key is
         // asked only about the next version, so it gets no name.
@@ -351,8 +361,10 @@ impl Members {
             let floors = self.floors.borrow();
             // Until it is told a version, an embedder takes no submission, which might otherwise be given a position
             // that only the other members know to be spent.
-            let is_nameless =
-                is_unseated || self.has_lapsed.load(Relaxed) || !self.has_heard_since(Moment::default());
+            let is_nameless = is_unseated
+                || !is_listed
+                || self.has_lapsed.load(Relaxed)
+                || !self.has_heard_since(Moment::default());
             wire::PresenceRequest {
                 gateway: if is_nameless { String::new() } else { self.node.name.clone() },
                 floor: announced.max(floors.position(name)).max(self.logs[member.index()].head.load(SeqCst)),

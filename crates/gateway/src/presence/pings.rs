@@ -126,7 +126,7 @@ async fn ping(
     mut connection: Connection,
     due: &watch::Sender<Due>,
 ) -> Option<()> {
-    let ((request, asked), sent) = (members.ping_for(member), clock::now());
+    let ((request, asked), sent) = (members.ping_for(member, address), clock::now());
     let listed = request.listed;
     let mut reply = connection.ping(request).await.ok()?.into_inner();
     let head = wire::document(&reply.head_json).ok()?;

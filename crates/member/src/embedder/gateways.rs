@@ -9,8 +9,11 @@ use cluster::{
     store::{Store, StoreError},
     wire,
 };
-use commit::Floor;
-use tokio::{sync::watch, time::sleep};
+use commit::{Floor, presence::LONGEST_ISOLATION};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 /// However often the floor rises, the bank can make this node's disk take no more writes than this allows.
 const FLOOR_WRITE_SPACING: Duration = Duration::from_millis(200);
@@ -29,6 +32,8 @@ pub async fn stored_floor(store: &Store) -> Result<Floor, StoreError> {
 pub struct Gateways {
     /// The active version, according to the latest ping.
     pub version: Option<SignedVersion>,
+    /// When the bank last showed that it has this embedder in its directory.
+    listed_at: Option<Instant>,
     /// One that a ping has named beside it, since this was last taken.
     pub next_version: Option<SignedVersion>,
     /// The highest position in this member's log that a gateway or a coordinator has reported.
@@ -56,6 +61,16 @@ impl Gateways {
             *floor != before
         });
         Some(self.floor.borrow().clone()).filter(|floor| floor != told)
+    }
+
+    /// This embedder has enlisted, or a gateway has named the served version to it.
+    pub fn note_listed(&mut self) {
+        self.listed_at = Some(Instant::now());
+    }
+
+    /// Whether it may have been struck off so long ago that no gateway would miss an update which only it knows of.
+    pub fn is_isolated(&self) -> bool {
+        self.listed_at.is_some_and(|at| at.elapsed() > LONGEST_ISOLATION)
     }
 
     /// If no gateway will answer without this position, a revision that all of them have reached.
@@ -114,6 +129,16 @@ mod tests {
     fn floor(version: u64, revision: u64, position: u64) -> Floor {
         let positions = [("payroll".into(), position)].into();
         Floor { version: Version(version), revision: Revision(revision), positions, ..Floor::default() }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_embedder_is_isolated_once_the_bank_has_long_shown_no_sign_of_listing_it() {
+        let mut gateways = Gateways::default();
+        for (silence, is_isolated) in [(LONGEST_ISOLATION / 2, false), (LONGEST_ISOLATION * 2, true)] {
+            gateways.note_listed();
+            sleep(silence).await;
+            assert_eq!(gateways.is_isolated(), is_isolated);
+        }
     }
 
     #[test]

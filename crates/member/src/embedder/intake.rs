@@ -200,6 +200,9 @@ impl Intake {
         if kind == Kind::Erasures && !self.home.is_bank {
             return Err(Refusal(StatusCode::FORBIDDEN, "only the bank can erase a customer".into()));
         }
+        if self.home.gateways().is_isolated() {
+            return Err(unavailable("this embedder has not heard from the bank for an hour"));
+        }
         // No version can be made until the bank has repaired a loss, so a repair cannot wait for one.
         let (version, is_repair) = (self.home.served_version(), self.is_repair(after).await);
         if version.is_none() && (kind == Kind::Rows || !is_repair) {

@@ -102,8 +102,9 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     let admit = move |peer| callers.contains(&peer);
     let serve =
         async { Ok(net::serve(listener, &node.identity, admit, routes, node.stopping.clone()).await?) };
+    let enlisted = home.clone();
     let enlist = async {
-        enlistment.keep(&node, || ()).await;
+        enlistment.keep(&node, || enlisted.gateways().note_listed()).await;
         Ok(())
     };
     let take_in = async {
@@ -205,6 +206,12 @@ impl Home {
         *highest = position.max(*highest);
     }
 
+    /// For how long the updates after this position have waited. One whose age a restore has hidden counts as overdue.
+    fn waited_ms(&self, position: u64) -> u64 {
+        let overdue = self.node.charter.serving.staleness().as_millis() as u64 + 1;
+        self.log.waited_ms(position).max(if self.log.has_undated_after(position) { overdue } else { 0 })
+    }
+
     fn served_version(&self) -> Option<SignedVersion> {
         self.gateways().version.clone()
     }
@@ -258,16 +265,17 @@ impl embedder_server::Embedder for Embedder {
             if has_signed && at == 0 && !gateway.is_empty() {
                 home.note_position(position, Role::Gateway);
                 home.gateways().version = Some(version);
+                home.gateways().note_listed();
             } else if has_signed && at > 0 {
                 home.gateways().next_version = Some(version);
             }
-            let unlisted_ms = home.log.waited_ms(if at == 0 { position.max(listed) } else { position });
+            let unlisted_ms = home.waited_ms(if at == 0 { position.max(listed) } else { position });
             if at == 0 {
                 reply.unlisted_ms = unlisted_ms;
             }
             let is_fresh = Duration::from_millis(unlisted_ms) <= home.node.charter.serving.staleness();
             reply.stands_by.push(has_signed && is_fresh);
-            reply.waited_ms.push(home.log.waited_ms(position));
+            reply.waited_ms.push(home.waited_ms(position));
         }
         home.metrics.pings.inc();
         home.node.note_contact();

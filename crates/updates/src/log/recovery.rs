@@ -233,6 +233,7 @@ impl Log {
             if afresh.head() > tip.head {
                 tip.note(afresh.head(), steady_ms() - self.unfollowed_for().as_millis() as i64);
             }
+            tip.undated = tip.undated.max(afresh.tip.borrow().undated);
             (tip.head, tip.open_loss) = (afresh.head(), customers.losses.open);
         });
         self.note_followed(began);

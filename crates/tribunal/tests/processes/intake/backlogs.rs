@@ -1,7 +1,10 @@
 //! Updates that no coordinator collects make their members missing for the customers concerned, and for nobody else.
 
 use client::Status;
-use lab::liar::{Liar, Lie};
+use lab::{
+    campaign::disk::{self, StoreOutage},
+    liar::{Liar, Lie},
+};
 
 use super::*;
 
@@ -95,4 +98,70 @@ async fn a_false_backlog_makes_only_the_liar_missing() {
         answers.iter().map(|it| it.missing == ["telecom"]).eq((0..80).map(|at| at < 40))
     })
     .await;
+}
+
+#[tokio::test]
+async fn however_many_customers_were_added_a_waiting_update_stops_no_scoring() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let donor = consortium.customers()[0];
+    // Under this lease a gateway asks about the first 32,768.
+    let added = Vec::from_iter((0..33_000).map(|it| format!("added {it}").parse::<CustomerId>().unwrap()));
+    let newcomers = consortium.lend("bank", &Vec::from_iter(added.iter().map(|&it| (it, donor))));
+    success(consortium.command(&["update", "--member", "bank", text(&newcomers)]).await);
+    let (early, spared, late) = (added[0], added[5000], added[32_999]);
+    eventually("all have answered", async || consortium.lacks(late, &[], true).await).await;
+
+    consortium.kill("coordinator").await;
+    let rows = consortium.lent("payroll", &[(early, donor), (late, donor)]);
+    consortium.intake("payroll").update("waiting", rows).await.unwrap();
+    eventually("payroll is missing only for those two, and for those who were not asked about", async || {
+        consortium.lacks(early, &["payroll"], true).await
+            && consortium.lacks(late, &["payroll"], true).await
+            && consortium.lacks(spared, &[], true).await
+            && consortium.lacks(donor, &[], true).await
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_overdue_update_that_a_journal_puts_back_is_still_overdue() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [changed, other] = consortium.customers().as_chunks().0[0];
+    consortium.update_with("payroll", other, other).await;
+    consortium.kill("coordinator").await;
+    disk::snapshot(&consortium.cluster.store("payroll").join("updates")).unwrap();
+    let rows = consortium.lent("payroll", &[(changed, other)]);
+    consortium.intake("payroll").update("waiting", rows).await.unwrap();
+    eventually("it is overdue", async || consortium.lacks(changed, &["payroll"], true).await).await;
+    outlast_presence().await;
+
+    consortium.kill("payroll-embedder").await;
+    outlast_presence().await;
+    consortium.put_back("payroll", true).await;
+    eventually("payroll is back", async || consortium.lacks(other, &[], true).await).await;
+    assert!(!consortium.lacks(changed, &[], true).await, "the replaced row is served in full");
+}
+
+#[tokio::test]
+async fn an_embedder_that_was_struck_off_may_still_be_taking_updates_that_its_peer_cannot_see() {
+    let mut consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let (customer, silent) = (consortium.customers()[0], consortium.nodes("payroll-embedder-0").remove(0));
+    // No gateway can tell this from one that is cut off.
+    consortium.kill(&silent.name).await;
+    success(consortium.command(&["repair", "forget", &silent.address]).await);
+    let operator = consortium.operator();
+    let is_listed = async || operator.enlisted().await.unwrap().iter().any(|it| it.1 == silent.address);
+    assert!(!is_listed().await);
+    // The peer reads the store well after that.
+    tokio::time::sleep(4 * PRESENCE).await;
+
+    let outage = StoreOutage::begin(&consortium.cluster.store("payroll")).unwrap();
+    tokio::time::sleep(LEASE + 2 * PRESENCE).await;
+    assert!(!consortium.lacks(customer, &[], true).await, "payroll is present on one embedder's word");
+    outage.end().unwrap();
+    consortium.start(&silent.name);
+    eventually("it enlists again", is_listed).await;
 }

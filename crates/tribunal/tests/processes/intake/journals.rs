@@ -11,7 +11,7 @@ impl Consortium {
         self.ask_each(customer).await.iter().all(|it| it.reason.as_deref() == Some("unknown customer"))
     }
 
-    async fn put_back(&mut self, member: &str, with_journals: bool) {
+    pub(super) async fn put_back(&mut self, member: &str, with_journals: bool) {
         let embedders = format!("{member}-embedder");
         self.kill(&embedders).await;
         let updates = self.cluster.store(member).join("updates");
