@@ -157,7 +157,7 @@ function summary({ nodes, served, status }, members) {
       ),
     status &&
       !served &&
-      (status.version === null
+      (status.version === null && !status.version_is_unconfirmed
         ? notice(
             "busy",
             "No version is served yet.",
@@ -166,7 +166,7 @@ function summary({ nodes, served, status }, members) {
         : notice(
             "warn",
             "This gateway is catching up.",
-            `It refuses applications until it has version ${status.version}.`,
+            `It refuses applications until it has ${status.version === null ? "the newest version" : `version ${status.version}`}.`,
           )),
     served &&
       absent.length === 1 &&

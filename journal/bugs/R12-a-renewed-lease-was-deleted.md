@@ -1,6 +1,6 @@
 # R12. After a restore, a frozen leader could delete a lease that had been renewed
 
-**How it showed.** Only in the simulator, once it no longer dropped the writes that are on their way at a restore. A leader finds a gateway's lease expired, and freezes before it deletes the entry.
+**How it showed.** Found by a developer, and only in the simulator, once it no longer dropped the writes that are on their way at a restore. A leader finds a gateway's lease expired, and freezes before it deletes the entry.
 The ledger is restored. The gateway comes back, renews until its entry has the very revision of the expired one, and falls silent with a fresh lease. The deletion then lands, the next roll-out does not wait for that gateway,
 and it can answer from version 1 while version 2 is active. That takes a rare coincidence, and no run on real processes has shown it.
 

@@ -1,6 +1,6 @@
 # R6. Revisions were used twice, and refusals named an older version
 
-**How it showed.** After the ledger and the bank's store were both put back, answers differed from earlier ones with the same version and revision. Where a version was lost too, refusals and `status` named the older one.
+**How it showed.** Found by the review of 1.0.0. After the ledger and the bank's store were both put back, answers differed from earlier ones with the same version and revision. Where a version was lost too, refusals and `status` named the older one.
 The case is `refusals_and_status_name_an_older_version.py`.
 
 **The cause.** Only the leader's memory kept a revision from being used again, and a refusal for too few members named whatever version the ledger had.
@@ -8,16 +8,12 @@ The case is `refusals_and_status_name_an_older_version.py`.
 **The fix.** [The floor](U5-a-restore-of-the-banks-site-forgot-erasures.md) holds the revision and every member's position, and [the leader goes on above it](U14-gateways-that-outlived-a-restore-took-no-updates.md).
 Below its floor a gateway refuses before it has a version to name, and `status` shows none while a registered floor is above the ledger.
 
-A registration in a restored ledger is as old as the backup, so `status` at first still named the older version until a gateway had registered anew. It now names a version only after it has
-seen a gateway register, with a floor in which the members have had their say. It waits 3 s for that. It cannot tell a restored ledger from one whose gateways are all down, so it names none in either case.
-**What is left.** `status` still named the older version until one gateway had registered anew, which is [R13](R13-status-named-an-older-version.md).
-A revision that a gateway applied in the last moment before its disk was lost, and that was never declared served, may also be given out again.
+`status` still named the older version until a gateway had registered anew, which is [R13](R13-status-named-an-older-version.md).
 
 **What is left.** A revision that a gateway applied in the last moment before its disk was lost, and that was never declared served, may be given out again.
 
-**The tests** are those in `serving/floors.rs` that call `assert_refuses_below`, `status_names_no_version_until_a_gateway_has_spoken_to_a_restored_ledger`, and `gateways_that_outlive_the_banks_restore_take_later_revisions_and_versions_by_themselves`.
+**The tests** are those in `serving/floors.rs` that call `assert_refuses_below`, and `gateways_that_outlive_the_banks_restore_take_later_revisions_and_versions_by_themselves`.
 
 **Attacked.** An independent review ran the case again, and the witness, in whose six restores of the ledger and stores no answer named an older version and no revision had two meanings.
 
-**Cost.** `status` and each look of a waiting command list the gateways once more. `tribunal status` takes about a tenth of a second longer, and up to 3 s longer while no gateway renews its lease.
-It then shows no version, also where it used to show the one in the bank's copy of an old ledger. `restored_in_mid_run`, in `training/old_ledger.rs`, now expects that.
+**Cost.** `status` and each look of a waiting command list the gateways once more.

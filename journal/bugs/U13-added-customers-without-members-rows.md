@@ -1,6 +1,6 @@
 # U13. Added customers were scored without members' rows, and nobody was named
 
-**How it showed.** While the updates were collected anew after lost entries, added customers were scored on zeros in place of acknowledged rows. The same lasted indefinitely
+**How it showed.** Found by the review of 1.0.0. While the updates were collected anew after lost entries, added customers were scored on zeros in place of acknowledged rows. The same lasted indefinitely
 if a member was away at an addition and the coordinators then died. The answers had `no_record`, and named no member as missing. The cases are
 `added_customers_lose_members_rows_when_updates_are_collected_anew.py` and `new_customer_lacks_an_acknowledged_row_and_names_nobody.py`.
 

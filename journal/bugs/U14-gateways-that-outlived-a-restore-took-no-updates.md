@@ -1,6 +1,6 @@
 # U14. Gateways that outlived a restore took no more updates
 
-**How it showed.** The ledger and the bank's store went back five revisions while the gateways stayed up. No later `update` returned, and the gateways ended up refusing everything.
+**How it showed.** Found by the review of 1.0.0. The ledger and the bank's store went back five revisions while the gateways stayed up. No later `update` returned, and the gateways ended up refusing everything.
 The case is `gateways_that_outlive_a_restore_never_take_updates_again.py`.
 
 **The cause.** The leader gave out the same revisions again. Gateways ignored those, could not chain the later ones to what they held, and reported a loss that the leader could not find.

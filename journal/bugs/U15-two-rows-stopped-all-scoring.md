@@ -1,6 +1,6 @@
 # U15. With no coordinator, two rows stopped the scoring of everyone
 
-**How it showed.** Both coordinators died, and two members each handed in one row for one customer. A lease later none of 500 other customers was scored.
+**How it showed.** Found by the review of 1.0.0. Both coordinators died, and two members each handed in one row for one customer. A lease later none of 500 other customers was scored.
 The case is `two_updates_stop_all_scoring_without_a_coordinator.py`.
 
 **The cause.** A member could say only that it stood by a whole version, or that it did not. One overdue update made it disown every row.
@@ -20,7 +20,9 @@ The rule is in `commit::presence`. Each presence remembers how far the list must
 
 **What was not done.** A list of keys with a fixed bound, and an intake that refuses once it is near, would have cost members their durable acknowledgements in every outage.
 
-**What still stops scoring.** Two members whose feeds both outrun the list, at about 32,000 rows a second, or more slowly if the bank has added very many customers and the feed has rows for them.
+**Attacked.** An independent tester found [U32](U32-added-customers-stopped-the-backlog.md) and [U34](U34-a-listed-erasure-was-scored-again.md).
+
+**What still stops scoring.** Two members whose feeds both outrun the list, at about 32,000 rows a second, or as few as 1,000 if the bank has added over 100,000 customers and the feed has rows for some who are off the sealed roster.
 So do two whose embedders have not loaded the roster, or no longer hold the entries, while their stores are down.
 
 **Cost.** The protocol has one more call, and pings have three more fields. A gateway holds up to two bits for each row and member, which is 10 MB for 40 million customers, and twice that while it extends a list.

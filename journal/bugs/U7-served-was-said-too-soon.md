@@ -1,6 +1,6 @@
 # U7. "Served" was said too soon
 
-**How it showed.** After `erase` had returned, a gateway that had been paused, cut off or refusing scored the customer, often as certified. The cases are
+**How it showed.** Found by the review of 1.0.0. After `erase` had returned, a gateway that had been paused, cut off or refusing scored the customer, often as certified. The cases are
 `gateway_cut_from_one_embedder_certifies_an_erased_customer.py`, `cut_off_gateway_scores_an_erased_customer.py`, `waking_gateway_believes_a_restored_ledger.py`,
 `restarted_embedder_forgets_a_paused_gateway.py`, `waking_gateway_believes_an_embedder_that_lags.py` and `gateway_that_stops_refusing_misses_an_erasure.py`.
 

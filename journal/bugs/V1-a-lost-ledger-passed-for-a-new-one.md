@@ -1,6 +1,6 @@
 # V1. A lost ledger passed for a new one
 
-**How it showed.** One gateway was away, the ledger's file was lost, and the coordinators restarted. After `restore-ledger`, a rollback was served in under a second,
+**How it showed.** Found by the review of 1.0.0. One gateway was away, the ledger's file was lost, and the coordinators restarted. After `restore-ledger`, a rollback was served in under a second,
 and the returning gateway then certified answers from the version before. The case is `lost_ledger_skips_the_wait_for_leases.py`.
 
 **The cause.** A coordinator waits one lease after it connects to the ledger, in case the ledger has forgotten a gateway. It skips that wait in a new consortium,

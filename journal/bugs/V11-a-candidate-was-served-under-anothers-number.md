@@ -1,6 +1,6 @@
 # V11. A candidate was served under another model's number
 
-**How it showed.** A gateway was frozen with candidate 2 loaded. Every store was restored, and another model became version 2. The gateway woke and served its own.
+**How it showed.** Found by the review of 1.0.0. A gateway was frozen with candidate 2 loaded. Every store was restored, and another model became version 2. The gateway woke and served its own.
 The case is `gateway_serves_another_model_under_a_reused_number.py`.
 
 **The cause.** A gateway knew what it had loaded by number alone, and so did a coordinator's replica of the overlay. The floor does not help, since the candidate was never served.

@@ -1,6 +1,6 @@
 # V12. A ledger went back without breaking a connection
 
-**How it showed.** Of three etcd servers one was lost, and one started from an old directory. A gateway that had been away with the third kept its connection, and certified answers from version 1 after version 2.
+**How it showed.** Found by the review of 1.0.0. Of three etcd servers one was lost, and one started from an old directory. A gateway that had been away with the third kept its connection, and certified answers from version 1 after version 2.
 The case is `etcd_server_from_an_old_directory_takes_a_version_back.py`.
 
 **The cause.** A gateway compared the ledger with the bank's store only on a new connection, however long ago its lease had run out.

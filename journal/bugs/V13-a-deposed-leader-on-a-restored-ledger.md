@@ -1,6 +1,6 @@
 # V13. A deposed leader's write landed on a restored ledger
 
-**How it showed.** `restore-ledger` got the very revision that a frozen leader had last written. That leader woke, led again, and took the ledger from
+**How it showed.** Found by the review of 1.0.0. `restore-ledger` got the very revision that a frozen leader had last written. That leader woke, led again, and took the ledger from
 version 3 to 2. The case is `deposed_leader_overwrites_a_restored_ledger.py`.
 
 **Cause.** Writes were fenced by revisions alone, and a restored ledger gives revisions out again.

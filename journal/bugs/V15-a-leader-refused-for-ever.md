@@ -1,6 +1,6 @@
 # V15. A leader refused for ever if the ledger was put back before the bank's store
 
-**How it showed.** After both had been put back, `train` said to run `restore-ledger`, which said that the ledger was not behind. The case is
+**How it showed.** Found by the review of 1.0.0. After both had been put back, `train` said to run `restore-ledger`, which said that the ledger was not behind. The case is
 `leader_refuses_for_ever_after_both_restores.py`.
 
 **Cause.** A leader that had found the ledger behind the bank's copy never compared them again.

@@ -1,6 +1,6 @@
 # V19. A gateway that outlived a restore stopped registering
 
-**How it showed.** The ledger and the bank's store went back to an earlier version while a gateway stayed up. It refused, rightly, but `train` then waited until somebody restarted it.
+**How it showed.** Found by the review of 1.0.0. The ledger and the bank's store went back to an earlier version while a gateway stayed up. It refused, rightly, but `train` then waited until somebody restarted it.
 
 **The cause.** Its lease disbelieved the record, so it neither wrote its registration nor loaded what was announced.
 

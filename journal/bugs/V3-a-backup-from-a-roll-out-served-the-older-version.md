@@ -1,6 +1,6 @@
 # V3. A backup from a roll-out served the older version
 
-**How it showed.** The ledger and the bank's store were copied while version 2 was announced, and the trainers were away when it became active. After the restore, gateways certified answers from
+**How it showed.** Found by the review of 1.0.0. The ledger and the bank's store were copied while version 2 was announced, and the trainers were away when it became active. After the restore, gateways certified answers from
 version 1 for a whole lease, although every member was intact. The case is `backup_from_a_roll_out_serves_the_older_version.py`.
 
 **The cause.** Members heard of an activation only through their trainers, when old runs were retired. Embedders remembered nothing themselves.

@@ -1,6 +1,6 @@
 # V4. The documented recovery ended on a lower version
 
-**How it showed.** The bank's backups dated from the roll-out of version 2, and clients had seen version 4. After the steps in `docs/recovery.md`, `train` succeeded with version 2, and gateways certified from it.
+**How it showed.** Found by the review of 1.0.0. The bank's backups dated from the roll-out of version 2, and clients had seen version 4. After the steps in `docs/recovery.md`, `train` succeeded with version 2, and gateways certified from it.
 The case is `recovery_steps_end_on_a_lower_version.py`.
 
 **The cause.** A coordinator finishes an announced version without opening a term, so it never asked the members what they had signed since, and `train` attached to that run.

@@ -1,6 +1,6 @@
 # V7. A restart of the ledger in a switch stopped all scoring for a lease
 
-**How it showed.** The ledger was killed as the bank's store took the record that said `decided`, and came straight back with its own file. No gateway answered for a whole lease.
+**How it showed.** Found by the review of 1.0.0. The ledger was killed as the bank's store took the record that said `decided`, and came straight back with its own file. No gateway answered for a whole lease.
 The case is `a_ledger_restart_in_a_switch_stops_scoring_for_a_lease.py`.
 
 **The cause.** The gateways had given up their leases, found `decided` in the store's copy, and refused until the version was activated. The leader first waited out any lease that the ledger might have forgotten.
@@ -11,10 +11,14 @@ The activation is fenced by the record's value, so it cannot land on an earlier 
 **What still waits.** A leader that inherits the decision waits, and so does one whose connection broke before the ledger had acknowledged it. Either may be looking at a backup, after which another
 leader put the switch off and leases were given again. Nothing that they can read rules that out.
 
-**Why no fix removes that.** Take two histories. In the first, the ledger restarts just after the decision. In the second, the ledger and the bank's store are backed up just after the decision, and are put back to before it.
+**Why a shorter wait would be wrong.** Take two histories. In the first, the ledger restarts just after the decision. In the second, the ledger and the bank's store are backed up just after the decision, and are put back to before it.
 A leader then puts the switch off, a gateway takes a lease on the old version and is cut off, and the backups are restored. Every node that can be reached may hold the same in both, but in the second that gateway
 answers from the old version until its lease ends. So whoever activates sooner in the first lets a version go backwards in the second. Nor may the gateways go on with the old version, since in a third history the activation
 was written, served and lost. The brief puts the order of versions before availability, so they refuse for one lease. A shorter `lease_seconds` shortens that.
+
+**That is still open, and is no limit.** The third history exists only because a gateway serves a version as soon as the ledger has its activation. If it waited until the bank's store had that too, a copy that says `decided` would prove that nobody
+has seen the new version, and gateways could go on with the old one while the leader waits. But an outage of the store that began in that same moment would then stop the scoring for as long as it lasted, which is worse.
+Avoiding both takes a third record of the activation, such as the members' stores, and a quorum of the three. That has not been built. `scoring_goes_on_if_the_ledger_and_the_leader_restart_just_after_the_decision` shows the wait, and is expected to fail.
 
 **The test** is `only_the_leader_that_saw_every_yield_and_wrote_the_decision_activates_straight_after_a_restart`, in `crates/commit/tests/stories/rollout.rs`.
 

@@ -148,9 +148,6 @@ pub const MAX_PING_REPLY_BYTES: usize = 2048;
 pub const BACKLOG_SPACING: Duration = Duration::from_millis(250);
 pub const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
 pub const MAX_BACKLOG_REPLY_BYTES: usize = 50 << 10;
-/// A gateway that has just started tells no embedder which version is served until all members but one have said what
-/// they remember. If they do not, it waits this long after the first reply.
-pub const FLOORS_PATIENCE: Duration = Duration::from_secs(5);
 /// A member's log is believed to be at most this far beyond what has been announced. Pings repeat the claim to the
 /// member's other embedders, which would blame the bank for a wild one, and skip towards it after every repair.
 pub const LONGEST_BACKLOG: u64 = 1 << 31;

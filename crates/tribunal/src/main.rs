@@ -115,3 +115,35 @@ fn main() -> ExitCode {
 fn no_command_has_arguments_that_clash() {
     <Cli as clap::CommandFactory>::command().debug_assert();
 }
+
+/// Users' scripts rest on these, so none may be renamed or dropped.
+#[test]
+fn the_public_commands_keep_their_names_and_flags() {
+    let commands = r#"demo
+        synth --out D --customers 9 --features 40 --shared 0.5 --seed 1
+        up --dir D --data D --replicas 1 --cutoff 0.1 --label-epsilon off --seed 1 --set a=1 --set b=2 --detach
+        up --dir D --data D --machines F --ledger F
+        start --dir D --host H
+        train --dir D --epochs 1 --json
+        refresh --dir D --refit --json
+        rollback --dir D --to 1 --json
+        update --dir D --member M F --json
+        erase --dir D 1 2
+        status --dir D --json
+        score --dir D 1 2
+        decisions --dir D --out F
+        heads --dir D --out F
+        contributions --dir D --member M --out F
+        grade fit --table F --labels F --out G --label-epsilon 1 --max-exposure 0.5 --json
+        grade apply --table F --grader G --out F
+        load --dir D --rate 9 --seconds 1 --keys unique --http 1.1 --threads 1 --history F --json
+        load --dir D --trace F --http 2
+        check --dir D F F
+        doctor --dir D
+        down --dir D
+        node --config F"#;
+    for command in commands.lines() {
+        let parsed = Cli::try_parse_from(["tribunal"].into_iter().chain(command.split_whitespace()));
+        assert_eq!(parsed.err().map(|error| error.to_string()), None, "{command}");
+    }
+}

@@ -26,6 +26,11 @@ use crate::{Chain, Link, Moment};
 /// An embedder takes no submissions once it has neither enlisted nor been told the served version for this long.
 pub const LONGEST_ISOLATION: Duration = Duration::from_hours(1);
 
+/// A gateway that has started waits this long for the last embedders to say what they remember.
+const PATIENCE_FOR_EMBEDDERS: Duration = Duration::from_secs(1);
+/// And this long, if those are all the embedders of two members.
+const PATIENCE_FOR_MEMBERS: Duration = Duration::from_secs(5);
+
 /// Every time in the protocol. All but the last two follow from the charter's `serving.presence_ms`, and
 /// the figures here are for its default.
 #[derive(Clone, Copy, Debug)]
@@ -110,6 +115,7 @@ pub struct Presence {
     dropped: BTreeMap<Version, Vec<Standing>>,
     ledger: LedgerRead,
     doubt: Doubt,
+    first_reply: Option<Moment>,
 }
 
 #[derive(Default)]
@@ -137,6 +143,7 @@ impl Presence {
             dropped: BTreeMap::new(),
             ledger: LedgerRead::default(),
             doubt: Doubt::new(members, timers),
+            first_reply: None,
         }
     }
 
@@ -157,6 +164,7 @@ impl Presence {
 
     pub fn on_reply(&mut self, member: MemberId, address: &str, reply: &Reply, now: Moment) {
         let took = now.since(reply.sent);
+        self.first_reply.get_or_insert(now);
         let first = || Embedder {
             latest: Reply::default(),
             last_reply: now,
@@ -285,6 +293,24 @@ impl Presence {
                 && !it.memory.agrees_with_ledger(self.timers.lease, now)
         };
         self.members().filter(|member| self.embedders[member.index()].values().any(is_ahead)).collect()
+    }
+
+    /// Whether the members have had their say on what was served, in replies to pings that were sent after `since`.
+    pub fn has_heard_since(&self, since: Moment, now: Moment) -> bool {
+        let has_replied = |it: &Embedder| it.latest.sent >= since;
+        let unheard = self.embedders.iter().filter(|it| !it.values().any(has_replied)).count();
+        let has_all = self.pinged.iter().zip(&self.embedders).all(|(pinged, embedders)| {
+            pinged
+                .iter()
+                .all(|(address, left)| left.is_some() || embedders.get(address).is_some_and(has_replied))
+        });
+        let patience = match unheard {
+            0 if has_all => return true,
+            _ if unheard == self.embedders.len() => return false,
+            0 | 1 => PATIENCE_FOR_EMBEDDERS,
+            _ => PATIENCE_FOR_MEMBERS,
+        };
+        self.first_reply.is_some_and(|first| now.since(first.max(since)) > patience)
     }
 
     pub fn replied_within(&self, member: MemberId, address: &str, span: Duration, now: Moment) -> bool {

@@ -87,3 +87,23 @@ fn a_backlog_begins_afresh_when_it_no_longer_follows_on_from_what_is_applied() {
     backlog.extend(applied(8), &Listing { unasked_from: Some(10), ..listing(9, 3) });
     assert_eq!(concerned(&backlog)[..3], [3, 10, 11], "whoever is added later may be among the others");
 }
+
+#[test]
+fn the_members_have_had_their_say_once_every_embedder_has_replied_or_has_had_time_to() {
+    let addresses = ["first".to_owned(), "second".to_owned()];
+    let has_heard = |replies: [usize; 3], since_ms| {
+        let mut presence = Presence::new(3, Timers::new(&ServingTerms::default()));
+        for (member, replies) in (0..).map(MemberId).zip(replies) {
+            presence.on_directory(member, &addresses, &addresses, at(0));
+            for address in &addresses[..replies] {
+                presence.on_reply(member, address, &Reply { sent: at(10), ..Reply::default() }, at(20));
+            }
+        }
+        [30, 2000, 6000].map(|ms| presence.has_heard_since(at(since_ms), at(ms)))
+    };
+    assert_eq!(has_heard([2, 2, 2], 0), [true; 3]);
+    assert_eq!(has_heard([2, 2, 1], 0), [false, true, true]);
+    assert_eq!(has_heard([2, 2, 0], 0), [false, true, true]);
+    assert_eq!(has_heard([2, 0, 0], 0), [false, false, true]);
+    assert_eq!(has_heard([2, 2, 2], 15), [false; 3], "those replies are from before it was away");
+}

@@ -236,3 +236,23 @@ fn only_the_leader_that_saw_every_yield_and_wrote_the_decision_activates_straigh
     assert_eq!(after_a_restart(rollout, &record, at(100)), wait, "it may have written to a backup");
     assert_eq!(after_a_restart(founded(), &record, at(0)), wait, "it has inherited the decision");
 }
+
+/// V7, a known issue.
+#[test]
+#[should_panic(expected = "nothing is scored")]
+fn scoring_goes_on_if_the_ledger_and_the_leader_restart_just_after_the_decision() {
+    let (mut record, mut lease, mut successor) = (announced(), Lease::new(LEASE), founded());
+    write(&mut record, |record| record.enter(Phase::Switching));
+    read(&mut lease, &record, at(99), None).unwrap();
+    let listing = vec![seen("gateway", 1, Some(record.sequence))];
+    write(&mut record, |record| record.enter(Phase::Decided));
+
+    successor.observe(listing, at(100), at(101));
+    let reading = Reading { began: at(101), unbroken_since: at(100), renewed_at: None };
+    let copy = StoredCopy { record: record.clone(), asked: at(101) };
+    let is_answering = lease.observe(&record, reading, Some(&copy)).is_ok();
+    assert!(
+        is_answering || decide(&mut successor, &record, at(101)) == Decision::Activate,
+        "nothing is scored"
+    );
+}

@@ -97,6 +97,16 @@ pub enum State {
     Halted,
 }
 
+impl Status {
+    /// The same without the version, since the ledger may have forgotten a later one.
+    #[must_use]
+    pub fn unconfirmed(self) -> Self {
+        let (version, revision, model_digest, version_age_seconds) = Default::default();
+        let version_is_unconfirmed = self.version.is_some();
+        Self { version, version_is_unconfirmed, revision, model_digest, version_age_seconds, ..self }
+    }
+}
+
 impl Operator {
     pub async fn status(&self) -> Result<Status, ReadError> {
         let quota_breaches = self.quota_breaches().await?;
@@ -124,9 +134,7 @@ impl Operator {
                     return Ok(status);
                 }
                 if began.elapsed() > VOUCHING_PATIENCE {
-                    let (version, revision, model_digest, version_age_seconds) = Default::default();
-                    let status = Status { version_is_unconfirmed: true, ..status };
-                    return Ok(Status { version, revision, model_digest, version_age_seconds, ..status });
+                    return Ok(status.unconfirmed());
                 }
             }
             has_waited = began.elapsed() > VOUCHING_PATIENCE;

@@ -125,6 +125,10 @@ impl Observer {
             versions.pin(),
         );
         let (charter, served) = (&node.charter, served.ok().map(|served| served.snapshot));
+        let is_newest = |version| {
+            served.as_ref().map_or_else(|| versions.vouches_for(version), |it| it.bundle.version() <= version)
+        };
+        let status = status.map(|it| if it.version.is_some_and(is_newest) { it } else { it.unconfirmed() });
         let mut nodes = self.roll.nodes(charter, members);
         nodes.extend(servers.into_iter().map(|(url, answered)| NodeHealth {
             name: url,

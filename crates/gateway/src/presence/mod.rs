@@ -8,7 +8,7 @@ use std::{
     collections::BTreeMap,
     convert::Infallible,
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{
             AtomicBool, AtomicU64,
             Ordering::{Relaxed, SeqCst},
@@ -59,7 +59,7 @@ pub struct Presence {
     logs: Arc<[LogNews]>,
 }
 
-/// A member that is present only for the customers outside its backlog.
+/// A member that is present at most for the customers outside its backlog.
 pub struct Partly {
     /// Its place in the version.
     pub member: MemberId,
@@ -131,7 +131,14 @@ impl Presence {
     /// Call this before taking the snapshot, since a backlog forgets what the newest one has applied.
     pub fn partly(&self, absence: &Absence) -> Vec<Partly> {
         let partly = |(member, listed): (MemberId, Option<u64>)| {
-            Some(Partly { member, listed: listed?, backlog: self.backlogs[member.index()].lock().clone() })
+            let listed = listed.or(absence.missing.contains(member).then_some(0))?;
+            let backlog = self.backlogs[member.index()].lock().clone();
+            // What a missing member had listed still holds, until it has been applied.
+            let is_pending = || {
+                let applied = self.applied.borrow().as_ref().map(|it| backlogs::applied(it, member));
+                applied.is_some_and(|it| backlog.reach(it) > it.position)
+            };
+            (!absence.missing.contains(member) || is_pending()).then_some(Partly { member, listed, backlog })
         };
         (0..).map(MemberId).zip(absence.backlogs).filter_map(partly).collect()
     }
@@ -184,7 +191,6 @@ pub struct Members {
     /// No other lock is taken while this is held. Its watchers are woken when the gateway's own floor rises.
     floors: watch::Sender<Floors>,
     pub floor_file: FloorFile,
-    first_reply: OnceLock<Moment>,
 }
 
 /// One member's embedders.
@@ -194,8 +200,6 @@ struct Pool {
     /// As the directory last had them.
     listed: Mutex<Nodes>,
     allowance: Allowance,
-    /// When the latest ping that any of them has answered was sent.
-    answered: Mutex<Option<Moment>>,
 }
 
 impl Members {
@@ -206,7 +210,6 @@ impl Members {
             pinging: Mutex::default(),
             allowance: Allowance::new(timers),
             listed: Mutex::default(),
-            answered: Mutex::default(),
         };
         Self {
             machine: watch::Sender::new(presence::Presence::new(node.charter.members.len(), timers)),
@@ -215,7 +218,6 @@ impl Members {
             announced: watch::Sender::default(),
             floors: watch::Sender::new(Floors::new(floor_file.read())),
             floor_file,
-            first_reply: OnceLock::new(),
             logs: node.charter.members.iter().map(|_| LogNews::default()).collect(),
             pools: node.charter.members.iter().map(pool).collect(),
             node,
@@ -357,14 +359,14 @@ impl Members {
         let is_unseated = versions.values().next().is_some_and(|it| !it.places.contains(&Some(member)));
         let name = self.node.charter.name(member);
         let announced = self.announced.borrow().get(name).copied().unwrap_or(0);
+        // Until it is told a version, an embedder takes no submission, which might otherwise be given a position that only
+        // the other members know to be spent.
+        let is_nameless = is_unseated
+            || !is_listed
+            || self.has_lapsed.load(Relaxed)
+            || !self.has_heard_since(Moment::default());
         let mut ping = {
             let floors = self.floors.borrow();
-            // Until it is told a version, an embedder takes no submission, which might otherwise be given a position
-            // that only the other members know to be spent.
-            let is_nameless = is_unseated
-                || !is_listed
-                || self.has_lapsed.load(Relaxed)
-                || !self.has_heard_since(Moment::default());
             wire::PresenceRequest {
                 gateway: if is_nameless { String::new() } else { self.node.name.clone() },
                 floor: announced.max(floors.position(name)).max(self.logs[member.index()].head.load(SeqCst)),
@@ -388,16 +390,14 @@ impl Members {
         (ping, asked)
     }
 
-    /// Whether the members have had their say on what was served, in replies to pings that were sent after this moment.
+    /// Call this before reading the floors, which have taken in each reply by the time it counts here.
     pub fn has_heard_since(&self, since: Moment) -> bool {
-        let heard = self.pools.iter().filter(|pool| *pool.answered.lock() >= Some(since)).count();
-        let has_waited = |&first: &Moment| clock::now().since(first.max(since)) > limits::FLOORS_PATIENCE;
-        heard + 1 >= self.pools.len() || heard > 0 && self.first_reply.get().is_some_and(has_waited)
+        self.machine.borrow().has_heard_since(since, clock::now())
     }
 
     /// Takes in what a reply says has been acknowledged or served. Call this before [`Self::hear`], so that a reply
     /// never makes its member present before that is known.
-    fn hear_of_the_past(&self, member: MemberId, sent: Moment, reply: &mut wire::PresenceReply) {
+    fn hear_of_the_past(&self, member: MemberId, reply: &mut wire::PresenceReply) {
         let log = &self.logs[member.index()];
         let announced = self.announced.borrow().get(self.node.charter.name(member)).copied().unwrap_or(0);
         let head = reply.head.min(announced.saturating_add(limits::LONGEST_BACKLOG));
@@ -409,9 +409,6 @@ impl Members {
             floors.on_reply(member, remembered.as_ref());
             before.is_some_and(|before| before != *floors.own())
         });
-        self.first_reply.get_or_init(clock::now);
-        let mut answered = self.pools[member.index()].answered.lock();
-        *answered = answered.max(Some(sent));
     }
 
     /// Takes out whatever the bank has not signed. Signatures on what the gateway knows already are not worth checking.

@@ -31,7 +31,9 @@ type Connection = EmbedderClient<Channel>;
 
 /// Limits the rate of pings, dials and questions about the backlog to all of one member's embedders together.
 pub struct Allowance {
-    pings: Mutex<Interval>,
+    /// When the next ping that has no turn yet may go.
+    next_ping: parking_lot::Mutex<Instant>,
+    ping_spacing: Duration,
     dials: Mutex<Interval>,
     pub listings: Mutex<Interval>,
 }
@@ -39,10 +41,22 @@ pub struct Allowance {
 impl Allowance {
     pub fn new(timers: Timers) -> Self {
         Self {
-            pings: ticks(timers.ping / limits::FULLY_PINGED_EMBEDDERS).into(),
+            next_ping: Instant::now().into(),
+            ping_spacing: timers.ping / limits::FULLY_PINGED_EMBEDDERS,
             dials: ticks(limits::DIAL_SPACING).into(),
             listings: ticks(limits::BACKLOG_SPACING).into(),
         }
+    }
+
+    /// It waits in no queue, since a caller whose connection fails stops polling it until there is another.
+    async fn turn_to_ping(&self) {
+        let turn = {
+            let mut next = self.next_ping.lock();
+            let turn = Instant::now().max(*next);
+            *next = turn + self.ping_spacing;
+            turn
+        };
+        sleep_until(turn).await;
     }
 }
 
@@ -72,7 +86,7 @@ async fn keep_connected(
     };
     let mut turns = pin!(futures::stream::unfold(ticks(timers.ping), async |mut ticks| {
         ticks.tick().await;
-        allowance.pings.lock().await.tick().await;
+        allowance.turn_to_ping().await;
         Some(((), ticks))
     }));
 
@@ -130,7 +144,7 @@ async fn ping(
     let listed = request.listed;
     let mut reply = connection.ping(request).await.ok()?.into_inner();
     let head = wire::document(&reply.head_json).ok()?;
-    members.hear_of_the_past(member, sent, &mut reply);
+    members.hear_of_the_past(member, &mut reply);
     let Timers { staleness, recovery, .. } = members.timers;
     let waits = Vec::from_iter(reply.waited_ms.iter().map(|&ms| Duration::from_millis(ms)));
     let overdue =
@@ -153,4 +167,21 @@ pub fn ticks(period: Duration) -> Interval {
     let mut ticks = interval(period);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     ticks
+}
+
+#[cfg(test)]
+mod tests {
+    use charter::ServingTerms;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_embedder_that_dies_while_it_waits_for_its_turn_keeps_no_other_from_being_pinged() {
+        let (allowance, began) = (Allowance::new(Timers::new(&ServingTerms::default())), Instant::now());
+        allowance.turn_to_ping().await;
+        let mut abandoned = pin!(allowance.turn_to_ping());
+        assert!(futures::poll!(&mut abandoned).is_pending());
+        timeout(Duration::from_secs(1), allowance.turn_to_ping()).await.expect("it gets no turn");
+        assert!(began.elapsed() >= 2 * allowance.ping_spacing);
+    }
 }

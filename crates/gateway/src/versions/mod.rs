@@ -254,6 +254,12 @@ impl Versions {
         Some((served.snapshot.clone(), known.behind(served)?))
     }
 
+    /// Whether this gateway would know of a later version than this, and knows of none.
+    pub fn vouches_for(&self, version: Version) -> bool {
+        let status = self.known.borrow().status();
+        status.has_heard && status.floor.version <= version
+    }
+
     async fn pin_under_lease(&self) -> Result<Served, Refusal> {
         let arrived = clock::now();
         let patience = match &*self.known.borrow() {

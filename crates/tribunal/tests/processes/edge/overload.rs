@@ -42,7 +42,7 @@ async fn an_overload_is_refused_in_part_and_the_rest_is_answered_rightly_and_it_
 
     let request = |&customer| post("/v1/score", &consortium.cluster.token, &single(customer, false));
     let requests: Vec<_> = customers.iter().map(request).collect();
-    let (mut refused, mut answered) = (false, false);
+    let (mut refused, mut answered) = (false, 0);
     let connect = async || BufReader::new(TcpStream::connect(address(&consortium, "gateway")).await.unwrap());
     let mut streams = join_all((0..800).map(|_| connect())).await;
     eventually("some are refused, and some answered", async || {
@@ -54,15 +54,20 @@ async fn an_overload_is_refused_in_part_and_the_rest_is_answered_rightly_and_it_
                     refused = true;
                 } else {
                     assert_eq!((status, &answer), (200, expected));
-                    answered = true;
+                    answered += 1;
                 }
             }
         }
-        refused && answered
+        refused && answered > 0
     })
     .await;
 
     assert!(pipeline(&mut streams[0], &requests).await.iter().all(|&(status, _)| status == 200));
+
+    drop(streams);
+    consortium.stop("gateway").await;
+    let logged = success(consortium.command(&["decisions"]).await).lines().count();
+    assert_eq!(logged, answered + 2 * customers.len(), "every answer is logged, and no refusal for overload");
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ use lab::{
     campaign::disk::{self, StoreOutage},
     liar::{Liar, Lie},
 };
+use rustix::process::Signal;
 
 use super::*;
 
@@ -164,4 +165,25 @@ async fn an_embedder_that_was_struck_off_may_still_be_taking_updates_that_its_pe
     outage.end().unwrap();
     consortium.start(&silent.name);
     eventually("it enlists again", is_listed).await;
+}
+
+#[tokio::test]
+async fn a_listed_erasure_holds_when_the_bank_goes_missing() {
+    let consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let [erased, other] = consortium.customers().as_chunks().0[0];
+    consortium.kill("coordinator").await;
+    // This one never learns of the erasure.
+    consortium.signal("bank-embedder-1", Signal::STOP);
+    eventually("it is taken", async || consortium.intake("bank").erase("one", &[erased]).await.is_ok()).await;
+    eventually("it is listed", async || {
+        consortium.lacks(erased, &["bank"], false).await && consortium.lacks(other, &[], true).await
+    })
+    .await;
+
+    consortium.kill("bank-embedder-0").await;
+    let _outage = StoreOutage::begin(&consortium.cluster.store("bank").join("updates")).unwrap();
+    consortium.signal("bank-embedder-1", Signal::CONT);
+    eventually("the bank is missing", async || consortium.lacks(other, &["bank"], true).await).await;
+    assert!(consortium.lacks(erased, &["bank"], false).await, "the erased customer is scored");
 }

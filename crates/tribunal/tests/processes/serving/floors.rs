@@ -21,6 +21,10 @@ use lab::campaign::disk::{self, Damage};
 use local::{LocalNode, Records};
 use rustix::process::Signal;
 use serde_json::json;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
 
 use super::scene::{BOTH, Scene};
 use crate::support::{MEMBERS, assert_fails_naming, eventually, success, text};
@@ -37,6 +41,17 @@ impl Scene {
         let body = json!({ "customer_id": customer }).to_string();
         let (_, reply) = self.client().post(gateway, "/v1/score", body.into()).await.ok()?;
         serde_json::from_slice(&reply).ok()
+    }
+
+    /// The version in the status that this gateway gives its console.
+    async fn version_in_the_console(&self, gateway: &LocalNode) -> Option<u64> {
+        let (token, mut reply) = (&self.cluster.token, String::new());
+        let request = format!("GET /console/api/overview HTTP/1.0\r\nauthorization: Bearer {token}\r\n\r\n");
+        let mut socket = TcpStream::connect(&gateway.address).await.ok()?;
+        socket.write_all(request.as_bytes()).await.ok()?;
+        socket.read_to_string(&mut reply).await.ok()?;
+        let overview: serde_json::Value = serde_json::from_str(reply.split_once("\r\n\r\n")?.1).ok()?;
+        overview["status"]["version"].as_u64()
     }
 
     /// Backs up the bank's store, and returns a backup of the ledger.
@@ -426,4 +441,24 @@ async fn the_store_of_one_member_keeps_a_version_from_going_back() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_disks_of_the_coordinators_keep_a_version_from_going_back() {
     a_version_is_remembered_by(Survivor::CoordinatorsDisks).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_console_names_no_older_version_than_its_gateway_has_served() {
+    let mut scene = Scene::with_short_leases().await;
+    let (ledger, gateway) = (scene.back_up_the_bank(), scene.nodes("gateway-0").remove(0));
+    scene.publish(&["refresh"]).await;
+    assert_eq!(scene.sample(BOTH).await.versions(), [2]);
+    eventually("it names version 2", async || scene.version_in_the_console(&gateway).await == Some(2)).await;
+
+    // No gateway registers its floor with a ledger that is behind the bank's copy.
+    scene.kill("bank-").await;
+    scene.put_the_bank_back(ledger);
+    fs::remove_file(scene.cluster.store("ledger.redb")).unwrap();
+    ["ledger", "gateway-0"].into_iter().for_each(|part| scene.start(part));
+    eventually("it refuses the ledger", async || gateway.log().contains("restore-ledger")).await;
+    for _ in 0..10 {
+        assert_eq!(scene.version_in_the_console(&gateway).await, None);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
 }

@@ -1,7 +1,9 @@
 //! Embedders and gateways come and go, and clients do not notice.
 
+use std::cell::Cell;
+
+use futures::future::join_all;
 use lab::relay::Flow;
-use load::{Keys, Load, Traffic};
 use rustix::process::Signal;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -10,6 +12,9 @@ use tokio::{
 
 use super::scene::{BOTH, Scene};
 use crate::support::{eventually, outlast_presence};
+
+/// How many requests are under way when a gateway is killed.
+const LANES: usize = 6;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn losing_pausing_or_cutting_off_one_embedder_of_each_member_degrades_nothing() {
@@ -91,17 +96,21 @@ async fn a_gateway_answers_what_it_has_taken_on_before_it_stops_and_a_killed_one
     scene.start("gateway-0");
     scene.settle(BOTH).await;
     let answered = async || gateway.metric("tribunal_request_seconds_count").await.unwrap_or(0.0);
-    let traffic = Traffic::Rate {
-        per_second: 300.0,
-        seconds: 3.0,
-        keys: Keys::Uniform,
-        customers: scene.customers().into_iter().collect(),
-        seed: 0,
+    // `load` would shed whatever a busy machine makes late, and this client gives nothing up.
+    let (client, customers, is_killed) = (scene.client(), scene.customers(), Cell::new(false));
+    let keep_asking = async |lane: usize| {
+        let (mut customers, mut left) = (customers.iter().skip(lane).step_by(LANES).cycle(), 900 / LANES);
+        while left > 0 {
+            left -= usize::from(is_killed.get());
+            let answer = client.score(*customers.next().unwrap(), false).await.unwrap();
+            assert!(answer.status.is_full(), "{answer:?}");
+        }
     };
-    let load = Load { gateways: scene.gateways(), traffic, history: None, explain: false, threads: None };
-    let (before, load) = (answered().await, tokio::task::spawn_blocking(|| load.run()));
-    eventually("the load has begun", async || answered().await > before || load.is_finished()).await;
-    scene.kill("gateway-0").await;
-    let by_status = load.await.unwrap().unwrap().by_status;
-    assert_eq!(by_status.certified + by_status.flagged, 900, "{by_status}");
+    let before = answered().await;
+    let kill = async {
+        eventually("the gateway is in use", async || answered().await > before).await;
+        scene.kill("gateway-0").await;
+        is_killed.set(true);
+    };
+    tokio::join!(join_all((0..LANES).map(keep_asking)), kill);
 }

@@ -132,7 +132,10 @@ impl Scene {
         (config.name, config.pid_file) = (name.into(), Some(file.with_extension("pid")));
         config.data_dir.set_file_name(name);
         match &mut config.role {
-            RoleConfig::Embedder(embedder) => embedder.enlist.advertise = config.listen.to_string(),
+            RoleConfig::Embedder(embedder) => {
+                embedder.enlist.advertise = config.listen.to_string();
+                embedder.intake.iter_mut().for_each(|intake| intake.listen.set_ip(config.listen.ip()));
+            }
             _ => self.cluster.gateways.push(format!("http://{}", config.listen)),
         }
         fs::write(&file, toml::to_string(&config).unwrap()).unwrap();
