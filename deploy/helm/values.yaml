@@ -71,6 +71,8 @@ serviceAccountName: ""
 clusterDomain: cluster.local
 # The bank's gateways and embedders hold the two copies of each decision, so they never share a machine, and two of
 # each need four machines. Set this only for a trial: the loss of a shared machine's disks loses decisions.
+# It saves two of those machines. That was not measured, since the chart has never run on a real cluster. See
+# journal/bugs/L1-a-lost-disk-lost-answers.md.
 shareMachines: false
 
 # The sizes below suit a trial of a million customers. docs/performance.md has the figures for 40 million.

@@ -41,12 +41,24 @@ pub struct Charter {
     pub held_out: f64,
     /// The columns of the bank's that a request supplies and every head reads. They must be only the
     /// terms that bind the loan, such as its amount, since no panel is free of them.
+    ///
+    /// With the loan's terms, the AUC rose by .018 to .034 on synthetic data. There are none by default, since only the
+    /// consortium knows which columns bind a loan. Name them if requests come with such terms. See
+    /// `journal/application-fields.md`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub application: Vec<String>,
     /// The application fields of which a larger value never lowers any panel's risk.
+    ///
+    /// With it, nobody is declined a small loan and approved a large one. Its effect on accuracy was not measured by
+    /// itself. There are none by default, since it would be wrong for some fields. Name those, like the amount, of
+    /// which more is never safer. See `journal/monotone-heads.md`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub risk_rises_with: Vec<String>,
     /// No member's towers may read a column with one of these names, in upper or lower case.
+    ///
+    /// That keeps a column out of the model whatever a member exports, which has no gain to measure. There are none by
+    /// default, since what may not be used depends on the law and the members. Name any such column before the first
+    /// training. It has no journal entry but `journal/bugs/D13-a-ban-stops-updates.md`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub banned_columns: Vec<String>,
     #[serde(default)]
@@ -58,8 +70,16 @@ pub struct Charter {
     #[serde(default)]
     pub serving: ServingTerms,
     /// Without one, training waits for an operator's order.
+    ///
+    /// A schedule gives exactly one run a night through failovers, which was reasoned out and not measured. It is off
+    /// by default, since every run discloses a little more and only the members know when their tables are ready. Set
+    /// it once the nightly exports run, together with gates. See `journal/once-a-night.md`.
     pub schedule: Option<Schedule>,
     /// Without them, every candidate is published.
+    ///
+    /// The sample's gates rejected every candidate in which 30% of customers had been given a defaulter's rows, and
+    /// none of 236 honest nights. They are off by default, since no limit suits every table, and they let a member veto
+    /// a version unnamed. Set them before nights run unwatched. See `journal/gates.md`.
     pub gates: Option<Gates>,
     pub members: Vec<Member>,
     #[serde(skip)]
@@ -105,6 +125,10 @@ pub struct Privacy {
     pub disclosure: Disclosure,
     pub label_epsilon: Epsilon,
     /// Draw everyone's noisy label afresh after this long, spending another ε. Unset means never.
+    ///
+    /// New draws let the towers learn from outcomes that have changed since the last one. That gain was not measured.
+    /// It is off by default, since ε is never spent unasked. Set it if the loan book turns over and the bank accepts
+    /// that cost in each period. See `journal/label-coins.md` and `journal/bugs/D1-stale-noisy-labels.md`.
     pub redraw_days: Option<u32>,
 }
 
@@ -117,6 +141,10 @@ pub enum Disclosure {
     Scores,
     /// Each tower sends several values, so that heads can learn products of different members' columns.
     /// The bank can recover much more of the columns from them.
+    ///
+    /// It gained .007 to .015 of AUC, in an earlier build, where most of the signal lay in such products. It is off by
+    /// default, since one training gave away .84 of a narrow member's columns on average, as R², against about .5 under
+    /// `scores`. Choose it only if the members trust the bank with their columns. See `journal/disclosure.md`.
     Rich,
 }
 

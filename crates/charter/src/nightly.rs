@@ -68,6 +68,10 @@ pub struct Gates {
     /// The highest share of recent applications that may get another action than the served version gives.
     pub max_changed_actions: Option<f64>,
     /// Hold back a candidate that has passed, until someone at the bank approves it.
+    ///
+    /// A person then reads each report before its version is served. That gain was not measured. It is off by default,
+    /// since the old version stays served for as long as nobody answers. Turn it on if the bank must sign off every
+    /// model. See `journal/gates.md`.
     pub approval: bool,
 }
 

@@ -21,6 +21,10 @@ pub struct Policy {
     pub flagged: FlaggedPolicy,
     /// Whether offers and the `strict` policy take the label holder at its word. They then use only the
     /// panels that seat it, and protect against the other members alone.
+    ///
+    /// It raised the profit of `strict` from 86.8% of a pooled model's to 91.5%, and cut the bad credit that a liar
+    /// could sell under `offer` from 44.7% to 35.8%. It is off by default, since the bank's own data is then not held
+    /// in check. Turn it on if the bank alone bears the losses. See `journal/offers.md`.
     pub trust_label_holder: bool,
     /// How far one member's word may lower an offer's risk below the others' view, in log-odds.
     pub max_discount: f64,
@@ -29,6 +33,10 @@ pub struct Policy {
     /// The share of the full amount that `approve_limited` lends.
     pub reduced_limit: f64,
     /// For this long after a member was last present, answers are acted on as if it still were.
+    ///
+    /// Lending then goes on through a short outage. That gain was not measured. It is 0 by default, since a loan may
+    /// then rest on data that its owner no longer stands by. Set it if referring every applicant for that long would
+    /// cost more. See `journal/offers.md`.
     pub absence_grace_seconds: u32,
     /// A `replay` or an `anomaly` is raised in at most this many versions in a row, and then ends.
     pub alert_versions: u16,
@@ -42,8 +50,16 @@ pub enum FlaggedPolicy {
     #[default]
     Refer,
     /// It is approved only if every panel approves.
+    ///
+    /// That needs no reviewers, and earned 86.8% of a pooled model's profit. It is not the default, since it declines
+    /// about a third of applicants unseen. Choose it if nobody can review them, and a liar must have the least to sell.
+    /// See `journal/offers.md`.
     Strict,
     /// It gets the full amount, a reduced one or nothing, by the offer's limit.
+    ///
+    /// That needs no reviewers, and earned 98.0% of a pooled model's profit. It is not the default, since one liar
+    /// could then sell 44.7% of the bad credit, against 13.8% under `strict`. Choose it if nobody can review flagged
+    /// answers, and that bounded harm is acceptable. See `journal/offers.md`.
     Offer,
 }
 

@@ -49,6 +49,9 @@ pub struct Fit {
     /// The noise that the labels already carry: the charter's ε for the bank's, and off for true ones
     #[arg(long, value_name = "E|off", default_value = "off")]
     label_epsilon: Epsilon,
+    // This bounds what the bank can learn of any one column. There is no bound by default, since wider bands make the
+    // grade less useful. Give one if `fit` prints an exposure that you cannot accept. `journal/grading.md` has what
+    // was measured.
     /// Widen the bands until no column's exposure is above this share, from 0 to 1
     #[arg(long, value_name = "R2", value_parser = share)]
     max_exposure: Option<f64>,
@@ -73,6 +76,9 @@ pub struct Apply {
     /// The Parquet file to write, with `customer_id` and `grade`. Give - for standard output, as in a pipe to `update`
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
+    // This lets an intended change through, which has no gain to measure. It is off by default, since a broken export
+    // looks the same, and nobody else can see behind a grader. Give it once you have checked the table. See
+    // `journal/bugs/D14-empty-column-unnoticed.md`.
     /// Grade the rows even if a column has lost over a third of its values since the grader was fitted
     #[arg(long)]
     accept_data_change: bool,

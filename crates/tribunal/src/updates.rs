@@ -84,9 +84,15 @@ pub struct LostUpdates {
     /// At the bank: a customer who must stay erased. Repeat it for each
     #[arg(long, value_name = "CUSTOMER", allow_negative_numbers = true)]
     erase: Vec<CustomerId>,
+    // This spares the operator the lost files, which has no gain to measure. It is off by default when files are
+    // given, since those are then taken for all that was lost. Give it if some lost rows are only in the table. See
+    // `journal/bugs/R3-repair-without-files.md`.
     /// The lost rows are in the member's next table, and in no file. That is taken for granted if you give nothing
     #[arg(long, conflicts_with = "files")]
     in_table: bool,
+    // This brings the member back when no copy survives, which has no gain to measure. It is off by default, since it
+    // loses acknowledged updates. Give it only once every embedder's disk is known to be gone. See
+    // `journal/bugs/U9-U10-R8-what-a-repair-left-out.md`.
     /// Go on although no embedder has a copy of what was lost, and give up whatever is not handed in here
     #[arg(long)]
     give_up: bool,

@@ -73,6 +73,10 @@ pub struct EmbedderConfig {
     pub store: StoreConfig,
     pub enlist: EnlistConfig,
     /// Without it, this embedder takes no submissions, but still sends what the member's others have taken.
+    ///
+    /// With it, a changed row is served in seconds and not the next night. It is off by default, since it opens a port
+    /// that needs the member's own tokens. Set it if rows change or customers are erased between nights.
+    /// `journal/updates-at-full-scale.md` has the figures.
     pub intake: Option<IntakeConfig>,
 }
 

@@ -17,9 +17,13 @@ pub struct Score {
     customers: Vec<CustomerId>,
     #[command(flatten)]
     terms: LoanTerms,
+    // This shows which panels dissent. It is off by default, since it lengthens every answer, by an amount that was
+    // not measured. Turn it on to look into a flagged answer. See `journal/explanations.md`.
     /// Add each panel's risk
     #[arg(long)]
     explain: bool,
+    // A receipt lets anyone recompute the answer without trusting the gateway. It is off by default, since each is
+    // tens of kilobytes. Turn it on for a disputed or sampled decision. See `journal/receipts.md`.
     /// Add the panels, and a receipt that `tribunal review verify` can check
     #[arg(long)]
     receipt: bool,

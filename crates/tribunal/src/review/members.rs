@@ -15,6 +15,8 @@ pub struct Members {
     /// How many days to cover, up to today
     #[arg(long, default_value_t = 28, value_parser = clap::value_parser!(u16).range(1..=3660))]
     days: u16,
+    // This makes a page that every member may see, which has no gain to measure. It is off by default, since the bank
+    // needs the whole. Turn it on before you pass the page on. See `journal/stalling.md`.
     /// Leave out what only the bank may see: the members' values, and the reasons for their vetoes
     #[arg(long)]
     shareable: bool,

@@ -32,6 +32,9 @@ pub enum Command {
     Refresh {
         #[command(flatten)]
         target: Reporting,
+        // The model then follows new labels, and changed at most 0.2% of actions where new towers changed 1.3% to
+        // 6.5%. It is off by default, since a refresh is meant to change only the data. Turn it on when outcomes have
+        // come in. See `journal/steady-nights.md`.
         /// Also fit the heads again, to the current labels. The members' towers stay as they are
         #[arg(long)]
         refit: bool,
@@ -62,6 +65,8 @@ pub enum Command {
 
 #[derive(Args, Default)]
 pub struct Accepted {
+    // This lets an intended change through, which has no gain to measure. It is off by default, since a broken export
+    // looks the same. Give it once the member has confirmed the change. See `journal/broken-data.md`.
     /// For this run alone, go on although MEMBER's data has lost customers, values or columns, or a
     /// column has changed its type. Repeat it for each member
     #[arg(long = "accept-data-change", value_name = "MEMBER")]

@@ -14,6 +14,9 @@ pub struct Synth {
     out: PathBuf,
     #[command(flatten)]
     settings: Settings,
+    // This needs no disk for the tables, which is how 40 million customers by 2,000 columns were run. It is off by
+    // default, since no other tool can read such a table. Turn it on if the files would not fit. See
+    // `journal/full-scale-runs.md`.
     /// Write only the settings, and have each ingest make the rows as it reads them
     #[arg(long)]
     streamed: bool,

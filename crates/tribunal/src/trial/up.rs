@@ -24,6 +24,8 @@ pub struct Up {
     /// Label privacy: smaller hides more, and needs more rows [default: 1]
     #[arg(long, value_name = "E|off")]
     label_epsilon: Option<Epsilon>,
+    // A seed gives the same digests on every run, which has no gain to measure. There is none by default, since anyone
+    // who knows it can undo the noise. Give one only in tests and trials. See `journal/label-coins.md`.
     /// Derive the charter's seed and the members' secrets from this, to repeat a model exactly. Neither labels nor columns are then private
     #[arg(long)]
     seed: Option<u64>,
@@ -40,6 +42,9 @@ pub struct Up {
     /// Use S3, as this file describes, instead of folders
     #[arg(long, value_name = "FILE")]
     store: Option<PathBuf>,
+    // This keeps tokens and answers private on the wire. Its cost was not measured by itself. It is off by default,
+    // since a trial listens on loopback and its clients would need the bank's certificate. Turn it on to try clients
+    // as they will run in production. See `journal/failover.md` for what handshakes cost.
     /// Have the gateways serve HTTPS
     #[arg(long)]
     tls: bool,
