@@ -1,5 +1,7 @@
 # N1. A table's date was taken as proof that it contained an update
 
+Found by the review of 1.0.0.
+
 **How it showed.** A bad row was acknowledged, and after one `refresh` the row that it had replaced was a certified approval. A `cp` of the table was enough
 (`copying_an_unchanged_table_discards_updates.py`). So were an update during the export, `grade apply`, and a wrong clock at either end (`update_during_an_export_is_lost.py`,
 `grading_an_export_discards_later_updates.py`, `table_dated_in_the_future_discards_updates.py`, `slow_embedder_clock_loses_an_update.py`).

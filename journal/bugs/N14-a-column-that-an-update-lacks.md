@@ -1,5 +1,7 @@
 # N14. A column that a pending update lacked counted as null in silence
 
+Found by the review of 1.0.0.
+
 **How it showed.** It was read from the code, and the test below then showed it. A member hands in a row, adds a column to a table that does not contain that update, and trains. The new version scored the customer with a null in that column, and said nothing.
 
 **Cause.** An update is checked only against the version that is served when it arrives. A later version's binner reads any column that it cannot find, or cannot parse, as null.
@@ -7,7 +9,7 @@
 **Fix.** A run that fits new preprocessing reads each customer's latest update beyond the table's position, and halts if it would have to leave a column out. The member exports a table that contains
 those updates, hands the rows in again, or accepts the nulls with `--accept-data-change`.
 
-An update that arrives between the ingest and the switch is still checked only against the old version, and so is one that a rollback replays under older columns.
+That left an update that arrives between the ingest and the switch, and one that a rollback replays under older columns, which are [N24](N24-a-rollback-reads-a-lacking-column-as-null.md).
 
 **Test.** `intake::nights::a_training_halts_on_a_new_column_that_a_pending_update_lacks`.
 

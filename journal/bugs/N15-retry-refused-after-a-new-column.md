@@ -1,5 +1,7 @@
 # N15. A retry was refused although it had been applied
 
+Found by the review of 1.0.0.
+
 A submission was sent again under its ID, after a `train` that had added a column. It got a 4xx for the missing column, which says that nothing was applied.
 
 The intake parsed the rows against the served version before it looked for the ID.

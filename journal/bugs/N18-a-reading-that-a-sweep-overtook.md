@@ -1,5 +1,7 @@
 # N18. A reading that a sweep overtook saw an erasure without the customer's return
 
+Found by the review of 1.0.0.
+
 **How it showed.** A review read it in the code, and a test that pauses a reader at each of its steps confirmed it.
 
 **Cause.** A sweep drops an erasure together with the row that added the customer again. A reader that had the first pack from before the sweep, and the next from after it, took the customer for erased.

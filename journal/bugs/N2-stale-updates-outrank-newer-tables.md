@@ -1,5 +1,7 @@
 # N2. Stale updates outranked newer tables
 
+Found by the review of 1.0.0.
+
 **How it showed.** Payroll handed in a good row, and a later table had a bad one. New versions still scored the good row if one partition was old
 (`old_partition_keeps_a_replaced_update_alive.py`), if the export was dated early (`table_that_has_the_updates_takes_their_place.py`), or after an embedder's clock had
 once been ahead (`one_leap_of_an_embedder_clock_outranks_later_tables.py`).

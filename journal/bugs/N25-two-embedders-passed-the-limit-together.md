@@ -1,11 +1,14 @@
-# N25. Two embedders together take too many new customers
+# N25. Two embedders together took too many new customers
 
-This bug is open. It is the gap that [N8](N8-too-many-new-customers.md) names, which an independent review has since shown on real processes.
+Found by an independent review of the fix of [N8](N8-too-many-new-customers.md), on real processes.
 
 **How it showed.** Each of the bank's two embedders was handed 2,125,000 new customers at the same moment, and both submissions were taken. `erase` was then refused, with the advice to run `refresh`. Nothing was lost.
 
-**Cause.** Each embedder counts the room before it appends, and an append that is overtaken by its peer's is repeated without a new count.
+**Cause.** Each embedder counted the room before it appended, and an append that was overtaken by its peer's was repeated without a new count.
 
-**What a fix needs.** The append should return to the intake if the log has meanwhile gained more rows than there was room to spare. That has not been tried.
+**Fix.** A count says up to which position it holds, and a submission that comes later is counted again, as N8 describes.
 
-**Test.** `n25_two_embedders_together_take_too_many_new_customers.py`, among the known issues. It runs only on request, since it takes about 6 GB of memory, and the race was won in only one try of two.
+**Tests.** `a_submission_is_not_taken_once_another_embedder_has_used_the_room_that_it_counted_on`, in `updates`. The review's script is kept beside those of the known issues, and must now pass.
+It runs only on request, since it takes about 6 GB of memory.
+
+**Cost.** That of N8.

@@ -1,5 +1,7 @@
 # N3. The log dropped the row of a customer who was erased and added again
 
+Found by the review of 1.0.0.
+
 **How it showed.** In `returning_customer_loses_a_members_update.py`, a customer is erased and added again, and payroll's update for them goes into its next table too.
 The bank's table is older than the erasure. Some versions later the customer was certified on nulls from payroll.
 

@@ -1,5 +1,7 @@
 # N4. An added customer was certified on a row that the member's table had replaced
 
+Found by the review of 1.0.0.
+
 **How it showed.** In `added_customer_is_scored_on_a_row_that_the_table_replaced.py`, payroll sends a good row for someone who is not yet a customer. Its next table contains that update, and has a bad row for them.
 When the bank added them, they were a certified approval on the good row.
 

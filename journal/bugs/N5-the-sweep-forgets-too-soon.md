@@ -1,5 +1,7 @@
 # N5. The sweep forgot rows and submissions' IDs too soon
 
+Found by the review of 1.0.0.
+
 **How it showed.** A few seconds with an embedder's date 40 days ahead dropped the rows that awaited their customers (`a_leap_of_an_embedders_clock_drops_waiting_rows.py`). At 30 hours ahead, a retry
 was applied twice (`a_leap_of_an_embedders_clock_applies_a_retry_twice.py`). With true clocks, a month-old update went as soon as its customer left the kept rosters (`update_of_a_customer_who_is_away_is_dropped.py`).
 

@@ -1,5 +1,7 @@
 # N6. Going back to an older table lost compacted updates in silence
 
+Found by the review of 1.0.0.
+
 **How it showed.** In `older_table_loses_compacted_updates.py`, an update goes into payroll's table and four refreshes follow. Payroll puts the earlier table back, with its true position. The refresh succeeded, and scored the replaced row.
 
 **Cause.** The sweep kept no record of how far it had dropped rows as contained, so a run could not tell that the entries after its table's position were gone.

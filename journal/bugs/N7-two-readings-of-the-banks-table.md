@@ -1,5 +1,7 @@
 # N7. The bank's roster and its position came from two readings of its table
 
+Found by the review of 1.0.0.
+
 **How it showed.** In `bank_table_replaced_during_a_run_loses_new_customers.py`, the bank adds a customer, and tonight's table is renamed in while its trainers are paused. The refresh succeeded, and the customer was unknown until the next run.
 
 **Cause.** The coordinator made the roster from the old table, and the trainer found that the new one contained the addition. Nothing compared the two.

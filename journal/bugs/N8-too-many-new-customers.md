@@ -1,5 +1,7 @@
 # N8. Too many new customers stopped every erasure, and then scoring
 
+Found by the review of 1.0.0.
+
 **How it showed.** The bank handed in 4.25 million new customers, which were accepted. At 4,194,304 roster changes `erase` never returned, and the other members' updates stalled too.
 The case is `too_many_new_customers_stop_every_update.py`.
 
@@ -20,6 +22,6 @@ The test is `a_submission_is_not_taken_once_another_embedder_has_used_the_room_t
 **Attacked.** An independent review read the count and the reservations, and reran the case, which holds. It found nothing, but ran no variant, and so not the race between two embedders either.
 
 **Cost.** A version takes 3,145,728 additions where it took 4,194,304. Once the bank's log has 2.6 million rows, an embedder that takes a submission reads the log once for each served version,
-**Attacked again.** A later review ran that race on real processes, and won it in one try of two. That is [N25](N25-two-embedders-passed-the-limit-together.md).
-
 and keeps a key for each roster change. No format changes.
+
+**Attacked again.** A later review ran that race against the reservations, on real processes, and won it in one try of two. That is [N25](N25-two-embedders-passed-the-limit-together.md).

@@ -1,5 +1,7 @@
 # N9. After a rollback across an amendment, an update was scored without one of its columns
 
+Found by the review of 1.0.0.
+
 **How it showed.** In `updates_follow_the_wrong_charter_after_a_rollback.py`, an amendment makes `amount` an application field. The bank hands in a row and rolls back. The customer was scored
 with a null `amount`, and every further update was refused for lacking a column that it had.
 

@@ -1,5 +1,7 @@
 # R3. The repair with no files freed versions that lacked the lost rows
 
+Found by the review of 1.0.0.
+
 A member's store lost an update and the served version. It exported its table afresh and repaired with no files. A run that had already sealed the old table was then served, and so was a later rollback,
 both on the replaced row and with nobody missing. `repair_without_files_serves_a_version_that_lacks_the_rows.py` showed it.
 

@@ -1,5 +1,7 @@
 # R4. After a restore, two embedders acknowledged one position
 
+Found by the review of 1.0.0.
+
 One embedder had taken position 3, which its peer had not read. The store was put back, each acknowledged an update at position 4, and one of the two was never served.
 `two_embedders_acknowledge_one_position_after_a_restore.py` showed it.
 

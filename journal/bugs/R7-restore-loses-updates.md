@@ -1,5 +1,7 @@
 # R7. A store that was put back lost acknowledged updates, which someone had to hand in again
 
+Found by the review of 1.0.0.
+
 Every restore of a store lost the updates since its backup, although it touched no embedder's disk. The log was the only copy.
 
 The journal of [U4](U4-unserved-update-lost-in-silence.md) keeps whole entries, both those that its embedder takes and those that it reads, for 7 days or 512 MB. An embedder that finds a loss packs the log,
@@ -33,4 +35,4 @@ with more restores and stops than before all held. With retries, 2 of 1,000 fail
 
 **Cost.** Raw rows stay on the embedders' disks for up to 15 days. The log has two new kinds of mark, and a longer name for a pack with a loss in it. An earlier release reports those as damaged or lost,
 so upgrade all of a member's nodes before its store is restored. A pack in which an earlier release marked a loss is not mended.
-An entry of a repair has a new field, which an earlier release reports as damage too. A recovery reads the log's indexes once more. Between two forks that were both lost, the embedders' clocks decide which entry is newer.
+An entry of a repair has a new field, which an earlier release reports as damage too. A recovery reads the log's indexes once more. [U39](U39-clocks-ordered-a-journals-entries.md) says how entries are ranked now.

@@ -1,5 +1,7 @@
 # R8. After the bank's repair, a customer who had returned stayed erased
 
+Found by the review of 1.0.0.
+
 **How it showed.** A backup had a customer's erasure, and lacked the update that added them again. The repair and `train` both succeeded, and the customer got 404 (`repair_without_files_erases_a_returned_customer.py`).
 
 **Cause.** Only a later row in the log ends an erasure, and the log in the store was the only copy of that row.

@@ -10,7 +10,6 @@ These gaps remain behind a fix. Most were only read from the code, and none has 
 | bug | what is left |
 |---|---|
 | U5 | Beside a member that has never replied, one liar makes a gateway refuse, as it could by staying away, and a restarted embedder then takes no submissions. That has a test, and is a known issue. |
-| S1 | A backup can catch a loser's vote, which hides the loss of a log's last object if the journals are lost too. It has a test that is expected to fail. |
 | D1, D2 | A restored ledger repeats a verdict, for 0.04 ε that is not counted. |
 | D14 | Behind a grader, a new unit is noticed only if it moves a third of a column to the ends of its range. |
 | D5 | Two stray quotes can still make valid CSV if the first row has a number for its ID, and a row that they swallow has words. |

@@ -1,5 +1,7 @@
 # S1. Two puts took one name
 
+Found by the review of 1.0.0.
+
 **How it showed.** Both of a member's embedders were being fed when one SeaweedFS server was killed. Two updates were acknowledged at the same
 position, and one of them was never served. A server that was frozen in the middle of a put woke later and overwrote a confirmed erasure.
 The case is `two_puts_of_one_name_lose_an_acknowledged_update.py`.
@@ -36,9 +38,10 @@ next object. The last two tests in `late_puts` cover that, and the same feed the
 
 A vote still waited while both embedders were down, so a trainer now finishes it before it reads its table (`a_run_finishes_a_dead_embedders_append_before_it_reads_the_table`).
 
-**Still open.** A backup can catch a loser's vote. If that store is put back, and no journal has the winner's entry, the vote is published in the place of the mark of the loss. If nothing later was lost, nothing is reported.
-`a_losers_vote_in_a_backup_hides_no_loss` is expected to fail. The vote cannot be deleted, since it looks like one whose put is still on its way. Marking a loss whenever a served name turns out to hold other bytes
-would also fire when a peer has just mended the log, and would stop a sound feed, so it was not built. A fix to try is for gateways to remember the stamp of the last entry beside its position.
+A backup could still catch a loser's vote. If that store was put back, and no journal had the winner's entry, the vote was published in the place of the mark of the loss, and the loss could go unreported.
+Before an embedder marks a position as lost, it now deletes the votes there that are not for such a mark. The position is known to have had its object, so none of them can be a chosen one that is still to be published.
+An embedder also finishes no abandoned append until a gateway has told it how far the log had come. The test is `a_losers_vote_in_a_backup_hides_no_loss`.
+If the vote was the winner's, its entry is given up, and is reported as lost. If it is that of a peer which has missed the restore, the two puts rest on the server's own condition, and an entry that is overwritten comes back from its journal.
 
 Of two embedders that are both fed without a pause, one can wait for as long as the other is busy. It did so before the fix as well.
 

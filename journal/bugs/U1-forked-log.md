@@ -1,5 +1,7 @@
 # U1. After a store was put back, the log forked, and a repair was silently lost
 
+Found by the review of 1.0.0.
+
 One embedder had seen position 3, and its peer marked 2 to 4 as lost. The first then took the repair, which succeeded, and the next version lacked all its rows.
 `repair_at_an_embedder_that_lagged_is_lost.py` showed it.
 

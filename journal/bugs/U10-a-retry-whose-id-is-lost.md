@@ -1,5 +1,7 @@
 # U10. With every journal lost, a retry of a lost submission undid a later erasure
 
+Found by the review of 1.0.0.
+
 **How it showed.** The bank updated a customer under the ID `monday`, and erased them. Its store was put back, its embedders lost their disks, and the operator repaired by hand.
 The feed then sent `monday` again, and the customer was scored. [The journals](U9-U10-R8-what-a-repair-left-out.md) had closed this only while one of them survived.
 

@@ -1,5 +1,7 @@
 # U11. Any repair hid every later loss of an older object
 
+Found by the review of 1.0.0.
+
 The bank erased a customer, and later repaired one small loss. When its first pack then went missing, the next version certified the customer. `earlier_repair_hides_a_later_loss.py` showed it.
 
 A repair's mark cleared every loss at a lower position, also a hole that opened long afterwards.

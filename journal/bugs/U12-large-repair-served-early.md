@@ -1,5 +1,7 @@
 # U12. A large repair was served before its last rows
 
+Found by the review of 1.0.0.
+
 During a repair of 150,000 rows, full answers came from rows that an acknowledged update had replaced. `large_repair_is_served_before_its_last_rows.py` showed it.
 
 A member's floor was the end of the loss, and the rows that replace it lie beyond. So a version counted as caught up with the first reply that passed the loss.
@@ -8,7 +10,7 @@ While a journal survives, the rows go back to their own positions, below the flo
 names that mark's position. The sequencer raises the member's floor to it in the same entry, so the member stays behind until it has sent everything. The position is not signed, since the bank sets the floors
 anyway. Rows below a floor are free of the quota, so the coordinator goes on charging those below a floor that the member has raised itself.
 
-The case waits for `status` to report the loss, which the journals now prevent. So it was run with one line added, which deletes the embedders' journals together with the store.
+The case waits for `status` to report the loss, which the journals now prevent, so as it stands it ends as not put to the test. It was therefore run with one line added, which deletes the embedders' journals together with the store.
 
 The test is `a_member_stays_behind_until_it_has_sent_the_whole_of_a_repair` in `commit`.
 

@@ -1,5 +1,7 @@
 # U17. A customer who was added again got the members' rows from before the erasure
 
+Found by the review of 1.0.0.
+
 **How it showed.** In `customer_added_again_gets_rows_from_before_the_erasure.py`, the bank's table contains an erasure but not the addition that follows it. The next version certified the customer from the members' old rows, for its whole life.
 
 **Cause.** The customer was on the roster, since they had been added again. The version did not replay the erasure, which its table contained, and the search for stragglers excused everyone with a later row.

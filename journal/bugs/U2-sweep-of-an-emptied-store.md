@@ -1,5 +1,7 @@
 # U2. A sweep deleted acknowledged updates when the store listed no manifest
 
+Found by the review of 1.0.0.
+
 **How it showed.** In `update_is_swept_away_after_a_store_was_emptied.py`, payroll's store is emptied while its embedders stay up. It then hands in rows, which are
 acknowledged and served. The next version lacked them, and nothing reported a loss.
 

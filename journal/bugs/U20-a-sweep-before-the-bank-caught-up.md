@@ -1,5 +1,7 @@
 # U20. A sweep could take an added customer for a stranger
 
+Found by the review of 1.0.0.
+
 **How it showed.** A review read it in the code. Since [N5](N5-the-sweep-forgets-too-soon.md), it needed a row that had waited for nearly 30 days when its customer was added.
 
 **Cause.** Just after the updates are collected anew, a version has no additions yet. A member's embedder took that empty list for the whole, so a sweep could drop the row as overdue.

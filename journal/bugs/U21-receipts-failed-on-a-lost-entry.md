@@ -1,5 +1,7 @@
 # U21. Receipts failed for as long as nobody else noticed a lost entry
 
+Found by the review of 1.0.0.
+
 **How it showed.** With an entry of updates deleted from the bank's store, every receipt that cited it failed until some node loaded the version again.
 
 **Cause.** Only a node that loaded or followed a version reported a lost entry.

@@ -1,5 +1,7 @@
 # U23. A retry was applied again while the only journal with its ID was away
 
+Found by an independent review of the fix of [R7](R7-restore-loses-updates.md).
+
 **How it showed.** In random histories of restores, restarts and retries, 4 of 2,800 ended with an older row in the place of a newer one.
 
 **Cause.** After a restore, a retry reached an embedder that had never seen its ID, while the embedder whose journal had it was down. The retry was taken, and undid what had followed it.
@@ -17,6 +19,7 @@ That alone left 2 failures in 3,000 histories, and harsher histories, with more 
 
 **What no fix removes.** Suppose that the store is put back before any gateway, coordinator or running embedder has heard of the last positions. What the running nodes hold is then the same as if those submissions had never been sent.
 In that other history the retry is a new submission, and must be taken although one embedder is down. So it is taken here too, and is served until the journal returns. Pings carry the head, so this needs a fault within a ping of the acknowledgement, or no gateway that hears.
+The history could be prevented only by holding each acknowledgement until a second node has the position on its disk, and by taking nothing without that node. But an embedder has to acknowledge while its peer and the gateways are away.
 
 **Tests.** `nothing_that_may_have_a_lost_id_is_taken_until_a_journal_brings_the_ids_back`, `an_embedder_that_has_missed_a_restore_does_not_store_a_retry_of_what_its_peer_took_since` and
 `a_retry_between_two_restores_undoes_nothing`, in `updates`. The last has the seed that first showed the bug, and six that failed on the way. The histories now mark a retry as a submission that may have been sent before, as the intake does.

@@ -1,5 +1,7 @@
 # U3. A resent erasure was acknowledged from memory, although the store had lost it
 
+Found by the review of 1.0.0.
+
 The bank erased a customer, its store was put back, and one more update came before the embedder looked. No loss was noticed, the erasure was sent again under its ID and succeeded, and later versions
 scored the customer. `resent_update_is_dropped_after_a_restore.py` showed it.
 

@@ -1,5 +1,7 @@
 # U37. A leap of the clock emptied the embedders' journals
 
+Found by an independent review of the fix of [R7](R7-restore-loses-updates.md).
+
 **How it showed.** Both of payroll's embedders had a date eight days ahead for a few seconds. The store was later put back, and an acknowledged update was lost although no disk was. An independent review showed this on real processes.
 
 **Cause.** A journal's files expired by the wall clock. An embedder also declined to copy its peer's entries if their dates looked old, so one wrong clock left a single copy.

@@ -1,5 +1,7 @@
 # U4. A restore silently lost an update that was durable but not yet served
 
+Found by the review of 1.0.0.
+
 A change was acknowledged, the embedders died, and the store was put back. Nobody reported a loss, and the position went to the next submission, so that a waiting `erase` reported success for a
 customer who was still scored. `restore_hides_the_loss_of_the_last_acknowledged_update.py` and `erasure_is_reported_served_by_another_submission.py` showed it. R2 is the same bug.
 

@@ -1,5 +1,7 @@
 # U6. If the bank could not give its changes under the served version, scoring never came back
 
+Found by the review of 1.0.0.
+
 The bank's store was put back, and either lacked the served version, or the bank had a new key. The documented steps then failed, and every application was refused. R1 is the same bug.
 `train_never_ends_after_the_banks_store_is_restored.py`, `lost_updates_cannot_be_repaired_after_a_new_key.py` and `lost_updates_cannot_be_repaired_without_a_served_version.py` showed it.
 

@@ -1,5 +1,7 @@
 # U8. The repair brought erased customers back, and overwrote newer rows
 
+Found by the review of 1.0.0.
+
 During `repair lost-updates monday.csv --erase C`, Monday's row added the customer again until the erasures went in last. And if the member's feed had gone on, the repair took newer rows back.
 `repair_brings_an_erased_customer_back.py` and `repair_overwrites_what_was_acknowledged_after_the_loss.py` showed it.
 

@@ -1,5 +1,7 @@
 # U9, U10 and R8. A repair gave up erasures, IDs and returns that only the store had held
 
+Found by the review of 1.0.0.
+
 Three bugs had one cause, which is that the log was the only copy. A repair gave up any erasure that the operator left out (U9, `repair_silently_gives_up_an_erasure.py`). The IDs went with the store, so a
 retry was applied again and undid a later erasure (U10 and R5, `retry_after_a_repair_undoes_a_later_update.py`). And a table could not bring back a customer whose return was lost (R8,
 `repair_without_files_erases_a_returned_customer.py`).

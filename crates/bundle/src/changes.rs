@@ -21,6 +21,14 @@ use crate::{
 /// The most rows in one member's changes, and the most roster changes.
 pub const MAX_ROWS: usize = 65_536;
 
+/// A changed row whose embedding is this byte throughout is *withheld*: the version cannot read the member's latest row,
+/// so the member counts as missing for that customer. No tower gives this byte, which lies below the lowest level.
+pub const WITHHELD: u8 = i8::MIN as u8;
+
+pub fn is_withheld(embedding: &[u8]) -> bool {
+    embedding.iter().all(|&byte| byte == WITHHELD)
+}
+
 /// The furthest position that a member may claim for its log, and that its log skips to on a coordinator's word. So
 /// whatever a thief of its key has claimed, the log can get there and go on.
 ///

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Snapshot, Subject,
-    changes::ChangeOpening,
+    changes::{ChangeOpening, is_withheld},
     entries::{Basis, ReadError, Shelf, SignedHead, authors},
     seal::Opening,
 };
@@ -166,7 +166,7 @@ impl Receipt {
             let embedding = claim.check(Subject::Embeddings(member), proof);
             embedding.ok_or_else(|| Unproven::Unsealed(charter.name(member).into()))
         });
-        let embeddings = embeddings.collect::<Result<Vec<_>, _>>()?;
+        let mut embeddings = embeddings.collect::<Result<Vec<_>, _>>()?;
         let signed = claim.check(Subject::Alerts, &self.alerts).ok_or(Unproven::Alerts)?;
         let (&alerts, basis) = signed.split_first_chunk().ok_or(Unproven::Alerts)?;
         let alerts = Alerts::from_bytes(alerts);
@@ -182,10 +182,16 @@ impl Receipt {
         if !belong_together {
             return Err(Unproven::Spliced);
         }
-        let proofs = charter.everyone().iter().zip(&self.contributions);
-        let awaited = proofs.filter(|(_, proof)| matches!(proof, Proof::Awaited));
-        let behind =
-            awaited.map(|(member, _)| member).chain(head.summary.behind(&claim.origin).iter()).collect();
+        let mut behind = head.summary.behind(&claim.origin);
+        for ((member, proof), embedding) in
+            charter.everyone().iter().zip(&self.contributions).zip(&mut embeddings)
+        {
+            if matches!(proof, Proof::Awaited) || matches!(proof, Proof::Changed(_)) && is_withheld(embedding)
+            {
+                embedding.to_mut().fill(0);
+                behind = behind.with(member);
+            }
+        }
         Ok(Proven { revision: head.revision, behind, embeddings, alerts })
     }
 }

@@ -8,6 +8,7 @@ pub mod embedder;
 mod enlist;
 mod error;
 mod listing;
+mod nulls;
 pub mod reasons;
 mod signed;
 pub mod trainer;

@@ -158,17 +158,10 @@ impl Journal {
                 Loss { first: position, last: position }.take_from(&mut lacking.covered);
             }
             let mut covered = losses.impassable_within(segment.index.first, segment.last());
-            let mut is_forked = false;
-            for (entry, cells) in segment.index.entries.into_iter().zip(segment.cells).rev() {
-                // Only a submission's last entry has its ID. The others' stamps are just times, which forks can share.
-                if entry.submission.is_some() {
-                    is_forked = stamps.at(entry.position).is_some_and(|it| it != entry.stamp());
-                }
-                let is_there = stamps.agree(entry.position, Some(entry.stamp()))
-                    && !(is_forked && entry.keys().len() > 0 && stamps.at(entry.position).is_some());
+            for (entry, cells) in segment.index.entries.into_iter().zip(segment.cells) {
                 match entry.loss() {
                     Some(loss) => loss.take_from(&mut covered),
-                    None if is_there => {}
+                    None if stamps.agree(entry.position, Some(entry.stamp())) => {}
                     None if entry.is_blank() && !covered.iter().any(|it| it.contains(entry.position)) => {}
                     // A later copy of the same entry may have been swept, so the first is the best.
                     None => match lacking.entries.entry((entry.position, entry.stamp())) {

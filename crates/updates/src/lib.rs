@@ -12,6 +12,7 @@ pub mod compact;
 mod journal;
 mod log;
 mod losses;
+mod order;
 pub mod position;
 mod segment;
 mod shelf;

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use charter::{CustomerKey, Digest};
 use cluster::{blocking, clock, store::Store};
@@ -29,6 +29,7 @@ use crate::{
     compact,
     journal::Journal,
     losses::Losses,
+    order::{Knowledge, Writer},
     segment::{self, ENTRY_ROWS, Entry, Index, Loss, Mark, Origin, Segment, Stamps},
     shelf::{self, KeepsChanging, LOOKS, Object, WALKS, Walk},
 };
@@ -85,6 +86,10 @@ pub enum Appended {
 pub struct Log {
     store: Store,
     journal: Option<Journal>,
+    writer: Writer,
+    /// A time that stands in for the wall clock's, unless it is 0.
+    #[cfg(test)]
+    pub(crate) false_time_ms: std::sync::atomic::AtomicU64,
     /// Held by whoever moves the head.
     submissions: Mutex<Submissions>,
     customers: Arc<RwLock<Customers>>,
@@ -114,7 +119,7 @@ struct Submissions {
     /// By ID: the digest of the body, and the position.
     known: HashMap<Digest, (Digest, u64)>,
     order: VecDeque<Digest>,
-    accepted_ms: u64,
+    knowledge: Knowledge,
     /// When this embedder last wrote the head itself.
     appended: Option<Instant>,
     stamps: Stamps,
@@ -180,6 +185,13 @@ impl Submission {
     #[must_use]
     pub fn made_after(self, position: u64) -> Self {
         Self { made_after: position, ..self }
+    }
+
+    /// Notes how far each member's log has come by now. An erasure drops no member's row that is later.
+    #[must_use]
+    pub fn after_positions(mut self, positions: &BTreeMap<String, u64>) -> Self {
+        self.entries.iter_mut().for_each(|(entry, _)| entry.positions_before.clone_from(positions));
+        self
     }
 
     /// Has it taken only if the log has not passed this position by then.
@@ -269,7 +281,19 @@ impl Log {
     /// Returns nothing if a sweep has overtaken the reading.
     async fn try_read(store: Store, journal: Option<Journal>) -> Result<Option<Self>> {
         let (submissions, customers, objects, tip, followed_ms) = Default::default();
-        let log = Self { store, journal, submissions, customers, objects, tip, followed_ms };
+        let writer = getrandom::u32().map_err(|error| anyhow!("no randomness: {error}"))?.max(1);
+        let log = Self {
+            store,
+            journal,
+            writer,
+            #[cfg(test)]
+            false_time_ms: 0.into(),
+            submissions,
+            customers,
+            objects,
+            tip,
+            followed_ms,
+        };
         let (began, mut known) = (steady_ms(), log.submissions.lock().await);
         let offset = began - clock::unix_ms() as i64;
         let arrived = |entry: &Entry| (entry.accepted_ms as i64 + offset).min(steady_ms());
@@ -355,10 +379,13 @@ impl Log {
 
     /// Finishes an append that has stood half done since the last call. It would otherwise land with the next append,
     /// and outrank a table that was exported in between. `seen` is kept from one call to the next.
-    pub async fn finish_abandoned(&self, seen: &mut Vec<String>) -> Result<()> {
+    /// `served` is as for [`Self::append`]. While it is unknown, the position may be a lost one, so nothing is finished.
+    pub async fn finish_abandoned(&self, seen: &mut Vec<String>, served: Option<u64>) -> Result<()> {
         // An append that is under way here will finish it, and must not be raced.
-        let is_next =
-            |name: &str| !self.is_moving() && name == Object::Loose { first: self.head() + 1 }.name();
+        let is_next = |name: &str| {
+            let first = self.head() + 1;
+            !self.is_moving() && served.is_some_and(|it| it < first) && name == Object::Loose { first }.name()
+        };
         Ok(self.store.settle_votes(shelf::LOOSE, seen, is_next).await?)
     }
 
@@ -398,6 +425,9 @@ impl Log {
         let served = if served <= FURTHEST_SKIP { served } else { served.min(self.head() + LONGEST_SKIP) };
         loop {
             self.settle(&mut known, None).await?;
+            if let Some(lost) = known.stamps.last_lost() {
+                known.knowledge.note_lost(lost);
+            }
             if let Some(appended) = self.try_append(&mut known, group, served).await? {
                 return Ok(appended);
             }
@@ -413,6 +443,7 @@ impl Log {
     ) -> Result<Option<Vec<Appended>>> {
         let head = self.head();
         if served > head {
+            self.make_way_for_loss(head + 1).await?;
             // A loss is an object by itself. One that went on with new entries would leave their names free.
             self.store_next(known, Segment::lost(Loss { first: head + 1, last: served })).await?;
             return Ok(None);
@@ -439,9 +470,20 @@ impl Log {
         Ok(is_stored.then_some(appended))
     }
 
+    /// This position has been given out, so only the mark of its loss may be written there. A backup may have caught a
+    /// vote for an entry that did not get the position, which would hide the loss of the one that did.
+    async fn make_way_for_loss(&self, first: u64) -> Result<()> {
+        let is_a_loss = |bytes: &[u8]| {
+            segment::decode::<Segment>(bytes)
+                .is_ok_and(|it| it.entries().iter().all(|it| it.loss().is_some()))
+        };
+        Ok(self.store.discard_votes(&Object::Loose { first }.name(), is_a_loss).await?)
+    }
+
     /// The segment that would follow the head, and where each submission would then be.
     async fn draft(&self, known: &Submissions, group: &[Submission]) -> Result<(Segment, Vec<Appended>)> {
-        let (head, accepted_ms) = (self.head(), clock::unix_ms().max(known.accepted_ms));
+        let (head, accepted_ms) = (self.head(), self.wall_ms());
+        let past = known.knowledge.past(self.writer);
         let (mut segment, mut fresh, mut appended) = (Segment::default(), HashMap::new(), Vec::new());
         (segment.index.first, segment.index.last) = (head + 1, head);
         let customers = self.customers().await;
@@ -468,6 +510,10 @@ impl Log {
                         let open =
                             ranges.iter().flat_map(|it| customers.losses.open_within(it.first, it.last));
                         *ranges = open.collect();
+                    }
+                    // One that a journal appends again keeps the past that it has.
+                    if !matches!(entry.origin, Some(Origin::Journal { .. })) && entry.past.writer == 0 {
+                        entry.past = past.clone();
                     }
                     segment.index.last += 1;
                     let submission = (at + 1 == entries.len()).then_some((*id, *body));
@@ -601,6 +647,14 @@ impl Log {
         self.absorb(known, object, index, arrived).await;
     }
 
+    fn wall_ms(&self) -> u64 {
+        #[cfg(test)]
+        if let time @ 1.. = self.false_time_ms.load(Relaxed) {
+            return time;
+        }
+        clock::unix_ms()
+    }
+
     fn note_followed(&self, began: i64) {
         self.followed_ms.fetch_max(began, Relaxed);
     }
@@ -636,7 +690,7 @@ impl Submissions {
     }
 
     fn note(&mut self, entry: &Entry) {
-        self.accepted_ms = self.accepted_ms.max(entry.accepted_ms);
+        self.knowledge.note(&entry.birth());
         self.stamps.note(entry);
         let Some((id, body)) = entry.submission else { return };
         self.known.insert(id, (body, entry.position));

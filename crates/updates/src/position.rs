@@ -84,7 +84,7 @@ pub enum PositionError {
 /// How far the log reached at some moment.
 #[derive(Clone, Copy)]
 pub struct Extent {
-    head: u64,
+    pub head: u64,
     open_loss: Option<Loss>,
     /// What has been served beyond the head. The store has lost it, and no embedder has noticed yet.
     unmarked_loss: Option<Loss>,

@@ -1,6 +1,6 @@
 //! What one object of the log holds. It is MessagePack, in a Zstandard frame that has a checksum.
 
-use std::io::Write;
+use std::{collections::BTreeMap, io::Write};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -8,6 +8,8 @@ use charter::{CustomerKey, Digest};
 use cluster::clock;
 use data::Rows;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::order::{Birth, Past};
 
 /// A larger submission takes several entries. They become durable together, but may be served in turn.
 pub const ENTRY_ROWS: usize = 8192;
@@ -19,7 +21,7 @@ const FRAME_LEVEL: i32 = -5;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Entry {
     pub position: u64,
-    /// When it was accepted, by that embedder's wall clock. The time never falls from one entry to the next.
+    /// When it was accepted, by that embedder's wall clock.
     pub accepted_ms: u64,
     /// Whether these customers are erased. Otherwise the entry has a row for each.
     pub erases: bool,
@@ -29,8 +31,13 @@ pub struct Entry {
     pub(crate) submission: Option<(Digest, Digest)>,
     pub(crate) keys: Bytes,
     /// An entry that makes up for a loss is older than its position suggests.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub(crate) origin: Option<Origin>,
+    #[serde(default)]
+    pub(crate) past: Past,
+    /// For an erasure, how far each member's log was known to have come before it was acknowledged.
+    #[serde(default)]
+    pub positions_before: BTreeMap<String, u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -113,17 +120,20 @@ impl Entry {
         self.keys.is_empty() && self.mark.is_none() && self.submission.is_none()
     }
 
-    /// The time and the position that it had before any journal moved it.
-    pub(crate) fn first_accepted(&self) -> (u64, u64) {
-        match self.origin {
-            Some(Origin::Journal { position, accepted_ms }) => (accepted_ms, position),
-            _ => (self.accepted_ms, self.position),
-        }
+    /// Where and when it was accepted, before any journal moved it.
+    pub(crate) fn birth(&self) -> Birth {
+        let (position, accepted_ms) = match self.origin {
+            Some(Origin::Journal { position, accepted_ms }) => (position, accepted_ms),
+            _ => (self.position, self.accepted_ms),
+        };
+        Birth { position, accepted_ms, past: self.past.clone() }
     }
 
     pub(crate) fn stamp(&self) -> Stamp {
         let (id, _) = self.submission.unwrap_or_default();
-        Stamp((u64::from_le_bytes(id.0.as_chunks().0[0]) ^ self.accepted_ms).max(1))
+        // Only a submission's last entry has its ID, and two forks can have the same time.
+        let writer = u64::from(self.past.writer) << 32;
+        Stamp((u64::from_le_bytes(id.0.as_chunks().0[0]) ^ self.accepted_ms ^ writer).max(1))
     }
 
     pub(crate) fn of(keys: impl Iterator<Item = CustomerKey>, erases: bool) -> Self {

@@ -17,7 +17,11 @@ use model::alerts::Alerts;
 use parking_lot::RwLock;
 
 use super::cells::{Cells, Column};
-use crate::{Bundle, Subject, changes::Change, entries::Entry};
+use crate::{
+    Bundle, Subject,
+    changes::{Change, is_withheld},
+    entries::Entry,
+};
 
 /// The columns before these hold the members' embeddings.
 const ALERTS: Column = MAX_MEMBERS as Column;
@@ -56,8 +60,8 @@ pub struct Inputs {
     /// Every member's embedding, side by side in the charter's order.
     pub contributions: Vec<u8>,
     pub alerts: Alerts,
-    /// The members that must count as missing, because they have yet to answer for this added customer. The
-    /// alert `no_record` is no excuse, since their silence may be its only cause.
+    /// The members that must count as missing, because they have withheld this row, or have yet to answer for this added
+    /// customer. The alert `no_record` is no excuse, since their silence may be its only cause.
     pub awaited: MemberSet,
     width: usize,
 }
@@ -97,7 +101,7 @@ impl Snapshot {
         })
     }
 
-    /// An added customer has zeros from each member that has yet to answer for them.
+    /// There are zeros from each member that has withheld the row, or has yet to answer for an added customer.
     pub fn inputs(&self, row: Row) -> Inputs {
         let (members, width) = (&self.bundle.members, self.bundle.embedding_bytes());
         let mut contributions = vec![0; members.len() * width];
@@ -113,8 +117,14 @@ impl Snapshot {
             ERASED => {}
             ALERTS => alerts = alerts_in(value),
             member => {
-                contributions[usize::from(member) * width..][..width].copy_from_slice(&value[..width]);
-                unanswered &= !(1 << member);
+                let contribution = &mut contributions[usize::from(member) * width..][..width];
+                if is_withheld(&value[..width]) {
+                    contribution.fill(0);
+                    unanswered |= 1 << member;
+                } else {
+                    contribution.copy_from_slice(&value[..width]);
+                    unanswered &= !(1 << member);
+                }
             }
         });
         let awaited = MemberSet::from_bits(unanswered);

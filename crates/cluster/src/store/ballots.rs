@@ -116,6 +116,24 @@ impl Store {
         Ok(())
     }
 
+    /// Deletes the votes for a name that is known to have had its object, except for those whose bytes are wanted. If the
+    /// store has been put back since, such a vote may be a loser's, which the next writer would publish.
+    pub async fn discard_votes(
+        &self,
+        name: &str,
+        is_wanted: impl Fn(&[u8]) -> bool,
+    ) -> Result<(), StoreError> {
+        let Place::Bucket(_) = self.place else { return Ok(()) };
+        for vote in self.list(&ballot_folder(split(name).0)).await? {
+            if parse(&vote).is_some_and(|(of, ballot)| of == name && ballot.vote.is_some())
+                && self.get(&vote).await?.is_some_and(|bytes| !is_wanted(&bytes))
+            {
+                self.delete(&vote).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Deletes the ballots that interrupted puts have left for objects in this folder. A vote holds its object's bytes,
     /// so call this when objects are deleted. Choose only names at which no put can count any more.
     pub async fn delete_ballots(

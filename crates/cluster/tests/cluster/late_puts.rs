@@ -187,13 +187,26 @@ async fn a_run_finishes_a_dead_embedders_append_before_it_reads_the_table() {
     }
 }
 
-/// A known issue. Another writer went on to win the position, which was served, and no journal has its entry.
+/// Another writer went on to win the position, which was served, and no journal has its entry.
 #[tokio::test]
-#[should_panic(expected = "the loss is unmarked")]
 async fn a_losers_vote_in_a_backup_hides_no_loss() {
     let (server, store) = start();
     abandon_an_append(&server, &store).await;
-    let log = Log::open(store).await.unwrap();
+    let (log, mut seen) = (Log::open(store).await.unwrap(), Vec::new());
+    for served in [None, None, Some(1)] {
+        log.finish_abandoned(&mut seen, served).await.unwrap();
+    }
     log.append(&[], 1).await.unwrap();
     assert!(log.open_loss().is_some(), "the loss is unmarked");
+}
+
+#[tokio::test]
+async fn an_embedder_finishes_its_dead_peers_append() {
+    let (server, store) = start();
+    abandon_an_append(&server, &store).await;
+    let (log, mut seen) = (Log::open(store.clone()).await.unwrap(), Vec::new());
+    for _ in 0..2 {
+        log.finish_abandoned(&mut seen, Some(0)).await.unwrap();
+    }
+    assert_eq!(updates::erased(&store).await.unwrap().len(), 1);
 }

@@ -279,7 +279,6 @@ impl Embedder {
             let tally = track.tally();
             let relayed =
                 first as usize..(question.roster_changes as usize).min(first as usize + RELAYED_AT_ONCE);
-            let member = &track.base.origin.members[question.member.index()];
             sent.fetch_add(relayed.len(), Relaxed);
             wire::ChangesWanted {
                 version: question.version.0,
@@ -288,7 +287,7 @@ impl Embedder {
                 first_roster_change: first,
                 roster_changes: wire::RosterChange::list(&tally.roster_changes[relayed.clone()]),
                 positions_before: relayed
-                    .flat_map(|at| tally.position_before(at, member).to_le_bytes())
+                    .flat_map(|at| tally.position_before(at, question.member).to_le_bytes())
                     .collect(),
                 floor: question.floor,
                 is_bank_behind: question.is_bank_behind,
@@ -322,6 +321,12 @@ fn verify(asked: Asked, reply: wire::ChangesReply) -> Result<Vec<Offer<VerifiedC
         let erasures =
             changes.roster_changes.iter().filter(|it| matches!(it, RosterChange::Erased(_))).count();
         let is_all = is_able && changes.until.position >= reply.head && erasures < FEW_ERASURES;
+        if question.member == track.base.origin.bank {
+            // While the bank is behind, a version replays old erasures, whose customers it may have yet to add again.
+            let positions = found.positions_before.as_chunks().0.iter().filter(|_| !question.is_bank_behind);
+            let made = changes.since.roster_changes as usize..changes.until.roster_changes as usize;
+            track.note_positions_before(made, positions.copied().map(u64::from_le_bytes).collect());
+        }
         let (since, until, whole_at) = (changes.since, changes.until, found.whole_at.min(furthest));
         Ok(Offer { question, since, until, changes: Some(changes), is_all, whole_at })
     };

@@ -335,7 +335,7 @@ impl Stint {
         let Some(draft) = self.consult(Sequencer::draft) else { return Ok(None) };
         let rows =
             draft.offers.iter().flat_map(|offer| &offer.changes).map(|changes| changes.rows.len()).sum();
-        let entry = replica.examine(draft, &self.head().summary, hub.secret.clone()).await;
+        let entry = replica.examine(draft, hub.secret.clone()).await;
         loop {
             match shelf(hub).write(&entry).await {
                 Ok(true) => break,

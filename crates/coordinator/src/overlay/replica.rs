@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     mem,
+    ops::Range,
     sync::{
         Arc, LazyLock,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -12,7 +13,7 @@ use std::{
 
 use bundle::{
     Bundle, BundleError,
-    changes::VerifiedChanges,
+    changes::{VerifiedChanges, is_withheld},
     entries::{Base, Bases, Peak, ReadError, Reader, Stored},
 };
 use charter::{
@@ -22,7 +23,7 @@ use charter::{
 use cluster::{blocking, cache::Cache, wire};
 use commit::{
     Record,
-    overlay::{Draft, Head, Summary},
+    overlay::{Draft, Head},
 };
 use futures::{FutureExt, TryFutureExt};
 use model::alerts::{Trace, Watch};
@@ -77,15 +78,16 @@ pub struct Tally {
     /// How many rows each member has sent.
     pub rows: BTreeMap<MemberId, u64>,
     bases: Bases,
-    /// The members' floors at moments when no erasure from this index on had been acknowledged. Only a leader notes them.
-    floors_before: BTreeMap<usize, BTreeMap<String, u64>>,
+    /// For the roster changes from one index up to another, how far each member's log had come before any of their
+    /// erasures was acknowledged. Only the leader that collected them knows.
+    positions_before: BTreeMap<usize, (usize, Vec<u64>)>,
 }
 
 impl Tally {
     /// A position in the member's log that is known to have come before this roster change.
-    pub fn position_before(&self, change: usize, member: &str) -> u64 {
-        let floors = self.floors_before.range(..=change).next_back();
-        floors.and_then(|(_, floors)| floors.get(member)).copied().unwrap_or(0)
+    pub fn position_before(&self, change: usize, member: MemberId) -> u64 {
+        let noted = self.positions_before.range(..=change).next_back().filter(|(_, (end, _))| change < *end);
+        noted.and_then(|(_, (_, positions))| positions.get(member.index())).copied().unwrap_or(0)
     }
 }
 
@@ -168,29 +170,15 @@ impl Replica {
     }
 
     /// Puts the draft's changes through the alerts, and signs the entry. The replica is then of no more use,
-    /// unless it is told that the entry was written. `before` is the summary of the entry before.
-    pub async fn examine(
-        &mut self,
-        draft: Draft<VerifiedChanges>,
-        before: &Summary,
-        secret: Secret,
-    ) -> Stored {
+    /// unless it is told that the entry was written.
+    pub async fn examine(&mut self, draft: Draft<VerifiedChanges>, secret: Secret) -> Stored {
         let Draft { revision, previous, summary, offers } = draft;
         let (mut batches, mut earlier) = (Vec::new(), None);
         for (version, following) in &mut self.loaded {
             let offers = offers.iter().filter(|offer| offer.question.version == *version);
             let mut changes: Vec<_> =
                 offers.filter_map(|offer| Some((offer.question.member, offer.changes.clone()?))).collect();
-            let Track { base, tally, .. } = &*following.track;
-            changes.sort_by_key(|&(member, _)| member != base.origin.bank);
-            // While the bank is behind, a version replays old erasures, which members' rows may have followed.
-            let mut roster_changes = changes.iter().flat_map(|(_, changes)| &changes.roster_changes);
-            if !before.behind(&base.origin).contains(base.origin.bank)
-                && roster_changes.any(|change| matches!(change, RosterChange::Erased(_)))
-            {
-                let tally = &mut *tally.write();
-                tally.floors_before.insert(tally.roster_changes.len(), summary.floors.clone());
-            }
+            changes.sort_by_key(|&(member, _)| member != following.track.base.origin.bank);
             if !changes.is_empty() {
                 (following.applied, following.in_doubt) = (revision, true);
                 batches.push((following.track.clone(), changes, earlier.clone()));
@@ -217,6 +205,9 @@ impl Following {
             entries.retain(|entry| entry.revision > self.applied);
             let Some(last) = entries.last().map(|entry| entry.revision) else { continue };
             let (track, was_in_doubt) = (self.track.clone(), mem::replace(&mut self.in_doubt, true));
+            // Another leader wrote these, in the place of any reply that this one was given.
+            let next = track.tally().roster_changes.len();
+            track.note_positions_before(next..next, Vec::new());
             blocking(move || {
                 entries.iter().for_each(|entry| drop(track.apply(&entry.changes, &entry.peaks)))
             })
@@ -317,6 +308,15 @@ impl Track {
         self.tally.read()
     }
 
+    /// See [`Tally::position_before`]. It replaces what was noted from these roster changes on.
+    pub fn note_positions_before(&self, changes: Range<usize>, positions: Vec<u64>) {
+        let noted = &mut self.tally.write().positions_before;
+        noted.split_off(&changes.start);
+        if !positions.is_empty() {
+            noted.insert(changes.start, (changes.end, positions));
+        }
+    }
+
     /// Takes in one entry's changes, the bank's first. Returns the rows that they add or change.
     fn apply(&self, changes: &[(MemberId, VerifiedChanges)], peaks: &[Peak]) -> Vec<Row> {
         let (mut watch, mut touched) = (self.watch.lock(), Vec::new());
@@ -327,9 +327,13 @@ impl Track {
                 touched.push(Row(watch.rows() as u32));
                 watch.add_row();
             }
-            if !changes.rows.is_empty() {
-                let (watch, has_record) = (&mut *watch, |at: usize| changes.records[at]);
-                EXAMINERS.install(|| watch.update(*member, &changes.rows, &changes.embeddings, has_record));
+            // A withheld row says nothing of its customer, so the alerts go on from the row before.
+            let given = Vec::from_iter(changes.iter().filter(|it| !is_withheld(it.embedding)));
+            if !given.is_empty() {
+                let (rows, embeddings): (Vec<_>, Vec<_>) =
+                    given.iter().map(|it| (it.row, it.embedding)).unzip();
+                let (watch, has_record) = (&mut *watch, |at: usize| given[at].has_record);
+                EXAMINERS.install(|| watch.update(*member, &rows, &embeddings.concat(), has_record));
             }
             touched.extend(&changes.rows);
 

@@ -358,6 +358,7 @@ impl Members {
                 gateway: if is_nameless { String::new() } else { self.node.name.clone() },
                 floor: announced.max(floors.position(name)).max(self.logs[member.index()].head.load(SeqCst)),
                 served: Some(floors.shared().into()),
+                own: (member == self.node.charter.bank()).then(|| floors.own().into()),
                 ..Default::default()
             }
         };

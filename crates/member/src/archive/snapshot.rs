@@ -14,7 +14,7 @@ use super::{
     patch::Patch,
     whole::{TableId, Twins, Whole},
 };
-use crate::{signed, waiting::Waiting};
+use crate::{nulls, signed, waiting::Waiting};
 
 pub struct Snapshot {
     pub preprocessing: Preprocessing,
@@ -99,6 +99,16 @@ impl Snapshot {
                     rows.push(StandingRow { cells: cells.clone(), update: None, addition });
                     continue;
                 }
+            }
+            if let Some((position, row)) = &update
+                && let Some(column) = binner.unreadable(row).first()
+            {
+                ensure!(
+                    *position <= nulls::accepted_through(&self.store, self.table.run).await?,
+                    "version {} could not read `{column}` in the update for customer {customer}, so this member was \
+                     missing for them, and has no reasons to give",
+                    self.version
+                );
             }
             let update = update.map(|(position, row)| (position, Record::of(&row, &binner)));
             let cells = match (&update, sealed) {

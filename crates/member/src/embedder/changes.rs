@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bundle::changes::{Changes, MAX_ROWS};
+use bundle::changes::{Changes, MAX_ROWS, WITHHELD};
 use charter::{Cursor, CustomerKey, Role, RosterChange, Row, SignedVersion, Version};
 use cluster::{on_own_thread, wire};
 use data::{MISSING, Roster};
@@ -84,6 +84,8 @@ pub struct Followed {
     vetted_at: Option<u64>,
     /// If the latest answer passes a loss and stops short of the rows that replace it, where those end.
     whole_at: u64,
+    /// If the latest answer has erasures from the log, the position of each member that came before all of them.
+    positions_before: Vec<u64>,
     /// The load carries on between questions, but only while they name this version, so that loads cannot pile up.
     loading: Option<Loading>,
 }
@@ -134,7 +136,7 @@ impl Home {
         let head = self.log.head();
         let mut versions = Vec::new();
         for followed in &mut told.versions {
-            followed.whole_at = 0;
+            (followed.whole_at, followed.positions_before) = (0, Vec::new());
             let (held, found) = (followed.roster_changes.len(), self.find(followed, head).await);
             followed.offered = head;
             let is_barred = found.as_ref().is_err_and(anyhow::Error::is::<Barred>);
@@ -145,7 +147,15 @@ impl Home {
                 Err(error) => (None, cluster::quote(format!("{error:#}"))),
             };
             let (roster_changes_held, whole_at) = (held as u64, followed.whole_at);
-            versions.push(wire::ChangesFound { changes, roster_changes_held, problem, whole_at, is_barred });
+            let positions_before = followed.positions_before.iter().flat_map(|it| it.to_le_bytes()).collect();
+            versions.push(wire::ChangesFound {
+                changes,
+                roster_changes_held,
+                problem,
+                whole_at,
+                is_barred,
+                positions_before,
+            });
         }
         wire::ChangesReply { versions, head }
     }
@@ -231,6 +241,7 @@ impl Told {
                 offered: head,
                 vetted_at: None,
                 whole_at: 0,
+                positions_before: Vec::new(),
                 loading: None,
             });
             let (first, held) = (wanted.first_roster_change as usize, &mut followed.roster_changes);
@@ -270,8 +281,8 @@ struct Draft<'a> {
     limit: usize,
     until: Cursor,
     roster_changes: Vec<RosterChange>,
-    /// Each row's latest cells.
-    rows: BTreeMap<Row, Vec<u8>>,
+    /// Each row's latest cells, unless it is withheld.
+    rows: BTreeMap<Row, Option<Vec<u8>>>,
 }
 
 impl<'a> Draft<'a> {
@@ -408,6 +419,13 @@ impl<'a> Draft<'a> {
     async fn take_entry(&mut self, segment: &Segment, at: usize) -> Result<()> {
         let entry = &segment.entries()[at];
         if !entry.has_rows() {
+            if entry.erases {
+                let (members, least) = (&self.sealed.contents.members, &mut self.followed.positions_before);
+                least.resize(members.len(), u64::MAX);
+                for (least, member) in least.iter_mut().zip(members) {
+                    *least = entry.positions_before.get(member).copied().unwrap_or(0).min(*least);
+                }
+            }
             for key in entry.keys() {
                 if let Some(row) = self.row(&key) {
                     self.rows.remove(&row);
@@ -417,7 +435,7 @@ impl<'a> Draft<'a> {
             return Ok(());
         }
         let rows = segment.rows(at)?;
-        let (cells, customers) = (self.sealed.binner.bin(&rows), self.home.log.customers().await);
+        let (cells, customers) = (self.sealed.cells(&rows, entry.position), self.home.log.customers().await);
         for (within, (key, customer)) in entry.keys().zip(rows.customers()).enumerate() {
             // Add no customer who was erased later, or a version that replays the log would learn their ID.
             if self.home.is_bank
@@ -427,7 +445,7 @@ impl<'a> Draft<'a> {
                 self.change_roster(RosterChange::Added(customer));
             }
             if let Some(row) = self.row(&key) {
-                self.rows.insert(row, cells[within * self.columns()..][..self.columns()].to_vec());
+                self.rows.insert(row, self.cells_of(cells.as_deref(), within));
             }
         }
         Ok(())
@@ -449,13 +467,13 @@ impl<'a> Draft<'a> {
         for (key, position) in keys.into_iter().zip(positions.context("it is far behind its log")?) {
             let row = self.row(&key).context("an added customer has no row")?;
             if !self.rows.contains_key(&row) {
-                self.rows.insert(row, vec![MISSING; self.columns()]);
+                self.rows.insert(row, Some(vec![MISSING; self.columns()]));
                 // A table that contains the update has the newer row, if it has the customer at all.
                 if let Some(position) = position.filter(|&position| position <= self.sealed.start)
                     && let Some(cells) =
                         self.home.versions.waiting(self.sealed).await?.cells(&key, position)?
                 {
-                    self.rows.insert(row, cells.clone());
+                    self.rows.insert(row, Some(cells.clone()));
                 } else if let Some(position) = position {
                     waiting.entry(position).or_default().insert(key, row);
                 }
@@ -473,12 +491,17 @@ impl<'a> Draft<'a> {
             let found = segment.entries()[at].keys().map(|key| wanted.get(&key));
             let (chosen, found): (Vec<_>, Vec<_>) = found.map(|row| (row.is_some(), row)).unzip();
             if chosen.contains(&true) {
-                let cells = self.sealed.binner.bin(&segment.rows(at)?.filter(&chosen));
-                let cells = cells.chunks(self.columns().max(1)).map(<[u8]>::to_vec);
-                self.rows.extend(found.into_iter().flatten().copied().zip(cells));
+                let cells = self.sealed.cells(&segment.rows(at)?.filter(&chosen), position);
+                for (within, &row) in found.into_iter().flatten().enumerate() {
+                    self.rows.insert(row, self.cells_of(cells.as_deref(), within));
+                }
             }
         }
         Ok(())
+    }
+
+    fn cells_of(&self, all: Option<&[u8]>, within: usize) -> Option<Vec<u8>> {
+        Some(all?[within * self.columns()..][..self.columns()].to_vec())
     }
 
     fn columns(&self) -> usize {
@@ -490,14 +513,18 @@ impl<'a> Draft<'a> {
         if until == *since {
             return Ok(None);
         }
-        let cells: Vec<_> = self.rows.values().map(Vec::as_slice).collect();
+        let nulls = vec![MISSING; self.columns()];
+        let cells: Vec<_> = self.rows.values().map(|cells| cells.as_deref().unwrap_or(&nulls)).collect();
+        let mut embeddings = self.sealed.embed(&cells);
+        let each = embeddings.chunks_mut(self.sealed.embedding_bytes).zip(self.rows.values());
+        each.filter(|(_, cells)| cells.is_none()).for_each(|(embedding, _)| embedding.fill(WITHHELD));
         let changes = Changes {
             version: *version,
             since: *since,
             until,
             roster_changes: self.roster_changes.clone(),
             rows: self.rows.keys().copied().collect(),
-            embeddings: self.sealed.embed(&cells).into(),
+            embeddings: embeddings.into(),
             records: cells.iter().map(|cells| data::has_record(cells)).collect(),
             salt_key: self
                 .home

@@ -21,6 +21,8 @@ pub struct Gateways {
     pub highest_position: u64,
     /// The last position of the log's open loss, or 0. It is kept here so that a ping need not wait for the log.
     pub lost_through: u64,
+    /// At the bank, the floor of the gateway that has come furthest. Each ping wakes its watchers.
+    pub furthest: watch::Sender<Floor>,
     /// The latest that a ping has said is served, with this member's position. What the disk remembers does not count,
     /// since the member may have been admitted anew, with a new log.
     served: Option<(Version, Revision, u64)>,
@@ -42,6 +44,15 @@ impl Gateways {
             *floor != before
         });
         Some(self.floor.borrow().clone()).filter(|floor| floor != told)
+    }
+
+    /// Takes in a gateway's own floor, which rises before anything is declared served.
+    pub fn hear_own(&self, own: Floor) {
+        self.furthest.send_modify(|furthest| {
+            if (own.version, own.revision) >= (furthest.version, furthest.revision) {
+                *furthest = own;
+            }
+        });
     }
 
     /// If no gateway will answer without this position, a revision that all of them have reached.

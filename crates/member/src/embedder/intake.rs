@@ -2,6 +2,7 @@
 //! `docs/updates.md` describes the calls.
 
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -53,6 +54,8 @@ const BODY_SILENCE: Duration = Duration::from_secs(10);
 /// How long one call waits for the gateways, and how often it looks.
 const SERVED_PATIENCE: Duration = Duration::from_secs(2);
 const SERVED_POLL: Duration = Duration::from_millis(20);
+/// How long an erasure waits for the next ping, which says what was served before it.
+const PING_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The header that makes a submission part of a repair. It replaces nothing that the log has after this position.
 const REPAIR_AFTER: &str = "repair-after";
@@ -245,7 +248,11 @@ impl Intake {
             (Err(refusal), Some(rows)) => return self.repeated(id, rows).await?.ok_or(refusal),
             (submission, _) => submission?,
         };
-        let submission = after.into_iter().fold(submission, Submission::older_than_all_after);
+        let submission = match after {
+            Some(position) => submission.older_than_all_after(position),
+            None if kind == Kind::Erasures => submission.after_positions(&self.positions_served().await),
+            None => submission,
+        };
         let submission =
             if may_be_retry { submission.made_after(made_after.unwrap_or(0)) } else { submission };
         let (rows, position) = (submission.rows(), self.append(version.as_ref(), id, submission).await?);
@@ -264,6 +271,14 @@ impl Intake {
             reply["unknown"] = json!(blocking(unknown).await?);
         }
         Ok(reply)
+    }
+
+    /// How far the gateways have come in each member's log. The members drop an erased customer's rows only up to there,
+    /// so an old answer loses nothing, and only keeps a row for longer.
+    async fn positions_served(&self) -> BTreeMap<String, u64> {
+        let mut furthest = self.home.gateways().furthest.subscribe();
+        timeout(PING_PATIENCE, furthest.changed()).await.ok();
+        furthest.borrow().positions.clone()
     }
 
     /// Returns where the submission ends, once it is durable.

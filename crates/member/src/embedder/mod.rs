@@ -230,10 +230,13 @@ impl embedder_server::Embedder for Embedder {
     async fn ping(&self, request: Request<PresenceRequest>) -> Result<Response<PresenceReply>, Status> {
         let home = &self.0;
         home.admit(&request, Role::Gateway, request.get_ref().versions.len())?;
-        let PresenceRequest { versions, positions, gateway, floor, served, listed, .. } =
+        let PresenceRequest { versions, positions, gateway, floor, served, listed, own, .. } =
             request.into_inner();
         let told = served.map(|served| served.parse(&home.node.charter));
         let remembered = told.and_then(|told| home.gateways().hear(&told, home.node.identity.name()));
+        if let Some(own) = own.filter(|_| home.is_bank && !gateway.is_empty()) {
+            home.gateways().hear_own(own.parse(&home.node.charter));
+        }
         let mut reply = PresenceReply {
             served: remembered.as_ref().map(Into::into),
             head_json: wire::json(&*home.head.borrow()),

@@ -5,12 +5,12 @@ use std::{collections::VecDeque, sync::Arc};
 use anyhow::{Context, Result};
 use charter::{Charter, Contents, Cursor, Digest, SignedVersion};
 use cluster::{blocking, cache::Cache, folders, on_own_thread, wire};
-use data::{Roster, RowBinner};
+use data::{Roster, RowBinner, Rows};
 use model::{Layout, Towers};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use crate::{signed, waiting::Waiting};
+use crate::{nulls, signed, waiting::Waiting};
 
 /// The active version, the next, and the one that a slow gateway may still name.
 const LOADED_VERSIONS: usize = 3;
@@ -21,6 +21,8 @@ pub struct Sealed {
     pub start: u64,
     pub binner: RowBinner,
     pub embedding_bytes: usize,
+    /// See [`nulls`].
+    nulls_through: u64,
     towers: Towers,
     /// The roster is large, so it is fetched only where there may be updates.
     roster: OnceCell<Roster>,
@@ -95,10 +97,11 @@ impl Versions {
         let contents = signed::exactly(store, version).await?.contents;
         let member = contents.place(&self.member).context("its manifest leaves this member out")?;
         let load = async |kind, digest| store.load(&folders::sealed(contents.run, kind), digest).await;
-        let (charter, towers, preprocessing) = tokio::try_join!(
+        let (charter, towers, preprocessing, nulls_through) = tokio::try_join!(
             load("charter", contents.charter),
             load("towers", contents.towers[member.index()]),
             load("preprocessing", contents.preprocessing[member.index()]),
+            nulls::accepted_through(store, contents.run),
         )?;
         blocking(move || {
             let layout = Layout::of(&Charter::from_toml(&String::from_utf8_lossy(&charter))?);
@@ -107,6 +110,7 @@ impl Versions {
                 contents,
                 binner: RowBinner::new(wire::document(&preprocessing)?),
                 embedding_bytes: layout.embedding_bytes(member),
+                nulls_through,
                 towers: Towers::from_bytes(&layout, member, &towers)?,
                 roster: OnceCell::new(),
                 waiting: OnceCell::new(),
@@ -117,6 +121,21 @@ impl Versions {
 }
 
 impl Sealed {
+    /// The cells of the rows at this position, end to end. There are none if the rows must be withheld.
+    pub fn cells(&self, rows: &Rows, position: u64) -> Option<Vec<u8>> {
+        if position > self.nulls_through
+            && let Some(column) = self.binner.unreadable(rows).first()
+        {
+            tracing::warn!(
+                "the version of run {} cannot read `{column}` in the update at position {position}, so this member \
+                 counts as missing for its customers there; hand their rows in again with that column",
+                self.contents.run
+            );
+            return None;
+        }
+        Some(self.binner.bin(rows))
+    }
+
     /// Exactly as a seal would embed these rows of cells.
     pub fn embed(&self, rows: &[&[u8]]) -> Vec<u8> {
         let (decode, inputs) = (self.binner.preprocessing.decoder(), self.towers.inputs().max(1));

@@ -62,7 +62,8 @@ impl Home {
     pub async fn finish_appends(self: Arc<Self>) {
         let (mut failing, mut seen) = (false, Vec::new());
         loop {
-            if let Err(error) = self.log.finish_abandoned(&mut seen).await.map(|()| failing = false)
+            let served = self.served_version().map(|_| self.gateways().highest_position);
+            if let Err(error) = self.log.finish_abandoned(&mut seen, served).await.map(|()| failing = false)
                 && !std::mem::replace(&mut failing, true)
             {
                 tracing::warn!("cannot finish the appends that were left half done: {error:#}");

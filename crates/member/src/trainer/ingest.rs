@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
+use updates::position::Extent;
 
 use super::{
     reading::{CancelOnDrop, Files, Wanted},
@@ -26,7 +27,7 @@ use crate::{
     archive::TableId,
     error::TrainerError,
     listing::{Listing, Part},
-    signed,
+    nulls, signed,
     waiting::Waiting,
 };
 
@@ -267,6 +268,13 @@ impl Session {
         preprocessing: &Preprocessing,
         position: u64,
     ) -> Result<(), TrainerError> {
+        let accepted = match order.served_run {
+            _ if order.pinned.is_some() => 0,
+            _ if order.accept_change => Extent::of(self.store(), 0).await.map_err(TrainerError::Log)?.head,
+            Some(served) => nulls::accepted_through(self.store(), served).await?,
+            None => 0,
+        };
+        nulls::accept_through(self.store(), self.run, accepted).await?;
         if order.preprocessing.is_some() || order.pinned.is_some() || order.accept_change {
             return Ok(());
         }

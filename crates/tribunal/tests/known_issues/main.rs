@@ -39,8 +39,11 @@ macro_rules! expected_to_fail {
     )*};
 }
 
-expected_to_fail! {
-    n24_a_rollback_reads_a_lacking_column_as_null_in_silence,
-    #[ignore = "it needs 6 GB of memory, and rests on a race"]
-    n25_two_embedders_together_take_too_many_new_customers,
+expected_to_fail! {}
+
+/// This bug is fixed. Its script stays, since no smaller test shows it on real processes.
+#[tokio::test]
+#[ignore = "it needs 6 GB of memory"]
+async fn n25_two_embedders_together_take_too_many_new_customers() {
+    check("n25_two_embedders_together_take_too_many_new_customers").await;
 }

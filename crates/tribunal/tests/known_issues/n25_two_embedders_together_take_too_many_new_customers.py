@@ -1,5 +1,5 @@
-"""The bank's intake keeps room for erasures, which must not wait (docs/updates.md). But each embedder counts for itself. Two of them take
-2.1 million new customers each at the same moment, and every erasure is then refused until a `refresh`. This takes about 6 GB of memory.
+"""The bank's intake keeps room for erasures, which must not wait (docs/updates.md). Two embedders are handed
+2.1 million new customers each at the same moment, and an erasure must still be taken afterwards. This takes about 6 GB of memory.
 """
 import http.client
 import random

@@ -7,7 +7,7 @@
 //! another submission is appended again.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     mem,
     path::Path,
     time::Duration,
@@ -23,6 +23,7 @@ use super::{Log, Submission, Submissions, rivals::Rivals, steady_ms};
 use crate::{
     compact,
     journal::{Journal, Lacking, Unwritable},
+    order::Past,
     segment::{self, Entry, Index, Loss, Mark, Origin, Segment, Stamp, Stamps},
     shelf::{self, KeepsChanging, LOOSE, Object, Pack},
 };
@@ -205,6 +206,7 @@ impl Log {
             (shelf::packed_through(&self.store).await?, afresh.objects.lock().await.holes.clone());
         for hole in holes.into_iter().filter(|hole| hole.first > packed) {
             let name = Object::Loose { first: hole.first }.name();
+            self.make_way_for_loss(hole.first).await?;
             self.store.put_if_absent(&name, segment::encode(&Segment::lost(hole))).await?;
             found.doubts.is_stale = true;
         }
@@ -222,6 +224,7 @@ impl Log {
         }
         found.doubts.is_uncompared = known.doubts.is_uncompared || changed.is_some();
         found.doubts.recovered = known.doubts.recovered;
+        found.knowledge.merge(&known.knowledge);
         // Every lock is taken first, so that a call that is cut short swaps all or nothing.
         let (mut customers, mut objects) = (self.customers.write().await, self.objects.lock().await);
         let (mut new_customers, mut new_objects) =
@@ -345,16 +348,24 @@ impl Log {
         // Each customer is left only in the newest entry that has them, so that none of these shields another.
         let mut entries = Vec::from_iter(lacking.entries.into_values());
         entries.retain(|(entry, _)| entry.mark.is_none() && !entry.is_blank());
-        entries.sort_by_key(|(entry, _)| entry.first_accepted());
-        let (mut seen, mut ids, mut group) = (HashSet::new(), HashSet::new(), Vec::new());
-        for (entry, cells) in entries.iter().rev() {
+        entries.sort_by_key(|(entry, _)| entry.birth().position);
+        let (births, mut newest) = (Vec::from_iter(entries.iter().map(|it| it.0.birth())), HashMap::new());
+        for (at, (entry, _)) in entries.iter().enumerate() {
+            for key in entry.keys() {
+                let other: &mut usize = newest.entry(key).or_insert(at);
+                if !births[*other].is_after(&births[at]) {
+                    *other = at;
+                }
+            }
+        }
+        let (mut ids, mut group) = (HashSet::new(), Vec::new());
+        for (at, (entry, cells)) in entries.iter().enumerate().rev() {
             let is_newest = |key: &CustomerKey| {
-                !seen.contains(key)
+                newest[key] == at
                     && !rivals.outrank(entry, key)
                     && (entry.erases || entry.position > rivals.in_tables)
             };
             let (newest, cells) = segment::retain(entry, cells, is_newest)?;
-            seen.extend(entry.keys());
             // Of two copies of one submission, the second that is appended would be left out as a repeat.
             let name = entry.submission.filter(|(id, _)| ids.insert(*id)).unwrap_or_else(|| unnamed(entry));
             // Otherwise the retry would pass for the newer one after another restore.
@@ -375,7 +386,7 @@ impl Log {
                     let (part, cells) = segment::retain(entry, cells, |key| keys.contains(key))?;
                     let id = Digest::of_json(&("undone", position, self.head()));
                     // It has no origin, since it must outrank the retry even after another restore.
-                    let entries = vec![(Entry { origin: None, ..part }, cells)];
+                    let entries = vec![(Entry { origin: None, past: Past::default(), ..part }, cells)];
                     Submission { after: Some(self.head()), ..Submission::new(id, Digest::default(), entries) }
                 }
             });

@@ -1,8 +1,7 @@
 //! Which of a log's entries are newer than those that a journal is about to put back.
 //!
-//! Positions do not always say. A repair, a retry and another journal all put old rows at new positions, and a log that
-//! has forked gave one position to two entries. Times do not always say either, since a restore makes the log forget
-//! how far a clock was ahead. So clocks decide only if a fork shows, or a journal has moved the log's entry.
+//! Positions do not say, since a repair, a retry and another journal all put old rows at new positions. So each entry is
+//! traced back to the first acceptance of its rows, and those are compared by [`crate::order`].
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
@@ -16,6 +15,7 @@ use cluster::store::Store;
 use crate::{
     compact,
     journal::Lacking,
+    order::Birth,
     segment::{Entry, Loss, Mark, Origin, Stamp, Stamps},
     shelf::Walk,
 };
@@ -27,23 +27,20 @@ pub(super) struct Rivals {
     /// Every kept table was written after the lacking rows up to here. So it has them, or newer ones that are swept.
     pub in_tables: u64,
     /// The customers of those lacking entries that were retries themselves, and when the oldest was first accepted.
-    lost_retries: HashMap<CustomerKey, (u64, u64)>,
+    lost_retries: HashMap<CustomerKey, Birth>,
     /// By ID, the earliest acceptance that the log shows, for the lacking entries and those that a journal has moved.
-    logged: HashMap<Digest, (u64, u64)>,
+    logged: HashMap<Digest, Birth>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 enum Rank {
     Newest,
     /// The operator's rows may be newer than any that were lost. But they undo no erasure that a journal has, if that
     /// knows how the loss ended.
     BelowErasures,
-    /// It stands where it was first accepted, and nothing shows a fork between it and the lacking entries.
-    InOrder((u64, u64)),
-    /// When and where it was first accepted.
-    At((u64, u64)),
-    /// The same, for a submission that the log has taken anew since it was lost.
-    Retry((u64, u64)),
+    At(Birth),
+    /// The log has taken this submission anew since it was lost.
+    Retry(Birth),
 }
 
 impl Rivals {
@@ -54,13 +51,12 @@ impl Rivals {
             return Ok(Self::default());
         };
         let fork = positions.find(|&it| stamps.at(it).is_some_and(|stamp| stamp != Stamp::LOST));
-        let is_unforked = fork.is_none() && lacking.entries.keys().is_sorted_by(|a, b| a.0 < b.0);
         let (mut by_id, mut by_body, mut rivals) = (HashMap::new(), HashMap::new(), HashMap::new());
         for (entry, _) in lacking.entries.values() {
             rivals.extend(entry.keys().map(|key| (key, Vec::new())));
             if let Some((id, body)) = entry.submission {
-                lower(&mut by_id, id, entry.first_accepted());
-                by_body.insert(body, entry.first_accepted());
+                lower(&mut by_id, id, entry.birth());
+                by_body.insert(body, entry.birth());
             }
         }
         let (mut walk, mut forked, mut recovered) = (Walk::after(store, 0), Vec::new(), Vec::new());
@@ -84,28 +80,29 @@ impl Rivals {
                 if let Some((id, _)) = entry.submission
                     && (by_id.contains_key(&id) || matches!(entry.origin, Some(Origin::Journal { .. })))
                 {
-                    lower(&mut logged, id, entry.first_accepted());
+                    lower(&mut logged, id, entry.birth());
                 }
                 let rank = match entry.origin {
                     Some(Origin::Repair(end)) if entry.position >= first => {
                         match named.and_then(|(_, body)| by_body.get(&body)) {
                             _ if entry.erases => Rank::Newest,
-                            Some(&original) => Rank::At(original),
+                            Some(original) => Rank::At(Birth::clone(original)),
                             None if end <= last => Rank::BelowErasures,
                             None => Rank::Newest,
                         }
                     }
                     None if fork.is_some_and(|fork| fork <= entry.position) => {
                         forked.push(entry.position);
-                        Rank::At(entry.first_accepted())
+                        Rank::At(entry.birth())
                     }
-                    None if is_unforked => Rank::InOrder(entry.first_accepted()),
-                    _ => Rank::At(entry.first_accepted()),
+                    _ => Rank::At(entry.birth()),
                 };
                 for key in entry.keys() {
                     let Some(all) = rivals.get_mut(&key) else { continue };
-                    all.push((entry.position, rank));
-                    names.extend(named.map(|(id, _)| (entry.position, (id, entry.first_accepted()))));
+                    all.push((entry.position, rank.clone()));
+                    if let Some((id, _)) = named {
+                        names.entry(entry.position).or_insert_with(|| (id, entry.birth()));
+                    }
                 }
             }
         }
@@ -113,13 +110,13 @@ impl Rivals {
         forked.retain(|&position| !recovered.iter().any(|span| span.contains(position)));
         forked.sort_unstable();
         let mut originals = logged.clone();
-        by_id.iter().for_each(|(&id, &accepted)| lower(&mut originals, id, accepted));
+        by_id.iter().for_each(|(&id, birth)| lower(&mut originals, id, birth.clone()));
         let retried = |position: &u64| {
-            let &(id, accepted) = names.get(position)?;
-            originals
-                .get(&id)
-                .filter(|&&it| it < accepted || by_id.contains_key(&id))
-                .map(|it| accepted.min(*it))
+            let (id, birth) = names.get(position)?;
+            match originals.get(id)? {
+                original if birth.is_after(original) => Some(original.clone()),
+                _ => by_id.contains_key(id).then(|| birth.clone()),
+            }
         };
         for (position, rank) in rivals.values_mut().flatten() {
             if let Some(original) = retried(position) {
@@ -138,7 +135,7 @@ impl Rivals {
         entry
             .submission
             .and_then(|(id, _)| self.logged.get(&id))
-            .is_some_and(|&it| entry.first_accepted() < it)
+            .is_some_and(|it| it.is_after(&entry.birth()))
     }
 
     /// Whether a retry has been taken for a new submission, so that positions no longer give the order.
@@ -148,14 +145,18 @@ impl Rivals {
 
     /// Whether the log has something newer than this entry of this customer.
     pub fn outrank(&self, entry: &Entry, customer: &CustomerKey) -> bool {
-        self.of(customer).any(|rival| outranks(rival, entry))
+        let birth = entry.birth();
+        self.of(customer).any(|(position, rank)| match (rank, entry.origin) {
+            (_, Some(Origin::Repair(end))) => *position > end,
+            (Rank::BelowErasures, _) => !entry.erases,
+            _ => rank.is_after(&birth),
+        })
     }
 
     /// Whether the entry, in its own position, would come after all that is older and before all that is newer.
     pub fn leave_room_for(&self, entry: &Entry) -> bool {
         entry.keys().all(|key| {
-            let last = self.of(&key).max_by_key(|&(position, _)| position);
-            self.outrank(entry, &key) == last.is_some_and(|(position, _)| position > entry.position)
+            self.outrank(entry, &key) == self.of(&key).any(|&(position, _)| position > entry.position)
         })
     }
 
@@ -165,76 +166,57 @@ impl Rivals {
         let mut undone = BTreeMap::<_, HashSet<_>>::new();
         for (&key, all) in &self.ranks {
             let is_retry = |(_, rank): &&(u64, Rank)| matches!(rank, Rank::Retry(_));
-            let last = all.iter().max_by_key(|it| it.0).filter(is_retry).map(|it| it.1.accepted());
-            let Some(retried) = last.into_iter().chain(self.lost_retries.get(&key).copied()).min() else {
-                continue;
-            };
+            let last = all.iter().max_by_key(|it| it.0).filter(is_retry).and_then(|it| it.1.birth());
             // The other entries stand in their order, but retries may come in any.
             let other = all.iter().filter(|it| !is_retry(it)).max_by_key(|it| it.0);
-            let newest = all.iter().filter(is_retry).chain(other).max_by_key(|it| it.1.accepted());
-            let follows =
-                |(_, rank): &&(u64, Rank)| matches!(rank, Rank::InOrder((_, at)) if *at > retried.1);
-            if let Some(&(position, _)) =
-                newest.filter(|it| it.1.accepted() > retried).or(other.filter(follows))
+            let newest = all.iter().filter(is_retry).chain(other).reduce(|newest, next| {
+                if next.1.birth().is_some_and(|it| newest.1.is_after(it)) { newest } else { next }
+            });
+            if let Some((position, rank)) = newest
+                && last.into_iter().chain(self.lost_retries.get(&key)).any(|retried| rank.is_after(retried))
             {
-                undone.entry(position).or_default().insert(key);
+                undone.entry(*position).or_default().insert(key);
             }
         }
         undone
     }
 
-    fn of(&self, customer: &CustomerKey) -> impl Iterator<Item = (u64, Rank)> {
-        self.ranks.get(customer).into_iter().flatten().copied()
+    fn of(&self, customer: &CustomerKey) -> impl Iterator<Item = &(u64, Rank)> {
+        self.ranks.get(customer).into_iter().flatten()
     }
 }
 
 impl Rank {
-    fn accepted(self) -> (u64, u64) {
-        match self {
-            Self::InOrder(accepted) | Self::At(accepted) | Self::Retry(accepted) => accepted,
-            Self::Newest | Self::BelowErasures => (u64::MAX, u64::MAX),
-        }
+    fn birth(&self) -> Option<&Birth> {
+        let (Self::At(birth) | Self::Retry(birth)) = self else { return None };
+        Some(birth)
+    }
+
+    fn is_after(&self, other: &Birth) -> bool {
+        self.birth().is_none_or(|birth| birth.is_after(other))
     }
 }
 
-fn lower<K: Eq + Hash>(earliest: &mut HashMap<K, (u64, u64)>, key: K, accepted: (u64, u64)) {
-    earliest.entry(key).and_modify(|it| *it = accepted.min(*it)).or_insert(accepted);
+fn lower<K: Eq + Hash>(earliest: &mut HashMap<K, Birth>, key: K, birth: Birth) {
+    if earliest.get(&key).is_none_or(|it| it.is_after(&birth)) {
+        earliest.insert(key, birth);
+    }
 }
 
 /// Dates each lacking entry by the first submission with its ID. Returns the customers of those that came later.
-fn date_retries(
-    lacking: &mut Lacking,
-    originals: &HashMap<Digest, (u64, u64)>,
-) -> HashMap<CustomerKey, (u64, u64)> {
+fn date_retries(lacking: &mut Lacking, originals: &HashMap<Digest, Birth>) -> HashMap<CustomerKey, Birth> {
     let (mut ids, mut customers) = (HashMap::new(), HashMap::new());
     for (entry, _) in lacking.entries.values_mut().rev() {
         // Only the last entry of a submission names it, and all of them have one time.
         let following = ids.get(&(entry.position + 1, entry.accepted_ms)).copied();
         let Some(id) = entry.submission.map(|(id, _)| id).or(following) else { continue };
         ids.insert((entry.position, entry.accepted_ms), id);
-        let original @ (accepted_ms, position) = originals[&id];
-        if original < entry.first_accepted() && !matches!(entry.origin, Some(Origin::Repair(_))) {
-            entry.origin = Some(Origin::Journal { position, accepted_ms });
-            entry.keys().for_each(|key| lower(&mut customers, key, original));
+        let original @ &Birth { position, accepted_ms, .. } = &originals[&id];
+        if entry.birth().is_after(original) && !matches!(entry.origin, Some(Origin::Repair(_))) {
+            (entry.origin, entry.past) =
+                (Some(Origin::Journal { position, accepted_ms }), original.past.clone());
+            entry.keys().for_each(|key| lower(&mut customers, key, original.clone()));
         }
     }
     customers
-}
-
-fn outranks((position, rank): (u64, Rank), entry: &Entry) -> bool {
-    match (rank, entry.origin) {
-        (_, Some(Origin::Repair(end))) => position > end,
-        (Rank::Newest, _) => true,
-        (Rank::InOrder(accepted), _) => position > entry.position || accepted > entry.first_accepted(),
-        (Rank::BelowErasures, _) => !entry.erases,
-        (Rank::At(accepted) | Rank::Retry(accepted), _) => accepted > entry.first_accepted(),
-    }
-}
-
-#[cfg(test)]
-impl super::Log {
-    /// As if this embedder's clock were an hour ahead at its next append.
-    pub(crate) async fn leap_ahead(&self) {
-        self.submissions.lock().await.accepted_ms = cluster::clock::unix_ms() + 3_600_000;
-    }
 }

@@ -2,13 +2,26 @@
 
 use std::{
     fs,
+    sync::atomic::Ordering::Relaxed,
     time::{Duration, SystemTime},
 };
 
 use charter::Digest;
 
-use super::{Member, append, erasure, key, restores::WEEK};
+use super::{
+    Member, append, erasure, key,
+    restores::{HARSH, WEEK, random_history_with},
+};
 use crate::{ENTRY_ROWS, Entry, Log, Segment, Submission, erased, segment::encode, shelf::Object};
+
+pub(super) const HOUR: i64 = 3_600_000;
+
+impl Log {
+    /// Stops this embedder's clock at so many milliseconds from now.
+    pub(super) fn leap_by(&self, ms: i64) {
+        self.false_time_ms.store(cluster::clock::unix_ms().saturating_add_signed(ms), Relaxed);
+    }
+}
 
 #[tokio::test]
 async fn a_row_from_a_clock_that_was_ahead_undoes_nothing_that_came_after_the_restore() {
@@ -16,7 +29,7 @@ async fn a_row_from_a_clock_that_was_ahead_undoes_nothing_that_came_after_the_re
         let member = Member::new();
         member.back_up();
         let ahead = member.embedder_on("ahead").await;
-        ahead.leap_ahead().await;
+        ahead.leap_by(HOUR);
         append(&ahead, member.rows("monday", &[(1, 1), (2, 1), (3, 1)])).await;
         member.restore();
         let other = member.embedder_on("other").await;
@@ -30,14 +43,13 @@ async fn a_row_from_a_clock_that_was_ahead_undoes_nothing_that_came_after_the_re
     }
 }
 
-/// A known issue. The erasure has been moved by its journal, so only the clocks say that it is the newer.
+/// The erasure has been moved by its journal, so its position no longer says that it is the newer.
 #[tokio::test]
-#[should_panic(expected = "the erasure was undone")]
 async fn a_row_from_a_clock_that_was_ahead_undoes_nothing_after_two_restores_and_a_fork() {
     let member = Member::new();
     member.back_up();
     let ahead = member.embedder_on("ahead").await;
-    ahead.leap_ahead().await;
+    ahead.leap_by(HOUR);
     member.send(&ahead, 1, 1).await;
     member.restore();
     member.embedder_on("other").await.append(&[erasure("erasure", 1)], 1).await.unwrap();
@@ -48,6 +60,47 @@ async fn a_row_from_a_clock_that_was_ahead_undoes_nothing_after_two_restores_and
     member.embedder_on("other").await;
     member.embedder_on("ahead").await;
     assert!(!member.standing().await.contains_key(&1), "the erasure was undone");
+}
+
+/// Neither embedder hears of the other's entry, so their clocks decide. Both are right by then.
+#[tokio::test]
+async fn a_leap_that_is_over_does_not_reorder_two_later_forks() {
+    let member = Member::new();
+    let (one, other) = (member.embedder_on("one").await, member.embedder_on("other").await);
+    one.leap_by(HOUR);
+    member.send(&one, 0, 0).await;
+    one.false_time_ms.store(0, Relaxed);
+    member.back_up();
+    member.send(&one, 2, 2).await;
+    member.send(&one, 1, 1).await;
+    member.restore();
+    append(&other, erasure("erasure", 1)).await;
+    member.restore();
+    member.embedder_on("one").await;
+    member.embedder_on("other").await;
+    assert_eq!(member.standing().await, [(0, 0), (2, 2)].into());
+}
+
+#[tokio::test]
+async fn a_journal_keeps_the_order_of_many_processes_whose_clocks_run_backwards() {
+    let member = Member::new();
+    member.back_up();
+    for debt in 0..40 {
+        let log = member.embedder_on("disk").await;
+        log.leap_by(-HOUR * debt);
+        member.send(&log, if debt % 39 == 0 { 1 } else { 2 }, debt as u64).await;
+    }
+    member.restore();
+    member.send(&member.embedder().await, 3, 3).await;
+    member.embedder_on("disk").await;
+    assert_eq!(member.standing().await, [(1, 39), (2, 38), (3, 3)].into());
+}
+
+#[tokio::test]
+async fn no_clock_matters_while_a_gateway_hears_of_every_position() {
+    for seed in (0..10).chain(HARSH..HARSH + 10) {
+        random_history_with(seed, true, true).await;
+    }
 }
 
 #[tokio::test]
@@ -99,10 +152,10 @@ async fn a_journal_copies_a_new_entry_whatever_its_date() {
 }
 
 #[tokio::test]
-async fn two_large_submissions_are_told_apart_while_the_logs_time_stands_still() {
+async fn two_large_submissions_are_told_apart_although_they_have_one_time() {
     let member = Member::new();
     let (away, other) = (member.embedder_on("away").await, member.embedder_on("other").await);
-    away.leap_ahead().await;
+    [&away, &other].into_iter().for_each(|log| log.false_time_ms.store(1, Relaxed));
     member.send(&away, 0, 0).await;
     member.back_up();
     let large = |from: u64| {

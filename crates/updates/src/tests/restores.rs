@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, path::Path, time::Duration};
 
 use charter::{Digest, Version};
 
-use super::{Member, append, erasure, key};
+use super::{Member, append, clocks::HOUR, erasure, key};
 use crate::{
     Appended, Log, Loss, Submission,
     compact::{self, Needs},
@@ -481,10 +481,15 @@ async fn an_embedder_that_cannot_write_its_journal_recovers_once_and_goes_on_fol
 }
 
 /// The histories from this seed on have four times the retries, and three times the restores.
-const HARSH: u64 = 100_000;
+pub(super) const HARSH: u64 = 100_000;
 
 /// Two embedders take updates, erasures and retries, stop and start, and meet restores. No disk is lost.
 async fn random_history(seed: u64) {
+    random_history_with(seed, false, false).await;
+}
+
+/// The same, perhaps with clocks that are wrong by hours, and perhaps with a gateway that hears of each position at once.
+pub(super) async fn random_history_with(seed: u64, has_leaps: bool, is_heard: bool) {
     let mut draws = (0u64..).map(|it| Digest::of_json(&(seed, it)).0[0] as usize);
     let mut draw = |below: usize| draws.next().unwrap() % below;
     let (member, disks) = (Member::new(), ["one", "other"]);
@@ -502,6 +507,9 @@ async fn random_history(seed: u64) {
         story.push(format!("{number}: act {act} at {at}"));
         if act < 11 && logs[at].is_none() {
             logs[at] = Some(member.embedder_on(disks[at]).await);
+        }
+        if let Some(log) = logs[at].as_ref().filter(|_| has_leaps) {
+            log.leap_by(i64::from(Digest::of_json(&("leap", seed, number)).0[0] as i8) * HOUR);
         }
         match (act, &logs[at]) {
             (0..6, Some(log)) => {
@@ -531,6 +539,9 @@ async fn random_history(seed: u64) {
             (14, _) => member.restore(),
             _ => {}
         }
+        if is_heard {
+            served = logs.iter().flatten().map(Log::head).fold(served, u64::max);
+        }
     }
     for disk in disks.iter().cycle().take(4) {
         member.embedder_on(disk).await.append(&[], served).await.unwrap();
@@ -553,5 +564,22 @@ async fn whatever_was_acknowledged_last_stands_after_any_restores() {
 async fn a_retry_between_two_restores_undoes_nothing() {
     for seed in [326, 867, 1997, HARSH + 329, HARSH + 468, HARSH + 796, HARSH + 901] {
         random_history(seed).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore]
+async fn many() {
+    let v = |n: &str| -> u64 { std::env::var(n).unwrap().parse().unwrap() };
+    let (a, b, l, h) = (v("A"), v("B"), v("L") > 0, v("H") > 0);
+    let all = Vec::from_iter((0..4).map(|k| {
+        tokio::spawn(async move {
+            for seed in (a..b).filter(|it| it % 4 == k) {
+                tokio::spawn(random_history_with(seed, l, h)).await.ok();
+            }
+        })
+    }));
+    for it in all {
+        it.await.unwrap();
     }
 }

@@ -185,6 +185,33 @@ async fn a_training_halts_on_a_new_column_that_a_pending_update_lacks() {
     assert_fails_naming(consortium.command(&["train"]).await, &["`second_bonus`"]);
     consortium.train_accepting(&["payroll"]).await;
     consortium.train().await;
+    assert!(consortium.ask_each(customer).await.iter().all(|it| it.missing.is_empty()));
+}
+
+#[tokio::test]
+async fn a_version_that_cannot_read_an_update_counts_its_member_as_missing_for_that_customer() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    let [customer, other] = consortium.customers().as_chunks().0[0];
+    let (file, narrow) = (consortium.file("payroll"), Records::read(&consortium.file("payroll")).unwrap());
+    let bonuses = Int32Array::from_iter_values((0..).take(narrow.customers().unwrap().len()));
+    narrow.with("bonus", Arc::new(bonuses)).unwrap().write(&file).unwrap();
+    consortium.train().await;
+    let whole = consortium.lent("payroll", &[(customer, customer)]);
+    narrow.write(&file).unwrap();
+    consortium.train_accepting(&["payroll"]).await;
+    consortium.update_with("payroll", customer, other).await;
+
+    success(consortium.command(&["rollback"]).await);
+    for answer in consortium.ask_each(customer).await {
+        assert!(answer.status == client::Status::Degraded && answer.missing == ["payroll"], "{answer:?}");
+    }
+    assert!(consortium.ask_each(other).await.iter().all(|it| it.missing.is_empty()));
+    let receipt = success(consortium.command(&["score", "--receipt", customer.as_str()]).await);
+    success(consortium.verify(&receipt).await);
+
+    let payroll = consortium.intake("payroll");
+    payroll.served(payroll.update("whole", whole).await.unwrap().position).await.unwrap();
+    assert!(consortium.ask_each(customer).await.iter().all(|it| it.missing.is_empty()));
 }
 
 #[tokio::test]

@@ -91,6 +91,29 @@ async fn a_row_that_is_sent_after_an_erasure_waits_for_its_customer() {
     assert_eq!(held[&returning.key()], held[&donor.key()]);
 }
 
+#[tokio::test]
+async fn a_row_that_is_collected_together_with_an_earlier_erasure_waits_for_its_customer() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [returning, gone] = consortium.opposites().await;
+    consortium.update_with("payroll", gone, gone).await;
+    consortium.kill("coordinator").await;
+    consortium.intake("bank").erase("both", &[returning, gone]).await.unwrap();
+    let (payroll, row) = (consortium.intake("payroll"), consortium.lent("payroll", &[(returning, gone)]));
+    let position = payroll.update("later", row).await.unwrap().position;
+
+    // The row is served before the coordinator can hear of the erasure.
+    consortium.signal("bank-embedder", Signal::STOP);
+    consortium.start("coordinator");
+    payroll.served(position).await.unwrap();
+    consortium.signal("bank-embedder", Signal::CONT);
+    eventually("the row from before the erasure goes", async || {
+        !consortium.has_in_its_log("payroll", gone).await
+    })
+    .await;
+    assert!(consortium.has_in_its_log("payroll", returning).await);
+}
+
 /// Has the coordinator ask this member's first embedder, and then cuts that one off from the store. Returns
 /// the link to the store, which now leads nowhere.
 async fn cut_off_the_one_in_use(consortium: &mut Consortium, member: &str, donor: CustomerId) -> PathBuf {
