@@ -566,20 +566,3 @@ async fn a_retry_between_two_restores_undoes_nothing() {
         random_history(seed).await;
     }
 }
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[ignore]
-async fn many() {
-    let v = |n: &str| -> u64 { std::env::var(n).unwrap().parse().unwrap() };
-    let (a, b, l, h) = (v("A"), v("B"), v("L") > 0, v("H") > 0);
-    let all = Vec::from_iter((0..4).map(|k| {
-        tokio::spawn(async move {
-            for seed in (a..b).filter(|it| it % 4 == k) {
-                tokio::spawn(random_history_with(seed, l, h)).await.ok();
-            }
-        })
-    }));
-    for it in all {
-        it.await.unwrap();
-    }
-}
