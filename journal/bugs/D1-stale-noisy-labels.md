@@ -1,6 +1,6 @@
 # D1. As the loan book turned over, the nights replaced good towers with noise
 
-**How it showed.** A bank marks running loans 0, and some default later. As the old loans left the book, scheduled nights took the served AUC from .84 to .53, and nothing mentioned the draw
+**How it showed.** Found by the review of 1.0.0. A bank marks running loans 0, and some default later. As the old loans left the book, scheduled nights took the served AUC from .84 to .53, and nothing mentioned the draw
 (`nightly_towers_learn_from_labels_that_are_out_of_date.py`).
 
 **Cause.** A customer keeps their first noisy label, so a later default never reached the towers. Nothing compared the stored labels with today's.
@@ -25,7 +25,8 @@ That was 3,000 while every level had the allowance of the level of two thirds. A
 (`a_plain_level_allows_the_coins_only_what_they_could_take_from_a_fresh_draw`). What is left is the coins' own doing, and `a_draw_that_means_nothing_is_stale_in_a_book_of_a_few_hundred` shows it as an expected failure.
 Only a stored copy of the true labels at the time of the draw could close it, and that would outlive erasures.
 
-A ledger that is put back to before the verdict forgets it, and reaches it again. That second yes costs another 0.04 ε, which `status` does not count.
+A ledger that was put back to before the verdict used to forget it, and reach it again, for another 0.04 ε that `status` did not count. Every coordinator now keeps the verdicts on its own disk, and a run
+puts a forgotten one back without asking again (`training::labels::a_restore_does_not_take_back_the_verdict_that_a_draw_is_stale`). It is lost only with the ledger, the bank's store and all of those disks.
 
 **Tests.** `training::stale_labels::nights_keep_the_towers_while_the_draw_is_stale_and_spend_nothing_unasked` shows the bug. The tests in `staleness.rs` check the verdict, its sensitivity, and how far ten labels move its odds.
 `labels_are_kept_at_the_promised_rate`, `head_gradients_match_finite_differences`, the noisy labels of `grade`'s tests and three ranges in `training::labels` now use the coins' new rate, with the same tolerances.
@@ -36,7 +37,6 @@ A ledger that is put back to before the verdict forgets it, and reaches it again
 (`small_book_learns_from_stale_labels.py`). The exact level closes that, and `training::stale_labels::a_book_too_small_for_the_noisy_verdict_is_halted_too_and_judged_again_once_stale` shows it.
 Two older tests changed most labels of a small book and then trained on the old draw. They now change fewer, and assert what they did: the test of every third night in `training::nights`, and `change_files` in `training::inputs`.
 The sparse vector argument was read and found sound: both questions have a sensitivity of 1 given the noisy labels, the threshold moves by 1 and the measure by 2, and both only upwards. The four tests that took the coins' new rate are as strict as they were.
-The second verdict after a restore was only read, and stands as described above.
 A second review read those two tests, and found them as strict as ruling 5 allows. The heads must now follow 20 changed labels, which asks more than before, and the draw must still be the same.
 `change_files` still changes every member's columns and some of the bank's labels, which is all that its three users need. What they no longer do, training on a draw that has lost its meaning, is now refused, and `training::stale_labels` tests that.
 A third test, `true_labels_change_no_bit_of_the_slopes`, turned half of the book into defaulters and trained again, which now halts. It now trains after about 90 labels have changed, and then refits after all of that half have.

@@ -1,6 +1,6 @@
 # D15. `reasons` quoted a value that was never scored
 
-**How it showed.** Version 1 sealed `days_late = 30`. After the file changed, its reason said 180, with no word of the change (`reasons_cite_a_value_that_was_never_scored.py`).
+**How it showed.** Found by the review of 1.0.0. Version 1 sealed `days_late = 30`. After the file changed, its reason said 180, with no word of the change (`reasons_cite_a_value_that_was_never_scored.py`).
 
 **Cause.** The store holds only bins, and today's value was quoted whenever it fell in the sealed bin.
 

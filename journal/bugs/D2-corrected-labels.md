@@ -1,6 +1,6 @@
 # D2. After swapped labels were corrected, almost everyone was a certified approval
 
-**How it showed.** One `train`, or just `export labels`, ran with bad and good swapped. The right file then gave an AUC of .500 against .774, and 89% to 99.6% certified approvals, where 56% is right. So did a refit
+**How it showed.** Found by the review of 1.0.0. One `train`, or just `export labels`, ran with bad and good swapped. The right file then gave an AUC of .500 against .774, and 89% to 99.6% certified approvals, where 56% is right. So did a refit
 (`corrected_labels_are_never_learned.py`).
 
 **Cause.** As in [D1](D1-stale-noisy-labels.md), the towers learned the old labels. Monotone heads on towers that rank backwards can only go flat, at a base rate below the cut-off.

@@ -1,6 +1,6 @@
 # D25. `repair clear-alerts` cleared nothing, and did not say so
 
-**How it showed.** For an unknown customer it published a version, and exited with 0.
+**How it showed.** Found by the review of 1.0.0. For an unknown customer it published a version, and exited with 0.
 
 **Cause.** The run passed over IDs that it could not find, and customers who had no such alert.
 
@@ -10,4 +10,5 @@
 
 **Cost.** The command reads the served version's roster.
 
-**What is left.** An alert on an update that the member's file lacks is cleared with no warning, and then raised again, if the file's row is much riskier.
+**A gap behind the fix.** An alert on an update that the member's file lacked was cleared, and then raised again with no warning, since the file's riskier row set a new peak. While an update that has been accepted replaces
+the sealed row, that row now sets no peak. `a_cleared_alert_on_an_update_stays_cleared_while_the_file_lags_and_once_it_has_caught_up` in `model` shows it, and that a further leap is still alerted.

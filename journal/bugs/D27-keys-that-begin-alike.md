@@ -1,6 +1,6 @@
 # D27. `reasons` refused two customers whose keys begin alike
 
-**How it showed.** The IDs `ipigdhbegleldmee` and `libjdmeeoaakafpi` share the first 64 bits of their keys, and took under two minutes to find. With both on a roster, neither could be given reasons.
+**How it showed.** Found by the review of 1.0.0. The IDs `ipigdhbegleldmee` and `libjdmeeoaakafpi` share the first 64 bits of their keys, and took under two minutes to find. With both on a roster, neither could be given reasons.
 
 **Cause.** The archive knows a customer by those bits, which are all that two rosters have in common.
 

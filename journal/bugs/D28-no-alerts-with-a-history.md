@@ -1,6 +1,6 @@
 # D28. With a history, the report counted no referrals for alerts
 
-**How it showed.** A quarter of today's customers were known only to the bank, and so had `no_record`. The report said that none would be referred under the policy `offer`. `gates.min_certified` judged the same figures.
+**How it showed.** Found by the review of 1.0.0. A quarter of today's customers were known only to the bank, and so had `no_record`. The report said that none would be referred under the policy `offer`. `gates.min_certified` judged the same figures.
 
 **Cause.** The figures come from the histories, which have no alerts.
 

@@ -1,6 +1,6 @@
 # D39. An interrupted `amend` could not always be finished
 
-**How it showed.** An independent review killed `tribunal amend` at five points in a trial cluster, and then ran it with no change, which is meant to finish it. No data was lost, and four things went wrong.
+**How it showed.** Found by an independent review, which killed `tribunal amend` at five points in a trial cluster, and then ran it with no change, which is meant to finish it. No data was lost, and four things went wrong.
 
 - Between the two renames, the charter lacked every signature, and `amend` and `train` both failed.
 - Nodes that had been stopped for their restart stayed down, while `amend` reported success. If that was the ledger, the second `amend` restarted other nodes without it, and failed after two minutes.

@@ -1,6 +1,6 @@
 # D7. The night after a rollback published the broken table again
 
-**How it showed.** A broken export was accepted by mistake, and rolled back. The next `refresh` published it with no halt or warning, and 756 of 4,000 actions changed
+**How it showed.** Found by the review of 1.0.0. A broken export was accepted by mistake, and rolled back. The next `refresh` published it with no halt or warning, and 756 of 4,000 actions changed
 (`night_after_a_rollback_publishes_the_broken_table_again.py`).
 
 **Cause.** A member kept one profile, that of the newest file that it had signed for. A rollback left it alone, so the broken file stayed the baseline.

@@ -1,6 +1,6 @@
 # M11. A member that answered at once had the others called late
 
-**How it showed.** It was found by reading. A member is late when it takes three times as long as those that have answered, and 2 s more. After one instant answer, `status` named every other member.
+**How it showed.** Found by the review of 1.0.0, by reading. A member is late when it takes three times as long as those that have answered, and 2 s more. After one instant answer, `status` named every other member.
 
 **Cause.** The first answer was taken as the measure.
 

@@ -1,6 +1,6 @@
 # M9. A gate on the AUC told a member one chosen true label each run
 
-**How it showed.** With `gates.max_auc_drop = 0.0`, the telecom gave one held-out customer its riskiest row before each refit, and watched for a new version. It read 38 of 40 labels, where ε = 1 allows 73%
+**How it showed.** Found by the review of 1.0.0. With `gates.max_auc_drop = 0.0`, the telecom gave one held-out customer its riskiest row before each refit, and watched for a new version. It read 38 of 40 labels, where ε = 1 allows 73%
 (`a_gate_tells_a_member_one_true_label_each_run.py`).
 
 **Cause.** The gate compared an exact function of the true labels with a public limit.

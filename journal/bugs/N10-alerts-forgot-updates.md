@@ -1,6 +1,6 @@
 # N10. A refresh cleared an alert that an update had raised
 
-**How it showed.** Payroll handed in a bad row and then a good one, which raised `replay`. A refresh that changed no file cleared it, and the referral became a certified approval
+**How it showed.** Found by the review of 1.0.0. Payroll handed in a bad row and then a good one, which raised `replay`. A refresh that changed no file cleared it, and the referral became a certified approval
 (`refresh_clears_an_alert_that_an_update_raised.py`). Payroll also withdrew 400 of 4,003 records by rows of nulls, and no run warned (`records_withdrawn_by_update_draw_no_warning.py`).
 
 **Cause.** A run began from the alert history of the served version's seal, which knew nothing of its updates. A member sends a new version only each customer's latest row, so the peak was gone.
@@ -21,5 +21,8 @@ contains its update was rejected too, since a liar states its own position, and 
 **Cost.** If the served version has had updates, a run loads it and its entries once more, beside the seal. A sealed row is alerted while its table lacks a much riskier update. No answer has that alert, since the update
 replaces the row, but the report counts it. A member whose table brings withdrawn records back is warned of for one more run.
 
-**What is left.** If the bank's store loses the entries, the members send only their latest rows again, and the peaks in between are gone. After the pinned revision, and for a customer who is on no roster, only a
-peak that has raised an alert is carried over.
+**Two gaps behind the fix.** Only a peak that had raised an alert was carried into the next version, so small steps that came late in a run did not add up. Now any peak that an update has set is carried, if the row has fallen from it
+(`small_steps_between_updates_add_up_across_a_switch` in `model`). Such a peak misses one version's fading.
+
+And if the bank's store lost the entries, the members sent only their latest rows again, so a referral became a certified approval. Each coordinator now keeps the alerts' state from before the loss, and rows that are collected anew
+take their peaks from it (`lost_entries_end_no_alert_and_lead_to_no_guess_at_when_a_customer_returned`). That holds about 26 more bytes a customer until the next version. If the leader has restarted since the loss, it has no copy of the peaks, and logs the loss as an error.

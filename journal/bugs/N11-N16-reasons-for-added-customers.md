@@ -1,6 +1,6 @@
 # N11. `reasons` cited an erased row that was not scored
 
-**How it showed.** Two customers were erased, added again, and scored on nulls from payroll. Payroll's reasons blamed the old rows, one from its table and one from its archive
+**How it showed.** Found by the review of 1.0.0. Two customers were erased, added again, and scored on nulls from payroll. Payroll's reasons blamed the old rows, one from its table and one from its archive
 (`reasons_cite_an_erased_row_that_was_not_scored.py`). N16 had the same cause: once a version was no longer kept, `reasons` said that a customer whom it had added was not on its roster.
 
 **Cause.** The slopes told the member only its cursor, and not whom the version had added. The bank forgot even the cursor two versions later.
@@ -16,5 +16,9 @@ revision that added the customer again, and `notice write` refuses it for a deci
 **Cost.** The slopes grow by about 130 bytes for each added customer, and the bank keeps the hashes of their IDs with the version's heads. Exporting them, and each run, reads a version's entries if it has had additions or erasures.
 `notice write` needs the ledger. Slopes for an old version now cover its last updates by default, where they covered its sealed rows.
 
-**What is left.** With `keep_versions = 0`, the outline lacks what came during the next version's roll-out. If the bank's store loses a version's entries before its outline is filed, its reasons are for the sealed rows,
-or, if the updates were collected anew, a return has a later revision than it had.
+**Two gaps behind the fix.** With `keep_versions = 0`, the outline was filed before the next version's roll-out, and lacked what came during it. The record now names the replaced version until its outline has been filed, and its entries
+and roster stay until then (`so_does_one_that_added_the_customer_while_its_successor_rolled_out`).
+
+If the updates were collected anew after a loss of entries, a return got a later revision than it had, so a decision in between was explained by the erased row. Nothing is left that says when the return came.
+The leader now notes where the updates began again, and `export slopes --revision` and `notice write` refuse an earlier decision on a customer who has returned (`lost_entries_end_no_alert_and_lead_to_no_guess_at_when_a_customer_returned`).
+If a replaced version's entries are lost before its outline is filed, or the outline itself is, every copy is gone, and `export slopes` says so.

@@ -1,6 +1,6 @@
 # V21. After the bank replaced its secret, a restore forgot draws
 
-**How it showed.** It was found by reading, and then shown by the test below. The members' notes bore a tag from the old secret, so the bank took them all for forgeries.
+**How it showed.** Found by the review of 1.0.0, by reading. The members' notes bore a tag from the old secret, so the bank took them all for forgeries.
 
 **Cause.** A note was believed only by its tag.
 

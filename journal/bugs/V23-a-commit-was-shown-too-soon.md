@@ -1,6 +1,6 @@
 # V23. `committed_step` fell after `restore-ledger`
 
-**How it showed.** The bank's store was down as step 60 was committed, and `status` said 60. The ledger was then put back and repaired from the store's copy, and `status` said 50.
+**How it showed.** Found by the review of 1.0.0. The bank's store was down as step 60 was committed, and `status` said 60. The ledger was then put back and repaired from the store's copy, and `status` said 50.
 
 **Cause.** A commit goes to the ledger first and to the bank's store second, and `status` showed it after the first.
 

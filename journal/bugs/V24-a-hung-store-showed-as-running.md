@@ -1,6 +1,6 @@
 # V24. A bank's store that hung showed as `running`
 
-**How it showed.** The bank's store stopped answering while the labels were being stored, and `status` said `running`, and waited for nobody.
+**How it showed.** Found by the review of 1.0.0. The bank's store stopped answering while the labels were being stored, and `status` said `running`, and waited for nobody.
 
 **Cause.** Only small calls to the store were timed. Large ones cannot be, since they rightly take minutes, and a pause can unseat the leader.
 

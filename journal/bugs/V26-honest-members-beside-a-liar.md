@@ -1,6 +1,6 @@
 # V26. A halt named honest members beside a liar
 
-**How it showed.** It was found by reading. If the bank's store has lost its transcripts, a recomputed step is compared only with the ledger's commit. By then a liar's change has altered what others send,
+**How it showed.** Found by the review of 1.0.0, by reading. If the bank's store has lost its transcripts, a recomputed step is compared only with the ledger's commit. By then a liar's change has altered what others send,
 and the halt began with all their names, just as it begins with a culprit's.
 
 **Cause.** One message served for a member that was found out, and for several that could not be told apart.

@@ -1,6 +1,6 @@
 # V6. A store that was put back in mid-run gave a version whose table existed nowhere
 
-**How it showed.** A member's store went back to a backup during training, with its nodes up. The version was published, and that member's updates,
+**How it showed.** Found by the review of 1.0.0. A member's store went back to a backup during training, with its nodes up. The version was published, and that member's updates,
 reasons and refits then failed. The case is `store_put_back_in_mid_run_publishes_half_a_model.py`.
 
 **Cause.** The listing, preprocessing, roster and shards are stored at the ingest, and nothing looked for them again in that term. Even a new term

@@ -1,6 +1,6 @@
 # V9. A node whose table hung was never replaced by its standby
 
-**How it showed.** One node's table never answered, as on a dead mount. After 120 s a trainer's run was still paused, and a leader's said `running`. The case is `hung_reader_is_never_replaced_by_its_standby.py`.
+**How it showed.** Found by the review of 1.0.0. One node's table never answered, as on a dead mount. After 120 s a trainer's run was still paused, and a leader's said `running`. The case is `hung_reader_is_never_replaced_by_its_standby.py`.
 
 **Cause.** A seat ended only on an error or on silence. A node whose read never returned still answered pings, and a leader kept its pulse.
 

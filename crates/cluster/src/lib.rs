@@ -9,13 +9,13 @@ pub mod files;
 mod floor_file;
 pub mod folders;
 pub mod identity;
-mod last_run;
 pub mod ledger;
 pub mod metrics;
 pub mod net;
 mod node;
 pub mod quota;
 pub mod release;
+mod remembered;
 mod renewal;
 pub mod store;
 pub mod tables;
@@ -25,8 +25,8 @@ pub mod wire;
 use std::error::Error;
 
 pub use floor_file::FloorFile;
-pub use last_run::LastRun;
 pub use node::Node;
+pub use remembered::{LastRun, Remembered};
 pub use threads::{blocking, give_way, in_background, on_own_thread, vital};
 
 const MAX_QUOTED_CHARS: usize = 1000;

@@ -15,7 +15,7 @@ pub mod training;
 pub use chain::{Chain, ChainError, Link};
 pub use floor::{Floor, Floors};
 pub use record::{
-    Draw, DrawNote, Impasse, Next, Nights, Phase, Record, Rejection, ReportEntry, Serving, Tonight,
+    Draw, DrawNote, Impasse, Next, Nights, Phase, Record, Rejection, ReportEntry, Serving, Spent, Tonight,
 };
 pub use run::{Clearance, Commit, Ingested, Inputs, Job, Order, Outcome, Reply, Run, Stage, StoredReport};
 pub use time::{Moment, UnchangedTimer};

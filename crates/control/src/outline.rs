@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bundle::entries::{Base, Reader, bank_keys};
 use charter::{Addition, Charter, Cursor, Digest, MemberId, Publication, Revision, RosterChange, Version};
 use cluster::{
@@ -16,10 +16,16 @@ use commit::overlay::{Head, Origin};
 use data::Roster;
 use serde::{Deserialize, Serialize};
 
+/// The revision at which the updates were last collected anew, after a loss of entries.
+const RESTART: &str = "models/outlines/restart";
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct Outline {
     cursors: Vec<Cursor>,
     added: Vec<Added>,
+    /// The entries before this were lost. A return from before then has a later revision here than it had.
+    #[serde(default)]
+    known_from: Revision,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,12 +45,15 @@ impl Outline {
         head: &Head,
     ) -> Result<Self> {
         let (origin, summary) = (Origin::of(publication, &present.label_holder), &head.summary);
-        let mut outline = Self { cursors: summary.cursors(&origin).to_vec(), added: Vec::new() };
+        let mut outline = Self { cursors: summary.cursors(&origin).to_vec(), ..Self::default() };
         let is_summed_up =
             summary.cursors.contains_key(&origin.version) || !summary.firsts.contains_key(&origin.version);
         if is_summed_up && summary.roster_changes(&origin) == 0 {
             return Ok(outline);
         }
+        let restart: Option<Revision> = store.get_json(RESTART).await?;
+        let first = summary.firsts.get(&origin.version).copied();
+        outline.known_from = restart.filter(|_| first >= restart).unwrap_or_default();
         let contents = &publication.manifest.contents;
         let folder = bundle::folder(contents.run);
         let charter = Charter::from_toml(str::from_utf8(&store.load(&folder, contents.charter).await?)?)?;
@@ -75,6 +84,23 @@ impl Outline {
             }
         }
         Ok(outline)
+    }
+
+    /// This must be done before the first entry after a loss is written.
+    pub async fn note_restart(store: &Store, revision: Revision) -> Result<(), StoreError> {
+        store.put(RESTART, wire::json(&revision)).await
+    }
+
+    /// Fails unless it is known whether the chosen customers had been added again by `revision`.
+    pub fn require_returns(&self, revision: Revision, is_chosen: impl Fn(Digest) -> bool) -> Result<()> {
+        ensure!(
+            revision >= self.known_from
+                || !self.added.iter().any(|it| it.returned.is_some() && is_chosen(it.key)),
+            "the bank's store has lost the entries before revision {}, so nobody can tell which row was scored at revision \
+             {revision} for a customer who was erased and added again; for any other customer, leave out `--revision`",
+            self.known_from
+        );
+        Ok(())
     }
 
     pub async fn file(&self, store: &Store, version: Version) -> Result<(), StoreError> {

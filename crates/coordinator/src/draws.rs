@@ -62,6 +62,10 @@ pub async fn review(
         return Ok((Some(Stored { draw, rows }), None));
     }
 
+    if let Some(is_reversed) = hub.spent.get().forgotten_verdict(&draw).filter(|_| epsilon != Epsilon::Off) {
+        leader.update(move |record| record.condemn_draw(is_reversed)).await;
+        draw.is_stale = true;
+    }
     let mut looks_stale = false;
     if let Some(rows) = rows.clone() {
         let known = known.clone();
@@ -76,7 +80,7 @@ pub async fn review(
         let is_reversed = is_below(Agreement::PLAINLY_REVERSED, Agreement::REVERSED);
         let can_go_stale = epsilon != Epsilon::Off && !draw.is_stale;
         if is_reversed || can_go_stale && is_below(Agreement::PLAINLY_STALE, Agreement::STALE) {
-            leader.update(move |record| record.condemn_draw(is_reversed)).await;
+            hub.remember(&*leader.update(move |record| record.condemn_draw(is_reversed)).await);
             draw.is_stale = true;
         }
         looks_stale = epsilon != Epsilon::Off && agreement.is_below(Agreement::STALE);
@@ -146,10 +150,11 @@ pub async fn add_noise(
     if lost.is_some() || reused.is_none_or(|reused| reused.digest != digest) {
         hub.store().save(&folder(filed_under), file).await?;
     }
-    let now = hub.hearsay.unix_ms().unwrap_or_else(clock::unix_ms);
+    let now = hub.hearsay.borne_out(clock::unix_ms());
     let (drawn_unix_ms, threshold_seed) =
         kept.map_or((now, Some(seed)), |kept| (kept.drawn_unix_ms, kept.threshold_seed));
-    Ok((Draw { privacy, drawn_unix_ms, run: filed_under, digest, threshold_seed, is_stale: false }, labels))
+    let (run, is_stale, is_reversed) = (filed_under, false, false);
+    Ok((Draw { privacy, drawn_unix_ms, run, digest, threshold_seed, is_stale, is_reversed }, labels))
 }
 
 /// Whether new towers would have to learn from noisy labels that have been judged stale.

@@ -1,9 +1,9 @@
-//! What the members' trainers say as they enlist: the last run that each has begun, and the time. A restore can take
-//! the bank's runs back, and its clock can jump. Only the second highest of each is believed, so that one liar changes nothing.
+//! What the members' trainers say: the last run that each has begun, and the time. A restore can take the bank's runs
+//! back, and its clock can jump. One member's word is enough to skip run numbers, which harms nobody, and not to spend a draw.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use charter::{MemberId, RunId};
+use charter::{MemberId, MemberSet, RunId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -12,46 +12,65 @@ const ROLL_CALL: Duration = Duration::from_millis(3500);
 const POLL: Duration = Duration::from_millis(20);
 
 pub struct Hearsay {
-    members: usize,
+    members: MemberSet,
     opened: Instant,
-    said: Mutex<BTreeMap<MemberId, Said>>,
-}
-
-struct Said {
-    last_run: RunId,
-    unix_ms: u64,
-    heard: Instant,
+    last_runs: Mutex<BTreeMap<MemberId, RunId>>,
+    /// Each member's wall clock, and when it was heard.
+    clocks: Mutex<BTreeMap<MemberId, (u64, Instant)>>,
 }
 
 impl Hearsay {
     pub fn new(members: usize) -> Self {
-        Self { members, opened: Instant::now(), said: Mutex::default() }
+        let (last_runs, clocks) = Default::default();
+        Self { members: MemberSet::all(members), opened: Instant::now(), last_runs, clocks }
     }
 
     pub fn note(&self, member: MemberId, last_run: RunId, unix_ms: u64) {
-        let mut said = self.said.lock();
-        // A standby trainer may have begun no run.
-        let last_run = said.get(&member).map_or(last_run, |earlier| earlier.last_run.max(last_run));
-        said.insert(member, Said { last_run, unix_ms, heard: Instant::now() });
+        self.note_run(member, last_run);
+        self.clocks.lock().insert(member, (unix_ms, Instant::now()));
     }
 
-    /// A coordinator that has just started first gives the trainers the time to be heard.
-    pub async fn last_run(&self) -> RunId {
-        while self.said.lock().len() < self.members && self.opened.elapsed() < ROLL_CALL {
+    pub fn note_run(&self, member: MemberId, run: RunId) {
+        // A standby trainer may have begun no run.
+        self.last_runs.lock().entry(member).and_modify(|last| *last = run.max(*last)).or_insert(run);
+    }
+
+    /// A coordinator that has just started gives the trainers the time to be heard.
+    pub async fn call_the_roll(&self) {
+        while !self.unheard().is_empty() && self.opened.elapsed() < ROLL_CALL {
             sleep(POLL).await;
         }
-        self.second_highest(|said| said.last_run).unwrap_or_default()
     }
 
-    /// There is none until two members have been heard.
+    /// The members that have said nothing of their runs since this coordinator started.
+    pub fn unheard(&self) -> MemberSet {
+        self.last_runs.lock().keys().copied().fold(self.members, MemberSet::without)
+    }
+
+    pub fn last_run(&self) -> RunId {
+        self.last_runs.lock().values().copied().max().unwrap_or_default()
+    }
+
+    /// A time that two members have reached, if two have been heard.
     pub fn unix_ms(&self) -> Option<u64> {
-        self.second_highest(|said| said.unix_ms.saturating_add(said.heard.elapsed().as_millis() as u64))
+        self.times().into_iter().nth_back(1)
     }
 
-    fn second_highest<T: Ord>(&self, of: impl Fn(&Said) -> T) -> Option<T> {
-        let mut values = Vec::from_iter(self.said.lock().values().map(of));
-        values.sort_unstable();
-        values.into_iter().nth_back(1)
+    /// This node's own time, unless that lies outside the two latest of the members'.
+    pub fn borne_out(&self, own_unix_ms: u64) -> u64 {
+        match self.times()[..] {
+            [.., second, latest] => own_unix_ms.clamp(second, latest),
+            _ => own_unix_ms,
+        }
+    }
+
+    /// Earliest first.
+    fn times(&self) -> Vec<u64> {
+        let now =
+            |&(unix_ms, heard): &(u64, Instant)| unix_ms.saturating_add(heard.elapsed().as_millis() as u64);
+        let mut times = Vec::from_iter(self.clocks.lock().values().map(now));
+        times.sort_unstable();
+        times
     }
 }
 
@@ -60,15 +79,18 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn one_liar_can_neither_raise_nor_lower_what_is_believed() {
+    async fn one_liar_can_neither_move_the_time_nor_hide_a_run() {
         for lie in [0, u64::MAX] {
             let hearsay = Hearsay::new(3);
-            hearsay.note(MemberId(0), RunId(lie), lie);
-            assert_eq!(hearsay.unix_ms(), None);
-            for (member, run) in [(1, 7), (2, 7), (2, 0)] {
-                hearsay.note(MemberId(member), RunId(run), 1000);
+            hearsay.note(MemberId(0), RunId(0), lie);
+            assert_eq!((hearsay.unix_ms(), hearsay.borne_out(1000)), (None, 1000));
+            hearsay.note(MemberId(1), RunId(7), 1000);
+            assert_eq!(hearsay.borne_out(1000), 1000, "beside one honest member");
+            for member in [1, 2] {
+                hearsay.note(MemberId(member), RunId(0), 1000);
             }
-            assert_eq!((hearsay.last_run().await, hearsay.unix_ms()), (RunId(7), Some(1000)));
+            assert_eq!((hearsay.last_run(), hearsay.unix_ms()), (RunId(7), Some(1000)));
+            assert_eq!(hearsay.borne_out(1), 1000);
         }
     }
 }

@@ -19,6 +19,7 @@ mod leader;
 mod member_checks;
 mod metrics;
 mod opening;
+mod outlines;
 mod overlay;
 mod pace;
 mod progress;
@@ -41,7 +42,7 @@ use std::{
 
 use charter::{Charter, Role, Secret};
 use cluster::{
-    LastRun, Node,
+    LastRun, Node, Remembered,
     cache::Cache,
     config::{self, CoordinatorConfig},
     identity::Peer,
@@ -50,12 +51,12 @@ use cluster::{
     store::{Store, StoreConfig},
     wire::directory_server::DirectoryServer,
 };
-use commit::Moment;
+use commit::{Moment, Record, Spent};
 use control::charters;
 use control::ledger::{
     directory::Directory,
     heartbeat::{self, News},
-    keys::{self, PULSE, Pulse, Reach},
+    keys::{self, Reach},
 };
 use tokio::{net::TcpListener, sync::watch};
 use tonic::service::Routes;
@@ -78,6 +79,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         reach: watch::Sender::default(),
         table: TableHealth::default(),
         last_run: LastRun::of(&node),
+        spent: Remembered::in_file(&node, "spent.json"),
         hearsay: Arc::new(Hearsay::new(node.charter.members.len())),
         founded: OnceLock::new(),
         highest_floor: AtomicU64::default(),
@@ -97,17 +99,18 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         never = file_charter(&hub) => match never {},
         never = follow_runs(&hub) => match never {},
         never = hub.last_run.keep() => match never {},
+        never = hub.spent.keep() => match never {},
         never = overlay::follow(&hub) => match never {},
         never = reach::keep(&hub) => match never {},
         never = rollout::witness_founding(&hub) => match never {},
     }
 }
 
-/// A standby remembers the runs too, since it may be the first to lead after a restore.
+/// A standby remembers the runs and the draws too, since it may be the first to lead after a restore.
 async fn follow_runs(hub: &Hub) -> Infallible {
     loop {
-        if let Ok((Some(pulse), _)) = keys::read::<Pulse>(&hub.ledger, PULSE).await {
-            hub.last_run.raise_to(pulse.run);
+        if let Ok((record, _)) = keys::record(&hub.ledger).await {
+            hub.remember(&record);
         }
         tokio::time::sleep(2 * leader::BEAT).await;
     }
@@ -140,6 +143,7 @@ struct Hub {
     reach: watch::Sender<Option<Reach>>,
     table: TableHealth,
     last_run: LastRun,
+    spent: Remembered<Spent>,
     hearsay: Arc<Hearsay>,
     /// A moment at which no version had ever been served, if this process was there to see it.
     founded: OnceLock<Moment>,
@@ -152,6 +156,12 @@ struct Hub {
 impl Hub {
     fn charter(&self) -> &Charter {
         &self.node.charter
+    }
+
+    /// Notes on this node's disk what no restore may take back.
+    fn remember(&self, record: &Record) {
+        self.last_run.raise_to(record.last_run());
+        self.spent.modify(|spent| spent.take_in(record));
     }
 
     fn store(&self) -> &Store {

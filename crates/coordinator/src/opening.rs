@@ -156,8 +156,9 @@ impl Attempt<'_> {
             memories.into_iter().map(|it| (it.signed, it.draw_note)).unzip();
         // Take the second highest number, since one lying member could otherwise use up every number.
         signed.sort_unstable();
-        let (spent, notes) =
+        let (spent, mut notes) =
             (signed[signed.len() - 2], draws::believed_notes(&self.leader.hub.secret, &notes));
+        notes.extend(self.leader.hub.spent.get().note);
         let recall = move |record: &mut Record| {
             record.reconcile_draws(&notes);
             record.numbered = record.numbered.max(spent);
@@ -166,12 +167,10 @@ impl Attempt<'_> {
         let mut after = Record::clone(&before);
         recall(&mut after);
         if after.draw != before.draw {
-            tracing::warn!(
-                "the members remember noisy labels that the bank has lost, which now count as spent"
-            );
+            tracing::warn!("a node remembers noisy labels that the bank has lost, which now count as spent");
         }
         if after != *before {
-            self.leader.update(recall).await;
+            self.leader.hub.remember(&*self.leader.update(recall).await);
         }
     }
 

@@ -5,7 +5,7 @@ use std::{convert::Infallible, time::Duration};
 
 use bytes::Bytes;
 use charter::{MemberId, MemberSet, Role, RunId};
-use cluster::store::StoreError;
+use cluster::{store::StoreError, wire};
 use commit::{Chain, Job};
 use control::ledger::keys::{self, PULSE, Pulse, Reach};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
@@ -69,8 +69,11 @@ pub async fn probe(hub: &Hub) -> Result<(), StoreError> {
 pub async fn answering(hub: &Hub, addresses: Vec<Vec<String>>) -> MemberSet {
     let answers = async |(member, addresses): (MemberId, Vec<String>)| {
         let clients = addresses.iter().filter_map(|address| trainers::connect(hub, member, address).ok());
-        let pings: FuturesUnordered<_> =
-            clients.map(|client| trainers::ping(client, Chain::default())).collect();
+        let ping = async |mut client: trainers::Client| {
+            let reply = client.ping(wire::PingRequest { chain_json: wire::json(&Chain::default()) }).await;
+            reply.map(|reply| hub.hearsay.note_run(member, RunId(reply.get_ref().last_run)))
+        };
+        let pings: FuturesUnordered<_> = clients.map(ping).collect();
         let answered = timeout(PATIENCE, pings.any(async |answer| answer.is_ok())).await;
         answered.unwrap_or(false).then_some(member)
     };

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
-use charter::{Digest, MemberId, MemberSet, Night, Publication, RunId};
+use charter::{Digest, MemberId, MemberSet, Night, Publication, Role, RunId};
 use cluster::{folders::Retirement, wire};
 use commit::{Job, Order, Outcome, Record, Run, Stage};
 use control::{clock, conduct, ledger::keys, operator::AWAITS_APPROVAL, reports};
@@ -15,6 +15,7 @@ use super::{
     error::RunError,
     excusal::Excusal,
     leader::Leader,
+    outlines,
     pace::{RELAPSE, backoff},
     progress::Hold,
     reach,
@@ -32,23 +33,30 @@ const POLL: Duration = Duration::from_millis(100);
 const LONGEST_TICK: Duration = Duration::from_mins(1);
 
 pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallible {
-    let (mut retired, mut scheduler) = (RunId(0), Scheduler::default());
+    let (mut retired, mut scheduler, mut pause) = (RunId(0), Scheduler::default(), None);
     loop {
         let record = leader.settled().await;
         if let Some(run) = record.active_run() {
             let span = tracing::info_span!("run", run = run.id.0, job = ?run.job);
             carry_out(leader, gateways, run.id).instrument(span).await;
+        } else if let Some(departed) = &record.serving.departed {
+            leader.with_store(|| outlines::file(leader, departed)).await;
+            leader.update(|record| record.serving.departed = None).await;
         } else if retired < record.last_run() {
             retired = record.last_run();
             tokio::spawn(retire(leader.hub.clone(), record));
         } else {
             match keys::read::<Order>(&leader.hub.ledger, keys::ORDER).await {
                 Ok((Some(order), _)) if record.awaits(&order) => {
-                    start(leader, &order, None).await;
-                    continue;
+                    if can_be_numbered(leader, &order, &mut pause).await {
+                        start(leader, &order, None).await;
+                        continue;
+                    }
                 }
                 Ok(_) => {
-                    if let Some((order, night)) = scheduler.tick(leader, &record).await {
+                    if let Some((order, night)) = scheduler.tick(leader, &record).await
+                        && can_be_numbered(leader, &order, &mut pause).await
+                    {
                         start(leader, &order, Some(night)).await;
                         tracing::info!(run = leader.record().last_run().0, %night, "the night's run has begun");
                     }
@@ -61,11 +69,32 @@ pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallib
     }
 }
 
+/// After a restore only the members may know which numbers are spent, so a run does not begin while two of them have said
+/// nothing. It could not get anywhere without them. One alone is not waited for, or it could escape every deadline.
+async fn can_be_numbered(leader: &Leader, order: &Order, pause: &mut Option<Hold>) -> bool {
+    let hub = &leader.hub;
+    let is_first_export = order.job == Job::ExportLabels && leader.record().serving.active.is_none();
+    let spared = if is_first_export { hub.charter().members.len() - 2 } else { 1 };
+    hub.hearsay.call_the_roll().await;
+    if !hub.hearsay.unheard().is_empty()
+        && let Ok(addresses) = hub.directory.addresses(Role::Trainer).await
+    {
+        reach::answering(hub, addresses).await;
+    }
+    let unheard = hub.hearsay.unheard();
+    if unheard.len() <= spared || order.cancelled {
+        *pause = None;
+    } else {
+        leader.progress.keep_holding(pause, unheard, "these members have no trainer that answers".into());
+    }
+    pause.is_none()
+}
+
 /// One fenced write starts the run and marks its night as done, so neither can happen without the other.
 async fn start(leader: &Arc<Leader>, order: &Order, night: Option<Night>) {
     let charter = leader.hub.charter();
     let mut run = Run::new(order, charter.digest(), charter.members.len());
-    run.skip_past(leader.hub.hearsay.last_run().await.max(leader.hub.last_run.get()));
+    run.skip_past(leader.hub.hearsay.last_run().max(leader.hub.last_run.get()));
     run.reach(Stage::Ingest, clock::unix_ms());
     run.nonce = Digest(*leader.coin_key.derive(&format!("nonce of run {}", run.id)).expose());
     leader.progress.begin_run();
@@ -73,7 +102,7 @@ async fn start(leader: &Arc<Leader>, order: &Order, night: Option<Night>) {
         Some(night) => record.start_night(run, night),
         None => record.start(run),
     };
-    leader.hub.last_run.raise_to(leader.update(start).await.last_run());
+    leader.hub.remember(&*leader.update(start).await);
 }
 
 async fn order(leader: &Leader) -> Option<Order> {
@@ -139,6 +168,15 @@ async fn miss_a_deadline(leader: &Arc<Leader>) -> Outcome {
         let record = leader.update(count).await;
         if let Some(clock) = record.stage_clock.as_ref().filter(|clock| clock.taken >= deadline) {
             let member = clock.slowest().and_then(|name| charter.member(name)).unwrap_or(charter.bank());
+            if let Some(rival) = clock.rival() {
+                let reason = format!(
+                    "the stage `{stage}` has missed its deadline of {} s, and the bank cannot tell whose fault that is. \
+                     It waited longest for {}, but partly for work that was lost when {rival} ended a term",
+                    deadline.as_secs(),
+                    charter.name(member)
+                );
+                return Outcome::Halted { reason };
+            }
             let reason = format!(
                 "{}: the stage `{stage}` has missed its deadline of {} s, and waited longest for this member",
                 charter.name(member),

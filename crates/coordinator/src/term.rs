@@ -3,7 +3,6 @@
 
 use std::{sync::Arc, time::Instant};
 
-use bundle::entries::ReadError;
 use bytes::Bytes;
 use charter::{
     Blinded, Candidate, CarriedOver, Contents, Digest, MemberId, MemberSet, Publication, Role, Signature,
@@ -11,14 +10,12 @@ use charter::{
 };
 use cluster::{
     blocking,
-    store::StoreError,
     tables::watched,
     wire::{self, freeze_request},
 };
 use commit::{Ingested, Job, Record, Reply, Run, Stage};
 use control::{
     clock,
-    outline::Outline,
     reports::{self, Report},
 };
 use futures::TryFutureExt;
@@ -32,7 +29,7 @@ use super::{
     labels::{self, Pinned},
     leader::{BEAT, Leader},
     opening::Reading,
-    overlay, reach, rollout, steps,
+    outlines, overlay, reach, rollout, steps,
     trainers::{TrainerQueues, Trainers},
 };
 
@@ -254,7 +251,7 @@ impl Attempt<'_> {
             self.carry_over(member, &mut publication).await?;
         }
         self.leader.with_store(|| control::models::keep(self.store(), &publication)).await;
-        self.leader.with_store(|| self.file_outlines()).await;
+        self.leader.with_store(|| outlines::file_past(self.leader)).await;
         self.leader.promptly(crate::overlay::until_another_version_is_allowed(self.leader)).await;
         let announce = move |record: &mut Record| {
             record.run_mut().reach(Stage::Rollout, clock::unix_ms());
@@ -262,36 +259,6 @@ impl Attempt<'_> {
         };
         self.leader.update(announce).await;
         Ok(Ending::Announced)
-    }
-
-    /// Files the outline of each version that has been replaced. A rollback files only those that cannot wait.
-    async fn file_outlines(&self) -> Result<(), StoreError> {
-        let (serving, store) = (self.leader.record().serving.clone(), self.store());
-        let leaving = (serving.past.len() + 1).saturating_sub(self.charter().keep_versions);
-        let is_rollback = matches!(self.pinned(|run| run.job), Job::Rollback { .. });
-        let due = if is_rollback { leaving } else { leaving.max(serving.past.len()) };
-        for publication @ &Publication { version, .. } in serving.past.iter().chain(&serving.active).take(due)
-        {
-            if Some(version) != serving.version()
-                && matches!(Outline::filed(store, version).await, Ok(Some(_)))
-            {
-                continue;
-            }
-            let head = overlay::announced_head(&self.leader.hub).await;
-            match Outline::read(store, self.charter(), publication, &head).await {
-                Ok(outline) => outline.file(store, version).await?,
-                Err(error) => match error
-                    .downcast::<ReadError>()
-                    .map_err(anyhow::Error::downcast::<StoreError>)
-                {
-                    Ok(ReadError::Store(error)) | Err(Ok(error)) if !error.is_lost() => return Err(error),
-                    _ => {
-                        tracing::warn!(%version, "its updates are lost, so its reasons will be for the sealed rows")
-                    }
-                },
-            }
-        }
-        Ok(())
     }
 
     async fn train(

@@ -33,7 +33,7 @@ impl Wanted {
             record: record.sequence,
             active: serving.active.as_ref().map(|active| Origin::of(active, bank)),
             next: serving.next.as_ref().map(|next| Origin::of(&next.publication, bank)),
-            kept: serving.kept().map(|kept| kept.version).collect(),
+            kept: serving.departed.iter().chain(serving.kept()).map(|kept| kept.version).collect(),
             is_rollback: record.active_run().is_some_and(|run| matches!(run.job, Job::Rollback { .. })),
             is_switching: record.is_switching(),
         }

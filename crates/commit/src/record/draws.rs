@@ -7,7 +7,10 @@
 use charter::{Digest, LabelPrivacy, RunId};
 use serde::{Deserialize, Serialize};
 
-use super::{Publication, Record};
+use super::{Publication, Record, push_bounded};
+
+/// No backup is older than so many stale draws.
+const KEPT_VERDICTS: usize = 64;
 
 /// The noisy labels in force.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,6 +27,52 @@ pub struct Draw {
     /// So many true labels have changed that no more towers may learn from it. This is never taken back.
     #[serde(default)]
     pub is_stale: bool,
+    /// It has also been found to say the opposite of the true labels.
+    #[serde(default)]
+    pub is_reversed: bool,
+}
+
+impl Draw {
+    /// It stays the same while customers are added.
+    fn identity(&self) -> Digest {
+        Digest::of_json(&(self.drawn_unix_ms, self.threshold_seed))
+    }
+}
+
+/// The label privacy that a coordinator has seen spent. It keeps this on its own disk, in case the record goes back.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spent {
+    pub note: Option<DrawNote>,
+    /// Oldest first.
+    verdicts: Vec<Verdict>,
+}
+
+/// A draw has been judged stale. Only one such yes is paid for, so it may not be asked about again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Verdict {
+    draw: Digest,
+    is_reversed: bool,
+}
+
+impl Spent {
+    pub fn take_in(&mut self, record: &Record) {
+        let serial = |note: &Option<DrawNote>| note.as_ref().map(|note| note.serial);
+        if serial(&record.draw_note) > serial(&self.note) {
+            self.note.clone_from(&record.draw_note);
+        }
+        if let Some(draw) = record.draw.as_ref().filter(|draw| draw.is_stale) {
+            let verdict = Verdict { draw: draw.identity(), is_reversed: draw.is_reversed };
+            if !self.verdicts.contains(&verdict) {
+                push_bounded(&mut self.verdicts, verdict, KEPT_VERDICTS);
+            }
+        }
+    }
+
+    /// If this draw has been judged stale and does not say so, returns whether it was reversed too.
+    pub fn forgotten_verdict(&self, draw: &Draw) -> Option<bool> {
+        let verdicts = self.verdicts.iter().filter(|it| it.draw == draw.identity() && !draw.is_stale);
+        verdicts.map(|it| it.is_reversed).max()
+    }
 }
 
 /// Says which noisy labels were in use, and what had been spent by then.
@@ -42,7 +91,9 @@ impl Record {
 
     /// Takes in the verdict that the draw is stale, or even says the opposite of today's labels.
     pub fn condemn_draw(&mut self, is_reversed: bool) {
-        self.draw.iter_mut().for_each(|draw| draw.is_stale = true);
+        if let Some(draw) = &mut self.draw {
+            (draw.is_stale, draw.is_reversed) = (true, draw.is_reversed || is_reversed);
+        }
         if is_reversed {
             // A rollback could bring any of these back after the draw that shows their fault is gone.
             self.suspect_towers =
@@ -101,6 +152,7 @@ mod tests {
             digest: Digest::of(&[labels]),
             threshold_seed: None,
             is_stale: false,
+            is_reversed: false,
         });
         record.reconcile_draws(held);
         vec![record.draw_note.clone().unwrap(); 3]
@@ -138,5 +190,18 @@ mod tests {
             train(record, 3, None, &held);
             assert_eq!(spent(record), (2, Epsilon::Of(2.0)));
         }
+    }
+
+    /// V30, a known issue. The member that holds the note was away from two exports before the first version.
+    #[test]
+    #[should_panic(expected = "the draw is not counted")]
+    fn a_forgotten_draw_is_counted_even_if_its_note_is_heard_late() {
+        let held = train(&mut Record::default(), 1, None, &[]);
+        let mut restored = Record::default();
+        for labels in [2, 3] {
+            train(&mut restored, labels, None, &[]);
+        }
+        train(&mut restored, 3, None, &held);
+        assert_eq!(spent(&restored).0, 2, "the draw is not counted");
     }
 }

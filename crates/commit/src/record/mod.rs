@@ -11,7 +11,7 @@ use charter::{
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    draws::{Draw, DrawNote},
+    draws::{Draw, DrawNote, Spent},
     nights::{Nights, Tonight},
     reports::ReportEntry,
     stage_clock::StageClock,
@@ -81,6 +81,9 @@ pub struct Serving {
     pub next: Option<Next>,
     /// What a rollback can return to, oldest first.
     pub past: Vec<Publication>,
+    /// If no past version is kept, the one that has just been replaced, until the outline of its updates has been filed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub departed: Option<Publication>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -242,6 +245,7 @@ impl Record {
         let next = self.serving.next.take().expect("a version was announced").publication;
         self.chain.push(Digest::of_json(&next));
         if let Some(previous) = self.serving.active.replace(next) {
+            self.serving.departed = (keep_versions == 0).then(|| previous.clone());
             push_bounded(&mut self.serving.past, previous, keep_versions);
         }
         self.published_unix_ms = self.run_mut().reached_unix_ms.values().last().copied();

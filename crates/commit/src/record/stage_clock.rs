@@ -1,10 +1,7 @@
 //! How long the active run's stage has taken. Each leader adds the time that it has watched pass, so the sum needs
 //! no wall clock, and a member cannot set it back by having the coordinators take turns.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use charter::{RunId, Step};
 use serde::{Deserialize, Serialize};
@@ -21,15 +18,26 @@ pub struct StageClock {
     /// The committed step when work was last lost, and the lowest step that training has gone back to from there.
     #[serde(default)]
     lost: Option<(Step, Step)>,
-    /// The members that have ended a term in this stage, if it comes after training.
+    /// The members that have ended a term in this stage, if it comes after training, and how long the first such term took.
     #[serde(default)]
-    ended_by: BTreeSet<String>,
+    ended_by: BTreeMap<String, Duration>,
 }
 
 impl StageClock {
     /// The member that the stage has waited for longest. The last one awaited may just have been left no time.
     pub fn slowest(&self) -> Option<&str> {
         self.waited_for.iter().max_by_key(|&(_, waited)| waited).map(|(member, _)| member.as_str())
+    }
+
+    /// Another member that would be the slowest, if the first term that it ended were charged to it. The bank sees the same
+    /// whether it spoiled a slow member's honest work, or crashed while that member stalled.
+    pub fn rival(&self) -> Option<&str> {
+        let slowest = self.slowest()?;
+        let waited = |member: &str| self.waited_for.get(member).copied().unwrap_or_default();
+        let is_rival = |&(member, &lost): &(&String, &Duration)| {
+            member != slowest && waited(member) + lost > waited(slowest).saturating_sub(lost)
+        };
+        self.ended_by.iter().find(is_rival).map(|(member, _)| member.as_str())
     }
 }
 
@@ -42,7 +50,7 @@ impl Record {
             taken: Duration::ZERO,
             waited_for: BTreeMap::new(),
             lost: None,
-            ended_by: BTreeSet::new(),
+            ended_by: BTreeMap::new(),
         };
         let clock = self.stage_clock.get_or_insert(new);
         clock.taken += time;
@@ -97,11 +105,13 @@ impl Record {
     /// stalled. From the second time on, the whole term's time is this member's, whoever it was spent waiting for.
     pub fn count_ended_term(&mut self, began: Option<StageClock>, member: &str) {
         let Some(clock) = self.stage_clock.as_mut() else { return };
-        if !clock.ended_by.insert(member.into())
-            && let Some(began) = began.filter(|it| (it.run, it.stage) == (clock.run, clock.stage))
-        {
+        let began = began.filter(|it| (it.run, it.stage) == (clock.run, clock.stage));
+        let lost = clock.taken.saturating_sub(began.as_ref().map_or(Duration::ZERO, |it| it.taken));
+        if !clock.ended_by.contains_key(member) {
+            clock.ended_by.insert(member.into(), lost);
+        } else if let Some(began) = began {
             clock.waited_for = began.waited_for;
-            *clock.waited_for.entry(member.into()).or_default() += clock.taken.saturating_sub(began.taken);
+            *clock.waited_for.entry(member.into()).or_default() += lost;
         }
     }
 }
@@ -139,6 +149,19 @@ mod tests {
         assert_eq!(end_a_term(), "large");
         end_a_term();
         assert_eq!(end_a_term(), "spoiler");
+    }
+
+    #[test]
+    fn nobody_is_accused_if_it_matters_whose_fault_one_lost_term_was() {
+        let rival_after = |lost, again| {
+            let (mut record, hours) = (Record::default(), Duration::from_hours);
+            record.count_time(RunId(1), Stage::Sealing, hours(lost), &["slow"]);
+            record.count_ended_term(None, "ender");
+            record.count_time(RunId(1), Stage::Sealing, hours(again), &["slow"]);
+            record.stage_clock.unwrap().rival().map(str::to_owned)
+        };
+        assert_eq!(rival_after(4, 2).as_deref(), Some("ender"));
+        assert_eq!(rival_after(1, 5), None);
     }
 
     #[test]

@@ -188,6 +188,7 @@ impl Operator {
         let (slopes, typical) = (heads.slopes(id).to_vec(), heads.typical(id).to_vec());
         let signed_as = models::signed_as(&self.store, version, id).await?;
         let outline = self.outline(version).await?;
+        revision.map(|revision| outline.require_returns(revision, |_| true)).transpose()?;
         Ok(Slopes {
             cursor: outline.cursor(id),
             added: outline.additions(id, revision).collect(),
@@ -208,10 +209,17 @@ impl Operator {
         {
             return Ok(outline);
         }
-        let Some(kept) = serving.kept().find(|it| it.version == version) else {
+        let Some(kept) = serving.kept().chain(&serving.departed).find(|it| it.version == version) else {
             return Ok(Outline::default());
         };
         Outline::read(&self.store, &self.charter, kept, &head).await
+    }
+
+    /// Whether [`Self::outline`] knows nothing. This does not read a kept version's entries.
+    pub async fn is_outline_lost(&self, version: Version) -> anyhow::Result<bool> {
+        let serving = self.record().await?.serving;
+        let is_kept = serving.kept().chain(&serving.departed).any(|it| it.version == version);
+        Ok(!is_kept && Outline::filed(&self.store, version).await?.is_none())
     }
 
     /// The charter that a version was made under.

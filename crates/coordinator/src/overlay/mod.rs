@@ -33,6 +33,7 @@ use commit::{
 use control::{
     clock,
     ledger::keys::{self, LEADER, LOST_ENTRIES, OVERLAY},
+    outline::Outline,
 };
 use futures::future::select_all;
 use tokio::{
@@ -216,6 +217,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
         if is_lost {
             tracing::error!("the bank's store has lost updates, so the members will be asked for them again");
             replica.clear();
+            leader.with_store(|| Outline::note_restart(hub.store(), head.revision.next())).await;
         }
         let sequencer = Sequencer::new(head, announced, is_lost);
         let state = watch::Sender::new(State {

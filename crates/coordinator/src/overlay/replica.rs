@@ -45,6 +45,8 @@ pub struct Replica {
     /// Each with whether an attempt has failed.
     loading: BTreeMap<Version, (AbortOnDropHandle<Track>, Arc<AtomicBool>)>,
     loaded: BTreeMap<Version, Following>,
+    /// Their tracks from before a loss of entries. Members send only their latest rows again, and these know the peaks.
+    lost: BTreeMap<Version, Arc<Track>>,
     /// What each of those versions is. A restore may give its number to another.
     manifests: BTreeMap<Version, charter::Manifest>,
 }
@@ -91,7 +93,8 @@ impl Tally {
 
 impl Replica {
     pub fn new(cache: Cache, charter: Arc<Charter>) -> Self {
-        Self { cache, charter, loading: BTreeMap::new(), loaded: BTreeMap::new(), manifests: BTreeMap::new() }
+        let (loading, loaded, lost, manifests) = Default::default();
+        Self { cache, charter, loading, loaded, lost, manifests }
     }
 
     /// Oldest first. The next version takes alerts over from the active one, so it waits unless that cannot be loaded.
@@ -102,7 +105,7 @@ impl Replica {
     }
 
     pub fn clear(&mut self) {
-        self.loaded.clear();
+        self.lost.extend(mem::take(&mut self.loaded).into_iter().map(|(version, it)| (version, it.track)));
     }
 
     /// Brings the versions that are loaded up to the head, and loads the others in the background.
@@ -113,6 +116,7 @@ impl Replica {
         let is_wanted = |version: &Version| self.manifests.contains_key(version);
         self.loaded.retain(|version, following| is_wanted(version) && !following.in_doubt);
         self.loading.retain(|version, _| is_wanted(version));
+        self.lost.retain(|version, _| is_wanted(version));
         for publication in record.serving.wanted() {
             self.load(publication, record);
         }
@@ -120,6 +124,7 @@ impl Replica {
             match following.catch_up(head).await {
                 Err(ReadError::Restarted(_)) => {
                     following.in_doubt = true;
+                    self.lost.insert(*version, following.track.clone());
                     return Err(ReadError::Restarted(*version));
                 }
                 caught_up => caught_up?,
@@ -176,8 +181,9 @@ impl Replica {
         secret: Secret,
     ) -> Stored {
         let Draft { revision, previous, summary, offers } = draft;
-        let (mut batches, mut earlier) = (Vec::new(), None);
+        let (mut batches, mut earlier) = (Vec::new(), Vec::new());
         for (version, following) in &mut self.loaded {
+            earlier.extend(self.lost.get(version).cloned());
             let offers = offers.iter().filter(|offer| offer.question.version == *version);
             let mut changes: Vec<_> =
                 offers.filter_map(|offer| Some((offer.question.member, offer.changes.clone()?))).collect();
@@ -195,12 +201,12 @@ impl Replica {
                 (following.applied, following.in_doubt) = (revision, true);
                 batches.push((following.track.clone(), changes, earlier.clone()));
             }
-            earlier = Some(following.track.clone());
+            earlier.push(following.track.clone());
         }
         blocking(move || {
-            let parts = batches.iter().flat_map(|(track, changes, earlier)| {
-                track.examine(revision, changes, earlier.as_deref(), &secret)
-            });
+            let parts = batches
+                .iter()
+                .flat_map(|(track, changes, earlier)| track.examine(revision, changes, earlier, &secret));
             Stored::sign((revision, previous), summary, parts.collect(), &secret)
         })
         .await
@@ -295,7 +301,7 @@ impl Track {
         rows.filter_map(|row| Some((customers(row)?, row))).collect()
     }
 
-    /// The peaks of those of these changed rows that have a `replay` under the earlier version. Two rosters share only
+    /// The peaks that these changed rows have fallen from under the earlier version. Two rosters share only
     /// their stable keys. Two customers who have the same one can thus share a peak, which can only refer one more.
     fn inheritance(&self, changes: &[(MemberId, VerifiedChanges)], earlier: &Self) -> Vec<Peak> {
         let (watch, theirs, ours) = (earlier.watch.lock(), earlier.tally(), self.tally());
@@ -344,15 +350,16 @@ impl Track {
         touched
     }
 
-    /// This version's parts of a new entry. `earlier` is the active version, if this one is rolling out.
+    /// This version's parts of a new entry. `earlier` has the active version, if this one is rolling out, and any track
+    /// whose entries are lost.
     fn examine(
         &self,
         revision: Revision,
         changes: &[(MemberId, VerifiedChanges)],
-        earlier: Option<&Self>,
+        earlier: &[Arc<Self>],
         secret: &Secret,
     ) -> Vec<wire::EntryPart> {
-        let peaks = earlier.map(|earlier| self.inheritance(changes, earlier)).unwrap_or_default();
+        let peaks = Vec::from_iter(earlier.iter().flat_map(|earlier| self.inheritance(changes, earlier)));
         let mut touched = self.apply(changes, &peaks);
         touched.sort_unstable();
         touched.dedup();

@@ -204,7 +204,7 @@ impl trainer_server::Trainer for Trainer {
 
     async fn ping(&self, request: Request<wire::PingRequest>) -> Reply<wire::PingReply> {
         self.witness.note(wire::document(&request.get_ref().chain_json)?);
-        Ok(Response::new(wire::PingReply { busy: self.home.is_busy() }))
+        Ok(Response::new(wire::PingReply { busy: self.home.is_busy(), last_run: self.last_run.get().0 }))
     }
 
     async fn prepare(&self, request: Request<wire::PrepareRequest>) -> Reply<wire::Empty> {

@@ -57,6 +57,12 @@ pub(super) struct Updated {
 }
 
 impl MemberHistory {
+    /// The row's updated view, if an alert on that has ended. The sealed row is then only one that the update replaces.
+    pub fn accepted_update(&self, row: Row) -> Option<Steps> {
+        let view = self.updated.get(&row)?.view;
+        self.ages.get(&row)?.still_accepts(view, self.threshold).then_some(view)
+    }
+
     pub fn is_alerted(&self, row: usize) -> bool {
         self.ages.get(&Row(row as u32)).is_some_and(|age| !age.has_ended())
     }

@@ -127,10 +127,14 @@ pub fn find(members: &[Examined], terms: Terms, history: &mut [MemberHistory]) -
 
 fn remember(views: &[Steps], past: &mut MemberHistory) {
     let fade = past.fade;
+    // A file that lacks an update which has been accepted must not set a peak for it to leap from again.
+    let accepted = |&row: &Row| Some((row, past.peaks[row.0 as usize].max(past.accepted_update(row)?)));
+    let accepted = Vec::from_iter(past.updated.keys().filter_map(accepted));
     past.peaks
         .par_iter_mut()
         .zip(views)
         .for_each(|(peak, &view)| *peak = peak.saturating_sub(fade).max(view));
+    accepted.into_iter().for_each(|(row, peak)| past.peaks[row.0 as usize] = peak);
     past.troughs
         .iter_mut()
         .zip(views)

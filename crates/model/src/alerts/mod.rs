@@ -169,7 +169,10 @@ pub fn raise(members: &[Examined], terms: Terms, history: &mut History) -> Raise
             found.entry(row).or_default().anomaly = true;
         }
         let before = past.ages.clone();
-        past.ages.retain(|row, age| age.still_accepts(views[row.0 as usize], leaps.threshold));
+        let stays = |&(&row, age): &(&Row, &Age)| {
+            age.still_accepts(views[row.0 as usize], leaps.threshold) || past.accepted_update(row).is_some()
+        };
+        past.ages = before.iter().filter(stays).map(|(&row, &age)| (row, age)).collect();
         for (row, Found { replay, anomaly }) in found {
             let at = row.0 as usize;
             let mut age = Age::next(before.get(&row).copied(), views[at], replay, leaps.threshold);

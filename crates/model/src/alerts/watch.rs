@@ -34,6 +34,8 @@ struct Past {
     /// The alerts that have ended, with the views that were accepted.
     ended: BTreeMap<Row, Age>,
     changed: Records,
+    /// The rows in which an update has set a peak, which the next history may never hear of.
+    peaked: Records,
     outlying: Records,
     threshold: Threshold,
     safest: Safest,
@@ -62,6 +64,7 @@ impl Watch {
                 held,
                 ended: ages.into_iter().filter(|(_, age)| age.has_ended()).collect(),
                 changed: Records::none(rows),
+                peaked: Records::none(rows),
                 outlying: Records::none(rows),
                 threshold: Threshold::new(threshold, member, count),
                 safest: Safest::among(&member.views, count),
@@ -82,7 +85,9 @@ impl Watch {
         for (member, past) in self.members.iter_mut().zip(&mut self.pasts) {
             member.views.push(0);
             past.peaks.push(Steps::MIN);
-            for bitmap in [&mut member.records, &mut past.held, &mut past.changed, &mut past.outlying] {
+            for bitmap in
+                [&mut member.records, &mut past.held, &mut past.changed, &mut past.peaked, &mut past.outlying]
+            {
                 bitmap.set(row, false);
             }
         }
@@ -111,15 +116,18 @@ impl Watch {
                 past.threshold.note_rise(view.saturating_sub(*peak));
             }
             // A member that does not know a new customer yet has no view to leap from.
-            if past.held.holds(row) {
-                *peak = view.max(*peak);
+            if past.held.holds(row) && view > *peak {
+                *peak = view;
+                past.peaked.set(row, true);
             }
         }
     }
 
-    /// The peak that the member has leapt from, if the row has a `replay`.
+    /// The peak that the member has fallen from, if the row has a `replay`, or may get one from an update's peak.
     pub fn leapt_from(&self, id: MemberId, row: Row) -> Option<Steps> {
-        self.alerts(row).replay.contains(id).then(|| self.pasts[id.index()].peaks[row.0 as usize])
+        let (past, at) = (&self.pasts[id.index()], row.0 as usize);
+        let has_fallen = past.peaked.holds(at) && past.peaks[at] > self.members[id.index()].views[at];
+        (has_fallen || self.alerts(row).replay.contains(id)).then_some(past.peaks[at])
     }
 
     /// Takes over what [`Self::leapt_from`] gave under the version before, unless that alert has ended in this one.

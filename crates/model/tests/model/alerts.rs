@@ -643,3 +643,52 @@ fn a_leap_between_two_updates_is_alerted_in_thirty_versions() {
         assert_eq!(replayed(&watched(&watch), &safe), f64::from(version < 30), "version {version}");
     }
 }
+
+#[test]
+fn a_cleared_alert_on_an_update_stays_cleared_while_the_file_lags_and_once_it_has_caught_up() {
+    for mut world in World::published() {
+        let (mut watch, victims, table) = (world.watch(), victims(6), world.opinions.clone());
+        for version in 0..5 {
+            world.set(LIAR, &victims, |_| GOOD);
+            world.send(&mut watch, LIAR, &victims, true);
+            assert_eq!(replayed(&watched(&watch), &victims), f64::from(version == 0), "version {version}");
+            world.take_in(&watch);
+            world.history.clear_alerts(LIAR, |_| version == 0);
+            if version < 3 {
+                world.opinions = table.clone();
+            }
+            watch = world.watch();
+        }
+        world.set(LIAR, &victims, |_| STRONGEST);
+        world.send(&mut watch, LIAR, &victims, true);
+        assert_eq!(replayed(&watched(&watch), &victims), 1.0);
+    }
+}
+
+/// The history never hears of these updates, as if they had come after the candidate was examined.
+#[test]
+fn small_steps_between_updates_add_up_across_a_switch() {
+    let mut world = World::published().next().unwrap();
+    let safe = Vec::from_iter(
+        (0..ROWS).filter(|&row| (-1.5..-1.0).contains(&world.opinions[LIAR.index()][row])).take(5),
+    );
+    let (mut active, mut next) = (world.watch(), world.watch());
+    for opinion in [1.0, 0.7] {
+        world.set(LIAR, &safe, |_| opinion);
+        world.send(&mut active, LIAR, &safe, true);
+    }
+    assert_eq!(replayed(&watched(&active), &safe), 0.0);
+    world.send(&mut next, LIAR, &safe, true);
+    for row in safe.iter().map(|&row| Row(row as u32)) {
+        active.leapt_from(LIAR, row).inspect(|&peak| next.inherit(LIAR, row, peak));
+    }
+    let alerted = [&mut active, &mut next].map(|watch| {
+        let steps = (0..30).map(|step| 0.7 - 0.05 * step as f32).filter(|&opinion| {
+            world.set(LIAR, &safe, |_| opinion);
+            world.send(watch, LIAR, &safe, true);
+            replayed(&watched(watch), &safe) == 1.0
+        });
+        steps.count()
+    });
+    assert!(alerted[0] > 0 && alerted[1] == alerted[0], "{alerted:?}");
+}

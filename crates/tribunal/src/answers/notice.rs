@@ -160,6 +160,7 @@ impl Writing {
         let Some(first) = releases.first() else { return Ok(()) };
         let (key, revision) = (Digest(first.customer_id.key().0), answer.revision.unwrap_or_default());
         let outline = self.target.cluster.operator()?.outline(first.version).await?;
+        outline.require_returns(Revision(revision), |it| it == key)?;
         let additions = outline.additions(MemberId(0), Some(Revision(revision)));
         let returned = additions.filter(|it| it.key == key).last().and_then(|it| it.returned);
         if let Some(Release { member, .. }) = releases.iter().find(|it| it.returned != returned) {

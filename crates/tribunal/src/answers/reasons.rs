@@ -38,8 +38,15 @@ pub struct Slopes {
 
 impl Slopes {
     pub async fn run(self) -> anyhow::Result<()> {
-        let revision = self.revision.map(Revision);
-        let mut slopes = self.cluster.operator()?.slopes_at(self.version, revision, &self.member).await?;
+        let (operator, revision) = (self.cluster.operator()?, self.revision.map(Revision));
+        let mut slopes = operator.slopes_at(self.version, revision, &self.member).await?;
+        if operator.is_outline_lost(slopes.version).await? {
+            eprintln!(
+                "warning: the bank's store has lost the outline of version {}'s updates, so these slopes know of no \
+                 customer whom it added, and of no update without `--position`",
+                slopes.version
+            );
+        }
         slopes.cursor.position = self.position.unwrap_or(slopes.cursor.position);
         write_file(&self.out, serde_json::to_vec(&slopes)?)
     }

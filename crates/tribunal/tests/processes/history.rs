@@ -3,8 +3,10 @@
 use std::{collections::HashMap, fs};
 
 use client::Status;
+use cluster::wire::{FromTrainer, from_trainer::Body};
 use control::{operator::Published, reports::Report};
 use data::synth;
+use lab::proxy::{Call, GoBetween, Message};
 use local::Records;
 
 use crate::support::*;
@@ -103,4 +105,63 @@ async fn figures_from_a_history_count_todays_share_of_alerts() {
         figures.lending_at(figures.at_cutoff.cutoff).unwrap().under(charter::FlaggedPolicy::Offer).refer;
     let certified = figures.at_cutoff.certified();
     assert!(referred > 0.15 && certified < 0.85, "{referred} are referred, and {certified} certified");
+}
+
+/// With a history, a trainer sends embeddings three times: for the refit, of the held-out customers, and in its seal.
+#[tokio::test]
+async fn a_trainer_that_lies_about_its_history_changes_no_other_panel_or_halts_the_run_under_its_name() {
+    let world = synth::Settings { history: true, ..small_world() };
+    let mut consortium = Consortium::under(world, &["held_out = 0.2", "learning.epochs = 1"]).await;
+    let telecom = GoBetween::stand_before(&mut consortium.cluster, "telecom-trainer-0").await.unwrap();
+    let digest = consortium.train().await.model_digest;
+    let honest = consortium.answers().await;
+    let lie_in = |calls: &'static [usize], forge: fn(&[u8]) -> Vec<u8>, ends_a_term: bool| {
+        let (mut embeds, mut ends_a_term) = (0, ends_a_term);
+        telecom.meddle(move |mut message| {
+            match &mut message {
+                Message::Reply(Call::Embed) => embeds += 1,
+                Message::Frozen(chunk) if calls.contains(&embeds) => chunk.data = forge(&chunk.data).into(),
+                Message::Proposed(Call::Seal, _) if std::mem::take(&mut ends_a_term) => return Vec::new(),
+                _ => {}
+            }
+            vec![message]
+        });
+    };
+    let wild = |sent: &[u8]| [0x7f, 0x80, 0xff, 0].into_iter().cycle().take(sent.len()).collect();
+
+    lie_in(&[2], |sent| sent[1..].into(), false);
+    assert_fails_naming(consortium.command(&["train"]).await, &["telecom: ", "were due"]);
+    lie_in(&[2], |sent| [sent, &[0]].concat(), false);
+    assert_fails_naming(consortium.command(&["refresh", "--refit"]).await, &["telecom: ", "were due"]);
+    // It would like to try other values on the gates in the next term.
+    lie_in(&[4], wild, true);
+    assert_fails_naming(consortium.command(&["train"]).await, &["telecom: ", "for the report"]);
+
+    // The held-out customers' embeddings reach the report, and nothing that is served.
+    let risks = |answers: &[client::Answer], with_liar: bool| -> Vec<f64> {
+        let panels = answers.iter().flat_map(|answer| answer.panels.as_ref().unwrap());
+        let chosen = panels.filter(|panel| panel.members.contains(&"telecom".into()) == with_liar);
+        chosen.map(|panel| panel.risk).collect()
+    };
+    lie_in(&[2], wild, false);
+    assert_eq!(consortium.train().await.model_digest, digest);
+    assert!(risks(&consortium.answers().await, true) == risks(&honest, true));
+    assert!(page(&consortium).await.contains("AUC"));
+
+    telecom.meddle(move |mut message| {
+        match &mut message {
+            Message::FromTrainer(FromTrainer { body: Some(Body::Embeddings(batch)), .. }) => {
+                batch.values = wild(&batch.values).into();
+            }
+            Message::Frozen(chunk) => chunk.data = wild(&chunk.data).into(),
+            Message::Sealed(piece) => piece.records = vec![0; piece.records.len()].into(),
+            _ => {}
+        }
+        vec![message]
+    });
+    consortium.train().await;
+    let poisoned = consortium.answers().await;
+    assert!(
+        risks(&poisoned, false) == risks(&honest, false) && risks(&poisoned, true) != risks(&honest, true)
+    );
 }

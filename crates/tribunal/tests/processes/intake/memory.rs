@@ -194,3 +194,49 @@ async fn a_version_that_is_no_longer_kept_still_explains_a_customer_whom_it_adde
     }
     assert_eq!(consortium.payrolls_reasons(added, &["--version", "1"]).await["no_record"], true);
 }
+
+#[tokio::test]
+async fn so_does_one_that_added_the_customer_while_its_successor_rolled_out() {
+    let mut consortium =
+        Consortium::up_with(world(), |it| it.amendments.push("keep_versions = 0".into())).await;
+    consortium.train().await;
+    let (donor, added) = (consortium.customers()[0], "newcomer".parse::<CustomerId>().unwrap());
+    // No version is switched to while two members have updates that it lacks.
+    for member in ["payroll", "telecom"] {
+        consortium.update_with(member, donor, consortium.customers()[1]).await;
+    }
+    consortium.kill("payroll-embedder").await;
+    consortium.kill("telecom-embedder").await;
+    let refresh = tokio::spawn(consortium.command(&["refresh"]));
+    let operator = consortium.operator();
+    eventually("it rolls out", async || operator.record().await.unwrap().serving.next.is_some()).await;
+    consortium.update_with("bank", added, donor).await;
+    ["payroll-embedder", "telecom-embedder"].iter().for_each(|part| consortium.start(part));
+    success(refresh.await.unwrap());
+    success(consortium.command(&["refresh"]).await);
+    assert_eq!(consortium.payrolls_reasons(added, &["--version", "1"]).await["no_record"], true);
+}
+
+#[tokio::test]
+async fn lost_entries_end_no_alert_and_lead_to_no_guess_at_when_a_customer_returned() {
+    let consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
+    consortium.train().await;
+    let ([leaper, returner, _], risky) = consortium.safe_and_risky().await;
+    consortium.update_with("payroll", leaper, risky).await;
+    consortium.update_with("payroll", leaper, leaper).await;
+    success(consortium.command(&["erase", returner.as_str()]).await);
+    let returned = consortium.update_with("bank", returner, returner).await;
+    assert!(consortium.has_a_replay(leaper).await);
+
+    fs::remove_dir_all(consortium.cluster.store("bank").join("overlay/entries")).unwrap();
+    let score = ["score", "--receipt", leaper.as_str()];
+    eventually("receipts are back", async || consortium.command(&score).await.status.success()).await;
+    consortium.update_with("payroll", risky, risky).await;
+    assert!(consortium.has_a_replay(leaper).await, "the alert has ended");
+
+    let (file, revision) = (consortium.cluster.dir.join("slopes.json"), returned.to_string());
+    let export = ["export", "slopes", "--member", "payroll", "--out", text(&file), "--position", "2"];
+    let at_the_return = consortium.command(&[&export[..], &["--revision", &revision]].concat()).await;
+    assert_fails_naming(at_the_return, &["lost", "added again"]);
+    success(consortium.command(&export).await);
+}

@@ -168,6 +168,11 @@ async fn a_member_that_signed_anothers_new_key_can_be_expelled_before_the_next_v
         consortium.nodes("coordinator")[0].data_dir.join("kept/charters").join(filed.file_name().unwrap());
     eventually("the coordinator keeps it too", async || kept.exists()).await;
 
+    let [present, first] = ["charter.toml", "first-step.toml"].map(|name| consortium.cluster.dir.join(name));
+    for extension in ["toml", "signatures"] {
+        fs::copy(present.with_extension(extension), first.with_extension(extension)).unwrap();
+    }
+
     consortium.stop("").await;
     fs::remove_dir_all(consortium.cluster.dir.join("keys/telecom")).unwrap();
     rotation::amend(&consortium, &["--expel", "telecom"]).await;
@@ -183,6 +188,17 @@ async fn a_member_that_signed_anothers_new_key_can_be_expelled_before_the_next_v
     assert_fails_naming(consortium.command(&["train"]).await, &["unseat insurer and telecom"]);
     consortium.start("coordinator");
     eventually("the first step is filed again from the coordinator's disk", async || filed.exists()).await;
+
+    // Once that disk has lost it too, a coordinator has to run under the first step again.
+    consortium.stop("coordinator").await;
+    [&filed, &kept].iter().for_each(|file| fs::remove_file(file).unwrap());
+    let coordinator = consortium.nodes("coordinator").remove(0);
+    for charter in [first, config_of(&coordinator).identity.charter] {
+        consortium.stop("coordinator").await;
+        edit_config(&coordinator, |config| config.identity.charter = charter);
+        consortium.start("coordinator");
+        eventually("the first step is filed once more", async || filed.exists()).await;
+    }
     assert_eq!(consortium.train().await.version.0, 2);
 }
 

@@ -110,6 +110,11 @@ impl Bank {
         .await;
     }
 
+    async fn until_on_the_coordinators_disk(&self, word: &str) {
+        let file = self.consortium.nodes("coordinator")[0].data_dir.join("spent.json");
+        eventually("it is noted", async || fs::read_to_string(&file).is_ok_and(|it| it.contains(word))).await;
+    }
+
     async fn draws(&self) -> u64 {
         self.consortium.status().await.label_privacy.unwrap().draws
     }
@@ -333,4 +338,40 @@ async fn true_labels_change_no_bit_of_the_slopes() {
         }
         assert!(nights[0].1.iter().all(|&slope| slope != 0.0));
     }
+}
+
+#[tokio::test]
+async fn a_coordinators_disk_is_enough_to_count_a_forgotten_draw() {
+    let mut bank = Bank::up().await;
+    let file = bank.consortium.cluster.dir.join("labels.parquet");
+    let backup = bank.back_up().await;
+    for draws in [1, 2] {
+        success(bank.consortium.command(&["export", "labels", "--out", text(&file)]).await);
+        assert_eq!(bank.draws().await, draws);
+        bank.until_on_the_coordinators_disk("serial").await;
+        let forget = |it: &Consortium| {
+            it.world.members().for_each(|member| empty(&it.cluster.store(member).join("draw-notes")))
+        };
+        bank.while_down(forget).await;
+        bank.restore(&backup).await;
+    }
+}
+
+/// Asking again would spend label privacy that nobody counts. The labels are as they were, so it would say no.
+#[tokio::test]
+async fn a_restore_does_not_take_back_the_verdict_that_a_draw_is_stale() {
+    let mut bank = Bank::up().await;
+    let (file, table) = (bank.consortium.cluster.dir.join("labels.parquet"), bank.consortium.file("bank"));
+    let export = ["export", "labels", "--out", text(&file)];
+    bank.label_newcomers(|_| Some(true));
+    success(bank.consortium.command(&export).await);
+    let (backup, sound) = (bank.back_up().await, fs::read(&table).unwrap());
+    let swapped = |customer| Some(bank.regulars.contains_key(&customer));
+    Records::read(&table).unwrap().with_labels(swapped).unwrap().write(&table).unwrap();
+    assert_fails_naming(bank.consortium.command(&export).await, &["stale"]);
+    bank.until_on_the_coordinators_disk("is_reversed").await;
+
+    fs::write(&table, sound).unwrap();
+    bank.restore(&backup).await;
+    assert_fails_naming(bank.consortium.command(&export).await, &["stale"]);
 }

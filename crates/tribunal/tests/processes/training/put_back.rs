@@ -71,6 +71,41 @@ async fn a_runs_number_is_not_given_out_again_while_either_coordinators_or_train
 }
 
 #[tokio::test]
+async fn a_run_gets_no_number_until_the_members_that_it_needs_have_said_which_are_spent() {
+    let mut consortium = Consortium::without_standbys().await;
+    consortium.train().await;
+    consortium.kill("").await;
+    let ledger = consortium.cluster.store("ledger.redb");
+    let old = std::fs::read(&ledger).unwrap();
+    let stores = MEMBERS.map(|member| Backup::of(&consortium.cluster.store(member)));
+    consortium.start("");
+    consortium.train().await;
+
+    // Only the telecom's trainer remembers the second run, and no trainer is up.
+    consortium.kill("").await;
+    std::fs::write(&ledger, &old).unwrap();
+    stores.iter().for_each(Backup::restore);
+    let nodes = [consortium.nodes("coordinator"), consortium.nodes("trainer")].concat();
+    nodes.iter().filter(|node| node.member != "telecom").for_each(|node| empty(&node.data_dir));
+    ["ledger", "coordinator", "embedder", "gateway"].iter().for_each(|part| consortium.start(part));
+    consortium.ready("coordinator").await;
+    let train = tokio::spawn(consortium.train());
+    let waits_for = async |it: &Consortium, count| {
+        let training = it.status().await.training;
+        assert_eq!(training.run, Some(RunId(1)), "a run has begun");
+        training.waiting_for.len() == count
+    };
+    eventually("the order waits for everyone", async || waits_for(&consortium, MEMBERS.len()).await).await;
+    consortium.start("telecom-trainer");
+    eventually("the telecom is heard", async || waits_for(&consortium, MEMBERS.len() - 1).await).await;
+    for node in consortium.nodes("trainer").iter().filter(|node| node.member != "telecom") {
+        consortium.start(&node.name);
+    }
+    train.await.unwrap();
+    assert_eq!(consortium.status().await.training.run, Some(RunId(3)));
+}
+
+#[tokio::test]
 async fn a_commit_is_not_shown_while_a_restore_of_the_ledger_could_take_it_back() {
     let mut trial = Trial::up().await;
     trial.crash(&["ledger"]).await;

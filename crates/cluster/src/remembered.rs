@@ -1,0 +1,60 @@
+//! What a node remembers on its own disk, where no restore of a store or of the ledger can reach it.
+
+use std::{convert::Infallible, time::Duration};
+
+use charter::RunId;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::{sync::watch, time::sleep};
+
+use crate::{FloorFile, Node};
+
+const RETRY: Duration = Duration::from_secs(5);
+
+pub struct Remembered<T> {
+    file: FloorFile<T>,
+    value: watch::Sender<T>,
+}
+
+impl<T: Clone + Default + PartialEq + Serialize + DeserializeOwned> Remembered<T> {
+    pub fn in_file(node: &Node, name: &str) -> Self {
+        let file = FloorFile::at(node.data_dir.join(name), &node.charter);
+        Self { value: watch::Sender::new(file.read()), file }
+    }
+
+    pub fn get(&self) -> T {
+        self.value.borrow().clone()
+    }
+
+    pub fn modify(&self, change: impl FnOnce(&mut T)) {
+        self.value.send_modify(change);
+    }
+
+    /// Writes each new value down. Other nodes remember the same, so no run waits for this disk.
+    pub async fn keep(&self) -> Infallible {
+        let (mut values, mut written) = (self.value.subscribe(), self.file.read());
+        loop {
+            values.wait_for(|value| *value != written).await.ok();
+            let value = self.get();
+            match self.file.write(&value).await {
+                Ok(()) => written = value,
+                Err(error) => {
+                    tracing::warn!("{error:#}");
+                    sleep(RETRY).await;
+                }
+            }
+        }
+    }
+}
+
+/// The highest run that a node knows to have begun, so that its number is never given out again.
+pub type LastRun = Remembered<RunId>;
+
+impl LastRun {
+    pub fn of(node: &Node) -> Self {
+        Self::in_file(node, "last-run.json")
+    }
+
+    pub fn raise_to(&self, run: RunId) {
+        self.modify(|highest| *highest = run.max(*highest));
+    }
+}
