@@ -139,7 +139,7 @@ async fn a_trainer_that_lies_about_its_history_changes_no_other_panel_or_halts_t
 
     // The held-out customers' embeddings reach the report, and nothing that is served.
     let risks = |answers: &[client::Answer], with_liar: bool| -> Vec<f64> {
-        let panels = answers.iter().flat_map(|answer| answer.panels.as_ref().unwrap());
+        let panels = answers.iter().flat_map(|answer| answer.panels.iter().flatten());
         let chosen = panels.filter(|panel| panel.members.contains(&"telecom".into()) == with_liar);
         chosen.map(|panel| panel.risk).collect()
     };

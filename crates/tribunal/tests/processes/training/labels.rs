@@ -105,7 +105,8 @@ impl Bank {
         self.while_down(|it| {
             fs::write(it.cluster.store("ledger.redb"), ledger).unwrap();
             store.restore();
-            it.world.members().for_each(|member| empty(&it.cluster.store(member).join("chain")));
+            let chains = it.world.members().map(|member| it.cluster.store(member).join("chain"));
+            chains.filter(|chain| chain.exists()).for_each(|chain| empty(&chain));
         })
         .await;
     }
