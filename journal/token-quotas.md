@@ -29,7 +29,7 @@ The gateway had two cores of a quiet machine, and an honest client sent 10,000 r
 | no valid token | 12,000 | not run | 100%, 2 ms | `overhead` |
 
 ## One token on 12,000 connections
-This is not cured. Three more runs (`FLOODS=singles`) left the honest client 85.7%, 97.9% and 98.8% on time. The flood is within every quota, so nobody is named.
+[G10](bugs/G10-one-token-on-many-connections.md) has the later fix for what follows. Three more runs (`FLOODS=singles`) left the honest client 85.7%, 97.9% and 98.8% on time. The flood is within every quota, so nobody is named.
 
 We first blamed the accept queue, since a busy thread accepts only 16 connections in each pass. But accepting 256 gave 63.1%, 95.8% and 65.7%, each on a gateway that had just restarted. And in two runs
 on a shared machine, `ss` showed that the queue was empty before the honest client dialled.

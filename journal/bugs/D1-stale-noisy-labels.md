@@ -1,5 +1,7 @@
 # D1. As the loan book turned over, the nights replaced good towers with noise
 
+Found by the review of 1.0.0.
+
 **How it showed.** A bank marks running loans 0, and some default later. As the old loans left the book, scheduled nights took the served AUC from .84 to .53, and nothing mentioned the draw
 (`nightly_towers_learn_from_labels_that_are_out_of_date.py`).
 
@@ -20,12 +22,16 @@ Members can see the verdict, so it is reached by the sparse vector technique.
 A small book cannot clear that margin. By arithmetic, at ε = 1 with one default in ten, a draw that has lost all meaning is noticed from about 40,000 labelled customers. Some such limit is forced:
 a verdict that keeps to 0.05 ε can become at most e^(0.05 × d) times likelier when d labels change. So a draw is also stale whenever its exact agreement is below a third, with the same allowance for the coins.
 
-**What remains.** Between a third and two thirds, a small book's run warns and goes on. Its towers still learn the right thing, from a weaker signal. And under about 2,000 labelled customers the coins themselves can hide a draw that means nothing.
+Between a third and two thirds, a small book's run warns and goes on. Its towers still learn the right thing, from a weaker signal. Under about 2,000 labelled customers, the allowance for the coins hid even a draw that meant nothing.
 That was 3,000 while every level had the allowance of the level of two thirds. A lower level is further from a fresh draw, so Hoeffding's bound gives the same certainty with a half of that allowance at a third, and a quarter at minus a third
-(`a_plain_level_allows_the_coins_only_what_they_could_take_from_a_fresh_draw`). What is left is the coins' own doing, and `a_draw_that_means_nothing_is_stale_in_a_book_of_a_few_hundred` shows it as an expected failure.
-Only a stored copy of the true labels at the time of the draw could close it, and that would outlive erasures.
+(`a_plain_level_allows_the_coins_only_what_they_could_take_from_a_fresh_draw`).
 
-A ledger that is put back to before the verdict forgets it, and reaches it again. That second yes costs another 0.04 ε, which `status` does not count.
+For smaller books still, the ledger's draw now keeps four counts: how many customers had each true label when they were drawn, and then each noisy one. They name nobody, and say what the coins did.
+A draw is stale, with no allowance, if its agreement is below a third and has fallen by a third from what those counts give, and reversed if it is also below minus a third. So unchanged labels never halt a run, however unlucky the coins were.
+A draw that passes really does agree with today's labels by a third, or about as well as it ever did. The rule is not applied while half of the labelled customers are new, since their noisy labels will be fresh.
+The tests are `a_small_book_is_held_to_how_it_was_drawn_whatever_the_coins_did` and `training::stale_labels::a_book_in_which_the_coins_could_explain_anything_is_held_to_how_it_was_drawn`.
+
+**What remains.** A ledger that is put back to before the verdict forgets it, and reaches it again. That second yes costs another 0.04 ε, which `status` does not count.
 
 **Tests.** `training::stale_labels::nights_keep_the_towers_while_the_draw_is_stale_and_spend_nothing_unasked` shows the bug. The tests in `staleness.rs` check the verdict, its sensitivity, and how far ten labels move its odds.
 `labels_are_kept_at_the_promised_rate`, `head_gradients_match_finite_differences`, the noisy labels of `grade`'s tests and three ranges in `training::labels` now use the coins' new rate, with the same tolerances.
@@ -46,4 +52,4 @@ Each time it still asks for a different model and for slopes that are the same t
 By arithmetic it adds nothing to the noisy verdict from about 250,000 labelled customers.
 At ε = 1 a coin flips 27.9% of labels, where it flipped 26.9%, so towers need about a tenth more labels to learn as much. Figures that were measured at ε = 1 before this change were not measured again.
 `grade fit` assumes the new rate too, so it overstates the AUC on labels from an older draw.
-A refit now reads the draw, which is about a gigabyte at full size. The ledger's draw has two new fields, with defaults.
+A refit now reads the draw, which is about a gigabyte at full size. The ledger's draw has three new fields, with defaults.

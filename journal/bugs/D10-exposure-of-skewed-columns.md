@@ -1,5 +1,7 @@
 # D10. `grade fit` understated exposure, and `--max-exposure` did not bound it
 
+Found by the review of 1.0.0.
+
 **How it showed.** `days_late` was 0 to 7 for most customers, and 90 for a tenth. Under `--max-exposure 0.4`, `fit` printed .38, and each grade's mean recovered .98 of the column's variance
 (`grader_exposes_more_than_its_limit.py`).
 

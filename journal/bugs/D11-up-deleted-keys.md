@@ -1,4 +1,6 @@
-# D11: `up` deleted keys that it had not made
+# D11. `up` deleted keys that it had not made
+
+Found by the review of 1.0.0.
 
 **How it showed.** After `keys new --keys DIR/keys/bank`, `up --dir DIR` deleted the secret and the authority without a word, even if it then failed on the tables (`up_deletes_keys_that_it_did_not_make.py`).
 

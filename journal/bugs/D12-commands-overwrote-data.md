@@ -1,4 +1,6 @@
-# D12: `synth` and `monitor` overwrote the user's data
+# D12. `synth` and `monitor` overwrote the user's data
+
+Found by the review of 1.0.0.
 
 **How it showed.** `synth --out data` replaced a real `data/bank.parquet`, and `monitor --outcomes F --out F` replaced the outcomes with its page (`commands_overwrite_members_tables.py`).
 

@@ -1,4 +1,6 @@
-# D16: `review fairness` took a CSV file's nulls for a group
+# D16. `review fairness` took a CSV file's nulls for a group
+
+Found by the review of 1.0.0.
 
 **How it showed.** `NULL` became the reference group, so the same data gave other ratios as CSV than as Parquet (`fairness_takes_a_null_for_a_group.py`).
 

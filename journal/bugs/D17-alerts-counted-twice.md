@@ -1,4 +1,6 @@
-# D17: `review members` counted an answer once for each kind of alert
+# D17. `review members` counted an answer once for each kind of alert
+
+Found by the review of 1.0.0.
 
 **How it showed.** 71% of answers had an alert on one member, and the page said 141% (`members_page_counts_an_alerted_answer_twice.py`).
 

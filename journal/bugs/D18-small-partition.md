@@ -1,5 +1,7 @@
 # D18. One small partition made a sound table unreadable
 
+Found by the review of 1.0.0.
+
 **How it showed.** With `branch=101`, `branch=102` and three rows under `branch=HQ`, `doctor` passed the table, and `grade fit` always failed with "train afresh" (`small_partition_makes_a_sound_table_unreadable.py`).
 
 **Cause.** Fitting skipped a Parquet file that had no sampled row, so the column was fitted as numbers.

@@ -1,5 +1,7 @@
 # D19. `grade apply` refused a few sound rows
 
+Found by the review of 1.0.0.
+
 **How it showed.** A row with the rare code `777` was graded within its table, and refused alone as CSV: "the model was trained on strings here" (`grade_apply_refuses_a_few_sound_rows.py`).
 
 **Cause.** A column of categories was held to have turned into numbers if it had only new numbers, however few rows there were.

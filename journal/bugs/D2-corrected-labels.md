@@ -1,5 +1,7 @@
 # D2. After swapped labels were corrected, almost everyone was a certified approval
 
+Found by the review of 1.0.0.
+
 **How it showed.** One `train`, or just `export labels`, ran with bad and good swapped. The right file then gave an AUC of .500 against .774, and 89% to 99.6% certified approvals, where 56% is right. So did a refit
 (`corrected_labels_are_never_learned.py`).
 
@@ -13,7 +15,7 @@ With label privacy off, the same check is exact, and the cure is just `train`.
 
 An exact agreement below minus a third counts as a yes too. That is asked in every run, even once the draw is stale, so it also covers a later reversal, and a rollback to other towers from the same draw.
 
-**What remains.** By arithmetic, at ε = 1 with one default in ten, the coins can hide a swap among fewer than about 500 labelled customers.
+At ε = 1 with one default in ten, the allowance for the coins would hide a swap among fewer than about 500 labelled customers. So a draw is also compared with how it was drawn, as D1 describes.
 
 The note at first named only the served towers. Once a new draw had replaced the swapped one, a rollback to still older towers that had learned from it let a refit through.
 `no_rollback_brings_back_towers_that_learned_from_swapped_labels_for_a_refit` shows that. The record does not say which draw taught which towers, so sound ones that were kept at the time are barred from a refit too.

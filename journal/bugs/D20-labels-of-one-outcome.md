@@ -1,5 +1,7 @@
 # D20. Labels that were all 0 were published
 
+Found by the review of 1.0.0.
+
 **How it showed.** A first `train` on labels that were all 0 was published with no warning, and everyone was a certified approval at a risk of 2e-6.
 
 **Cause.** The bank's counts were only compared with the served version's, and a first run has none.

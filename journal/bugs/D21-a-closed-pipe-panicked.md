@@ -1,5 +1,7 @@
 # D21. Commands panicked on a closed pipe or a full disk
 
+Found by the review of 1.0.0.
+
 **How it showed.** `keys new`, `decisions --check` and `refresh` panicked if their output was a closed pipe, and `refresh` also on a full standard error, while its run went on.
 
 **Cause.** `println!` and `eprintln!` panic when they cannot write.

@@ -1,4 +1,6 @@
-# D22: a loss of power could empty a grader
+# D22. A loss of power could empty a grader
+
+Found by the review of 1.0.0.
 
 **How it showed.** `grade fit` and `grade apply` renamed their output into place with no sync.
 

@@ -1,4 +1,6 @@
-# D23: everyone could read the file of heads
+# D23. Everyone could read the file of heads
+
+Found by the review of 1.0.0.
 
 **How it showed.** `heads --out` wrote a file that all users could read, although the heads disclose labels.
 

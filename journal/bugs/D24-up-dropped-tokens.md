@@ -1,4 +1,6 @@
-# D24: a second `up` dropped the user's tokens
+# D24. A second `up` dropped the user's tokens
+
+Found by the review of 1.0.0.
 
 **How it showed.** Tokens that had been added to `tokens.toml` were gone after the next `up`. A trial token that had been withdrawn came back too.
 

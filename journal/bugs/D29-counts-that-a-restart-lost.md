@@ -1,5 +1,7 @@
 # D29. `review members` did not say that a restart had lost some of its counts
 
+Found by the review of 1.0.0.
+
 **How it showed.** It was read from the code. A gateway stores its counts every two seconds, so a restart loses the last two, or all that it counted while the store was away. The page gave the rest as the whole.
 
 **Cause.** Nothing compared the counts with the decision log, which has every answer.

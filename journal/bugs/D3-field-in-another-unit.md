@@ -1,5 +1,7 @@
 # D3. An application field in another unit turned certified declines into certified approvals
 
+Found by the review of 1.0.0.
+
 **How it showed.** The bank exported `amount` ten times too large for one night. The refit passed five gates, since the held-out rows had the same unit, and 93 of 429 certified declines became certified approvals
 (`application_field_in_another_unit_is_published.py`).
 

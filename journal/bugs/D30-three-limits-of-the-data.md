@@ -1,5 +1,7 @@
 # D30. Three things that were listed as faults of reading or fitting, and have no fix
 
+Found by the review of 1.0.0.
+
 All three were only read from the code and the journal, and nothing was changed.
 
 **A Parquet page with no checksum.** If a bit of a plainly encoded number turns, the result is a valid file that a writer could have made from other data. No reader can tell the two apart. Checksums are verified where the writer has put them,

@@ -1,5 +1,7 @@
 # D4. An unchanged row got another answer when it was handed in as CSV
 
+Found by the review of 1.0.0.
+
 **How it showed.** 300 unchanged rows were sent as CSV. With a Parquet table's category `NA`, 93 declines became approvals, and with padded text 92. With a `.tsv` table under `decimal = ","`, a plain 1.897 was read as 1897
 (`same_row_gets_another_answer_as_csv.py`).
 

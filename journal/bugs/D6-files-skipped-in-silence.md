@@ -1,5 +1,7 @@
 # D6. Files of a partitioned table were skipped in silence
 
+Found by the review of 1.0.0.
+
 **How it showed.** A folder held a Parquet file named `part-00000-91bc.c000`, or one `.csv.gz` among CSV files. `doctor` passed it with 3,000 of 4,000 rows (`partition_files_are_skipped_in_silence.py`).
 
 **Cause.** The listing dropped every file whose extension it did not know.

@@ -1,5 +1,7 @@
 # D7. The night after a rollback published the broken table again
 
+Found by the review of 1.0.0.
+
 **How it showed.** A broken export was accepted by mistake, and rolled back. The next `refresh` published it with no halt or warning, and 756 of 4,000 actions changed
 (`night_after_a_rollback_publishes_the_broken_table_again.py`).
 

@@ -1,5 +1,7 @@
 # D8. A history that matched none of the roster was published
 
+Found by the review of 1.0.0.
+
 **How it showed.** The telecom's history had its IDs written as `42.0`. The refit was published with no warning, and its heads no longer heard the telecom. Of 4,000 actions 225 changed
 (`history_without_the_rosters_customers_is_published.py`).
 

@@ -1,5 +1,7 @@
 # D9. Spark's timestamps wrapped round, and durations lost their unit
 
+Found by the review of 1.0.0.
+
 **How it showed.** In INT96, Spark's default, the usual "no end" date 9999-12-31 read as 1816-03-29, and 1,821 of 6,000 grades differed from those of the same table in INT64. Durations in nanoseconds and in microseconds differed for 4,772
 (`parquet_times_are_misread.py`).
 

@@ -1,4 +1,6 @@
-# G1: a withdrawn token kept working
+# G1. A withdrawn token kept working
+
+Found by the review of 1.0.0.
 
 **How it showed.** A token that had been taken out of a gateway's file still got answers and receipts, if the file was left empty, was deleted, or had a mistake in any other entry (`withdrawn_token_keeps_working.py`). The gateway stayed ready.
 

@@ -1,5 +1,7 @@
 # G11. While the store was away, one token's burst could fill a gateway's disk
 
+Found by the review of 1.0.0.
+
 **How it showed.** It was read from the code. A token may send 400 million applications at once, which is 12 GB of log, and each restart renews that. A full disk stops every token.
 
 **Cause.** The burst is there for scoring every customer again, and took no account of whether the store was taking the decisions.

@@ -1,4 +1,6 @@
-# G12: `review verify` accepted a grace that no gateway grants
+# G12. `review verify` accepted a grace that no gateway grants
+
+Found by the review of 1.0.0.
 
 **How it showed.** It was read from the code. A degraded answer could be given `within_grace`, and with it an action other than `refer`, although its receipt proved that the missing member was behind or had yet to answer for the customer.
 

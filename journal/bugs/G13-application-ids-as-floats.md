@@ -1,4 +1,6 @@
-# G13: the Python client sent application IDs as floats
+# G13. The Python client sent application IDs as floats
+
+Found by the review of 1.0.0.
 
 **How it showed.** pandas makes floats of an integer column with a null. `score_frame` then sent 1001 as "1001.0", and large IDs lost digits, so the decision log could not be searched by them.
 

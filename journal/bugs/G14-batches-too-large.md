@@ -1,5 +1,7 @@
 # G14. The clients sent batches that were too large for a gateway
 
+Found by the review of 1.0.0.
+
 **How it showed.** It was read from the code. A thousand applications with long IDs take more than a gateway's 512 KiB, and the whole call failed with 413.
 
 **Cause.** Both clients cut their work into thousands of rows, whatever the size.

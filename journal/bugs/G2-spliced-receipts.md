@@ -1,4 +1,6 @@
-# G2: a spliced receipt hid an alert
+# G2. A spliced receipt hid an alert
+
+Found by the review of 1.0.0.
 
 **How it showed.** Applicants who were referred for a replay verified as approvals with no alert, once their receipts were given the alerts' proof from an earlier receipt (`spliced_receipt_hides_replay_alert.py`). The forger needed no key.
 

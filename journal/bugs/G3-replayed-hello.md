@@ -1,4 +1,6 @@
-# G3: one replayed hello locked every new client out
+# G3. One replayed hello locked every new client out
+
+Found by the review of 1.0.0.
 
 **How it showed.** A process with no token sent one recorded TLS hello over and over, and hung up. No new client was answered meanwhile, nor for many seconds after (`replayed_tls_hello_locks_out_new_clients.py`).
 

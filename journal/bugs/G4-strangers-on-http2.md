@@ -1,4 +1,6 @@
-# G4: strangers on HTTP/2 starved honest clients
+# G4. Strangers on HTTP/2 starved honest clients
+
+Found by the review of 1.0.0.
 
 **How it showed.** A process with no token sent 250 requests on each new connection, and hung up. A lender at the same gateway was mostly late, and the gateway grew by over a gigabyte (`strangers_starve_honest_clients.py`).
 
@@ -15,6 +17,9 @@ Until a connection has shown a token it is also read 256 bytes at a time, and th
 A stranger's request now counts until it is answered, so one that is cancelled counts for good, and the lender was 100% on time again (`strangers::a_stranger_gains_nothing_by_cancelling_each_request`, in `cluster`).
 Floods of 16 requests a connection, of one, and of unknown frames left the lender 100% on time, apart from one round at 57% that came straight after the flood of resets, before this was mended. The console has 14 files, and was not opened in a browser.
 
-**What remains.** The flood still costs processor time. The case holds on a quiet machine, but failed both times that it ran beside many other cases on a saturated one, where the lender's worst rounds were 57% and 84% on time.
+The flood still cost processor time. The case held on a quiet machine, but failed both times that it ran on a saturated one, where the lender's worst rounds were 57% and 84% on time. A thread that works for a flood uses up its share of the processor,
+and its honest clients wait with it. So an address that ends more than 50 connections a second without a token, and has never shown one, now gets a thread of its own (`cluster/src/net/hosts.rs`).
 
-**Cost.** A client that opens a connection with many requests and a wrong token may see it closed, where it got 401 for each. A connection's first request, and every request for metrics, takes one read for each 256 bytes of its head.
+**What remains.** A flood that comes through the same proxy as honest clients is not set aside, since their address has shown a token.
+
+**Cost.** An address that floods may find its connections closed. A client that opens a connection with many requests and a wrong token may see it closed, where it got 401 for each. A connection's first request, and every request for metrics, takes one read for each 256 bytes of its head.

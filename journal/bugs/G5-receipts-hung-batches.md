@@ -1,4 +1,6 @@
-# G5: a few receipts hung a token's batches while the store was silent
+# G5. A few receipts hung a token's batches while the store was silent
+
+Found by the review of 1.0.0.
 
 **How it showed.** After some requests for receipts, whose clients had left, a batch of 100 got no reply from a gateway that said it was ready (`receipts_stall_batches_while_store_hangs.py`).
 

@@ -1,4 +1,6 @@
-# G6: unread errors filled a gateway's memory
+# G6. Unread errors filled a gateway's memory
+
+Found by the review of 1.0.0.
 
 **How it showed.** A token that may only score sent bad requests and never read the replies. The gateway held several times that token's quota of memory, and did not name it (`unread_errors_fill_a_gateways_memory.py`).
 

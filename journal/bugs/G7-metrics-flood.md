@@ -1,4 +1,6 @@
-# G7: a flood of requests for `/metrics` stalled a node
+# G7. A flood of requests for `/metrics` stalled a node
+
+Found by the review of 1.0.0.
 
 **How it showed.** After five seconds of such requests a gateway applied no update and shipped no decision for about a minute (`metrics_flood_stalls_a_node.py`).
 

@@ -1,4 +1,6 @@
-# G8: a sound request that arrived late was called malformed
+# G8. A sound request that arrived late was called malformed
+
+Found by the review of 1.0.0.
 
 **How it showed.** A body that came a second after a frozen gateway had woken got 400, which tells a client to try no other gateway (`delayed_request_is_called_malformed.py`).
 

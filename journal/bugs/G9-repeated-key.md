@@ -1,4 +1,6 @@
-# G9: a repeated key in a request was scored silently
+# G9. A repeated key in a request was scored silently
+
+Found by the review of 1.0.0.
 
 **How it showed.** Two `amount`s in an application, or two `customer_id`s inside a batch, got 200 for the last (`repeated_application_field_is_scored_silently.py`).
 

@@ -1,5 +1,7 @@
 # L1. A gateway's lost disk lost answers that clients held
 
+Found by the review of 1.0.0.
+
 **How it showed.** In `lost_gateway_disk_loses_answered_decisions.py`, a wiped disk lost 229 of 3,405 answers, and all 1,833 that were given while the store was full.
 `decisions_have_no_second_copy_through_one_nodes_fault.py` also freezes and wipes each of the bank's other nodes.
 
@@ -38,7 +40,7 @@ With both mirrors frozen for 4 s, the applications in flight were refused after 
 Refusing them within 150 ms would refuse every slow sync too. But the audit had stopped checking them at all, and now holds them to the log's timeout and 150 ms.
 
 **Attacked again.** A second review altered files in a real store and took out the links of the files after them, to pass them off as a chain begun anew. `decisions --check` failed each time, as it did for a damaged link.
-Whoever can also rewrite the closing record passes, as before. From reading alone, so does a forger of the one file that comes just before an honest new beginning, if no other copy of the next file names it. Both are now [L8](L8-a-stream-can-be-rewritten.md), with tests.
+Whoever can also rewrite the closing record passed, as before. From reading alone, so did a forger of the one file that comes just before an honest new beginning, if no other copy of the next file names it. [L8](L8-a-stream-could-be-rewritten.md) has since fixed both.
 
 It also read two changed checks. The lab's attack with a member down (`Plot::absentee`) now picks a member other than the bank, without which every answer is refused and the attack would show nothing. It is as strict.
 The audit's 2 s more is a real loosening, and a cost of this fix. It is held to the first 250 ms of a silence of the bank's embedders, those replies are still counted, and a planted fault shows that a later one fails.

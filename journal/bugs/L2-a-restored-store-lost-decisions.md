@@ -1,5 +1,7 @@
 # L2. A restore of the bank's store lost decisions, and `--check` might not notice
 
+Found by the review of 1.0.0.
+
 **How it showed.** In `store_restore_loses_logged_decisions.py`, 200 of 400 answers were gone for good although both gateways kept running. In `log_check_passes_after_a_restore.py`,
 `--check` then exited 0, both with the ledger down and with the ledger restored too.
 

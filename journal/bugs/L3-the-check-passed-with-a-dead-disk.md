@@ -1,5 +1,7 @@
 # L3. `--check` passed while a dead disk had lost decisions
 
+Found by the review of 1.0.0.
+
 **How it showed.** In `log_check_passes_while_gateway_disk_is_dead.py`, the disk died and the process lived. 300 of 300 answers were lost, yet `--check` exited 0 and said that the last seconds were on their way.
 
 **Cause.** A stream counted as open for as long as its gateway had a heartbeat, and an open stream was held only to what its gateway said it had stored.

@@ -1,5 +1,7 @@
 # L4. An old image of a gateway's disk hid its loss as `recovered`
 
+Found by the review of 1.0.0.
+
 **How it showed.** In `old_disk_image_hides_lost_decisions.py`, 300 of 400 answers were lost and `--check` exited 0, although the ledger had been told the true count.
 
 **Cause.** Any closing record was believed unless the store held more than it counted.

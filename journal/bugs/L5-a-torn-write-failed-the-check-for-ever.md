@@ -1,5 +1,7 @@
 # L5. A torn write made `--check` fail for ever
 
+Found by the review of 1.0.0.
+
 **How it showed.** In `torn_write_leaves_log_check_failing.py`, half an entry was added to a killed gateway's segment. No answer was lost, but the stream stayed `unclosed`.
 
 **Cause.** A torn last entry looks just like damage to an acknowledged one, so the gateway rightly wrote no closing record, and nobody else could.

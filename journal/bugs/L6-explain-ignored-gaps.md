@@ -1,5 +1,7 @@
 # L6. `explain` gave an earlier decision as the latest
 
+Found by the review of 1.0.0.
+
 **How it showed.** In `explain_ignores_gaps_in_the_log.py`, the file with an applicant's final `decline` was damaged, and `explain --application-id` printed the earlier `approve` with no warning.
 
 **Cause.** `explain` and `notice write` threw away what their search said of gaps.

@@ -1,5 +1,7 @@
 # L7. One bad bit made the gateway delete a whole file from its outbox
 
+Found by the review of 1.0.0.
+
 **How it showed.** In `damaged_outbox_file_is_deleted.py`, one bit of a waiting file's footer was changed, and the gateway deleted the file although all 500 decisions in it could still be read.
 
 **Cause.** The outbox deleted a file that failed its digest, without storing it.

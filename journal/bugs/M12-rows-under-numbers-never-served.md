@@ -1,5 +1,7 @@
 # M12. Rows under version numbers that are never served are within the quota
 
+Found by the review of 1.0.0.
+
 **What was read.** A member that holds a roll-out open can send a version's whole quota of changed rows under each night's number, and the bank's store keeps them until the served version is retired.
 
 **Why it is no bug.** The quota is stated for each version, and the member stays within it. It cannot make new numbers, since only the bank's runs do. And it gains little by them. Under a version that is never replaced, any member may go on

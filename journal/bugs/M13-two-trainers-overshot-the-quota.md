@@ -1,5 +1,7 @@
 # M13. Two trainers together could fill a store to twice its quota
 
+Found by the review of 1.0.0.
+
 **How it showed.** It was read from the code. In a test, two trainers that wrote by turns put 199 objects in a store that had room for 100.
 
 **Cause.** Each added only its own writes to its last measurement, and measured again only when that figure left no room.

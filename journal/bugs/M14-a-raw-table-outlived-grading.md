@@ -1,5 +1,7 @@
 # M14. The bank could go on training on a raw table after its member had begun to grade
 
+Found by the review of 1.0.0.
+
 **How it showed.** It was read from the code, and two tests then showed it. After the telecom had replaced its table by grades, the bank opened the raw table of an unfinished run again, and drew embeddings from one that it had kept open.
 
 **Cause.** A run reads only the table that it has pinned, and it is the bank that says when a run is over. The documents told the member to restart its trainers and to look in its store.

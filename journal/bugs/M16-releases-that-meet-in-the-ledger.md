@@ -1,5 +1,7 @@
 # M16. Releases that met only in the ledger never refused each other
 
+Found by the review of 1.0.0.
+
 **How it showed.** It was read from the code. The rule on releases was checked only in handshakes, and etcd has none of ours. So a gateway or a command could read a record from a coordinator that was two releases away.
 
 **Fix.** The leader puts its release in every record that it writes, and writes once when it takes over from another release. Whoever reads the record checks that first, and says why it refuses.

@@ -1,5 +1,7 @@
 # M21. A malformed head bought a thousand interim heads
 
+Found by an independent review of the fix of M2.
+
 **How it showed.** [M2](M2-calls-that-are-never-read.md)'s guard allows a server one head for each call. An independent review's server sent a malformed head for a call that had never been made, and then 1,000 interim heads,
 eight times over in one reply, and was not hung up on. HTTP/2's own limit would have allowed 16,384 such rounds on one connection.
 

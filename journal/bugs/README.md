@@ -12,8 +12,6 @@ These gaps remain behind a fix. Most were only read from the code, and none has 
 | U5 | Beside a member that has never replied, one liar makes a gateway refuse, as it could by staying away, and a restarted embedder then takes no submissions. That has a test, and is a known issue. |
 | S1 | A backup can catch a loser's vote, which hides the loss of a log's last object if the journals are lost too. It has a test that is expected to fail. |
 | D1, D2 | A restored ledger repeats a verdict, for 0.04 ε that is not counted. |
-| D14 | Behind a grader, a new unit is noticed only if it moves a third of a column to the ends of its range. |
-| D5 | Two stray quotes can still make valid CSV if the first row has a number for its ID, and a row that they swallow has words. |
 | N10 | If the bank's store loses the entries of updates, the peaks between a member's latest rows go with them. For a customer who is on no roster, or late in a run, only a peak that has raised an alert is carried over. |
 | N11, N16 | With `keep_versions = 0`, or if the bank's store loses a version's entries, the slopes can lack an addition, or give it a later revision. |
 | D25 | An alert on an update is cleared and raised again, with no warning, while the member's file has a much riskier row. |

@@ -1,5 +1,7 @@
 # S1. Two puts took one name
 
+Found by the review of 1.0.0.
+
 **How it showed.** Both of a member's embedders were being fed when one SeaweedFS server was killed. Two updates were acknowledged at the same
 position, and one of them was never served. A server that was frozen in the middle of a put woke later and overwrote a confirmed erasure.
 The case is `two_puts_of_one_name_lose_an_acknowledged_update.py`.

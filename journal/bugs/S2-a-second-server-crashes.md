@@ -1,5 +1,7 @@
 # S2. The death of one store server crashed a second
 
+Found by the review of 1.0.0.
+
 **How it showed.** Under many writers, killing one SeaweedFS server made another panic. The third had no quorum, and took no writes until somebody
 started one of them. The case is `one_lost_store_server_crashes_a_second.py`.
 

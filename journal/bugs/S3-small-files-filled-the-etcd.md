@@ -1,5 +1,7 @@
 # S3. The decision log's small files filled the etcd of the bank's store, and all writing stopped
 
+Found by the review of 1.0.0.
+
 **How it showed.** Two lightly used gateways wrote a file a second, and each name takes 517 bytes of SeaweedFS's etcd. Its default 2 GB would have lasted 48 days.
 With a small quota, every put then failed, and went on failing after deletes, since the alarm stays.
 

@@ -1,5 +1,7 @@
 # S4. The repair for a store's lost disk only simulated
 
+Found by the review of 1.0.0.
+
 **How it showed.** After the documented `volume.fix.replication`, and with a second server down, some objects could not be read.
 
 **Cause.** Without `lock` and `-apply`, SeaweedFS only prints what it would do. The step had never been tested.

@@ -1,5 +1,7 @@
 # S5. A SeaweedFS server that started from an old folder never caught up, and said nothing
 
+Found by the review of 1.0.0.
+
 **How it showed.** With a second server down, the objects that had been written since the copy could not be read. A trial on real servers showed it again.
 
 **Cause.** SeaweedFS counts a volume's copies, and never compares them.

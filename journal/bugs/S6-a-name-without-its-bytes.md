@@ -1,5 +1,7 @@
 # S6. An object whose name has outlived its bytes is waited for
 
+Found by the review of 1.0.0.
+
 **How it shows.** Once both copies of an object's bytes are gone, SeaweedFS still lists it, and answers each read with `500 InternalError`. Nodes take that for an outage, and wait.
 
 **Why no fix is possible.** It gives the same answer while the two servers that hold the bytes are down, after which they come back. A node that took it for a loss would, in such an outage,

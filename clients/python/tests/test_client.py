@@ -3,6 +3,8 @@
 import contextlib
 import json
 import ssl
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 from importlib.resources import files
@@ -213,3 +215,23 @@ def test_a_thousand_long_applications_are_split_to_fit_a_gateway(cluster):
     with patient(cluster) as client:
         answers = client.score_many([UNKNOWN] * len(ids), application_ids=ids)
     assert [answer.application_id for answer in answers] == ids
+
+
+def test_a_fork_works_before_the_first_call_and_is_told_why_it_cannot_afterwards(cluster):
+    script = f"""
+import os, signal, tribunal_client
+client = tribunal_client.Client.from_cluster({str(cluster.file)!r}, timeout_s={PATIENCE_S})
+for _ in range(2):
+    if os.fork() == 0:
+        signal.alarm({round(PATIENCE_S)})
+        try:
+            print(client.score({UNKNOWN!r}).status, flush=True)
+        except RuntimeError as error:
+            print(error, flush=True)
+        os._exit(0)
+    os.wait()
+    client.score({UNKNOWN!r})
+"""
+    done = subprocess.run([sys.executable, "-S", "-B", "-c", script], capture_output=True, text=True, check=True)
+    before, after = done.stdout.splitlines()
+    assert before == "refused" and "forked" in after

@@ -17,11 +17,16 @@ impl Signature {
     pub fn on_entry(entry: Digest, secret: &Secret) -> Self {
         Self::on(entry_statement(entry), secret)
     }
+
+    /// A stream's own, on a part of the decision log.
+    pub fn on_decisions(part: Digest, secret: &Secret) -> Self {
+        Self::on(decisions_statement(part), secret)
+    }
 }
 
 /// The Ed25519 key that checks a member's signatures.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PublicKey(#[serde(with = "hex")] [u8; 32]);
+pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
 
 impl PublicKey {
     pub fn of(secret: &Secret) -> Self {
@@ -36,6 +41,10 @@ impl PublicKey {
         self.has_signed(entry_statement(entry), signature)
     }
 
+    pub fn has_signed_decisions(&self, part: Digest, signature: &Signature) -> bool {
+        self.has_signed(decisions_statement(part), signature)
+    }
+
     pub(crate) fn has_signed(&self, statement: Digest, signature: &Signature) -> bool {
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
         VerifyingKey::from_bytes(&self.0).and_then(|key| key.verify_strict(&statement.0, &signature)).is_ok()
@@ -44,6 +53,10 @@ impl PublicKey {
 
 fn entry_statement(entry: Digest) -> Digest {
     Digest::of_json(&("tribunal entry", entry))
+}
+
+fn decisions_statement(part: Digest) -> Digest {
+    Digest::of_json(&("tribunal decisions", part))
 }
 
 fn signing_key(secret: &Secret) -> SigningKey {

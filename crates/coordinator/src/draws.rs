@@ -64,13 +64,14 @@ pub async fn review(
 
     let mut looks_stale = false;
     if let Some(rows) = rows.clone() {
-        let known = known.clone();
+        let (labelled, known) = (known.len(), known.clone());
         let agreement = blocking(move || Agreement::of(epsilon, pairs(rows.as_chunks().0, &known))).await;
         let coins = coins(leader, run.id, draw.privacy).derive(&format!("verdict of run {}", run.id));
         // Only one noisy yes is paid for, so the graver question comes first, and a stale draw is asked no more.
         let seed = draw.threshold_seed.filter(|_| !draw.is_stale);
         let is_below = |plainly, level| {
             agreement.is_below(plainly)
+                || agreement.has_fallen_below(plainly, draw.as_drawn, labelled)
                 || seed.is_some_and(|seed| agreement.is_judged_below(level, &Secret::new(seed.0), &coins))
         };
         let is_reversed = is_below(Agreement::PLAINLY_REVERSED, Agreement::REVERSED);
@@ -133,7 +134,12 @@ pub async fn add_noise(
     let stored = reused.and(rows).unwrap_or_default();
     let coins = coins(leader, run.id, privacy);
     let seed = Digest(*coins.derive("threshold").expose());
-    let (drawn, labels) = blocking(move || extend(stored.as_chunks().0, &known, &coins, epsilon)).await;
+    let mut as_drawn = reused.filter(|_| lost.is_none()).map(|it| it.as_drawn).unwrap_or_default();
+    let (drawn, labels, as_drawn) = blocking(move || {
+        let (drawn, labels) = extend(stored.as_chunks().0, &known, &coins, epsilon, &mut as_drawn);
+        (drawn, labels, as_drawn)
+    })
+    .await;
     let file = DRAW.write(&[drawn.len(), 33], drawn.as_flattened())?;
     let (digest, file) = blocking(move || (Digest::of(&file), file)).await;
     // Only the same coins can give a lost draw back, and only while no label has changed.
@@ -149,7 +155,10 @@ pub async fn add_noise(
     let now = hub.hearsay.unix_ms().unwrap_or_else(clock::unix_ms);
     let (drawn_unix_ms, threshold_seed) =
         kept.map_or((now, Some(seed)), |kept| (kept.drawn_unix_ms, kept.threshold_seed));
-    Ok((Draw { privacy, drawn_unix_ms, run: filed_under, digest, threshold_seed, is_stale: false }, labels))
+    Ok((
+        Draw { privacy, drawn_unix_ms, run: filed_under, digest, threshold_seed, is_stale: false, as_drawn },
+        labels,
+    ))
 }
 
 /// Whether new towers would have to learn from noisy labels that have been judged stale.
@@ -191,12 +200,13 @@ fn coins(leader: &Leader, run: RunId, privacy: LabelPrivacy) -> Secret {
     }
 }
 
-/// Merges newcomers into a draw.
+/// Merges newcomers into a draw, and counts them in `as_drawn`.
 fn extend(
     stored: &[[u8; 33]],
     known: &[(CustomerKey, bool)],
     coins: &Secret,
     epsilon: Epsilon,
+    as_drawn: &mut [[u64; 2]; 2],
 ) -> (Vec<[u8; 33]>, Vec<u8>) {
     let mut stored = stored.iter().copied().peekable();
     let (mut drawn, mut labels) = (Vec::with_capacity(known.len()), Vec::with_capacity(2 * known.len()));
@@ -206,6 +216,7 @@ fn extend(
         // Those who have left keep their draw, in case they come back.
         drawn.extend(std::iter::from_fn(|| stored.next_if(|entry| customer_of(entry) < customer)));
         let entry = stored.next_if(|entry| customer_of(entry) == customer).unwrap_or_else(|| {
+            as_drawn[usize::from(label)][usize::from(tossed)] += 1;
             let mut entry = [tossed.into(); 33];
             entry[..32].copy_from_slice(&customer.0);
             entry
@@ -274,7 +285,8 @@ mod tests {
         let night = |stored: &[[u8; 33]], customers: std::ops::Range<u64>, label| {
             let mut known: Vec<_> = customers.map(|id| (CustomerId::from(id).key(), label)).collect();
             known.sort();
-            let (drawn, labels) = extend(stored, &known, &Secret::new([1; 32]), Epsilon::Of(1.0));
+            let (drawn, labels) =
+                extend(stored, &known, &Secret::new([1; 32]), Epsilon::Of(1.0), &mut <_>::default());
             let pairs = labels.as_chunks().0.iter().map(|&[truth, noisy]| (truth == 1, noisy == 1));
             let (truth, noisy): (Vec<_>, Vec<_>) = pairs.unzip();
             assert_eq!(truth, vec![label; known.len()]);
@@ -295,7 +307,8 @@ mod tests {
             known.sort();
             known
         };
-        let (drawn, _) = extend(&[], &known(0..200, false), &Secret::new([1; 32]), Epsilon::Off);
+        let (drawn, _) =
+            extend(&[], &known(0..200, false), &Secret::new([1; 32]), Epsilon::Off, &mut <_>::default());
         assert_eq!(Vec::from_iter(pairs(&drawn, &known(150..400, true))), [(true, false); 50]);
     }
 

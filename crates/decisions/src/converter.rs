@@ -21,7 +21,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use crate::{
     file::{Closing, File},
     outbox::{Counts, Outbox},
-    segment::{Contents, EXTENSION, End, Identity},
+    segment::{self, Contents, EXTENSION, End, Identity},
     stream::Stream,
 };
 
@@ -108,13 +108,13 @@ impl Converter<'_> {
 
 /// `None` while the segment is still being written.
 fn convert(folder: &Path, Listed { stream, first, path, .. }: &Listed) -> Result<Option<Converted>> {
-    let (mut segment, mut bytes) = (fs::File::open(path)?, Vec::new());
-    match segment.try_lock_shared() {
+    let (mut file, mut bytes) = (fs::File::open(path)?, Vec::new());
+    match file.try_lock_shared() {
         Err(TryLockError::WouldBlock) => return Ok(None),
         locked => locked?,
     }
-    segment.read_to_end(&mut bytes)?;
-    let contents = Contents::read(&bytes, Identity::of(&segment.metadata()?));
+    file.read_to_end(&mut bytes)?;
+    let contents = Contents::read(&bytes, Identity::of(&file.metadata()?));
     let (links, segments): (Vec<_>, Vec<_>) =
         list(folder)?.into_iter().filter(|it| it.stream == *stream).partition(|it| it.link.is_some());
     let previous = links.iter().find(|link| link.first == *first).and_then(|link| link.link);
@@ -129,9 +129,9 @@ fn convert(folder: &Path, Listed { stream, first, path, .. }: &Listed) -> Result
     match contents.end {
         End::Closed | End::Interrupted if !goes_on => {
             let closing = Closing { decisions: next, last, recovered: contents.end == End::Interrupted };
-            files.push(File::of_closing(stream, &closing));
+            files.push(File::of_closing(stream, closing, contents.secret.as_ref()));
         }
-        End::Damaged => files.push(File::of_damaged_segment(stream, bytes.clone())),
+        End::Damaged => files.push(File::of_damaged_segment(stream, segment::without_header(&bytes))),
         _ => {}
     }
     Ok(Some(Converted {

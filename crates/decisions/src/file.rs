@@ -1,6 +1,6 @@
 //! The log's files in the bank's store. A stream's folder is `decisions/day=<date>/<stream>/`, and holds:
 //!
-//! - `<first sequence number>-<rows>-<digest>.parquet`: decisions, and the digest of the file before;
+//! - `<first sequence number>-<rows>-<digest>.parquet`: decisions, the digest of the file before, and a signature;
 //! - `<first sequence number>-<the one after the last>-joined-<digest>.parquet`: many of those, `joined` unchanged;
 //! - `_closed-<digest>.json`: a [`Closing`], once the stream is known to be whole;
 //! - `_damaged-<digest>.msgpack`: a segment that could be read only in part, in case more can be saved;
@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use anyhow::Result;
 use bytes::Bytes;
-use charter::Digest;
+use charter::{Digest, Secret};
 use chrono::NaiveDate;
 use cluster::wire;
 use parquet::{
@@ -26,6 +26,7 @@ use crate::{
     Decision,
     columns::{self, Rows},
     segment::Contents,
+    signing::{self, Proof},
     stream::Stream,
 };
 
@@ -42,6 +43,19 @@ pub struct Closing {
     pub last: Option<Digest>,
     /// The stream was not closed by its writer, but read back from the disk after a crash or a failed write.
     pub recovered: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SignedClosing {
+    #[serde(flatten)]
+    closing: Closing,
+    proof: Option<Proof>,
+}
+
+impl Closing {
+    fn statement(&self) -> Digest {
+        Digest::of_json(&("closing", self.decisions, self.last, self.recovered))
+    }
 }
 
 pub struct File {
@@ -90,20 +104,20 @@ impl File {
         }
         writer.write(&columns::table(stream, &segment.origin, &rows)?)?;
         writer.append_key_value_metadata(KeyValue::new(PREVIOUS.into(), previous.map(|it| it.to_string())));
-        Ok(Self::new(
-            stream,
-            &format!("{first:012}-{}", segment.rows()),
-            "parquet",
-            writer.into_inner()?.into(),
-        ))
+        let mut bytes = writer.into_inner()?;
+        if let Some(secret) = &segment.secret {
+            signing::sign_parquet(&mut bytes, first, secret);
+        }
+        Ok(Self::new(stream, &format!("{first:012}-{}", segment.rows()), "parquet", bytes.into()))
     }
 
     pub fn of_joined(stream: &Stream, rows: Range<u64>, bytes: Vec<u8>) -> Self {
         Self::new(stream, &format!("{:012}-{:012}-joined", rows.start, rows.end), "parquet", bytes.into())
     }
 
-    pub fn of_closing(stream: &Stream, closing: &Closing) -> Self {
-        Self::new(stream, "_closed", "json", wire::json(closing))
+    pub fn of_closing(stream: &Stream, closing: Closing, secret: Option<&Secret>) -> Self {
+        let proof = secret.map(|secret| Proof::of(closing.statement(), secret));
+        Self::new(stream, "_closed", "json", wire::json(&SignedClosing { closing, proof }))
     }
 
     pub fn of_damaged_segment(stream: &Stream, bytes: Vec<u8>) -> Self {
@@ -123,6 +137,22 @@ impl File {
     pub fn checked(name: &str, bytes: Bytes) -> Option<Self> {
         let digest = Name::parse(name)?.digest;
         (Digest::of(&bytes) == digest).then(|| Self { name: name.into(), digest, bytes })
+    }
+
+    /// Whether this file of decisions lacks the signature that its stream's name calls for.
+    pub fn is_forged(&self) -> bool {
+        let Some(Name { stream, kind: Kind::Decisions { first, .. }, .. }) = Name::parse(&self.name) else {
+            return true;
+        };
+        stream.is_signed() && !signing::is_signed_parquet(&self.bytes, first, &stream)
+    }
+
+    /// `None` unless this is a closing record, with any signature that its stream's name calls for.
+    pub fn closing(&self) -> Option<Closing> {
+        let stream = Name::parse(&self.name)?.stream;
+        let SignedClosing { closing, proof } = serde_json::from_slice(&self.bytes).ok()?;
+        let is_proved = proof.is_some_and(|proof| proof.holds(closing.statement(), &stream));
+        (is_proved || !stream.is_signed()).then_some(closing)
     }
 
     /// The digest of the file before this one, and a reader of its decisions.

@@ -35,7 +35,8 @@ pub enum Loss {
     Missing,
     /// The file does not match the digest in its own name, so its decisions are left out.
     Damaged,
-    /// The file is not the one that the next file, or the closing record, names. Its decisions are kept.
+    /// The file is not signed by its stream's key, or is not the one that the next file or the closing record names.
+    /// Its decisions are kept.
     Unchained,
     Unclosed,
 }
@@ -60,9 +61,18 @@ impl<'a> Chain<'a> {
         (self.last, self.last_digest) = (rows, Some(digest));
     }
 
+    pub fn add_forged(&mut self, rows: Range<u64>) {
+        self.coverage.decisions += rows.end - rows.start;
+        self.add_untrusted(rows, Loss::Unchained);
+    }
+
     pub fn add_damaged(&mut self, rows: Range<u64>) {
+        self.add_untrusted(rows, Loss::Damaged);
+    }
+
+    fn add_untrusted(&mut self, rows: Range<u64>, loss: Loss) {
         self.link(rows.start, self.last_digest);
-        self.report(rows.clone(), Loss::Damaged);
+        self.report(rows.clone(), loss);
         (self.last, self.last_digest) = (rows, None);
     }
 
@@ -94,7 +104,7 @@ impl<'a> Chain<'a> {
     }
 
     /// A node that has lost part of its copy names no file before its next one, which says nothing against
-    /// another node's. That helps no forger, who must rewrite every later file to change what one of them names.
+    /// another node's. That helps no forger, since each file is signed too.
     fn link(&mut self, first: u64, previous: Option<Digest>) {
         let names_another = previous.is_some() && previous != self.last_digest;
         if first > self.last.end {
@@ -122,8 +132,8 @@ impl fmt::Display for Gap {
             }
             Loss::Unchained => write!(
                 f,
-                "decisions {from} to {last} may have been altered, since their file is not the one that the \
-                 next names"
+                "decisions {from} to {last} may have been altered, since their file lacks its stream's \
+                 signature, or is not the one that the next names"
             ),
             Loss::Unclosed => write!(
                 f,

@@ -7,6 +7,7 @@
 //!    them, it appends them to a `segment` on the gateway's disk, and syncs that. Only then may the answers leave.
 //!    The gateway and every mirror take the remaining steps, each by itself.
 //! 3. `converter`: each finished segment becomes a Parquet `file`, which names the digest of the one before.
+//!    The stream's own key signs it (`signing`).
 //! 4. `outbox`: the file waits on the disk until the bank's store takes it. It is then kept among the `sent`, in
 //!    case the store loses it.
 //! 5. `joiner`: the mirrors replace the store's small files with `joined` ones, so that it does not run out of names.
@@ -31,6 +32,7 @@ mod search;
 mod segment;
 mod sent;
 mod shared;
+mod signing;
 mod stream;
 mod writer;
 

@@ -13,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use charter::Secret;
 use cluster::{
     blocking,
     store::Store,
@@ -71,6 +72,7 @@ struct Call {
 struct OpenStream {
     stream: Stream,
     origin: Origin,
+    secret: Secret,
     segment: Segment,
     /// The sequence numbers of the segment's first decision, and of the next one.
     first: u64,
@@ -201,11 +203,12 @@ impl Call {
 
     fn write(&mut self, step: Step) -> io::Result<()> {
         match (step, self.open.take()) {
-            (Step::Begin(Begin { stream, gateway, members }), None) => {
+            (Step::Begin(Begin { stream, gateway, members, secret }), None) => {
                 let (stream, origin) =
                     (stream.parse().map_err(io::Error::other)?, Origin { gateway, members });
-                let segment = Segment::create(&self.folder, &stream, 0, &origin)?;
-                self.open = Some(OpenStream { stream, origin, segment, first: 0, next: 0 });
+                let secret = Secret::new(secret[..].try_into().map_err(io::Error::other)?);
+                let segment = Segment::create(&self.folder, &stream, 0, &origin, &secret)?;
+                self.open = Some(OpenStream { stream, origin, secret, segment, first: 0, next: 0 });
                 return Ok(());
             }
             (Step::Group(Group { unix_us, rows, decisions }), Some(mut open)) => {
@@ -217,7 +220,8 @@ impl Call {
             (Step::Rotate(_), Some(mut open)) if open.next > open.first => {
                 open.segment.sync()?;
                 disk::check_room(&self.folder)?;
-                let segment = Segment::create(&self.folder, &open.stream, open.next, &open.origin)?;
+                let segment =
+                    Segment::create(&self.folder, &open.stream, open.next, &open.origin, &open.secret)?;
                 open.segment.mark_continued()?;
                 self.open = Some(OpenStream { segment, first: open.next, ..open });
             }

@@ -69,8 +69,13 @@ struct Part {
     digest: Digest,
 }
 
-/// An intact file's link to the one before it, and those of its decisions that are wanted.
-type Found = (Option<Digest>, Vec<RecordBatch>);
+/// A file that matches the digest in its name.
+struct Found {
+    previous: Option<Digest>,
+    is_forged: bool,
+    /// Those of its decisions that are wanted.
+    tables: Vec<RecordBatch>,
+}
 
 impl Search {
     /// Writes one JSON object a line.
@@ -83,7 +88,8 @@ impl Search {
 
     /// Writes one Parquet file, which states its gaps in its metadata. Also returns how many rows it has.
     pub async fn export(&self, store: &Store, out: impl Write + Send) -> Result<(u64, Coverage)> {
-        let empty = columns::table(&Stream::new("", <_>::default())?, &Origin::default(), &Rows::default())?;
+        let empty =
+            columns::table(&Stream::new("", <_>::default())?.0, &Origin::default(), &Rows::default())?;
         let mut writer = ArrowWriter::try_new(out, empty.schema(), Some(columns::properties()))?;
         let coverage = self.each(store, |table| Ok(writer.write(&table)?)).await?;
         writer.append_key_value_metadata(KeyValue::new(COVERAGE.into(), serde_json::to_string(&coverage)?));
@@ -151,8 +157,11 @@ impl Search {
             let mut files = parts.map(read).buffered(PARALLEL_FILES);
             while let Some((part, found)) = files.try_next().await? {
                 match found {
-                    Some((previous, tables)) => {
-                        chain.add_intact(part.rows, part.digest, previous);
+                    Some(Found { previous, is_forged, tables }) => {
+                        match is_forged {
+                            true => chain.add_forged(part.rows),
+                            false => chain.add_intact(part.rows, part.digest, previous),
+                        }
                         tables.into_iter().try_for_each(&mut take)?;
                     }
                     None => chain.add_damaged(part.rows),
@@ -201,7 +210,7 @@ impl Search {
         for rivals in parts.into_values().rev() {
             let named = match chosen.last() {
                 _ if rivals.len() == 1 => None,
-                Some(next) => self.read(shelf, next).await?.and_then(|(previous, _)| previous),
+                Some(next) => self.read(shelf, next).await?.and_then(|found| found.previous),
                 None => closing.and_then(|closing| closing.last),
             };
             // An old image of a disk can make a closing record for a file that was cut short.
@@ -224,10 +233,11 @@ impl Search {
             ("token", self.token.clone()),
         ];
         Ok(blocking(move || {
+            let is_forged = file.is_forged();
             let (previous, reader) = file.open().ok()?;
             (reader.metadata().file_metadata().num_rows() as u64 == rows).then_some(())?;
             let tables = reader.build().ok()?.map(|table| wanted.iter().try_fold(table?, keep_equal));
-            Some((previous, tables.collect::<Result<_>>().ok()?))
+            Some(Found { previous, is_forged, tables: tables.collect::<Result<_>>().ok()? })
         })
         .await)
     }
@@ -272,8 +282,8 @@ fn keep_equal(table: RecordBatch, (column, text): &(&str, Option<String>)) -> Re
     Ok(filter_record_batch(&table, &equal)?)
 }
 
-/// A damaged record counts as absent.
+/// A damaged or forged record counts as absent.
 async fn closing(store: &Store, name: &str) -> Result<Option<Closing>> {
     let file = store.get(name).await?.and_then(|bytes| File::checked(name, bytes));
-    Ok(file.and_then(|file| serde_json::from_slice(&file.bytes).ok()))
+    Ok(file.and_then(|file| file.closing()))
 }

@@ -13,6 +13,7 @@ use std::{
     time::SystemTime,
 };
 
+use charter::Secret;
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
@@ -21,11 +22,14 @@ use crate::stream::{Origin, Stream};
 pub const EXTENSION: &str = "msgpack";
 /// Where a segment is written until it has its header and its lock.
 const DRAFT: &str = ".draft";
+/// No header is longer.
+const HEADER_BYTES: usize = 8 << 10;
 static ZEROS: [u8; 256 << 10] = [0; _];
 
 #[derive(Serialize, Deserialize)]
 enum Entry {
-    Header(Origin, Identity),
+    /// The secret signs the stream's files. Release 1.0 wrote none.
+    Header(Origin, Identity, #[serde(default)] Option<Secret>),
     Group {
         unix_us: i64,
         rows: u32,
@@ -61,7 +65,13 @@ pub struct Segment {
 }
 
 impl Segment {
-    pub fn create(folder: &Path, stream: &Stream, first: u64, origin: &Origin) -> io::Result<Self> {
+    pub fn create(
+        folder: &Path,
+        stream: &Stream,
+        first: u64,
+        origin: &Origin,
+        secret: &Secret,
+    ) -> io::Result<Self> {
         let (draft, path) = (folder.join(DRAFT), folder.join(format!("{stream}.{first:012}.{EXTENSION}")));
         let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&draft)?;
         file.try_lock()?;
@@ -69,7 +79,7 @@ impl Segment {
         let identity = Identity::of(&file.metadata()?);
         let (payload, frame) = Default::default();
         let mut segment = Self { path: draft, file, identity, length: 0, zeroed: 0, payload, frame };
-        segment.append(&Entry::Header(origin.clone(), identity))?;
+        segment.append(&Entry::Header(origin.clone(), identity, Some(secret.clone())))?;
         fs::rename(&segment.path, &path)?;
         File::open(folder)?.sync_all()?;
         Ok(Self { path, ..segment })
@@ -155,6 +165,7 @@ pub fn remove_folder_if_empty(folder: &Path) {
 /// All that can be read of a finished segment.
 pub struct Contents<'a> {
     pub origin: Origin,
+    pub secret: Option<Secret>,
     pub groups: Vec<Group<'a>>,
     pub end: End,
 }
@@ -179,9 +190,12 @@ pub enum End {
 
 impl<'a> Contents<'a> {
     pub fn read(mut bytes: &'a [u8], found: Identity) -> Self {
-        let mut contents = Self { origin: Origin::default(), groups: Vec::new(), end: End::Damaged };
-        let Some((Entry::Header(origin, written), _)) = take_entry(&mut bytes) else { return contents };
-        contents.origin = origin;
+        let mut contents =
+            Self { origin: Origin::default(), secret: None, groups: Vec::new(), end: End::Damaged };
+        let Some((Entry::Header(origin, written, secret), _)) = take_entry(&mut bytes) else {
+            return contents;
+        };
+        (contents.origin, contents.secret) = (origin, secret);
         contents.end = loop {
             match take_entry(&mut bytes) {
                 Some((Entry::Group { unix_us, rows }, decisions)) => {
@@ -201,6 +215,16 @@ impl<'a> Contents<'a> {
     pub fn rows(&self) -> u64 {
         self.groups.iter().map(|group| u64::from(group.rows)).sum()
     }
+}
+
+/// A damaged segment as it may go to the store: with zeros for its header, which holds the stream's secret.
+pub fn without_header(bytes: &[u8]) -> Vec<u8> {
+    let (mut rest, most) = (bytes, bytes.len().min(HEADER_BYTES));
+    let end = match take_entry(&mut rest) {
+        Some(_) => bytes.len() - rest.len(),
+        None => (1..most).find(|&at| take_entry(&mut &bytes[at..]).is_some()).unwrap_or(most),
+    };
+    [&vec![0; end], &bytes[end..]].concat()
 }
 
 /// The next entry and the bytes that come with it, unless it is absent or damaged.

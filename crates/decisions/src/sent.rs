@@ -3,9 +3,9 @@
 use std::{
     collections::BTreeSet,
     convert::Infallible,
-    fs,
+    fs, io,
     path::{Path, PathBuf},
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use cluster::{
@@ -26,13 +26,24 @@ const CHECK_EVERY: Duration = Duration::from_secs(60);
 const MAX_BYTES: u64 = 8 << 30;
 /// This bounds the work of each check.
 const MAX_FILES: usize = 100_000;
-/// After this long, a day that is deleted from the store on purpose stays deleted.
+/// After the node has run for this long, a day that is deleted from the store on purpose stays deleted.
 const MAX_AGE: Duration = Duration::from_hours(35 * 24);
+/// An empty file, whose date is the last reading of the [`Clock`].
+const CLOCK: &str = "clock";
 
 #[derive(Clone)]
 pub struct Sent {
     dir: PathBuf,
     disk: Store,
+    clock: Clock,
+}
+
+/// The files are dated by this clock, which goes on only while the node runs. So no leap of the date ages them.
+#[derive(Clone)]
+struct Clock {
+    file: PathBuf,
+    at_start: SystemTime,
+    start: Instant,
 }
 
 struct Kept {
@@ -43,14 +54,15 @@ struct Kept {
 
 impl Sent {
     pub fn open(dir: PathBuf) -> Result<Self, StoreError> {
-        Ok(Self { disk: Store::open(&StoreConfig::folder(&dir))?, dir })
+        Ok(Self { disk: Store::open(&StoreConfig::folder(&dir))?, clock: Clock::in_folder(&dir), dir })
     }
 
     /// Keeps this file under the name that the store has for it.
     pub async fn keep(&self, file: PathBuf, name: &str) {
-        let kept = self.dir.join(name);
+        let (kept, clock) = (self.dir.join(name), self.clock.clone());
         let keep = move || {
             kept.parent().map_or(Ok(()), fs::create_dir_all)?;
+            clock.date(&file);
             fs::rename(file, kept)
         };
         if let Err(error) = blocking(keep).await {
@@ -63,6 +75,8 @@ impl Sent {
         let dir = self.dir.clone();
         blocking(move || fs::create_dir_all(&dir).and_then(|()| disk::check_room(&dir))).await?;
         self.disk.put(&joined.name, joined.bytes).await?;
+        let (kept, clock) = (self.dir.join(&joined.name), self.clock.clone());
+        blocking(move || clock.date(&kept)).await;
         for name in held {
             self.disk.delete(name).await.ok();
         }
@@ -107,9 +121,10 @@ impl Sent {
 
     /// Deletes what is too much or too old, and returns the names of the rest in order.
     async fn trim(&self) -> Result<Vec<String>, StoreError> {
-        let (dir, names) = (self.dir.clone(), self.disk.list(FOLDER).await?);
+        let (dir, clock, names) = (self.dir.clone(), self.clock.clone(), self.disk.list(FOLDER).await?);
         let (mut names, excess) = blocking(move || {
-            let files = Vec::from_iter(names.into_iter().filter_map(|name| Kept::at(&dir, name)));
+            let now = clock.read();
+            let files = Vec::from_iter(names.into_iter().filter_map(|name| Kept::at(&dir, name, now)));
             let room =
                 disk::room(&dir).map_or(0, |(free, _)| free) + files.iter().map(|it| it.bytes).sum::<u64>();
             choose(files, MAX_BYTES.min(room / 4))
@@ -123,10 +138,33 @@ impl Sent {
     }
 }
 
+impl Clock {
+    fn in_folder(dir: &Path) -> Self {
+        let file = dir.join(CLOCK);
+        let at_start = fs::metadata(&file).and_then(|it| it.modified()).unwrap_or_else(|_| SystemTime::now());
+        Self { file, at_start, start: Instant::now() }
+    }
+
+    /// A disk that will not keep the reading only makes the files last longer.
+    fn read(&self) -> SystemTime {
+        let now = self.at_start + self.start.elapsed();
+        set_date(&self.file, now).ok();
+        now
+    }
+
+    fn date(&self, file: &Path) {
+        fs::File::open(file).and_then(|file| file.set_modified(self.read())).ok();
+    }
+}
+
+fn set_date(file: &Path, date: SystemTime) -> io::Result<()> {
+    fs::File::options().append(true).create(true).open(file)?.set_modified(date)
+}
+
 impl Kept {
-    fn at(dir: &Path, name: String) -> Option<Self> {
+    fn at(dir: &Path, name: String, now: SystemTime) -> Option<Self> {
         let found = fs::metadata(dir.join(&name)).ok()?;
-        let age = SystemTime::now().duration_since(found.modified().ok()?).unwrap_or_default();
+        let age = now.duration_since(found.modified().ok()?).unwrap_or_default();
         Some(Self { name, bytes: found.len(), age })
     }
 }
@@ -153,6 +191,22 @@ mod tests {
     use charter::Digest;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_file_ages_only_while_its_node_runs() {
+        let (folder, name) = (tempfile::tempdir().unwrap(), "decisions/day=2027-01-02/2027-01-02-a/file");
+        let (dir, posted) = (folder.path().join("sent"), folder.path().join("posted"));
+        fs::write(&posted, "decisions").unwrap();
+        Sent::open(dir.clone()).unwrap().keep(posted, name).await;
+        let kept = async || Sent::open(dir.clone()).unwrap().trim().await.unwrap();
+
+        // To a node whose date has leapt ahead, all that it has written looks so old.
+        let long_ago = SystemTime::now() - 2 * MAX_AGE;
+        [name, CLOCK].into_iter().for_each(|file| set_date(&dir.join(file), long_ago).unwrap());
+        assert_eq!(kept().await, [name]);
+        set_date(&dir.join(CLOCK), long_ago + MAX_AGE).unwrap();
+        assert!(kept().await.is_empty());
+    }
 
     #[test]
     fn the_oldest_decisions_go_first_and_closing_records_last() {

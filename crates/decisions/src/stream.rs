@@ -5,13 +5,16 @@
 
 use std::{fmt, io, str::FromStr};
 
+use charter::{PublicKey, Secret};
 use chrono::{DateTime, NaiveDate, Utc};
 use serde::{Deserialize, Serialize};
 
 const MAX_GATEWAY_CHARACTERS: usize = 64;
+/// So many hexadecimal digits of its key's digest end a stream's name.
+const KEY_DIGITS: usize = 32;
 
-/// Written as `2027-01-04-221500123-bank-gateway-0-5f0c9a1e`: the day, the time, the gateway and a
-/// random number. The last keeps two streams apart whatever becomes of clocks and disks.
+/// Written as `2027-01-04-221500123-bank-gateway-0-5f0c…9a1e`: the day, the time, the gateway, and the digest of the
+/// key that signs its files. That key is random, which keeps two streams apart whatever becomes of clocks and disks.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct Stream {
@@ -32,14 +35,25 @@ pub struct Origin {
 pub struct NotAStream;
 
 impl Stream {
-    pub(crate) fn new(gateway: &str, now: DateTime<Utc>) -> io::Result<Self> {
+    /// Also returns the secret that signs its files.
+    pub(crate) fn new(gateway: &str, now: DateTime<Utc>) -> io::Result<(Self, Secret)> {
         let plain = |character: char| if character.is_ascii_alphanumeric() { character } else { '-' };
         let gateway: String = gateway.chars().take(MAX_GATEWAY_CHARACTERS).map(plain).collect();
-        let random = getrandom::u32().map_err(|error| io::Error::other(error.to_string()))?;
-        Ok(Self {
-            day: now.date_naive(),
-            rest: format!("{}-{gateway}-{random:08x}", now.format("%H%M%S%3f")),
-        })
+        let mut random = [0; _];
+        getrandom::fill(&mut random).map_err(|error| io::Error::other(error.to_string()))?;
+        let secret = Secret::new(random);
+        let key = PublicKey::of(&secret).digest();
+        let rest = format!("{}-{gateway}-{key:.KEY_DIGITS$}", now.format("%H%M%S%3f"));
+        Ok((Self { day: now.date_naive(), rest }, secret))
+    }
+
+    /// The streams of release 1.0 end in a shorter number, and have only their chain of digests.
+    pub(crate) fn is_signed(&self) -> bool {
+        self.rest.rsplit('-').next().is_some_and(|end| end.len() == KEY_DIGITS)
+    }
+
+    pub(crate) fn names(&self, key: &PublicKey) -> bool {
+        self.rest.ends_with(&format!("{:.KEY_DIGITS$}", key.digest()))
     }
 }
 

@@ -10,6 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use charter::Secret;
 use chrono::{DateTime, Utc};
 use cluster::wire::mirror::{self, entry::Step};
 
@@ -45,6 +46,7 @@ pub struct Writer {
 
 struct OpenStream {
     stream: Stream,
+    secret: Secret,
     segment: Segment,
     segment_began: Instant,
     /// The sequence numbers of the segment's first decision, and of the next one.
@@ -140,7 +142,8 @@ impl Writer {
         if open.next == 0 {
             mirrors.admit(|| {
                 let Origin { gateway, members } = settings.origin.clone();
-                mirror::Begin { stream: open.stream.to_string(), gateway, members }
+                let secret = Bytes::copy_from_slice(open.secret.expose());
+                mirror::Begin { stream: open.stream.to_string(), gateway, members, secret }
             });
         }
         let has_a_mirror = mirrors.count() > 0;
@@ -174,12 +177,13 @@ impl Writer {
     fn begin(&self, now: DateTime<Utc>) -> io::Result<OpenStream> {
         let settings = &self.shared.settings;
         segment::make_folder(&settings.folder)?;
-        let stream = Stream::new(&settings.origin.gateway, now)?;
-        let segment = Segment::create(&settings.folder, &stream, 0, &settings.origin)?;
+        let (stream, secret) = Stream::new(&settings.origin.gateway, now)?;
+        let segment = Segment::create(&settings.folder, &stream, 0, &settings.origin, &secret)?;
         tracing::info!(%stream, "logging decisions");
         self.shared.segment_finished.notify_one();
         Ok(OpenStream {
             stream,
+            secret,
             segment,
             segment_began: Instant::now(),
             first: 0,
@@ -199,7 +203,8 @@ impl Writer {
         if rows == 0 || (rows < FULL_SEGMENT_ROWS && open.segment_began.elapsed() < settings.file_every) {
             return Ok(open);
         }
-        let segment = Segment::create(&settings.folder, &open.stream, open.next, &settings.origin)?;
+        let segment =
+            Segment::create(&settings.folder, &open.stream, open.next, &settings.origin, &open.secret)?;
         open.segment.mark_continued()?;
         self.shared.mirrors.send(Step::Rotate(true));
         self.shared.segment_finished.notify_one();

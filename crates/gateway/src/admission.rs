@@ -12,19 +12,27 @@
 //!
 //! Each token has a queue of its own. A token that is alone may take every place, but any other may then
 //! take its even share at once, and the first gets no more until the thread has room again.
+//!
+//! A place is of little use behind a thousand that are ready to be worked on. So beside another token, one that holds
+//! many places begins only a few calls in each pass that its thread makes over its work. That costs it no throughput,
+//! since the passes are then so much shorter.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use thread_local::ThreadLocal;
 use tokio::{
-    sync::oneshot,
+    sync::{Semaphore, oneshot},
+    task::yield_now,
     time::{Instant, timeout},
 };
 
 use crate::{
     answer::Refusal,
-    limits::{LARGE_CALL_PLACES_PER_MS, MAX_WAIT_DEADLINES, PLACES_PER_MS, SMALL_CALL_APPLICATIONS},
+    limits::{
+        BUSY_FOR, CALLS_PER_PASS, LARGE_CALL_PLACES_PER_MS, MAX_WAIT_DEADLINES, PLACES_PER_MS,
+        SMALL_CALL_APPLICATIONS,
+    },
 };
 
 pub struct Admission {
@@ -49,12 +57,21 @@ struct Room {
     queues: Mutex<Vec<Queue>>,
 }
 
-#[derive(Default)]
 struct Queue {
     /// A call needs only one free place, so a large one can bring this above the number of places.
     taken: usize,
     /// Oldest first.
     waiting: VecDeque<Waiter>,
+    last_begun: Option<Instant>,
+    /// One for each call that may begin in a pass.
+    turns: Arc<Semaphore>,
+}
+
+impl Default for Queue {
+    fn default() -> Self {
+        let turns = Arc::new(Semaphore::new(CALLS_PER_PASS));
+        Self { taken: 0, waiting: VecDeque::new(), last_begun: None, turns }
+    }
 }
 
 struct Waiter {
@@ -97,6 +114,24 @@ impl Admission {
             .ok()
             .and_then(Result::ok)
             .ok_or(Refusal::Overload)
+    }
+}
+
+impl Permit {
+    /// Waits until the work may begin.
+    pub async fn take_turn(&self) {
+        let turns = {
+            let (mut queues, now) = (self.room.queues.lock(), Instant::now());
+            queues[self.account].last_begun = Some(now);
+            let is_busy = |queue: &&Queue| queue.last_begun.is_some_and(|at| now - at < BUSY_FOR);
+            let own = &queues[self.account];
+            (own.taken > CALLS_PER_PASS && queues.iter().filter(is_busy).count() > 1)
+                .then(|| own.turns.clone())
+        };
+        if let Some(turns) = turns {
+            let _turn = turns.acquire().await;
+            yield_now().await;
+        }
     }
 }
 
@@ -145,8 +180,13 @@ impl Queue {
 
 #[cfg(test)]
 mod tests {
+    use std::{
+        future::pending,
+        sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    };
+
     use futures::{FutureExt, future::LocalBoxFuture};
-    use tokio::time::advance;
+    use tokio::{task::JoinSet, time::advance};
 
     use super::*;
 
@@ -221,14 +261,32 @@ mod tests {
         assert_eq!(order(vec![waiting]), [0]);
     }
 
-    /// G10. A thread works through all of these before it comes back to the other token's one application.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "beside another")]
-    async fn a_flood_takes_no_more_than_its_even_share_beside_a_token_that_asks_little() {
-        let admission = Admission::new(DEADLINE);
-        let _honest = admission.admit(1, 1).await.unwrap();
-        let flood = fill(&admission).len();
-        assert!(flood <= 500, "one token has {flood} places beside another");
+    async fn a_thread_begins_only_a_few_of_a_floods_calls_before_it_comes_back_to_another_token() {
+        let (admission, begun) = (Admission::new(DEADLINE), Arc::new(AtomicUsize::new(0)));
+        admission.admit(1, 1).await.unwrap().take_turn().await;
+        let flood = fill(&admission);
+        let (calls, mut in_the_log) = (flood.len(), JoinSet::new());
+        for permit in flood {
+            let begun = begun.clone();
+            in_the_log.spawn(async move {
+                permit.take_turn().await;
+                begun.fetch_add(1, Relaxed);
+                pending::<()>().await;
+            });
+        }
+        // This takes its place in the thread's queue as the other token's call would, at each step of its way.
+        let longest_wait = tokio::spawn(async move {
+            let (mut seen, mut longest) = (0, 0);
+            while seen < calls {
+                let now = begun.load(Relaxed);
+                (seen, longest) = (now, longest.max(now - seen));
+                yield_now().await;
+            }
+            longest
+        });
+        let longest_wait = longest_wait.await.unwrap();
+        assert!(longest_wait <= 2 * CALLS_PER_PASS, "it has waited behind {longest_wait} calls");
     }
 
     #[tokio::test(start_paused = true)]

@@ -54,6 +54,10 @@ pub const RECEIPT_DEADLINES: u32 = 50;
 pub const PLACES_PER_MS: usize = 10;
 /// An application in a large call costs a fraction of a single one, so there are more places for them.
 pub const LARGE_CALL_PLACES_PER_MS: usize = 40;
+/// While another token has used a thread within [`BUSY_FOR`], one token begins at most this many calls in each of its
+/// passes. That is about a millisecond of work.
+pub const CALLS_PER_PASS: usize = 64;
+pub const BUSY_FOR: Duration = Duration::from_mins(10);
 /// A call is refused once it has waited for this many deadlines, which is 10 s by default.
 pub const MAX_WAIT_DEADLINES: u32 = 100;
 

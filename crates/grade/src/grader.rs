@@ -28,37 +28,57 @@ pub struct Grader {
 pub(crate) struct Fullness {
     records: u64,
     values: Vec<u64>,
-    /// The values of a measurement that are in neither of its outermost bins, where the tower cannot tell them apart.
+    /// How many values each cell of a measurement has, from the lowest. Other columns have no counts.
     #[serde(default)]
-    in_range: Vec<u64>,
+    spreads: Vec<Vec<u64>>,
 }
 
 impl Fullness {
     pub fn add(&mut self, cells: &[u8], bins: &Preprocessing) {
-        let outermost = bins.outermost_cells();
-        self.values.resize(outermost.len(), 0);
-        self.in_range.resize(outermost.len(), 0);
-        for row in cells.chunks(outermost.len()).filter(|row| has_record(row)) {
+        if self.values.is_empty() {
+            self.spreads = bins.measurements().iter().map(|&is| vec![0; if is { 256 } else { 0 }]).collect();
+            self.values = vec![0; self.spreads.len()];
+        }
+        for row in cells.chunks(self.values.len()).filter(|row| has_record(row)) {
             self.records += 1;
-            for (at, cell) in row.iter().enumerate().filter(|&(_, &cell)| cell != MISSING) {
+            for (at, &cell) in row.iter().enumerate().filter(|&(_, &cell)| cell != MISSING) {
                 self.values[at] += 1;
-                self.in_range[at] += u64::from(outermost[at].is_some_and(|ends| !ends.contains(cell)));
+                // A number's cell is signed.
+                if let Some(count) = self.spreads[at].get_mut(usize::from(cell ^ 0x80)) {
+                    *count += 1;
+                }
             }
         }
     }
 
     /// The first column that has lost over a third of its values, with what has become of them.
     fn collapse_since(&self, earlier: &Self) -> Option<(usize, &'static str)> {
-        let first = |before: &[u64], now: &[u64]| {
-            before.iter().zip(now).position(|(&before, &now)| {
-                Fall::of_part((before, earlier.records), (now, self.records)) == Some(Fall::Collapse)
-            })
-        };
-        let beyond = " to the ends of its range, as when a unit changes,";
-        let moved = first(&earlier.in_range, &self.in_range).map(|at| (at, beyond));
-        let lost = first(&earlier.values, &self.values).map(|at| (at, ""));
-        lost.or(moved).filter(|_| self.records >= MIN_CHECKED_ROWS)
+        let lost = earlier.values.iter().zip(&self.values).position(|(&before, &now)| {
+            Fall::of_part((before, earlier.records), (now, self.records)) == Some(Fall::Collapse)
+        });
+        let moved =
+            earlier.spreads.iter().zip(&self.spreads).position(|(before, now)| has_moved(before, now));
+        let moved = moved.map(|at| (at, " to another part of its range, as when a unit changes,"));
+        lost.map(|at| (at, "")).or(moved).filter(|_| self.records >= MIN_CHECKED_ROWS)
     }
+}
+
+/// Whether some stretch of a measurement's range has lost over a third of all its values, which is Kuiper's statistic.
+/// A new unit leaves zeros alone, so this is also asked of the values other than the commonest.
+fn has_moved(before: &[u64], now: &[u64]) -> bool {
+    let commonest = (0..before.len()).max_by_key(|&cell| before[cell]);
+    [None, commonest].into_iter().any(|left_out| {
+        let cells = || before.iter().zip(now).enumerate().filter(|it| Some(it.0) != left_out).map(|it| it.1);
+        let (all_before, all_now) =
+            cells().fold((0, 0), |sums, (before, now)| (sums.0 + before, sums.1 + now));
+        let (mut lead, mut least, mut most) = (0f64, 0f64, 0f64);
+        for (&before, &now) in cells() {
+            lead += before as f64 / all_before.max(1) as f64 - now as f64 / all_now.max(1) as f64;
+            (least, most) = (least.min(lead), most.max(lead));
+        }
+        let judged = all_before.min(all_now);
+        Fall::of(judged, ((1.0 - most + least) * judged as f64) as u64) == Some(Fall::Collapse)
+    })
 }
 
 /// A grade counts bands from the mean score.

@@ -256,12 +256,17 @@ fn a_column_in_another_unit_is_refused_but_one_that_has_crept_is_not() {
     let (grader, _) = member.fit(|it| it.defaults, PLAIN);
     let grader = Grader::from_json(&grader.to_json().unwrap()).unwrap();
     let with_income = |change: fn(f64) -> f64| {
-        let line = |(id, it): (usize, &Person)| format!("{id},{},{},1,west\n", it.late, change(it.income));
+        let line = |(id, it): (usize, &Person)| {
+            format!("{id},{},{},{},west\n", it.late, change(it.income), it.height)
+        };
         member.file("changed.csv", "late,income,height,region", member.people.iter().enumerate().map(line))
     };
     let error = grader.apply(&with_income(|it| 100.0 * it), Vec::new()).expect_err("it is graded");
     assert!(error.to_string().contains("`income`") && error.to_string().contains("unit"), "{error}");
-    grader.apply(&with_income(|it| 1.2 * it + 1.0), Vec::new()).unwrap();
+    for within_its_range in [|it: f64| it / 12.0, |it| it + 1.5] {
+        grader.apply(&with_income(within_its_range), Vec::new()).expect_err("it is graded");
+    }
+    grader.apply(&with_income(|it| 1.2 * it + 0.7), Vec::new()).unwrap();
     grader.accepting_change().apply(&with_income(|it| 100.0 * it), Vec::new()).unwrap();
 }
 

@@ -20,6 +20,8 @@ use crate::privacy::{Noise, VERDICT_SHARE, exponential};
 const THRESHOLD_SHARE: f64 = 0.2;
 /// Neither the coins nor the noise make a fresh draw look stale more often than once in e to this power.
 const CERTAINTY: f64 = 20.0;
+/// A draw that was poor from the start is not stale for a few changed labels.
+const LEAST_FALL: f64 = 1.0 / 3.0;
 
 /// The customers who have both a true label today and a noisy one in a draw.
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +46,21 @@ impl Agreement {
         let mut counts = [[0; 2]; 2];
         labels.for_each(|(truth, noisy)| counts[usize::from(truth)][usize::from(noisy)] += 1);
         Self { epsilon, counts }
+    }
+
+    /// Whether it is below `level`, and at least a third lower than by the counts of the same draw `as_drawn`. That needs
+    /// no allowance for the coins, which did the same to both, and so it serves a book of any size. It is not asked
+    /// unless this draw has most of the `labelled` customers, since the others' noisy labels will be fresh. It is exact.
+    pub fn has_fallen_below(&self, level: f64, as_drawn: [[u64; 2]; 2], labelled: usize) -> bool {
+        let values = self.value().zip(Self { counts: as_drawn, ..*self }.value());
+        2 * self.counts.as_flattened().iter().sum::<u64>() > labelled as u64
+            && values.is_some_and(|(now, at_first)| now < level.min(at_first - LEAST_FALL))
+    }
+
+    /// `None` unless both outcomes are there.
+    fn value(&self) -> Option<f64> {
+        let rate = |[zeros, ones]: [u64; 2]| (zeros + ones > 0).then(|| ones as f64 / (zeros + ones) as f64);
+        Some((rate(self.counts[1])? - rate(self.counts[0])?) / Noise::of(self.epsilon).signal())
     }
 
     /// Whether it is below `level` by more than the coins explain. This is exact, so ε does not cover it.
@@ -167,11 +184,20 @@ mod tests {
         }
     }
 
-    /// D1. The coins alone could give a fresh draw this table.
     #[test]
-    #[should_panic(expected = "means nothing")]
-    fn a_draw_that_means_nothing_is_stale_in_a_book_of_a_few_hundred() {
-        assert!(on_average(400, 0.0).is_below(Agreement::PLAINLY_STALE), "it means nothing");
+    fn a_small_book_is_held_to_how_it_was_drawn_whatever_the_coins_did() {
+        let plainly = |customers, then, now, labelled| {
+            let (then, now) = (on_average(customers, then).counts, on_average(customers, now));
+            [Agreement::PLAINLY_STALE, Agreement::PLAINLY_REVERSED]
+                .map(|at| now.has_fallen_below(at, then, labelled))
+        };
+        for customers in [100, 400] {
+            assert_eq!(plainly(customers, 1.0, 0.0, customers as usize), [true, false]);
+            assert_eq!(plainly(customers, 1.0, -1.0, customers as usize), [true, true]);
+            assert_eq!(plainly(customers, 1.0, 0.5, customers as usize), [false, false]);
+            assert_eq!(plainly(customers, 0.0, 0.0, customers as usize), [false, false], "only unlucky");
+            assert_eq!(plainly(customers, 1.0, 0.0, 1000), [false, false], "most are newcomers");
+        }
     }
 
     #[test]

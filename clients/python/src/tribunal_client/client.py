@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, Self, SupportsFloat, Supports
 
 from .answer import Answer
 from .errors import Rejected, Unavailable
-from .gateways import Balancer, Gateway
+from .gateways import Balancer, Gateway, refuse_if_forked
 
 if TYPE_CHECKING:
     import pandas
@@ -164,6 +164,7 @@ class Client:
 
     def _ask(self, path: str, request: dict[str, Any], patience: _Patience) -> list[Answer]:
         """If no gateway does better, a refusal stands."""
+        refuse_if_forked()
         body, give_up = json.dumps(request).encode(), time.monotonic() + patience.deadline_s
 
         def left_s() -> float:

@@ -1,6 +1,7 @@
 """The connections to each gateway, which gateway to try next, and whether to try again at all."""
 
 import ipaddress
+import os
 import threading
 from collections.abc import Collection, Mapping, Sequence
 from os import PathLike
@@ -17,6 +18,20 @@ REST_S = 5.0
 # The retry budget: once its reserve is spent, only one call in this many may be tried again.
 CALLS_PER_RETRY = 10
 _FAILURES = (ConnectionError, pyqwest.ReadError, pyqwest.WriteError, pyqwest.RemoteProtocolError, pyqwest.StreamError)
+
+# The process that made the first call. pyqwest then starts threads, which every later call needs and no fork has.
+_first_caller: int | None = None
+
+
+def refuse_if_forked() -> None:
+    """Call this before each request, which would otherwise hang past any deadline."""
+    global _first_caller
+    _first_caller = _first_caller or os.getpid()
+    if _first_caller != os.getpid():
+        raise RuntimeError(
+            "this process was forked after its parent had called a gateway, so it cannot call one; "
+            'start workers before the first call, or with `multiprocessing.get_context("spawn")`'
+        )
 
 
 class Gateway:

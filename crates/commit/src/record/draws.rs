@@ -24,6 +24,10 @@ pub struct Draw {
     /// So many true labels have changed that no more towers may learn from it. This is never taken back.
     #[serde(default)]
     pub is_stale: bool,
+    /// How many customers had each true label when they were drawn, and then each noisy one. It tells what the coins
+    /// did from what has changed since, and is kept from the members.
+    #[serde(default)]
+    pub as_drawn: [[u64; 2]; 2],
 }
 
 /// Says which noisy labels were in use, and what had been spent by then.
@@ -101,6 +105,7 @@ mod tests {
             digest: Digest::of(&[labels]),
             threshold_seed: None,
             is_stale: false,
+            as_drawn: Default::default(),
         });
         record.reconcile_draws(held);
         vec![record.draw_note.clone().unwrap(); 3]

@@ -145,15 +145,13 @@ impl Preprocessing {
         self.columns.iter().zip(row).map(cell).collect()
     }
 
-    /// For each column of measurements, its lowest and its highest cell, which also take all values beyond them.
-    pub fn outermost_cells(&self) -> Vec<Option<[u8; 2]>> {
-        let outermost = |column: &Column| match &column.bins {
-            Bins::Numbers(bins) if bins.bytes().count() >= movement::MANY_VALUES => {
-                Some([bins.bytes().next()?, bins.bytes().last()?])
-            }
-            _ => None,
+    /// For each column, whether it is a measurement, and not a category, a flag or a count.
+    pub fn measurements(&self) -> Vec<bool> {
+        let is_measurement = |column: &Column| match &column.bins {
+            Bins::Numbers(bins) => bins.bytes().count() >= movement::MANY_VALUES,
+            _ => false,
         };
-        self.columns.iter().map(outermost).collect()
+        self.columns.iter().map(is_measurement).collect()
     }
 
     /// For each column, every cell that it can hold.

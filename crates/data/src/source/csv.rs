@@ -27,7 +27,7 @@ pub(super) struct CsvReader {
     delimiter: u8,
     mark: DecimalMark,
     columns: Vec<usize>,
-    id_column: Option<usize>,
+    swallowing: Swallowing,
     records: Vec<ByteRecord>,
     finished: bool,
 }
@@ -57,7 +57,7 @@ impl CsvReader {
             delimiter,
             mark,
             columns: columns.to_vec(),
-            id_column: None,
+            swallowing: Swallowing::default(),
             records: Vec::new(),
             finished: false,
         })
@@ -65,7 +65,7 @@ impl CsvReader {
 
     /// Says where the IDs are, which helps to tell a cell of several lines from several rows.
     pub fn with_ids_in(self, id_column: Option<usize>) -> Self {
-        Self { id_column, ..self }
+        Self { swallowing: Swallowing { id_column, ..Swallowing::default() }, ..self }
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -87,9 +87,8 @@ impl Reader for CsvReader {
                 // A spreadsheet writes rows that were once used as bare delimiters.
             } else if record.len() != self.header.len() {
                 return Err(Problem::Ragged { row, found: record.len(), expected: self.header.len() });
-            } else if holds_rows(record, self.delimiter, self.id_column) {
-                return Err(Problem::StrayQuote { row });
             } else {
+                self.swallowing.check(record, self.delimiter, row)?;
                 rows += 1;
                 bytes += record.as_slice().len() + record.len();
             }
@@ -122,24 +121,51 @@ fn next_record(lines: &mut Lines, record: &mut ByteRecord, row: u64) -> Result<b
     Ok(record.as_slice() != &LAST_LINE[1..])
 }
 
-/// Whether a cell could be the rows between two stray quotes, the second of which ended its cell. An address can
-/// have that shape too, and is refused with it, unless those rows would have words for IDs where this one has a number.
-fn holds_rows(record: &ByteRecord, delimiter: u8, id_column: Option<usize>) -> bool {
-    let is_rows = |(column, cell): (usize, &[u8])| {
-        let lines = cell.split(|byte| b"\r\n".contains(byte));
+/// If a cell could be the rows between two stray quotes, the second of which ended its cell, these are the cells that
+/// those rows would have. Its first and its last line must then make whole rows.
+fn swallowed_rows(record: &ByteRecord, delimiter: u8) -> impl Iterator<Item = Vec<&[u8]>> {
+    let rows_in = move |(column, cell)| {
+        let lines = <[u8]>::split(cell, |byte| b"\r\n".contains(byte));
         let mut rows: Vec<Vec<_>> = lines.map(|line| line.split(|&it| it == delimiter).collect()).collect();
-        let [first, .., last] = &mut rows[..] else { return false };
+        let [first, .., last] = &mut rows[..] else { return None };
         first.splice(..0, record.iter().take(column));
         last.extend(record.iter().skip(column + 1));
-        rows.retain(|row| row[..] != [b""]);
-        let is_number = |id: &[u8]| id.trim_ascii().iter().all(u8::is_ascii_digit);
-        let is_words = |id: &[u8]| id.trim_ascii().contains(&b' ') || !id.iter().any(u8::is_ascii_digit);
-        let has_no_ids = |at: usize| is_number(&record[at]) && rows.iter().any(|row| is_words(row[at]));
-        rows.iter().all(|row| row.len() == record.len())
-            && !id_column.filter(|&at| at < record.len()).is_some_and(has_no_ids)
+        (first.len() == record.len() && last.len() == record.len()).then_some(rows)
     };
     let text = record.as_slice();
-    (text.contains(&b'\n') || text.contains(&b'\r')) && record.iter().enumerate().any(is_rows)
+    let spans_lines = text.contains(&b'\n') || text.contains(&b'\r');
+    let cells = record.iter().enumerate().take(if spans_lines { record.len() } else { 0 });
+    cells.filter_map(rows_in).flatten().filter(|row| row.len() == record.len())
+}
+
+/// Whether it is more like a line of an address than like an ID.
+fn is_words(id: &[u8]) -> bool {
+    let id = id.trim_ascii();
+    id.contains(&b' ') || !id.is_empty() && !id.iter().any(u8::is_ascii_digit)
+}
+
+/// Tells a cell of several lines from several rows. An address can have the shape of rows, so such a cell is read if
+/// those rows would have words for IDs, and no other ID in the file is like that.
+#[derive(Default)]
+struct Swallowing {
+    id_column: Option<usize>,
+    first_address: Option<u64>,
+    has_words_for_ids: bool,
+}
+
+impl Swallowing {
+    fn check(&mut self, record: &ByteRecord, delimiter: u8, row: u64) -> Result<(), Problem> {
+        let id_column = self.id_column.filter(|&at| at < record.len());
+        let rows = Vec::from_iter(swallowed_rows(record, delimiter));
+        // One of them has this record's own ID.
+        if rows.iter().filter(|row| id_column.is_none_or(|at| !is_words(row[at]))).count() > 1 {
+            return Err(Problem::StrayQuote { row });
+        }
+        self.first_address = self.first_address.or((!rows.is_empty()).then_some(row));
+        self.has_words_for_ids = self.has_words_for_ids || id_column.is_some_and(|at| is_words(&record[at]));
+        let doubtful = self.first_address.filter(|_| self.has_words_for_ids);
+        doubtful.map_or(Ok(()), |row| Err(Problem::StrayQuote { row }))
+    }
 }
 
 /// Follows the quotes on their way to the csv crate, which allows text after a closing one. On one line, as in

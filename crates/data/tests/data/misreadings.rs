@@ -47,6 +47,10 @@ fn two_stray_quotes_on_neighbouring_rows_do_not_make_one_row_of_them() {
         "customer_id,employer|ann@example.org,\"Best|bob@example.org,Toms 5\"",
         "employer,days,customer_id|\"Best Bakery,31337,1|Toms 5\",0,B2",
         "employer,customer_id,days|\"Best Bakery,1,31337|Acme,2,0|Toms 5\",3,0",
+        "customer_id,employer|1,\"Best Bakery|ann,Acme|2,Toms 5\"",
+        "customer_id,employer|1,\"Best Bakery|,Acme|2,Toms 5\"",
+        "customer_id,employer|1,\"Best Bakery|ann,Toms 5\"|bob,Acme",
+        "customer_id,employer,days|1,\"Best Bakery,31337|TOTAL|2,Toms 5\",0",
     ] {
         for end in ["\n", "\r\n", "\r"] {
             assert_refused(customers(&rows.replace('|', end)), &["row 1", "stray quote"]);

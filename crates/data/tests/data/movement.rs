@@ -156,13 +156,20 @@ fn rows_that_change_honestly_are_not_taken_for_other_customers() {
     }
 }
 
-/// D26. Many customers share each row of so narrow a table, so none can be told for another's.
+/// So no check can halt on the one, and let the other pass.
 #[test]
-#[should_panic(expected = "partly shuffled")]
-fn a_partly_shuffled_table_of_two_columns_stops_a_run() {
-    assert_eq!(
-        wide_halts(2, |id, at, night| amount(passed_on(4, id, night), at, 0)),
-        [true; 2],
-        "partly shuffled"
-    );
+fn honest_deciles_give_the_very_file_that_a_partial_shuffle_gives() {
+    let deciles = |night: u64| {
+        let spent = |id: u64| amount(id + night * CUSTOMERS * u64::from(id.is_multiple_of(4)), 0, 0);
+        let mut ranked = Vec::from_iter(0..CUSTOMERS);
+        ranked.sort_by(|&a, &b| spent(a).total_cmp(&spent(b)));
+        let mut deciles = vec![0; ranked.len()];
+        (0..).zip(ranked).for_each(|(rank, id)| deciles[id as usize] = 10 * rank / CUSTOMERS);
+        deciles
+    };
+    let mut nights = [0, 1].map(deciles);
+    assert_eq!(wide_halts(1, |id, _, night| nights[night as usize][id as usize] as f64), [false; 2]);
+    assert_ne!(nights[0], nights[1]);
+    nights.iter_mut().for_each(|night| night.sort_unstable());
+    assert_eq!(nights[0], nights[1], "the second night has the first one's rows, under other IDs");
 }

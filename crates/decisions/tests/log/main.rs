@@ -332,9 +332,7 @@ async fn a_stream_that_begins_during_a_check_is_judged_by_what_the_witness_then_
     assert_eq!(gaps(Witnessed::default()).await, [Loss::Unclosed]);
 }
 
-/// L8, in the README's known issues.
 #[tokio::test]
-#[should_panic(expected = "the forgery does not show")]
 async fn a_stream_that_is_rewritten_with_its_closing_record_is_a_gap() {
     let site = Site::new();
     let log = site.start(&[0..2, 2..4]).await;
@@ -345,16 +343,11 @@ async fn a_stream_that_is_rewritten_with_its_closing_record_is_a_gap() {
     let (old, new) = forge(&last, b"parquet-rs", b"Parquet-rs");
     forge(&closing, old.as_bytes(), new.as_bytes());
     let witnessed = Witnessed { logged: [(stream, 4)].into(), ..Witnessed::default() };
-    assert_ne!(
-        site.search(Search { witnessed, ..Search::default() }).await.1,
-        [],
-        "the forgery does not show"
-    );
+    let gaps = site.search(Search { witnessed, ..Search::default() }).await.1;
+    assert_eq!(gaps, [(2, Some(4), Loss::Unchained), (4, None, Loss::Unclosed)]);
 }
 
-/// L8 too, where the forger needs no more than one file.
 #[tokio::test]
-#[should_panic(expected = "the forgery does not show")]
 async fn a_file_that_is_rewritten_before_a_chain_that_was_begun_again_is_a_gap() {
     let site = Site::new();
     crash(site.start(&[0..2, 2..4]).await).await;
@@ -366,7 +359,40 @@ async fn a_file_that_is_rewritten_before_a_chain_that_was_begun_again_is_a_gap()
     fs::remove_dir_all(site.path("disk")).unwrap();
     assert_eq!(site.logged().await, whole(0..4));
     forge(&site.files("store", ".parquet")[0], b"parquet-rs", b"Parquet-rs");
-    assert_ne!(site.logged().await.1, [], "the forgery does not show");
+    assert_eq!(site.logged().await.1, [(0, Some(2), Loss::Unchained)]);
+}
+
+#[tokio::test]
+async fn files_that_another_key_has_signed_pass_only_in_a_stream_from_before_signatures() {
+    let site = Site::new();
+    let log = site.start(&[0..2, 2..4]).await;
+    let signer = stream_of(&log).to_string();
+    stop(log).await;
+    let folder = |stream: &str| site.path(&format!("store/decisions/day=2027-01-02/{stream}"));
+    let [another, older] = [32, 8].map(|digits| format!("2027-01-02-000000000-a-{}", "0".repeat(digits)));
+    fs::rename(folder(&signer), folder(&another)).unwrap();
+    let gaps = [(0, Some(2), Loss::Unchained), (2, Some(4), Loss::Unchained), (4, None, Loss::Unclosed)];
+    assert_eq!(site.logged().await.1, gaps);
+    fs::rename(folder(&another), folder(&older)).unwrap();
+    assert_eq!(site.logged().await, whole(0..4));
+}
+
+#[tokio::test]
+async fn a_damaged_segment_does_not_take_its_streams_secret_to_the_store() {
+    for is_header_damaged in [false, true] {
+        let site = Site::with_one_segment();
+        crash(site.start(&[0..2, 2..4]).await).await;
+        let segment = site.files("disk", ".msgpack").remove(0);
+        let mut bytes = fs::read(&segment).unwrap();
+        let secret = |bytes: &[u8]| bytes.windows(64).position(|it| it.iter().all(u8::is_ascii_hexdigit));
+        let header_end = secret(&bytes).unwrap() + 64;
+        let harmed = if is_header_damaged { 0 } else { bytes.len() - 1 };
+        bytes[harmed] ^= 0x40;
+        fs::write(&segment, &bytes).unwrap();
+        site.recover().await;
+        let stored = fs::read(&site.files("store", "_damaged")[0]).unwrap();
+        assert!(secret(&stored).is_none() && stored[header_end..] == bytes[header_end..]);
+    }
 }
 
 /// Changes a file and renames it to match. Returns its old digest and its new one.
@@ -409,6 +435,8 @@ async fn a_damaged_segment_gives_up_what_it_can_and_is_never_called_whole() {
         fs::write(&segment, &bytes).unwrap();
         site.recover().await;
         assert_eq!(site.logged().await, (vec![0, 1], vec![(2, None, Loss::Unclosed)]));
+        let header = 64 + bytes.windows(64).position(|it| it.iter().all(u8::is_ascii_hexdigit)).unwrap();
+        bytes[..header].fill(0);
         assert_eq!(fs::read(&site.files("store", "_damaged")[0]).unwrap(), bytes);
         assert_eq!(site.settings.counts.damaged.get(), 1);
     }

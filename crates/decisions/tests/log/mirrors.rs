@@ -140,7 +140,7 @@ async fn a_mirror_refuses_a_broken_disk_and_a_name_that_leads_out_of_its_folder(
     let site = Site::new();
     let mirror = site.mirror("mirror", CancellationToken::new()).await;
     let accepted = async |stream: &str| {
-        let begin = Begin { stream: stream.into(), ..Begin::default() };
+        let begin = Begin { stream: stream.into(), secret: vec![7; 32].into(), ..Begin::default() };
         let entry = Entry { number: 1, step: Some(Step::Begin(begin)) };
         let replies = mirror.keep(futures::stream::iter([Ok(entry)])).unwrap();
         replies.map(|reply| reply.is_ok()).collect::<Vec<_>>().await

@@ -148,6 +148,9 @@ impl Edge {
         let (began, account) = (Instant::now(), visit.account());
         visit.note_applications(applications.len());
         let permit = self.admission.admit(account.number, weight(&applications)).await;
+        if let Ok(permit) = &permit {
+            permit.take_turn().await;
+        }
         let scorer = match permit {
             Err(refusal) => Err(refusal),
             Ok(_) if pay_for(&applications, account, self.log.waiting()).is_err() => {

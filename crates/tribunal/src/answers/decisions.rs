@@ -71,9 +71,16 @@ impl Decisions {
         };
         coverage.gaps.iter().for_each(|gap| eprintln!("warning: {gap}"));
         for stream in &coverage.open {
+            let Witnessed { logged, open, .. } = &search.witnessed;
             eprintln!(
-                "The stream {stream} is still being written, so its last few seconds are not here yet."
+                "The stream {stream} is still being written, so its latest decisions may not be here yet."
             );
+            if let Some(waiting @ 1..) =
+                logged.get(stream).zip(open.get(stream)).map(|it| it.0.saturating_sub(*it.1))
+                && !check
+            {
+                eprintln!("When this search began, {waiting} of them were waiting for the store.");
+            }
         }
         if check {
             println!("{}", serde_json::to_string(&coverage)?);
@@ -84,7 +91,7 @@ impl Decisions {
 }
 
 /// The streams that the ledger knows of. If it cannot be read, there is a warning.
-pub async fn witnessed(cluster: &Target) -> Witnessed {
+async fn witnessed(cluster: &Target) -> Witnessed {
     read_ledger(cluster).await.unwrap_or_else(without_the_ledger)
 }
 

@@ -10,7 +10,7 @@ use decisions::{Day, Search, Stream};
 use gateway::auditor::Auditor;
 use serde_json::{Deserializer, Map, Value};
 
-use super::decisions::witnessed;
+use super::decisions::witnessed_up_to_now;
 use crate::common::Target;
 
 #[derive(Args)]
@@ -31,7 +31,8 @@ pub struct Logged {
 
 impl Logged {
     /// The answer, with its explanation, and the position that each member's updates had reached. It needs only the
-    /// bank's store, and fails unless it is as logged. It warns of each gap that could hide a later decision.
+    /// bank's store, and fails unless it is as logged. It first waits for what the gateways have answered, and warns of
+    /// each gap that could hide a later decision.
     pub async fn recompute(&self, cluster: &Target) -> anyhow::Result<(Answer, BTreeMap<String, u64>)> {
         let Self { application_id, logged: customer, token, day } = self;
         anyhow::ensure!(
@@ -43,14 +44,15 @@ impl Logged {
             customer: *customer,
             application_id: application_id.clone(),
             token: token.clone(),
-            witnessed: witnessed(cluster).await,
+            witnessed: witnessed_up_to_now(cluster).await,
             ..Search::default()
         };
         let (store, mut lines) = (cluster.store()?, Vec::new());
         let coverage = search.print(&store, &mut lines).await?;
-        let mut records: Vec<Map<String, Value>> =
+        let records: Vec<Map<String, Value>> =
             Deserializer::from_slice(&lines).into_iter().collect::<Result<_, _>>()?;
-        records.retain(|record| record["risk"].is_number());
+        let (records, refusals): (Vec<_>, Vec<_>) =
+            records.into_iter().partition(|it| it["risk"].is_number());
         // Clients choose their IDs, so the latest record under one may be a stranger's.
         let asker = |record: &Map<String, Value>| {
             format!("customer {} by token {}", record["customer_id"], record["token"])
@@ -77,6 +79,9 @@ impl Logged {
             "the log has no such decision, other than refusals. One takes a few seconds to arrive, and \
              `tribunal decisions --check` shows any gaps",
         )?;
+        if refusals.iter().any(|refusal| asker(refusal) == asker(&record) && time(refusal) > time(&record)) {
+            eprintln!("warning: this is the latest decision, but a later request was refused");
+        }
 
         let version = Version(record["version"].as_u64().unwrap_or_default());
         let (charter, heads) = control::models::load(&store, version).await?;

@@ -7,6 +7,8 @@ use charter::Version;
 use client::{Answer, Status};
 use cluster::store::Store;
 use cluster::wire::inference::{InputTensor, ModelInferRequest, TensorContents};
+use control::ledger::streams;
+use futures::StreamExt;
 use gateway::auditor::Auditor;
 use lab::campaign::disk::{Damage, StoreOutage};
 use load::Line;
@@ -113,6 +115,27 @@ async fn no_answer_is_lost_to_a_stop_or_a_crash_and_two_destroyed_disks_are_a_ga
     let exported = consortium.command(&["decisions", "--out", text(&export)]).await;
     assert!(String::from_utf8_lossy(&exported.stderr).contains(&format!("gap in the stream {stream}")));
     success(exported);
+}
+
+/// L10, in the README's known issues.
+#[tokio::test]
+#[should_panic(expected = "only the store still knows")]
+async fn a_stream_is_known_outside_the_store_however_many_have_followed_it() {
+    let consortium = Consortium::without_standbys().await;
+    let (ledger, note) = (consortium.ledger(), streams::Note::default());
+    let enter = async |number: usize| {
+        let stream = format!("2020-01-02-{number}");
+        eventually("it is entered", async || streams::enter(&ledger, &stream, &note).await.is_ok()).await;
+    };
+    enter(0).await;
+    futures::stream::iter(1..=4096).for_each_concurrent(16, enter).await;
+    eventually("the ledger is trimmed", async || streams::trim(&ledger).await.is_ok()).await;
+    eventually("the ledger is read", async || {
+        let Ok(listed) = streams::list(&ledger).await else { return false };
+        assert!(listed.iter().any(|it| it.stream == "2020-01-02-0"), "only the store still knows the first");
+        true
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 use tonic::Code;
 
-use crate::support::{Consortium, assert_fails_naming, config_of, eventually, success};
+use crate::support::{Consortium, assert_fails_naming, config_of, eventually, small_world, success};
 
 const GATEWAY: &str = "bank-gateway-0";
 const MIRRORS: [&str; 2] = ["bank-embedder-0", "bank-embedder-1"];
@@ -138,6 +138,29 @@ async fn the_check_fails_once_both_copies_are_gone_although_the_gateway_lives() 
     assert_fails_naming(consortium.command(&["decisions", "--check"]).await, &["not complete"]);
     assert_eq!(logged(&consortium).await, told[..10]);
     assert!(explain().await.contains("the latest decision may be in a gap"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn explain_passes_over_no_later_answer_in_silence() {
+    let slow_log = |it: &mut local::Settings| (it.replicas, it.limits.log_every_ms) = (1, 3_600_000);
+    let consortium = Consortium::up_with(small_world(), slow_log).await;
+    consortium.train().await;
+    let explain = ["explain", "--application-id", "A-000"];
+    ask(&consortium, &mut Vec::new()).await;
+    let customer = consortium.customers()[0].to_string();
+    success(consortium.command(&["erase", &customer]).await);
+    let body = json!({"customer_id": customer, "application_id": "A-000"}).to_string();
+    assert_eq!(consortium.client().post(0, "/v1/score", body.into()).await.unwrap().0, 404);
+    assert_fails_naming(consortium.command(&explain).await, &["may be in a gap", "are missing"]);
+
+    // The mirror then sends the store what it has.
+    consortium.kill(GATEWAY).await;
+    eventually("explain tells of the refusal", async || {
+        let explained = consortium.command(&explain).await;
+        explained.status.success()
+            && String::from_utf8_lossy(&explained.stderr).contains("later request was refused")
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -119,6 +119,21 @@ async fn a_book_too_small_for_the_noisy_verdict_is_halted_too_and_judged_again_o
 }
 
 #[tokio::test]
+async fn a_book_in_which_the_coins_could_explain_anything_is_held_to_how_it_was_drawn() {
+    let consortium = consortium(&[EPSILON]).await;
+    let (file, out) = (consortium.file("bank"), consortium.cluster.dir.join("labels.parquet"));
+    let labelled = consortium.customers()[..200].to_vec();
+    let export = async |defaults: std::ops::Range<usize>| {
+        let label = |id| Some(defaults.contains(&labelled.iter().position(|&it| it == id)?));
+        Records::read(&file).unwrap().with_labels(label).unwrap().write(&file).unwrap();
+        consortium.command(&["export", "labels", "--out", text(&out)]).await
+    };
+    success(export(0..8).await);
+    success(export(1..9).await);
+    assert_fails_naming(export(100..108).await, &["stale", "repair redraw-labels"]);
+}
+
+#[tokio::test]
 async fn with_privacy_off_corrected_labels_need_only_new_towers() {
     let consortium = consortium(&["privacy.label_epsilon = 'off'"]).await;
     relabel(&consortium, |customer| !toss(0)(customer));
