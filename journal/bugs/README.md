@@ -10,8 +10,6 @@ These gaps remain behind a fix. Most were only read from the code, and none has 
 | bug | what is left |
 |---|---|
 | U5 | Beside a member that has never replied, one liar makes a gateway refuse, as it could by staying away, and a restarted embedder then takes no submissions. That has a test, and is a known issue. |
-| D14 | Behind a grader, a new unit is noticed only if it moves a third of a column to the ends of its range. |
-| D5 | Two stray quotes can still make valid CSV if the first row has a number for its ID, and a row that they swallow has words. |
 | V2 | If every store and nearly every gateway's and embedder's disk are lost together, no command can say which version numbers were spent. |
 
 Of the review's smaller items, these have been neither shown by a test nor fixed: U18 to U22, R9, R10, N16, N18, V20 to V24, V26, V27, L8, M11 to M14, M16, G10, G11, G14, D21, D25 to D30, S5 and S6.

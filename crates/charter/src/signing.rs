@@ -22,11 +22,16 @@ impl Signature {
     pub fn on_declaration(declaration: Digest, secret: &Secret) -> Self {
         Self::on(declaration_statement(declaration), secret)
     }
+
+    /// A stream's own, on a part of the decision log.
+    pub fn on_decisions(part: Digest, secret: &Secret) -> Self {
+        Self::on(decisions_statement(part), secret)
+    }
 }
 
 /// The Ed25519 key that checks a member's signatures.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PublicKey(#[serde(with = "hex")] [u8; 32]);
+pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
 
 impl PublicKey {
     pub fn of(secret: &Secret) -> Self {
@@ -45,6 +50,10 @@ impl PublicKey {
         self.has_signed(declaration_statement(declaration), signature)
     }
 
+    pub fn has_signed_decisions(&self, part: Digest, signature: &Signature) -> bool {
+        self.has_signed(decisions_statement(part), signature)
+    }
+
     pub(crate) fn has_signed(&self, statement: Digest, signature: &Signature) -> bool {
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
         VerifyingKey::from_bytes(&self.0).and_then(|key| key.verify_strict(&statement.0, &signature)).is_ok()
@@ -57,6 +66,10 @@ fn entry_statement(entry: Digest) -> Digest {
 
 fn declaration_statement(declaration: Digest) -> Digest {
     Digest::of_json(&("tribunal served", declaration))
+}
+
+fn decisions_statement(part: Digest) -> Digest {
+    Digest::of_json(&("tribunal decisions", part))
 }
 
 fn signing_key(secret: &Secret) -> SigningKey {
