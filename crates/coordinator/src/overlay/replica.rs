@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     mem,
+    ops::Range,
     sync::{
         Arc, LazyLock,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -12,7 +13,7 @@ use std::{
 
 use bundle::{
     Bundle, BundleError,
-    changes::VerifiedChanges,
+    changes::{VerifiedChanges, is_withheld},
     entries::{Base, Bases, Peak, ReadError, Reader, Stored},
 };
 use charter::{
@@ -22,7 +23,7 @@ use charter::{
 use cluster::{blocking, cache::Cache, wire};
 use commit::{
     Record,
-    overlay::{Draft, Head, Summary},
+    overlay::{Draft, Head},
 };
 use futures::{FutureExt, TryFutureExt};
 use model::alerts::{Trace, Watch};
@@ -45,6 +46,8 @@ pub struct Replica {
     /// Each with whether an attempt has failed.
     loading: BTreeMap<Version, (AbortOnDropHandle<Track>, Arc<AtomicBool>)>,
     loaded: BTreeMap<Version, Following>,
+    /// Their tracks from before a loss of entries. Members send only their latest rows again, and these know the peaks.
+    lost: BTreeMap<Version, Arc<Track>>,
     /// What each of those versions is. A restore may give its number to another.
     manifests: BTreeMap<Version, charter::Manifest>,
 }
@@ -77,21 +80,23 @@ pub struct Tally {
     /// How many rows each member has sent.
     pub rows: BTreeMap<MemberId, u64>,
     bases: Bases,
-    /// The members' floors at moments when no erasure from this index on had been acknowledged. Only a leader notes them.
-    floors_before: BTreeMap<usize, BTreeMap<String, u64>>,
+    /// For the roster changes from one index up to another, how far each member's log had come before any of their
+    /// erasures was acknowledged. Only the leader that collected them knows.
+    positions_before: BTreeMap<usize, (usize, Vec<u64>)>,
 }
 
 impl Tally {
     /// A position in the member's log that is known to have come before this roster change.
-    pub fn position_before(&self, change: usize, member: &str) -> u64 {
-        let floors = self.floors_before.range(..=change).next_back();
-        floors.and_then(|(_, floors)| floors.get(member)).copied().unwrap_or(0)
+    pub fn position_before(&self, change: usize, member: MemberId) -> u64 {
+        let noted = self.positions_before.range(..=change).next_back().filter(|(_, (end, _))| change < *end);
+        noted.and_then(|(_, (_, positions))| positions.get(member.index())).copied().unwrap_or(0)
     }
 }
 
 impl Replica {
     pub fn new(cache: Cache, charter: Arc<Charter>) -> Self {
-        Self { cache, charter, loading: BTreeMap::new(), loaded: BTreeMap::new(), manifests: BTreeMap::new() }
+        let (loading, loaded, lost, manifests) = Default::default();
+        Self { cache, charter, loading, loaded, lost, manifests }
     }
 
     /// Oldest first. The next version takes alerts over from the active one, so it waits unless that cannot be loaded.
@@ -102,7 +107,7 @@ impl Replica {
     }
 
     pub fn clear(&mut self) {
-        self.loaded.clear();
+        self.lost.extend(mem::take(&mut self.loaded).into_iter().map(|(version, it)| (version, it.track)));
     }
 
     /// Brings the versions that are loaded up to the head, and loads the others in the background.
@@ -113,6 +118,7 @@ impl Replica {
         let is_wanted = |version: &Version| self.manifests.contains_key(version);
         self.loaded.retain(|version, following| is_wanted(version) && !following.in_doubt);
         self.loading.retain(|version, _| is_wanted(version));
+        self.lost.retain(|version, _| is_wanted(version));
         for publication in record.serving.wanted() {
             self.load(publication, record);
         }
@@ -120,6 +126,7 @@ impl Replica {
             match following.catch_up(head).await {
                 Err(ReadError::Restarted(_)) => {
                     following.in_doubt = true;
+                    self.lost.insert(*version, following.track.clone());
                     return Err(ReadError::Restarted(*version));
                 }
                 caught_up => caught_up?,
@@ -168,39 +175,26 @@ impl Replica {
     }
 
     /// Puts the draft's changes through the alerts, and signs the entry. The replica is then of no more use,
-    /// unless it is told that the entry was written. `before` is the summary of the entry before.
-    pub async fn examine(
-        &mut self,
-        draft: Draft<VerifiedChanges>,
-        before: &Summary,
-        secret: Secret,
-    ) -> Stored {
+    /// unless it is told that the entry was written.
+    pub async fn examine(&mut self, draft: Draft<VerifiedChanges>, secret: Secret) -> Stored {
         let Draft { revision, previous, summary, offers } = draft;
-        let (mut batches, mut earlier) = (Vec::new(), None);
+        let (mut batches, mut earlier) = (Vec::new(), Vec::new());
         for (version, following) in &mut self.loaded {
+            earlier.extend(self.lost.get(version).cloned());
             let offers = offers.iter().filter(|offer| offer.question.version == *version);
             let mut changes: Vec<_> =
                 offers.filter_map(|offer| Some((offer.question.member, offer.changes.clone()?))).collect();
-            let Track { base, tally, .. } = &*following.track;
-            changes.sort_by_key(|&(member, _)| member != base.origin.bank);
-            // While the bank is behind, a version replays old erasures, which members' rows may have followed.
-            let mut roster_changes = changes.iter().flat_map(|(_, changes)| &changes.roster_changes);
-            if !before.behind(&base.origin).contains(base.origin.bank)
-                && roster_changes.any(|change| matches!(change, RosterChange::Erased(_)))
-            {
-                let tally = &mut *tally.write();
-                tally.floors_before.insert(tally.roster_changes.len(), summary.floors.clone());
-            }
+            changes.sort_by_key(|&(member, _)| member != following.track.base.origin.bank);
             if !changes.is_empty() {
                 (following.applied, following.in_doubt) = (revision, true);
                 batches.push((following.track.clone(), changes, earlier.clone()));
             }
-            earlier = Some(following.track.clone());
+            earlier.push(following.track.clone());
         }
         blocking(move || {
-            let parts = batches.iter().flat_map(|(track, changes, earlier)| {
-                track.examine(revision, changes, earlier.as_deref(), &secret)
-            });
+            let parts = batches
+                .iter()
+                .flat_map(|(track, changes, earlier)| track.examine(revision, changes, earlier, &secret));
             Stored::sign((revision, previous), summary, parts.collect(), &secret)
         })
         .await
@@ -217,6 +211,9 @@ impl Following {
             entries.retain(|entry| entry.revision > self.applied);
             let Some(last) = entries.last().map(|entry| entry.revision) else { continue };
             let (track, was_in_doubt) = (self.track.clone(), mem::replace(&mut self.in_doubt, true));
+            // Another leader wrote these, in the place of any reply that this one was given.
+            let next = track.tally().roster_changes.len();
+            track.note_positions_before(next..next, Vec::new());
             blocking(move || {
                 entries.iter().for_each(|entry| drop(track.apply(&entry.changes, &entry.peaks)))
             })
@@ -295,7 +292,7 @@ impl Track {
         rows.filter_map(|row| Some((customers(row)?, row))).collect()
     }
 
-    /// The peaks of those of these changed rows that have a `replay` under the earlier version. Two rosters share only
+    /// The peaks that these changed rows have fallen from under the earlier version. Two rosters share only
     /// their stable keys. Two customers who have the same one can thus share a peak, which can only refer one more.
     fn inheritance(&self, changes: &[(MemberId, VerifiedChanges)], earlier: &Self) -> Vec<Peak> {
         let (watch, theirs, ours) = (earlier.watch.lock(), earlier.tally(), self.tally());
@@ -317,6 +314,15 @@ impl Track {
         self.tally.read()
     }
 
+    /// See [`Tally::position_before`]. It replaces what was noted from these roster changes on.
+    pub fn note_positions_before(&self, changes: Range<usize>, positions: Vec<u64>) {
+        let noted = &mut self.tally.write().positions_before;
+        noted.split_off(&changes.start);
+        if !positions.is_empty() {
+            noted.insert(changes.start, (changes.end, positions));
+        }
+    }
+
     /// Takes in one entry's changes, the bank's first. Returns the rows that they add or change.
     fn apply(&self, changes: &[(MemberId, VerifiedChanges)], peaks: &[Peak]) -> Vec<Row> {
         let (mut watch, mut touched) = (self.watch.lock(), Vec::new());
@@ -327,9 +333,13 @@ impl Track {
                 touched.push(Row(watch.rows() as u32));
                 watch.add_row();
             }
-            if !changes.rows.is_empty() {
-                let (watch, has_record) = (&mut *watch, |at: usize| changes.records[at]);
-                EXAMINERS.install(|| watch.update(*member, &changes.rows, &changes.embeddings, has_record));
+            // A withheld row says nothing of its customer, so the alerts go on from the row before.
+            let given = Vec::from_iter(changes.iter().filter(|it| !is_withheld(it.embedding)));
+            if !given.is_empty() {
+                let (rows, embeddings): (Vec<_>, Vec<_>) =
+                    given.iter().map(|it| (it.row, it.embedding)).unzip();
+                let (watch, has_record) = (&mut *watch, |at: usize| given[at].has_record);
+                EXAMINERS.install(|| watch.update(*member, &rows, &embeddings.concat(), has_record));
             }
             touched.extend(&changes.rows);
 
@@ -344,15 +354,16 @@ impl Track {
         touched
     }
 
-    /// This version's parts of a new entry. `earlier` is the active version, if this one is rolling out.
+    /// This version's parts of a new entry. `earlier` has the active version, if this one is rolling out, and any track
+    /// whose entries are lost.
     fn examine(
         &self,
         revision: Revision,
         changes: &[(MemberId, VerifiedChanges)],
-        earlier: Option<&Self>,
+        earlier: &[Arc<Self>],
         secret: &Secret,
     ) -> Vec<wire::EntryPart> {
-        let peaks = earlier.map(|earlier| self.inheritance(changes, earlier)).unwrap_or_default();
+        let peaks = Vec::from_iter(earlier.iter().flat_map(|earlier| self.inheritance(changes, earlier)));
         let mut touched = self.apply(changes, &peaks);
         touched.sort_unstable();
         touched.dedup();
