@@ -107,3 +107,18 @@ fn the_members_have_had_their_say_once_every_embedder_has_replied_or_has_had_tim
     assert_eq!(has_heard([2, 0, 0], 0), [false, false, true]);
     assert_eq!(has_heard([2, 2, 2], 15), [false; 3], "those replies are from before it was away");
 }
+
+/// U35, a known issue. The second embedder accepts an update at 6 s and retires, and the gateway starts after that.
+#[test]
+#[should_panic(expected = "the replaced row is served")]
+fn a_new_gateway_allows_for_an_embedder_that_retired_after_its_peer_lost_the_store() {
+    let (member, mut presence) = (MemberId(0), Presence::new(1, Timers::new(&ServingTerms::default())));
+    let (listed, now) = (["first".to_owned()], at(100_000));
+    presence.on_ledger(&[VERSION], Chain::default(), now);
+    presence.on_directory(member, &listed, &listed, now);
+    let reply =
+        Reply { sent: now, stands_by: vec![VERSION], unseen: now.since(at(5000)), ..Reply::default() };
+    presence.on_reply(member, "first", &reply, now);
+    let missing = presence.absence(VERSION, MemberSet::only(member), now).missing;
+    assert!(missing.contains(member), "the replaced row is served");
+}
