@@ -43,7 +43,7 @@ enum Event {
     Write,
     WriteLands {
         began: Moment,
-        floor: Floor,
+        floor: Box<Floor>,
     },
     Written {
         began: Moment,
@@ -238,14 +238,14 @@ impl Scene {
                 if self.has(Flaw::UnkeptFloor) {
                     floor.raise_to(&head(self.ledger.announced));
                 }
-                self.send(Event::WriteLands { began: now, floor });
+                self.send(Event::WriteLands { began: now, floor: Box::new(floor) });
             }
             Event::WriteLands { .. } if is_cut || now_ms < self.gateway.mute_until_ms => {
                 self.agenda.add(POLL_MS, Event::Write)
             }
             Event::WriteLands { began, floor } => {
                 self.ledger.writes += 1;
-                self.ledger.registration = Some((floor, self.ledger.writes));
+                self.ledger.registration = Some((*floor, self.ledger.writes));
                 self.send(Event::Written { began });
             }
             Event::Written { began } => {
