@@ -230,6 +230,8 @@ impl Floors {
         }
         let positions = own.positions.keys().map(|member| (member.clone(), 0)).collect();
         self.shared.follow(&Floor { version: own.version, proof, positions, ..Floor::default() });
+        // The version may have been raised before its record was read, with the positions of the one before.
+        self.shared.positions.retain(|member, _| own.positions.contains_key(member));
         self.has_read = true;
         self.heed_the_members();
     }

@@ -39,7 +39,10 @@ impl Scorer {
             let absence = presence.roll_call(versions.patience).await?;
             let partly = presence.partly(&absence);
             if let Some((snapshot, behind)) = versions.confirm(&presence) {
-                return Ok(Self::new(snapshot, absence, partly, behind));
+                let mut scorer = Self::new(snapshot, absence, partly, behind);
+                // Those who are missing may be the only ones to remember a later version.
+                scorer.is_withheld |= absence.missing.len() > 1 && !versions.has_heard();
+                return Ok(scorer);
             }
         }
         Err(Refusal::CatchingUp)

@@ -17,7 +17,7 @@ mod memory;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use charter::{MAX_MEMBERS, MemberId, MemberSet, ServingTerms, Version};
+use charter::{LONGEST_LEASE, MAX_MEMBERS, MemberId, MemberSet, ServingTerms, Version};
 
 pub use self::backlog::{Applied, Backlog, Listing};
 use self::{doubt::Doubt, memory::Memory};
@@ -116,6 +116,8 @@ pub struct Presence {
     ledger: LedgerRead,
     doubt: Doubt,
     first_reply: Option<Moment>,
+    /// The members whose next listing may come from a ledger that has forgotten some of their embedders.
+    relisted: MemberSet,
 }
 
 #[derive(Default)]
@@ -144,6 +146,7 @@ impl Presence {
             ledger: LedgerRead::default(),
             doubt: Doubt::new(members, timers),
             first_reply: None,
+            relisted: MemberSet::EMPTY,
         }
     }
 
@@ -240,11 +243,20 @@ impl Presence {
         self.doubt.tick(now);
     }
 
+    /// The directory is next read from a ledger that may have been lost or restored.
+    pub fn on_reconnection(&mut self) {
+        self.relisted = MemberSet::all(self.embedders.len());
+    }
+
     /// Takes in the addresses at which a member is pinged, and those of them that the directory still has.
     pub fn on_directory(&mut self, member: MemberId, pinged: &[String], listed: &[String], now: Moment) {
         let before = std::mem::take(&mut self.pinged[member.index()]);
+        // One that the ledger has only forgotten may go on taking updates for this long.
+        let stops =
+            if self.relisted.contains(member) { now + LONGEST_ISOLATION + LONGEST_LEASE } else { now };
+        self.relisted = self.relisted.iter().filter(|&it| it != member).collect();
         let left = |address| {
-            (!listed.contains(address)).then(|| before.get(address).copied().flatten().unwrap_or(now))
+            (!listed.contains(address)).then(|| before.get(address).copied().flatten().unwrap_or(stops))
         };
         self.pinged[member.index()] = pinged.iter().map(|address| (address.clone(), left(address))).collect();
         self.embedders[member.index()].retain(|address, _| pinged.contains(address));
@@ -306,7 +318,8 @@ impl Presence {
         });
         let patience = match unheard {
             0 if has_all => return true,
-            _ if unheard == self.embedders.len() => return false,
+            // The one may be the bank, whose embedders were restored together with this gateway.
+            _ if unheard + 1 >= self.embedders.len() => return false,
             0 | 1 => PATIENCE_FOR_EMBEDDERS,
             _ => PATIENCE_FOR_MEMBERS,
         };

@@ -145,3 +145,11 @@ fn one_member_raises_the_version_in_a_floor_if_it_has_the_banks_signature() {
     floors.on_reply(MemberId(1), Some(before.shared()));
     assert_eq!((floors.own().version, floors.own().revision), (Version(2), Revision(0)));
 }
+
+#[test]
+fn members_are_not_told_an_expelled_members_position_under_a_version_that_came_before_its_record() {
+    let mut floors = having_served(1, &head(9, 4));
+    floors.on_pulse(Version(2));
+    floors.on_record(&Serving { active: Some(publication(2, &["bank"])), ..Serving::default() }, "bank");
+    assert_eq!(floors.shared().position("payroll"), 0);
+}

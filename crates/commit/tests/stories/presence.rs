@@ -91,8 +91,8 @@ fn a_backlog_begins_afresh_when_it_no_longer_follows_on_from_what_is_applied() {
 #[test]
 fn the_members_have_had_their_say_once_every_embedder_has_replied_or_has_had_time_to() {
     let addresses = ["first".to_owned(), "second".to_owned()];
-    let has_heard = |replies: [usize; 3], since_ms| {
-        let mut presence = Presence::new(3, Timers::new(&ServingTerms::default()));
+    let has_heard = |replies: [usize; 4], since_ms| {
+        let mut presence = Presence::new(4, Timers::new(&ServingTerms::default()));
         for (member, replies) in (0..).map(MemberId).zip(replies) {
             presence.on_directory(member, &addresses, &addresses, at(0));
             for address in &addresses[..replies] {
@@ -101,11 +101,12 @@ fn the_members_have_had_their_say_once_every_embedder_has_replied_or_has_had_tim
         }
         [30, 2000, 6000].map(|ms| presence.has_heard_since(at(since_ms), at(ms)))
     };
-    assert_eq!(has_heard([2, 2, 2], 0), [true; 3]);
-    assert_eq!(has_heard([2, 2, 1], 0), [false, true, true]);
-    assert_eq!(has_heard([2, 2, 0], 0), [false, true, true]);
-    assert_eq!(has_heard([2, 0, 0], 0), [false, false, true]);
-    assert_eq!(has_heard([2, 2, 2], 15), [false; 3], "those replies are from before it was away");
+    assert_eq!(has_heard([2, 2, 2, 2], 0), [true; 3]);
+    assert_eq!(has_heard([2, 2, 2, 1], 0), [false, true, true]);
+    assert_eq!(has_heard([2, 2, 2, 0], 0), [false, true, true]);
+    assert_eq!(has_heard([2, 2, 0, 0], 0), [false, false, true]);
+    assert_eq!(has_heard([2, 0, 0, 0], 0), [false; 3], "that may be the bank, restored as a whole");
+    assert_eq!(has_heard([2, 2, 2, 2], 15), [false; 3], "those replies are from before it was away");
 }
 
 /// U35, a known issue. The second embedder accepts an update at 6 s and retires, and the gateway starts after that.
@@ -121,4 +122,26 @@ fn a_new_gateway_allows_for_an_embedder_that_retired_after_its_peer_lost_the_sto
     presence.on_reply(member, "first", &reply, now);
     let missing = presence.absence(VERSION, MemberSet::only(member), now).missing;
     assert!(missing.contains(member), "the replaced row is served");
+}
+
+#[test]
+fn an_embedder_that_a_lost_ledger_has_forgotten_keeps_its_say() {
+    let (member, mut presence) = (MemberId(0), Presence::new(1, Timers::new(&ServingTerms::default())));
+    let addresses = ["first".to_owned(), "second".to_owned()];
+    let reply = |ms, read_ms| Reply {
+        sent: at(ms),
+        stands_by: vec![VERSION],
+        unseen: at(ms).since(at(read_ms)),
+        ..Reply::default()
+    };
+    presence.on_ledger(&[VERSION], Chain::default(), at(0));
+    presence.on_directory(member, &addresses, &addresses, at(0));
+    presence.on_reply(member, "second", &reply(0, 0), at(0));
+    presence.on_reconnection();
+    presence.on_directory(member, &addresses, &addresses[..1], at(1000));
+    let is_present = [(100_000, 5000), (5_100_000, 5_000_000)].map(|(ms, read_ms)| {
+        presence.on_reply(member, "first", &reply(ms, read_ms), at(ms));
+        presence.absence(VERSION, MemberSet::only(member), at(ms)).missing.is_empty()
+    });
+    assert_eq!(is_present, [false, true], "after an hour it takes no more updates");
 }

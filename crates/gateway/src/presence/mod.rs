@@ -297,14 +297,20 @@ impl Members {
     /// Pings every embedder in the directory. While the ledger is away, those last seen there are kept.
     pub async fn keep_pinging(self: &Arc<Self>, directory: Directory) -> Infallible {
         let mut listed = vec![Nodes::new(); self.pools.len()];
-        let (mut listing, mut ticks) =
-            (Box::pin(directory.nodes(Role::Embedder)), ticks(limits::DIRECTORY_REFRESH));
+        let list = || async { (directory.ledger.unbroken_since(), directory.nodes(Role::Embedder).await) };
+        let (mut listing, mut ticks) = (Box::pin(list()), ticks(limits::DIRECTORY_REFRESH));
+        let mut listed_over = Moment::default();
         loop {
             ticks.tick().await;
             // The gauges must go on moving while a listing hangs.
-            if let Ok(found) = timeout(limits::DIRECTORY_REFRESH, &mut listing).await {
-                listed = found.unwrap_or(listed);
-                listing = Box::pin(directory.nodes(Role::Embedder));
+            if let Ok((connection, found)) = timeout(limits::DIRECTORY_REFRESH, &mut listing).await {
+                if let Ok(found) = found {
+                    if directory.ledger.unbroken_since() != listed_over {
+                        self.machine.send_modify(presence::Presence::on_reconnection);
+                    }
+                    (listed, listed_over) = (found, connection);
+                }
+                listing = Box::pin(list());
             }
             for (member, nodes) in (0..).map(MemberId).zip(&listed) {
                 self.pools[member.index()].listed.lock().clone_from(nodes);

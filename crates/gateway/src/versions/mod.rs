@@ -260,6 +260,11 @@ impl Versions {
         status.has_heard && status.floor.version <= version
     }
 
+    /// Whether the members have had their say on what was served.
+    pub fn has_heard(&self) -> bool {
+        self.members.has_heard_since(self.known.borrow().returned)
+    }
+
     async fn pin_under_lease(&self) -> Result<Served, Refusal> {
         let arrived = clock::now();
         let patience = match &*self.known.borrow() {

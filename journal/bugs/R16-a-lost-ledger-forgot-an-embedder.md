@@ -1,0 +1,11 @@
+# R16. A lost ledger forgot an embedder that was cut off, which then lost its say
+
+**How it showed.** Found by an independent tester of the fix of [U31](U31-an-embedder-that-was-struck-off-lost-its-say.md). It is the same story, with a lost ledger in place of `repair forget`.
+
+**Cause.** Gateways took an address that the directory lacked for that of an embedder which had taken its leave.
+
+**Fix.** One that vanishes as the gateway reconnects to the ledger keeps its say for 70 minutes, by when it takes no more updates. A gateway that starts afterwards has never heard of it, which is [U35](U35-a-new-gateway-knows-no-retired-embedder.md).
+
+**Test.** The story `an_embedder_that_a_lost_ledger_has_forgotten_keeps_its_say`.
+
+**Cost.** If an embedder retires just as a gateway reconnects, an outage of its member's store in that time makes the member missing there.
