@@ -26,6 +26,8 @@ const WATCH_EVERY: Duration = Duration::from_millis(100);
 /// Gateways and the leader write several times a second. This is how long they have to vouch for the ledger.
 const VOUCHING_PATIENCE: Duration = Duration::from_secs(3);
 const VOUCHING_POLL: Duration = Duration::from_millis(20);
+/// A living node writes its heartbeat twice in this time.
+const HEARTBEAT_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -135,10 +137,24 @@ impl Operator {
     }
 
     async fn quota_breaches(&self) -> Result<Vec<QuotaBreach>, ReadError> {
-        let mut found = Vec::new();
-        for beat in self.ledger.list(HEARTBEATS).await?.iter().filter_map(Heartbeat::of) {
+        let (mut found, patience) = (Vec::new(), Instant::now() + HEARTBEAT_PATIENCE);
+        for entry in self.ledger.list(HEARTBEATS).await? {
+            let Some(beat) = Heartbeat::of(&entry) else { continue };
             // A node that has died leaves its last heartbeat behind, so what that reports must age here.
-            let age = beat.age().as_secs();
+            let mut age = beat.age().as_secs();
+            let is_too_old = |breach: &Breach| breach.seconds_ago + age >= Breach::REMEMBERED.as_secs();
+            // Or only its date is wrong, and it will soon write another.
+            if age > HEARTBEAT_PATIENCE.as_secs() && beat.breaches.iter().any(is_too_old) {
+                loop {
+                    if self.ledger.get(&entry.key).await?.is_some_and(|it| it.revision != entry.revision) {
+                        age = 0;
+                    }
+                    if age == 0 || Instant::now() > patience {
+                        break;
+                    }
+                    sleep(WATCH_EVERY).await;
+                }
+            }
             for mut breach in beat.breaches {
                 breach.seconds_ago += age;
                 found.push(QuotaBreach { node: beat.name.clone(), breach });

@@ -4,7 +4,10 @@
 use std::time::{Duration, Instant};
 
 use cluster::{config::RoleConfig, ledger::Ledger, quota::MAX_ADDRESSES};
-use control::ledger::directory::{Directory, Nodes};
+use control::ledger::{
+    directory::{Directory, Nodes},
+    keys::HEARTBEATS,
+};
 use lab::flood::{Attack, Flood, GreedyBank};
 use serde_json::Value;
 use servers::Etcd;
@@ -279,4 +282,28 @@ async fn names_that_never_resolve_take_only_a_few_of_a_gateways_threads() {
     tokio::time::sleep(2 * WATCH).await;
     assert!(stuck() <= MAX_ADDRESSES, "the telecom holds {} threads", stuck());
     assert!(consortium.answers().await.iter().all(|answer| answer.status.is_full()));
+}
+
+#[tokio::test]
+async fn a_node_whose_date_is_wrong_reports_its_breaches_while_it_lives() {
+    let consortium = Consortium::without_standbys().await;
+    let (ledger, key) = (consortium.ledger(), format!("{HEARTBEATS}coordinator/in-1970"));
+    let beat = cluster::wire::json(&serde_json::json!({
+        "name": "in-1970",
+        "at_unix_ms": 0,
+        "news": {"coordinator": {"trainers": [], "complete": false}},
+        "breaches": [{"member": "telecom", "resource": "time", "count": 1, "seconds_ago": 3}],
+    }));
+    let is_named = async || consortium.status().await.quota_breaches.iter().any(|it| it.node == "in-1970");
+    let beating = async {
+        loop {
+            ledger.put(&key, beat.clone(), &[]).await.ok();
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    tokio::select! {
+        () = eventually("its breach is named", is_named) => {}
+        () = beating => {}
+    }
+    eventually("its last heartbeat ages", async || !is_named().await).await;
 }
