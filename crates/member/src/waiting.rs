@@ -60,7 +60,7 @@ impl Waiting {
             let bytes = zstd::decode_all(&found[..])?;
             let mut parts = bytes.splitn(2, |&byte| byte == b'\n');
             let lost = serde_json::from_slice(parts.next().unwrap_or_default())
-                .context("the table's rows for new customers are in an older format; run `refresh`")?;
+                .context("the table's rows for new customers are damaged; run `refresh`")?;
             let rows = parts.next().unwrap_or_default().chunks_exact(KEY_BYTES + columns);
             let rows = rows.filter_map(<[u8]>::split_first_chunk);
             Ok(Self(rows.map(|(key, cells)| (CustomerKey(*key), cells.to_vec())).collect(), lost))
@@ -69,6 +69,7 @@ impl Waiting {
     }
 }
 
+/// The 2 is the format's number. A node that knows another format finds nothing, and says so.
 fn folder(run: RunId, listing: Digest) -> String {
-    format!("{}/{listing}", folders::sealed(run, "waiting"))
+    format!("{}/2-{listing}", folders::sealed(run, "waiting"))
 }

@@ -21,6 +21,7 @@ use crate::{
     ages::Ages,
     segment::{compress, encode},
     shelf::{self, ARCHIVE, DROPPED, INDEXES, LOOSE, Object, PACKED, PACKS, Pack, Walk},
+    strays,
 };
 
 /// A pack is closed once it is this large.
@@ -157,20 +158,29 @@ pub(crate) async fn save(store: &Store, pack: Segment) -> Result<()> {
     Ok(store.put(&name.name_in(INDEXES), index).await?)
 }
 
-/// Deletes what packs have replaced.
+/// Deletes what packs have replaced, except for [`strays`].
 pub(crate) async fn tidy(store: &Store) -> Result<()> {
-    let (marks, packs) = (shelf::numbers(store, PACKED).await?, shelf::packs(store).await?);
+    let (loose, marks) = (shelf::numbers(store, LOOSE).await?, shelf::numbers(store, PACKED).await?);
+    let (packed, all) = (marks.last().copied().unwrap_or(0), shelf::all_packs(store).await?);
+    let (strays, packs) = (strays::among(store, &loose, packed, &all).await?, shelf::unreplaced(all.clone()));
+    let is_stray = |object| strays.iter().any(|it| it.object == object);
     let through = |last: Option<&u64>| {
         let last = last.copied().unwrap_or(0);
         move |name: &str| number_at(name, 2).is_some_and(|number| number <= last)
     };
-    delete_where(store, LOOSE, through(marks.last())).await?;
+    // Whatever has arrived since the listings has not been judged.
+    let is_packed =
+        |first| first <= packed && loose.binary_search(&first).is_ok() && !is_stray(Object::Loose { first });
+    delete_where(store, LOOSE, |name| number_at(name, 2).is_some_and(is_packed)).await?;
     store.delete_ballots(LOOSE, through(marks.last())).await?;
     // A listing that overlaps this must still find one of the marks.
     delete_where(store, PACKED, through(marks.iter().rev().nth(shelf::LOOKS))).await?;
-    let is_replaced = |name: &str| Pack::parse(name).is_some_and(|it| packs.iter().any(|by| by.replaces(it)));
-    delete_where(store, PACKS, is_replaced).await?;
-    Ok(delete_where(store, INDEXES, is_replaced).await?)
+    let is_replaced = |pack| packs.iter().any(|by| by.replaces(pack)) && !is_stray(Object::Pack(pack));
+    delete_where(store, PACKS, |name| {
+        Pack::parse(name).is_some_and(|it| all.contains(&it) && is_replaced(it))
+    })
+    .await?;
+    Ok(delete_where(store, INDEXES, |name| Pack::parse(name).is_some_and(is_replaced)).await?)
 }
 
 struct Judge {
@@ -239,15 +249,19 @@ impl Judge {
 
 /// The row that stood for a customer at the position `until`, and its own position, if that came after `since`.
 /// It looks in the archive too, and reads all that could hold the row, so it is for a few customers only.
+///
+/// Only a row that this version can have used counts. `table` is the position of its table, or 0 if it added the customer.
 pub async fn row_as_of(
     store: &Store,
+    (version, table): (Version, u64),
     customer: CustomerKey,
     since: u64,
     until: u64,
 ) -> Result<Option<(u64, Rows)>> {
     let place = |entries: &[Entry], after: u64| {
         let is_between = |entry: &&Entry| !entry.erases && after < entry.position && entry.position <= until;
-        let mut entries = entries.iter().enumerate().rev().filter(|(_, entry)| is_between(entry));
+        let is_used = |entry: &&Entry| is_between(entry) && !entry.repairs_what_is_in(table);
+        let mut entries = entries.iter().enumerate().rev().filter(|(_, entry)| is_used(entry));
         entries
             .find_map(|(at, entry)| Some((entry.position, at, entry.keys().position(|it| it == customer)?)))
     };
@@ -266,6 +280,7 @@ pub async fn row_as_of(
     for name in store.list(ARCHIVE).await? {
         let pack = name.rsplit_once('/').and_then(|(folder, _)| Pack::parse(folder));
         if pack.is_some_and(|pack| pack.last > newest && pack.first <= until)
+            && number_at(&name, 2).is_some_and(|dropped_under| dropped_under >= version.0)
             && let Some(segment) = shelf::load(store, &name).await?
         {
             read(segment, &mut newest)?;

@@ -7,7 +7,7 @@
 //! A file's age is the time for which its embedder has run since, by a clock that is never set.
 
 use std::{
-    collections::{BTreeMap, btree_map},
+    collections::{BTreeMap, BTreeSet, btree_map},
     fs::{self, File},
     io::{self, Write},
     path::{Path, PathBuf},
@@ -149,8 +149,8 @@ impl Journal {
         self.run(Shared::expire).await
     }
 
-    /// Compares the whole journal with a log that has these stamps and these losses.
-    pub async fn lacking(&self, stamps: Stamps, losses: Losses) -> Lacking {
+    /// Compares the whole journal, and then these other copies, with a log that has these stamps and these losses.
+    pub async fn lacking(&self, stamps: Stamps, losses: Losses, copies: Vec<Segment>) -> Lacking {
         let (shared, mut lacking) = (self.0.clone(), Lacking::default());
         let compare = move |Record { moved, segment, .. }, lacking: &mut Lacking| {
             for (position, stamp) in moved {
@@ -173,7 +173,17 @@ impl Journal {
             covered.into_iter().for_each(|range| range.add_to(&mut lacking.covered));
         };
         blocking(move || {
-            shared.read(|_, record| compare(record, &mut lacking));
+            let mut moved = BTreeSet::<(u64, Stamp)>::new();
+            shared.read(|_, record| {
+                moved.extend(&record.moved);
+                compare(record, &mut lacking);
+            });
+            for mut segment in copies {
+                let entries = segment.index.entries.into_iter().zip(segment.cells);
+                (segment.index.entries, segment.cells) =
+                    entries.filter(|(it, _)| !moved.contains(&(it.position, it.stamp()))).unzip();
+                compare(Record { segment, ..Record::default() }, &mut lacking);
+            }
             lacking
         })
         .await

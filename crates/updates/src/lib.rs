@@ -16,6 +16,7 @@ mod order;
 pub mod position;
 mod segment;
 mod shelf;
+mod strays;
 
 use std::collections::HashSet;
 

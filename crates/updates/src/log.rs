@@ -30,7 +30,7 @@ use crate::{
     journal::Journal,
     losses::Losses,
     order::{Knowledge, Writer},
-    segment::{self, ENTRY_ROWS, Entry, Index, Loss, Mark, Origin, Segment, Stamps},
+    segment::{self, ENTRY_ROWS, Entry, Index, Loss, Mark, Origin, Segment, Stamp, Stamps},
     shelf::{self, KeepsChanging, LOOKS, Object, WALKS, Walk},
 };
 
@@ -451,10 +451,10 @@ impl Log {
         // Memory cannot vouch for a repeat, since the store may have lost it.
         let repeats =
             HashSet::<u64>::from_iter(group.iter().filter_map(|it| Some(known.known.get(&it.id)?.1)));
-        // Nor for an ID that it lacks, which another embedder may have taken since a restore.
-        let may_be_retry =
-            group.iter().any(|it| it.made_after < u64::MAX && !known.known.contains_key(&it.id));
-        for position in repeats.iter().copied().chain(may_be_retry.then_some(head)) {
+        // Nor for an ID that it lacks, which another embedder may have taken since a restore. And an object that was
+        // written from a lost head could later pass for the one that had its position.
+        let has_news = group.iter().any(|it| !known.known.contains_key(&it.id));
+        for position in repeats.iter().copied().chain(has_news.then_some(head)) {
             self.confirm(known, position).await?;
         }
         if known.doubts.is_stale {
@@ -510,6 +510,11 @@ impl Log {
                         let open =
                             ranges.iter().flat_map(|it| customers.losses.open_within(it.first, it.last));
                         *ranges = open.collect();
+                    }
+                    if let Some(Origin::Repair(end)) = entry.origin {
+                        // If the journals have put everything back, a repair names the position before the loss.
+                        let is_lost = known.stamps.at(end) == Some(Stamp::LOST);
+                        entry.in_tables_from.get_or_insert(end.saturating_add((!is_lost).into()));
                     }
                     // One that a journal appends again keeps the past that it has.
                     if !matches!(entry.origin, Some(Origin::Journal { .. })) && entry.past.writer == 0 {

@@ -38,6 +38,9 @@ pub struct Entry {
     /// For an erasure, how far each member's log was known to have come before it was acknowledged.
     #[serde(default)]
     pub positions_before: BTreeMap<String, u64>,
+    /// For a repair's rows, the lowest position of a table that was exported after they were first sent.
+    #[serde(default)]
+    pub(crate) in_tables_from: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -108,6 +111,11 @@ impl Entry {
     /// An erasure has no rows, and compaction may have dropped all of another entry's.
     pub fn has_rows(&self) -> bool {
         !self.erases && !self.keys.is_empty()
+    }
+
+    /// Whether a table at this position has these rows or newer ones, although the entry stands beyond it.
+    pub fn repairs_what_is_in(&self, table: u64) -> bool {
+        self.in_tables_from.is_some_and(|first| first <= table)
     }
 
     pub fn loss(&self) -> Option<Loss> {

@@ -125,10 +125,17 @@ pub async fn packed_through(store: &Store) -> Result<u64> {
 
 /// The packs that no other pack replaces, in rising order. Neighbours may overlap.
 pub async fn packs(store: &Store) -> Result<Vec<Pack>> {
-    let mut packs: Vec<_> = store.list(PACKS).await?.iter().filter_map(|name| Pack::parse(name)).collect();
+    all_packs(store).await.map(unreplaced)
+}
+
+pub async fn all_packs(store: &Store) -> Result<Vec<Pack>> {
+    Ok(store.list(PACKS).await?.iter().filter_map(|name| Pack::parse(name)).collect())
+}
+
+pub fn unreplaced(mut packs: Vec<Pack>) -> Vec<Pack> {
     packs.sort_unstable_by_key(|pack| (pack.first, Reverse(pack.last), pack.lost, pack.rows));
     packs.dedup_by(|later, earlier| earlier.replaces(*later));
-    Ok(packs)
+    packs
 }
 
 /// Gives `note` every entry in order, and begins afresh if a sweep overtakes it.

@@ -206,7 +206,13 @@ impl Description {
         }
         open(Self { csv, ..self.clone() }).or_else(|error| {
             let plain = Self { csv: Dialect::default(), ..self.clone() };
-            open(plain.clone()).or_else(|_| open(Self { id: None, ..plain })).map_err(|_| error)
+            // Rows that were meant to have the table's ID may have a `customer_id` that is something else.
+            let is_plain = |rows: &Source| {
+                !self.ignores(ID_COLUMN)
+                    && !rows.columns.values().any(|it| it.trim().eq_ignore_ascii_case(self.id()))
+            };
+            let by_default_id = || open(Self { id: None, ..plain.clone() }).ok().filter(is_plain);
+            open(plain.clone()).ok().or_else(by_default_id).ok_or(error)
         })
     }
 

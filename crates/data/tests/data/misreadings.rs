@@ -194,6 +194,18 @@ fn an_update_that_two_dialects_would_read_differently_is_refused() {
     assert!(["1250", "\"1,25\"", "\"1.250,5\""].map(open).iter().all(Result::is_ok));
 }
 
+#[test]
+fn an_update_that_lacks_the_tables_id_is_not_read_by_another_column() {
+    for (ignore, header) in [("['customer_id']", "note"), ("[]", "PARTY")] {
+        let table = Export::of("bank.toml", format!("source = 'rows.csv'\nid = 'party'\nignore = {ignore}"));
+        let description = Description::find(table.0.path(), "bank").unwrap();
+        let open =
+            |id| description.open_rows(Path::new("rows"), format!("{id},customer_id,pay\n1,2,3\n").into());
+        assert_eq!(open("party").unwrap().features(false), ["pay"]);
+        assert_refused(open(header), &["party"]);
+    }
+}
+
 /// For how many of an update's customers the table has another row.
 fn differing(table: &Export, rows: String) -> usize {
     let (source, binner) = (table.source().unwrap(), RowBinner::new(table.fit().unwrap()));

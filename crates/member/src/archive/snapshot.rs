@@ -90,7 +90,9 @@ impl Snapshot {
             let (since, mut update) = (addition.map_or(start, |it| it.no_record_through.unwrap_or(0)), None);
             let sealed = addition.is_none().then(|| sample.cells_of(customer)).transpose()?;
             if since < until {
-                update = updates::compact::row_as_of(&self.store, customer.key(), since, until).await?;
+                let reader = (self.version, if addition.is_none() { start } else { 0 });
+                update =
+                    updates::compact::row_as_of(&self.store, reader, customer.key(), since, until).await?;
             }
             if update.as_ref().is_some_and(|&(position, _)| position <= start) {
                 let (TableId { run, listing }, columns) = (self.table, self.preprocessing.columns().len());

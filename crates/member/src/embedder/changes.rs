@@ -444,7 +444,10 @@ impl<'a> Draft<'a> {
             {
                 self.change_roster(RosterChange::Added(customer));
             }
-            if let Some(row) = self.row(&key) {
+            let is_in_table = |row: &Row| {
+                (row.0 as usize) < self.roster.len() && entry.repairs_what_is_in(self.sealed.start)
+            };
+            if let Some(row) = self.row(&key).filter(|row| !is_in_table(row)) {
                 self.rows.insert(row, self.cells_of(cells.as_deref(), within));
             }
         }

@@ -26,6 +26,7 @@ use crate::{
     order::Past,
     segment::{self, Entry, Index, Loss, Mark, Origin, Segment, Stamp, Stamps},
     shelf::{self, KeepsChanging, LOOSE, Object, Pack},
+    strays::{self, Stray},
 };
 
 /// Each round reads the log again or mends something, and other embedders can undo only a few of them.
@@ -47,6 +48,8 @@ pub(super) struct Doubts {
     recovered: Option<Loss>,
     /// The packs that had losses in them at the last inspection.
     lossy_packs: Vec<Pack>,
+    /// What the last inspection found.
+    strays: Vec<Stray>,
     /// A pack that was found to have the known entry at a position.
     confirmed: Option<(Pack, u64)>,
     next_look: Option<Instant>,
@@ -113,7 +116,9 @@ impl Log {
         };
         // In this order, an object that is being packed is found in one list or the other.
         let loose = shelf::numbers(&self.store, LOOSE).await?;
-        let (packed, packs) = (shelf::packed_through(&self.store).await?, shelf::packs(&self.store).await?);
+        let (packed, all) = (shelf::packed_through(&self.store).await?, shelf::all_packs(&self.store).await?);
+        let (strays, packs) =
+            (strays::among(&self.store, &loose, packed, &all).await?, shelf::unreplaced(all));
         let mut in_packs = Vec::new();
         packs.iter().for_each(|pack| Loss { first: pack.first, last: pack.last }.add_to(&mut in_packs));
         let is_as_known = |&(last, first): &(u64, u64)| {
@@ -127,6 +132,8 @@ impl Log {
         let mut known = self.submissions.lock().await;
         // Another embedder may have put entries back, or have packed over those that this one put back.
         known.doubts.is_stale |= !is_whole || known.doubts.lossy_packs != lossy;
+        known.doubts.is_uncompared |= strays.iter().any(|it| !known.doubts.strays.contains(it));
+        known.doubts.strays = strays;
         self.settle(&mut known, None).await
     }
 
@@ -248,7 +255,8 @@ impl Log {
     async fn recover(&self, known: &mut Submissions) -> Result<()> {
         if let Some(journal) = &self.journal {
             let losses = self.customers().await.losses.clone();
-            let mut lacking = journal.lacking(known.stamps.clone(), losses.clone()).await;
+            let (strays, copies) = self.load_strays(known).await?;
+            let mut lacking = journal.lacking(known.stamps.clone(), losses.clone(), copies).await;
             let positions = Vec::from_iter(lacking.entries.keys().map(|&(position, _)| position));
             // Entries go back to their places only if they can all go back, or they would change their order.
             let is_displaced = |&position: &u64| losses.impassable_within(position, position).is_empty();
@@ -276,6 +284,14 @@ impl Log {
                     is_mended || shelf::packed_through(&self.store).await? < span.last;
                 return Ok(());
             }
+            // A repaired loss keeps its mark, so nothing else would show that these have been appended again.
+            let packs = shelf::packs(&self.store).await?;
+            for Stray { object, has } in strays {
+                let is_read = matches!(object, Object::Pack(pack) if packs.contains(&pack));
+                if !is_read && has.into_iter().all(|it| losses.is_repaired(it)) {
+                    self.store.delete(&object.name()).await?;
+                }
+            }
         }
         if let Some(span) = known.doubts.recovered {
             let id = Digest::of_json(&("recovered", span, self.head()));
@@ -285,6 +301,31 @@ impl Log {
         }
         (known.doubts.is_uncompared, known.doubts.recovered) = (false, None);
         Ok(())
+    }
+
+    /// The strays that can be read, and what they have at lost positions.
+    async fn load_strays(&self, known: &mut Submissions) -> Result<(Vec<Stray>, Vec<Segment>)> {
+        let (mut loaded, mut copies) = (Vec::new(), Vec::new());
+        for stray in strays::find(&self.store).await?.into_iter().filter(|it| !it.has.is_empty()) {
+            let Ok(Some(Segment { index, cells })) = stray.object.load(&self.store).await else {
+                // The next inspection tries again.
+                known.doubts.strays.retain(|it| it.object != stray.object);
+                continue;
+            };
+            let mut entries = index.entries.into_iter().zip(cells).peekable();
+            for &Loss { first, last } in &stray.has {
+                let mut part = Segment::default();
+                (part.index.first, part.index.last) = (first, last);
+                while let Some((entry, cells)) = entries.next_if(|(it, _)| it.position <= last) {
+                    if entry.position >= first {
+                        part.push(entry, cells);
+                    }
+                }
+                copies.push(part);
+            }
+            loaded.push(stray);
+        }
+        Ok((loaded, copies))
     }
 
     /// Appends what a recovery needs, and returns whether the store has it. Nobody waits for this to be acknowledged,

@@ -214,6 +214,42 @@ async fn a_running_embedder_puts_back_an_old_pack_that_goes_missing() {
 }
 
 #[tokio::test]
+async fn a_backup_that_is_copied_into_an_emptied_store_under_a_running_embedder_is_used() {
+    for (is_packed, is_repaired, is_tidied) in (0..8).map(|it| (it & 1 > 0, it & 2 > 0, it & 4 > 0)) {
+        let member = Member::new();
+        let [store, backup] = ["store", "backup"].map(|it| member.folder.path().join(it));
+        // No journal has these any more.
+        let earlier = member.embedder().await;
+        append(&earlier, member.rows("old", &[(1, 1), (2, 1), (3, 1)])).await;
+        append(&earlier, erasure("erasure", 2)).await;
+        if is_packed {
+            compact::pack(&member.store, 1).await.unwrap();
+        }
+        member.send(&earlier, 4, 1).await;
+        member.back_up();
+        let log = member.embedder_on("disk").await;
+        member.send(&log, 3, 2).await;
+
+        fs::remove_dir_all(store.join("updates")).unwrap();
+        log.inspect().await.unwrap();
+        assert_eq!(log.open_loss(), Some(Loss { first: 1, last: 3 }));
+        member.send(&log, 4, 2).await;
+        if is_repaired {
+            append(&log, Submission::of_repair(id("repair"), None)).await;
+        }
+        copy(&backup, &store);
+        if is_tidied {
+            compact::pack(&member.store, 1).await.unwrap();
+        }
+        log.inspect().await.unwrap();
+        assert_eq!(log.open_loss(), None);
+        assert_eq!(member.standing().await, [(1, 1), (3, 2), (4, 2)].into());
+        assert_eq!(erased(&member.store).await.unwrap(), [key(2)].into());
+        assert!(crate::strays::find(&member.store).await.unwrap().is_empty());
+    }
+}
+
+#[tokio::test]
 async fn a_journal_that_has_expired_or_is_damaged_still_shows_the_loss() {
     for has_expired in [true, false] {
         let member = Member::new();
@@ -564,5 +600,52 @@ async fn whatever_was_acknowledged_last_stands_after_any_restores() {
 async fn a_retry_between_two_restores_undoes_nothing() {
     for seed in [326, 867, 1997, HARSH + 329, HARSH + 468, HARSH + 796, HARSH + 901] {
         random_history(seed).await;
+    }
+}
+
+/// The runbook's way to copy a live store. A sweep comes at each step in turn, and the first copy goes in either order.
+#[tokio::test]
+async fn a_backup_that_a_sweep_overtakes_has_all_that_was_acknowledged_before_it() {
+    let runbook = include_str!("../../../../docs/runbook.md");
+    let parts = runbook.split_once("for part in ").and_then(|(_, rest)| rest.split_once(';'));
+    let again = Vec::from_iter(parts.into_iter().flat_map(|(parts, _)| parts.split(' ')));
+    for (is_reversed, sweep_at) in (0..48).map(|it| (it % 2 == 1, it / 2)) {
+        let member = Member::new();
+        let log = member.embedder().await;
+        member.send(&log, 1, 1).await;
+        compact::pack(&member.store, 1).await.unwrap();
+        member.send(&log, 2, 2).await;
+        append(&log, erasure("erasure", 1)).await;
+        let mut steps = 0..;
+        let mut step = async || {
+            if steps.next() == Some(sweep_at) {
+                let is_needless = Box::new(|_: &_, _: &_| false);
+                let needs = Needs { version: Version(1), served: 3, contained: 0, is_needless };
+                compact::sweep(&member.store, needs).await.unwrap();
+            }
+        };
+        let mut copy_part = async |part: &str| {
+            step().await;
+            let mut is_whole = true;
+            for name in member.store.list(&format!("updates/{part}")).await.unwrap() {
+                step().await;
+                let [from, to] = ["store", "backup"].map(|it| member.folder.path().join(it).join(&name));
+                fs::create_dir_all(to.parent().unwrap()).unwrap();
+                is_whole &= fs::copy(from, to).is_ok();
+            }
+            is_whole
+        };
+        let mut all = ["archive", "indexes", "log", "packed", "packs"];
+        if is_reversed {
+            all.reverse();
+        }
+        for part in all {
+            copy_part(part).await;
+        }
+        for part in &again {
+            while !copy_part(part).await {}
+        }
+        member.restore();
+        assert_eq!(member.standing().await, [(2, 2)].into(), "with the sweep at step {sweep_at}");
     }
 }

@@ -93,6 +93,37 @@ async fn a_repair_by_hand_undoes_nothing_that_is_newer() {
 }
 
 #[tokio::test]
+async fn a_late_repair_does_not_outrank_a_table_that_was_exported_after_the_loss() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let changed = consortium.customers().into_iter().find(|it| ![safe, risky].contains(it)).unwrap();
+    consortium.update_with("payroll", safe, safe).await;
+    consortium.kill("payroll-embedder").await;
+    disk::snapshot(&consortium.cluster.store("payroll").join("updates")).unwrap();
+    consortium.start("payroll-embedder");
+    let monday = consortium.lend("payroll", &[(changed, safe)]);
+    success(consortium.command(&["update", "--member", "payroll", text(&monday)]).await);
+    consortium.put_back("payroll", false).await;
+    consortium.export("payroll", &[(changed, risky)]);
+    consortium.state_position("payroll", 2);
+    success(consortium.command(&["refresh"]).await);
+
+    success(
+        consortium
+            .command(&["repair", "lost-updates", "--member", "payroll", "--give-up", text(&monday)])
+            .await,
+    );
+    consortium.update_with("payroll", safe, safe).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&changed.key()], held[&risky.key()]);
+    // The version before has no other way to get the lost row.
+    success(consortium.command(&["rollback"]).await);
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&changed.key()], held[&safe.key()]);
+}
+
+#[tokio::test]
 async fn a_retry_whose_id_is_lost_with_every_journal_undoes_no_erasure() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;
