@@ -211,9 +211,11 @@ impl Following {
             entries.retain(|entry| entry.revision > self.applied);
             let Some(last) = entries.last().map(|entry| entry.revision) else { continue };
             let (track, was_in_doubt) = (self.track.clone(), mem::replace(&mut self.in_doubt, true));
-            // Another leader wrote these, in the place of any reply that this one was given.
-            let next = track.tally().roster_changes.len();
-            track.note_positions_before(next..next, Vec::new());
+            // Another leader has changed the roster, in the place of any reply that this one was given.
+            if entries.iter().flat_map(|entry| &entry.changes).any(|(_, it)| !it.roster_changes.is_empty()) {
+                let next = track.tally().roster_changes.len();
+                track.note_positions_before(next..next, Vec::new());
+            }
             blocking(move || {
                 entries.iter().for_each(|entry| drop(track.apply(&entry.changes, &entry.peaks)))
             })
