@@ -9,6 +9,9 @@ These gaps remain behind a fix. Most were only read from the code, and none has 
 
 | bug | what is left |
 |---|---|
+| U28 | An embedder that is paused across a restore can leave an object inside a loss. If no journal has that position, the object is taken for the lost one. |
+| U29 | A journal that returns after a repair outranks a newer table, if the log has no rows between the loss and that table's position. |
+| U40 | A journal that returns after the sweep erases a returned customer, if the repair left that erasure out, or they have been erased and added once more. |
 | U5 | Beside a member that has never replied, one liar makes a gateway refuse, as it could by staying away, and a restarted embedder then takes no submissions. That has a test, and is a known issue. |
 | V2 | If every store and nearly every gateway's and embedder's disk are lost together, no command can say which version numbers were spent. |
 

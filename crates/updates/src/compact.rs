@@ -4,7 +4,11 @@
 //! Several embedders may do either at once, and any may die at any point. That is safe, because an object is
 //! deleted only once one that replaces it is durable.
 
-use std::{collections::HashMap, mem, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    mem,
+    sync::Arc,
+};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -19,7 +23,7 @@ use data::Rows;
 use crate::{
     Customers, Entry, Segment,
     ages::Ages,
-    segment::{compress, encode},
+    segment::{Origin, compress, encode},
     shelf::{self, ARCHIVE, DROPPED, INDEXES, LOOSE, Object, PACKED, PACKS, Pack, Walk},
     strays,
 };
@@ -80,10 +84,13 @@ pub async fn pack(store: &Store, at_least: usize) -> Result<()> {
 pub async fn sweep(store: &Store, needs: Needs) -> Result<()> {
     pack(store, 1).await?;
     let (mut walk, mut customers) = (Walk::after(store, 0), Customers::default());
-    let mut returns = HashMap::new();
+    let (mut returns, mut repaired) = (HashMap::new(), HashSet::new());
     while let Some((_, index)) = walk.next().await?.filter(|(_, index)| index.first <= needs.served) {
         for entry in index.entries.iter().filter(|it| it.position <= needs.served) {
             customers.note(entry);
+            if entry.erases && matches!(entry.origin, Some(Origin::Repair(_))) {
+                repaired.extend(entry.keys());
+            }
             for key in entry.keys().filter(|key| customers.erasures.contains_key(key)) {
                 match entry.erases {
                     true => _ = returns.remove(&key),
@@ -93,7 +100,7 @@ pub async fn sweep(store: &Store, needs: Needs) -> Result<()> {
         }
     }
     let forgotten = Ages::load(store).await?.forgotten_through();
-    let judge = Arc::new(Judge { needs, customers, returns, forgotten });
+    let judge = Arc::new(Judge { needs, customers, returns, repaired, forgotten });
 
     // Oldest first, so that a crash cannot leave an old row behind after the one that superseded it has gone.
     let mut packs = shelf::packs(store).await?.into_iter().peekable();
@@ -189,6 +196,8 @@ struct Judge {
     customers: Customers,
     /// For each customer who was added again after their latest erasure, where.
     returns: HashMap<CustomerKey, u64>,
+    /// The customers whom a repair has erased. A journal may yet bring the lost erasure, so their return must show.
+    repaired: HashSet<CustomerKey>,
     /// An entry after this position stays without its rows, to show that its submission was applied.
     forgotten: u64,
 }
@@ -200,6 +209,9 @@ impl Judge {
             let is_erased = self.customers.is_erased_after(&key, entry.position);
             let returned = self.returns.get(&key).copied();
             let is_needless = match entry.erases {
+                _ if self.repaired.contains(&key) && (entry.erases || returned == Some(entry.position)) => {
+                    is_erased
+                }
                 // An erasure stands until every kept version's table contains the customer's return.
                 true => is_erased || returned.is_some_and(|returned| returned <= self.needs.contained),
                 false => is_erased || (self.needs.is_needless)(&key, entry),

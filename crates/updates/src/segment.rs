@@ -38,7 +38,7 @@ pub struct Entry {
     /// For an erasure, how far each member's log was known to have come before it was acknowledged.
     #[serde(default)]
     pub positions_before: BTreeMap<String, u64>,
-    /// For a repair's rows, the lowest position of a table that was exported after they were first sent.
+    /// For rows that make up for a loss, the lowest position of a table that was exported after they were first sent.
     #[serde(default)]
     pub(crate) in_tables_from: Option<u64>,
 }

@@ -400,14 +400,17 @@ impl Log {
                 }
             }
         }
-        let (mut ids, mut group) = (HashSet::new(), Vec::new());
+        let (mut ids, mut group, mut in_tables_from) = (HashSet::new(), Vec::new(), rivals.first_newer);
         for (at, (entry, cells)) in entries.iter().enumerate().rev() {
             let is_newest = |key: &CustomerKey| {
                 newest[key] == at
                     && !rivals.outrank(entry, key)
                     && (entry.erases || entry.position > rivals.in_tables)
             };
-            let (newest, cells) = segment::retain(entry, cells, is_newest)?;
+            let (mut newest, cells) = segment::retain(entry, cells, is_newest)?;
+            // A table that has these very rows, or later ones, was exported after this entry and all before it.
+            in_tables_from = in_tables_from.into_iter().chain(rivals.repeat_of(entry)).min();
+            newest.in_tables_from = entry.in_tables_from.or(in_tables_from);
             // Of two copies of one submission, the second that is appended would be left out as a repeat.
             let name = entry.submission.filter(|(id, _)| ids.insert(*id)).unwrap_or_else(|| unnamed(entry));
             // Otherwise the retry would pass for the newer one after another restore.

@@ -26,6 +26,10 @@ pub(super) struct Rivals {
     ranks: HashMap<CustomerKey, Vec<(u64, Rank)>>,
     /// Every kept table was written after the lacking rows up to here. So it has them, or newer ones that are swept.
     pub in_tables: u64,
+    /// The first position that has rows which are newer than all the lacking ones.
+    pub first_newer: Option<u64>,
+    /// By the digest of its body, where a repair has handed in a lacking submission again.
+    repeated: HashMap<Digest, u64>,
     /// The customers of those lacking entries that were retries themselves, and when the oldest was first accepted.
     lost_retries: HashMap<CustomerKey, Birth>,
     /// By ID, the earliest acceptance that the log shows, for the lacking entries and those that a journal has moved.
@@ -62,6 +66,8 @@ impl Rivals {
         let (mut walk, mut forked, mut recovered) = (Walk::after(store, 0), Vec::new(), Vec::new());
         let (dropped, mut rowless) = (compact::dropped_through(store).await?, 0);
         let (mut logged, mut names) = (HashMap::new(), HashMap::new());
+        let latest = lacking.entries.values().map(|(entry, _)| entry.birth()).max_by_key(|it| it.position);
+        let (mut newer, mut repeated) = (Vec::new(), HashMap::new());
         while let Some((_, index)) = walk.next().await? {
             // Only the last entry of a submission names it.
             let mut named = None;
@@ -81,6 +87,19 @@ impl Rivals {
                     && (by_id.contains_key(&id) || matches!(entry.origin, Some(Origin::Journal { .. })))
                 {
                     lower(&mut logged, id, entry.birth());
+                }
+                match (entry.origin, entry.submission) {
+                    _ if entry.position <= last || !entry.has_rows() => {}
+                    (Some(Origin::Repair(_)), Some((_, body))) if by_body.contains_key(&body) => {
+                        repeated.insert(body, entry.position);
+                    }
+                    (None, Some((id, _)))
+                        if !by_id.contains_key(&id)
+                            && latest.as_ref().is_some_and(|it| entry.birth().is_after(it)) =>
+                    {
+                        newer.push(entry.position);
+                    }
+                    _ => {}
                 }
                 let rank = match entry.origin {
                     Some(Origin::Repair(end)) if entry.position >= first => {
@@ -127,7 +146,13 @@ impl Rivals {
         }
         // A table gets past positions that hold no rows without being written again.
         let in_tables = if first + rowless <= dropped { dropped } else { 0 };
-        Ok(Self { ranks: rivals, in_tables, lost_retries: date_retries(lacking, &originals), logged })
+        let (first_newer, lost_retries) = (newer.into_iter().min(), date_retries(lacking, &originals));
+        Ok(Self { ranks: rivals, in_tables, first_newer, repeated, lost_retries, logged })
+    }
+
+    /// Where a repair has handed in the submission that this entry ends.
+    pub fn repeat_of(&self, entry: &Entry) -> Option<u64> {
+        self.repeated.get(&entry.submission?.1).copied()
     }
 
     /// Whether the log has this entry's ID only from a retry, and so does not show how old the submission is.

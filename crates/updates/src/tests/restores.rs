@@ -497,6 +497,43 @@ async fn a_journal_that_comes_back_late_puts_no_old_row_over_a_newer_table() {
 }
 
 #[tokio::test]
+async fn a_row_that_a_journal_appends_again_does_not_outrank_a_table_that_has_later_rows() {
+    for is_repeated in [true, false] {
+        let member = Member::new();
+        member.back_up();
+        member.send(&member.embedder_on("away").await, 1, 1).await;
+        member.restore();
+        let (other, again) =
+            (member.embedder().await, member.rows("again", &[(1, 1)]).older_than_all_after(1));
+        let rows = if is_repeated { again } else { member.rows("later", &[(2, 2)]) };
+        other.append(&[Submission::of_repair(id("repair"), None), rows], 1).await.unwrap();
+        member.embedder_on("away").await;
+        for (table, is_taken) in [(2, true), (3, false)] {
+            let row = compact::row_as_of(&member.store, (Version(1), table), key(1), 3, u64::MAX).await;
+            assert_eq!(row.unwrap().is_some(), is_taken, "under a table at position {table}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_journal_that_comes_back_late_does_not_erase_a_customer_who_has_returned_since_the_repair() {
+    let member = Member::new();
+    member.back_up();
+    append(&member.embedder_on("away").await, erasure("erasure", 1)).await;
+    member.restore();
+    let other = member.embedder().await;
+    let repair = [erasure("again", 1).older_than_all_after(1), Submission::of_repair(id("repair"), None)];
+    other.append(&repair, 1).await.unwrap();
+    member.send(&other, 1, 1).await;
+    let served = member.send(&other, 1, 2).await;
+    compact::will_drop_through(&member.store, served).await.unwrap();
+    let needs = Needs { version: Version(1), served, contained: served, is_needless: Box::new(|_, _| true) };
+    compact::sweep(&member.store, needs).await.unwrap();
+    member.embedder_on("away").await;
+    assert_eq!(erased(&member.store).await.unwrap(), [].into());
+}
+
+#[tokio::test]
 async fn an_embedder_that_cannot_write_its_journal_recovers_once_and_goes_on_following() {
     for is_displaced in [false, true] {
         let member = Member::new();
