@@ -4,7 +4,11 @@
 //! Several embedders may do either at once, and any may die at any point. That is safe, because an object is
 //! deleted only once one that replaces it is durable.
 
-use std::{collections::HashMap, mem, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    mem,
+    sync::Arc,
+};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -19,8 +23,9 @@ use data::Rows;
 use crate::{
     Customers, Entry, Segment,
     ages::Ages,
-    segment::{compress, encode},
+    segment::{Origin, compress, encode},
     shelf::{self, ARCHIVE, DROPPED, INDEXES, LOOSE, Object, PACKED, PACKS, Pack, Walk},
+    strays,
 };
 
 /// A pack is closed once it is this large.
@@ -79,10 +84,13 @@ pub async fn pack(store: &Store, at_least: usize) -> Result<()> {
 pub async fn sweep(store: &Store, needs: Needs) -> Result<()> {
     pack(store, 1).await?;
     let (mut walk, mut customers) = (Walk::after(store, 0), Customers::default());
-    let mut returns = HashMap::new();
+    let (mut returns, mut repaired) = (HashMap::new(), HashSet::new());
     while let Some((_, index)) = walk.next().await?.filter(|(_, index)| index.first <= needs.served) {
         for entry in index.entries.iter().filter(|it| it.position <= needs.served) {
             customers.note(entry);
+            if entry.erases && matches!(entry.origin, Some(Origin::Repair(_))) {
+                repaired.extend(entry.keys());
+            }
             for key in entry.keys().filter(|key| customers.erasures.contains_key(key)) {
                 match entry.erases {
                     true => _ = returns.remove(&key),
@@ -92,7 +100,7 @@ pub async fn sweep(store: &Store, needs: Needs) -> Result<()> {
         }
     }
     let forgotten = Ages::load(store).await?.forgotten_through();
-    let judge = Arc::new(Judge { needs, customers, returns, forgotten });
+    let judge = Arc::new(Judge { needs, customers, returns, repaired, forgotten });
 
     // Oldest first, so that a crash cannot leave an old row behind after the one that superseded it has gone.
     let mut packs = shelf::packs(store).await?.into_iter().peekable();
@@ -157,20 +165,29 @@ pub(crate) async fn save(store: &Store, pack: Segment) -> Result<()> {
     Ok(store.put(&name.name_in(INDEXES), index).await?)
 }
 
-/// Deletes what packs have replaced.
+/// Deletes what packs have replaced, except for [`strays`].
 pub(crate) async fn tidy(store: &Store) -> Result<()> {
-    let (marks, packs) = (shelf::numbers(store, PACKED).await?, shelf::packs(store).await?);
+    let (loose, marks) = (shelf::numbers(store, LOOSE).await?, shelf::numbers(store, PACKED).await?);
+    let (packed, all) = (marks.last().copied().unwrap_or(0), shelf::all_packs(store).await?);
+    let (strays, packs) = (strays::among(store, &loose, packed, &all).await?, shelf::unreplaced(all.clone()));
+    let is_stray = |object| strays.iter().any(|it| it.object == object);
     let through = |last: Option<&u64>| {
         let last = last.copied().unwrap_or(0);
         move |name: &str| number_at(name, 2).is_some_and(|number| number <= last)
     };
-    delete_where(store, LOOSE, through(marks.last())).await?;
+    // Whatever has arrived since the listings has not been judged.
+    let is_packed =
+        |first| first <= packed && loose.binary_search(&first).is_ok() && !is_stray(Object::Loose { first });
+    delete_where(store, LOOSE, |name| number_at(name, 2).is_some_and(is_packed)).await?;
     store.delete_ballots(LOOSE, through(marks.last())).await?;
     // A listing that overlaps this must still find one of the marks.
     delete_where(store, PACKED, through(marks.iter().rev().nth(shelf::LOOKS))).await?;
-    let is_replaced = |name: &str| Pack::parse(name).is_some_and(|it| packs.iter().any(|by| by.replaces(it)));
-    delete_where(store, PACKS, is_replaced).await?;
-    Ok(delete_where(store, INDEXES, is_replaced).await?)
+    let is_replaced = |pack| packs.iter().any(|by| by.replaces(pack)) && !is_stray(Object::Pack(pack));
+    delete_where(store, PACKS, |name| {
+        Pack::parse(name).is_some_and(|it| all.contains(&it) && is_replaced(it))
+    })
+    .await?;
+    Ok(delete_where(store, INDEXES, |name| Pack::parse(name).is_some_and(is_replaced)).await?)
 }
 
 struct Judge {
@@ -179,6 +196,8 @@ struct Judge {
     customers: Customers,
     /// For each customer who was added again after their latest erasure, where.
     returns: HashMap<CustomerKey, u64>,
+    /// The customers whom a repair has erased. A journal may yet bring the lost erasure, so their return must show.
+    repaired: HashSet<CustomerKey>,
     /// An entry after this position stays without its rows, to show that its submission was applied.
     forgotten: u64,
 }
@@ -190,6 +209,9 @@ impl Judge {
             let is_erased = self.customers.is_erased_after(&key, entry.position);
             let returned = self.returns.get(&key).copied();
             let is_needless = match entry.erases {
+                _ if self.repaired.contains(&key) && (entry.erases || returned == Some(entry.position)) => {
+                    is_erased
+                }
                 // An erasure stands until every kept version's table contains the customer's return.
                 true => is_erased || returned.is_some_and(|returned| returned <= self.needs.contained),
                 false => is_erased || (self.needs.is_needless)(&key, entry),
@@ -239,15 +261,19 @@ impl Judge {
 
 /// The row that stood for a customer at the position `until`, and its own position, if that came after `since`.
 /// It looks in the archive too, and reads all that could hold the row, so it is for a few customers only.
+///
+/// Only a row that this version can have used counts. `table` is the position of its table, or 0 if it added the customer.
 pub async fn row_as_of(
     store: &Store,
+    (version, table): (Version, u64),
     customer: CustomerKey,
     since: u64,
     until: u64,
 ) -> Result<Option<(u64, Rows)>> {
     let place = |entries: &[Entry], after: u64| {
         let is_between = |entry: &&Entry| !entry.erases && after < entry.position && entry.position <= until;
-        let mut entries = entries.iter().enumerate().rev().filter(|(_, entry)| is_between(entry));
+        let is_used = |entry: &&Entry| is_between(entry) && !entry.repairs_what_is_in(table);
+        let mut entries = entries.iter().enumerate().rev().filter(|(_, entry)| is_used(entry));
         entries
             .find_map(|(at, entry)| Some((entry.position, at, entry.keys().position(|it| it == customer)?)))
     };
@@ -266,6 +292,7 @@ pub async fn row_as_of(
     for name in store.list(ARCHIVE).await? {
         let pack = name.rsplit_once('/').and_then(|(folder, _)| Pack::parse(folder));
         if pack.is_some_and(|pack| pack.last > newest && pack.first <= until)
+            && number_at(&name, 2).is_some_and(|dropped_under| dropped_under >= version.0)
             && let Some(segment) = shelf::load(store, &name).await?
         {
             read(segment, &mut newest)?;
