@@ -26,7 +26,7 @@ use std::error::Error;
 
 pub use floor_file::FloorFile;
 pub use node::Node;
-pub use remembered::{LastRun, Remembered};
+pub use remembered::{LastRun, LastVersion, Remembered};
 pub use threads::{blocking, give_way, in_background, on_own_thread, vital};
 
 const MAX_QUOTED_CHARS: usize = 1000;

@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, time::Duration};
 
-use charter::RunId;
+use charter::{RunId, Version};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{sync::watch, time::sleep};
 
@@ -53,8 +53,19 @@ impl LastRun {
     pub fn of(node: &Node) -> Self {
         Self::in_file(node, "last-run.json")
     }
+}
 
-    pub fn raise_to(&self, run: RunId) {
-        self.modify(|highest| *highest = run.max(*highest));
+/// The highest version that a node knows to have been served, for the same reason.
+pub type LastVersion = Remembered<Version>;
+
+impl LastVersion {
+    pub fn of(node: &Node) -> Self {
+        Self::in_file(node, "last-version.json")
+    }
+}
+
+impl<T: Copy + Default + Ord + Serialize + DeserializeOwned> Remembered<T> {
+    pub fn raise_to(&self, number: T) {
+        self.modify(|highest| *highest = number.max(*highest));
     }
 }

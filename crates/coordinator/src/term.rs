@@ -29,7 +29,7 @@ use super::{
     labels::{self, Pinned},
     leader::{BEAT, Leader},
     opening::Reading,
-    outlines, overlay, reach, rollout, steps,
+    outlines, overlay, reach, steps,
     trainers::{TrainerQueues, Trainers},
 };
 
@@ -377,7 +377,7 @@ impl Attempt<'_> {
         let version = match self.pinned(|run| run.version) {
             Some(version) => version,
             None => {
-                let floor = rollout::highest_floor(&self.leader.hub);
+                let floor = self.leader.hub.highest_floor.get();
                 let number = move |record: &mut Record| {
                     record.skip_past(floor);
                     record.number();

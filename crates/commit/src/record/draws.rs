@@ -30,6 +30,10 @@ pub struct Draw {
     /// It has also been found to say the opposite of the true labels.
     #[serde(default)]
     pub is_reversed: bool,
+    /// How many customers had each true label when they were drawn, and then each noisy one. It tells what the coins
+    /// did from what has changed since, and is kept from the members.
+    #[serde(default)]
+    pub as_drawn: [[u64; 2]; 2],
 }
 
 impl Draw {
@@ -153,6 +157,7 @@ mod tests {
             threshold_seed: None,
             is_stale: false,
             is_reversed: false,
+            as_drawn: Default::default(),
         });
         record.reconcile_draws(held);
         vec![record.draw_note.clone().unwrap(); 3]

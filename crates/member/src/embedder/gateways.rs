@@ -4,23 +4,44 @@
 use std::{convert::Infallible, time::Duration};
 
 use charter::{Revision, SignedVersion, Version};
-use cluster::FloorFile;
-use commit::Floor;
-use tokio::{sync::watch, time::sleep};
+use cluster::{
+    FloorFile,
+    store::{Store, StoreError},
+    wire,
+};
+use commit::{Floor, presence::LONGEST_ISOLATION};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 /// However often the floor rises, the bank can make this node's disk take no more writes than this allows.
 const FLOOR_WRITE_SPACING: Duration = Duration::from_millis(200);
+/// The same for the member's store, and how long a write that it has refused is put off.
+const STORE_WRITE_SPACING: Duration = Duration::from_secs(1);
+/// A series of floors in the member's store, numbered by version. It outlasts the loss of every disk.
+const SERVED: &str = "served";
+
+/// The floor with which this member's embedders first heard of the newest version.
+pub async fn stored_floor(store: &Store) -> Result<Floor, StoreError> {
+    let json = store.series(SERVED).newest().await?;
+    Ok(json.and_then(|json| wire::document(&json).ok()).unwrap_or_default())
+}
 
 #[derive(Default)]
 pub struct Gateways {
     /// The active version, according to the latest ping.
     pub version: Option<SignedVersion>,
+    /// When the bank last showed that it has this embedder in its directory.
+    listed_at: Option<Instant>,
     /// One that a ping has named beside it, since this was last taken.
     pub next_version: Option<SignedVersion>,
     /// The highest position in this member's log that a gateway or a coordinator has reported.
     pub highest_position: u64,
     /// The last position of the log's open loss, or 0. It is kept here so that a ping need not wait for the log.
     pub lost_through: u64,
+    /// At the bank, the floor of the gateway that has come furthest. Each ping wakes its watchers.
+    pub furthest: watch::Sender<Floor>,
     /// The latest that a ping has said is served, with this member's position. What the disk remembers does not count,
     /// since the member may have been admitted anew, with a new log.
     served: Option<(Version, Revision, u64)>,
@@ -42,6 +63,25 @@ impl Gateways {
             *floor != before
         });
         Some(self.floor.borrow().clone()).filter(|floor| floor != told)
+    }
+
+    /// Takes in a gateway's own floor, which rises before anything is declared served.
+    pub fn hear_own(&self, own: Floor) {
+        self.furthest.send_modify(|furthest| {
+            if (own.version, own.revision) >= (furthest.version, furthest.revision) {
+                *furthest = own;
+            }
+        });
+    }
+
+    /// This embedder has enlisted, or a gateway has named the served version to it.
+    pub fn note_listed(&mut self) {
+        self.listed_at = Some(Instant::now());
+    }
+
+    /// Whether it may have been struck off so long ago that no gateway would miss an update which only it knows of.
+    pub fn is_isolated(&self) -> bool {
+        self.listed_at.is_some_and(|at| at.elapsed() > LONGEST_ISOLATION)
     }
 
     /// If no gateway will answer without this position, a revision that all of them have reached.
@@ -67,6 +107,30 @@ impl Gateways {
             }
         }
     }
+
+    /// Writes the floor to the member's store whenever it has a later version than `stored`, with its proof.
+    pub fn keep_version(
+        &self,
+        store: &Store,
+        mut stored: Version,
+    ) -> impl Future<Output = Infallible> + use<> {
+        let (mut floor, series) = (self.floor.subscribe(), store.series(SERVED));
+        async move {
+            loop {
+                let is_news = |it: &Floor| it.version > stored && it.proof.is_some();
+                let newest = floor.wait_for(is_news).await.map(|it| it.clone()).unwrap_or_default();
+                let write = async {
+                    series.save(newest.version.0, wire::json(&newest)).await?;
+                    series.delete_below(newest.version.0).await
+                };
+                match write.await {
+                    Ok(()) => stored = newest.version,
+                    Err(error) => tracing::debug!("cannot store the served version yet: {error}"),
+                }
+                sleep(STORE_WRITE_SPACING).await;
+            }
+        }
+    }
 }
 
 #[cfg(test)]
@@ -76,6 +140,16 @@ mod tests {
     fn floor(version: u64, revision: u64, position: u64) -> Floor {
         let positions = [("payroll".into(), position)].into();
         Floor { version: Version(version), revision: Revision(revision), positions, ..Floor::default() }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_embedder_is_isolated_once_the_bank_has_long_shown_no_sign_of_listing_it() {
+        let mut gateways = Gateways::default();
+        for (silence, is_isolated) in [(LONGEST_ISOLATION / 2, false), (LONGEST_ISOLATION * 2, true)] {
+            gateways.note_listed();
+            sleep(silence).await;
+            assert_eq!(gateways.is_isolated(), is_isolated);
+        }
     }
 
     #[test]
