@@ -6,7 +6,7 @@
 **Cause.** Runs were numbered from the ledger's record alone, by the command that ordered them.
 
 **Fix.** Coordinators and trainers keep the last run's number on their own disks, and trainers repeat it when they enlist or are pinged. The leader starts a run above its own number and every member's.
-A liar can only make numbers skip, and no skip is longer than 100,000. A coordinator that has just started begins no run until it has heard from all members but one, or from two for a first export, since no run could get anywhere without those.
+A liar can only make numbers skip, and no skip is longer than 100,000. A coordinator that has just started begins no run until it has heard from all members but one, or from those that a first export needs, since no run could get anywhere without those.
 At first it took the second highest number, and waited only 3.5 s, so a run that was ordered while the trainers were down still got a spent number.
 The run remembers the number that it was ordered under, by which `train` and `cancel` still find it.
 `status` shows no number until the leader has taken the order up. Until then it shows the run before, and is `paused` if no coordinator leads.

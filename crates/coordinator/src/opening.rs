@@ -4,7 +4,7 @@
 //! certified predictions. So no member waits for another here, and each one's table is pinned in the ledger as
 //! soon as it is stored. Every later term, on any trainer, reads that table and not the files.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use charter::{Contents, Digest, MemberId, Version};
@@ -17,6 +17,7 @@ use super::{
     draws,
     error::RunError,
     labels::Pinned,
+    leader::Leader,
     member_checks::Table,
     trainers::{Client, TrainerQueues},
 };
@@ -32,7 +33,7 @@ pub struct Reading<'a> {
 
 /// What a member remembers on the bank's behalf.
 #[derive(Clone)]
-struct Memory {
+pub struct Memory {
     signed: Version,
     draw_note: Bytes,
 }
@@ -64,7 +65,7 @@ impl Attempt<'_> {
         };
         let memories = self.trainers.seat(queues, reading.map(|_| head_start), open).await?;
         self.leader.progress.set_resuming(false);
-        self.recall(memories).await;
+        recall(self.leader, memories).await;
         Ok(self.pinned(|run| run.ingested.iter().flatten().copied().collect()))
     }
 
@@ -150,30 +151,6 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// Learns from the members which label draws and version numbers are spent, in case the bank has lost its record.
-    async fn recall(&self, memories: Vec<Memory>) {
-        let (mut signed, notes): (Vec<_>, Vec<_>) =
-            memories.into_iter().map(|it| (it.signed, it.draw_note)).unzip();
-        // Take the second highest number, since one lying member could otherwise use up every number.
-        signed.sort_unstable();
-        let (spent, mut notes) =
-            (signed[signed.len() - 2], draws::believed_notes(&self.leader.hub.secret, &notes));
-        notes.extend(self.leader.hub.spent.get().note);
-        let recall = move |record: &mut Record| {
-            record.reconcile_draws(&notes);
-            record.numbered = record.numbered.max(spent);
-        };
-        let before = self.leader.record();
-        let mut after = Record::clone(&before);
-        recall(&mut after);
-        if after.draw != before.draw {
-            tracing::warn!("a node remembers noisy labels that the bank has lost, which now count as spent");
-        }
-        if after != *before {
-            self.leader.hub.remember(&*self.leader.update(recall).await);
-        }
-    }
-
     /// No member may hear of the noisy labels before this has returned.
     pub async fn hand_out_draw_note(&self) -> Result<(), RunError> {
         let Some(note) = &self.leader.record().draw_note else { return Ok(()) };
@@ -181,5 +158,31 @@ impl Attempt<'_> {
         let request = wire::KeepNoteRequest { term: self.term.0, note };
         let keep = self.trainers.each(async |_, mut trainer| Ok(trainer.keep_note(request.clone()).await?));
         keep.await.map(drop)
+    }
+}
+
+/// Learns from the members and this node's disk which label draws and version numbers are spent, in case the bank has lost its record.
+pub async fn recall(leader: &Arc<Leader>, memories: Vec<Memory>) {
+    let (mut signed, notes): (Vec<_>, Vec<_>) =
+        memories.into_iter().map(|it| (it.signed, it.draw_note)).unzip();
+    // Take the second highest number, since one lying member could otherwise use up every number.
+    signed.sort_unstable();
+    let (spent, mut notes) = (
+        signed.into_iter().nth_back(1).unwrap_or_default(),
+        draws::believed_notes(&leader.hub.secret, &notes),
+    );
+    notes.extend(leader.hub.spent.get().note);
+    let recall = move |record: &mut Record| {
+        record.reconcile_draws(&notes);
+        record.numbered = record.numbered.max(spent);
+    };
+    let before = leader.record();
+    let mut after = Record::clone(&before);
+    recall(&mut after);
+    if after.draw != before.draw {
+        tracing::warn!("a node remembers noisy labels that the bank has lost, which now count as spent");
+    }
+    if after != *before {
+        leader.hub.remember(&*leader.update(recall).await);
     }
 }

@@ -73,16 +73,19 @@ pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallib
 /// nothing. It could not get anywhere without them. One alone is not waited for, or it could escape every deadline.
 async fn can_be_numbered(leader: &Leader, order: &Order, pause: &mut Option<Hold>) -> bool {
     let hub = &leader.hub;
-    let is_first_export = order.job == Job::ExportLabels && leader.record().serving.active.is_none();
-    let spared = if is_first_export { hub.charter().members.len() - 2 } else { 1 };
+    let (members, is_new) = (hub.charter().members.len(), leader.record().serving.active.is_none());
+    let mut needed = members - 1;
     hub.hearsay.call_the_roll().await;
     if !hub.hearsay.unheard().is_empty()
         && let Ok(addresses) = hub.directory.addresses(Role::Trainer).await
     {
+        if is_new && order.job == Job::ExportLabels {
+            needed = term::witnesses_needed(&addresses);
+        }
         reach::answering(hub, addresses).await;
     }
     let unheard = hub.hearsay.unheard();
-    if unheard.len() <= spared || order.cancelled {
+    if members - unheard.len() >= needed || order.cancelled {
         *pause = None;
     } else {
         leader.progress.keep_holding(pause, unheard, "these members have no trainer that answers".into());

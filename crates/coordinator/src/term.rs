@@ -28,7 +28,7 @@ use super::{
     label_checks,
     labels::{self, Pinned},
     leader::{BEAT, Leader},
-    opening::Reading,
+    opening::{self, Reading},
     outlines, overlay, reach, steps,
     trainers::{TrainerQueues, Trainers},
 };
@@ -93,6 +93,10 @@ pub async fn work(
         Task::Export(_) if record.serving.active.is_none() => witnesses(leader).await?,
         _ => excused.into_iter().fold(charter.everyone(), MemberSet::without),
     };
+    if let (Task::Export(file), true) = (&task, members.is_empty()) {
+        opening::recall(leader, Vec::new()).await;
+        return Ok(Ending::Exported(*file));
+    }
     let head_start = began.elapsed();
     let term = leader.update(|record| record.term = record.term.next()).await.term;
     leader.hub.metrics.terms.inc();
@@ -115,21 +119,26 @@ pub async fn work(
     work.instrument(tracing::info_span!("term", term = term.0)).await
 }
 
-/// Who keeps a note of labels that are exported before the first version. A member that grades needs them before it starts
-/// a node, so any two members will do.
+/// Who keeps a note of labels that are exported before the first version, beside the coordinators.
 async fn witnesses(leader: &Leader) -> Result<MemberSet, RunError> {
     let (hub, mut pause) = (&leader.hub, None);
     loop {
-        let present = reach::answering(hub, hub.directory.addresses(Role::Trainer).await?).await;
-        if present.len() >= 2 {
+        let addresses = hub.directory.addresses(Role::Trainer).await?;
+        let (needed, present) = (witnesses_needed(&addresses), reach::answering(hub, addresses).await);
+        if present.len() >= needed {
             return Ok(present);
         }
         let absent = hub.charter().everyone().iter().filter(|&it| !present.contains(it)).collect();
-        let reason =
-            "two members must keep a note of the draw; start a trainer, which needs no table for that";
+        let reason = "members must keep a note of the draw; start a trainer, which needs no table for that";
         leader.progress.keep_holding(&mut pause, absent, reason.into());
         tokio::time::sleep(BEAT).await;
     }
+}
+
+/// A member that grades needs labels before it starts a node. So any two of the members that have enlisted a trainer will do,
+/// and if none has, the export does without them.
+pub fn witnesses_needed(addresses: &[Vec<String>]) -> usize {
+    addresses.iter().filter(|addresses| !addresses.is_empty()).count().min(2)
 }
 
 /// Reading the bank's file takes a minute at full size. The members read their own meanwhile.

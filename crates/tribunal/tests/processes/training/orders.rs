@@ -87,7 +87,8 @@ async fn old_checkpoints_are_collected_and_never_a_committed_or_later_one() {
     }
     // The tables stay in the stores with their version, and must not on the trainers' own disks.
     for trainer in trial.nodes("trainer") {
-        eventually("the trainer drops its table", async || files(&trainer.data_dir).is_empty()).await;
+        let is_bare = async || files(&trainer.data_dir).iter().all(|file| file.ends_with("last-run.json"));
+        eventually("the trainer drops its table", is_bare).await;
     }
 }
 
