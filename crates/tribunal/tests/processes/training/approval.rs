@@ -63,8 +63,10 @@ async fn a_candidate_waits_for_approval_through_a_failover_and_gives_way_to_a_ro
             .write(&file)
             .unwrap();
     };
+    // The run would otherwise halt on the moved rows, before it came to the gates.
+    let accepting = ["refresh", "--accept-data-change", "bank"];
     shift(2000);
-    let rejected = tokio::spawn(consortium.command(&["refresh"]));
+    let rejected = tokio::spawn(consortium.command(&accepting));
     eventually("the run ends", async || {
         assert_ne!(consortium.status().await.training.stage, Some(Stage::Approval), "it has passed");
         rejected.is_finished()
@@ -73,7 +75,7 @@ async fn a_candidate_waits_for_approval_through_a_failover_and_gives_way_to_a_ro
     assert_fails_naming(rejected.await.unwrap(), &["run 2", "gates.max_changed_actions"]);
 
     shift(300);
-    let refresh = held(&consortium, &["refresh"]).await;
+    let refresh = held(&consortium, &accepting).await;
     let report: Report = consortium.json(&["report", "--run", "3"]).await;
     consortium.kill("coordinator").await;
     consortium.kill("telecom-trainer").await;
