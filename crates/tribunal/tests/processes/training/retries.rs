@@ -104,7 +104,11 @@ async fn failing_to_sign_leaves_no_more_in_the_banks_store_and_spends_no_number(
     telecom.meddle(move |message| {
         if let Message::Proposed(Call::Sign, _) = message {
             let mut counts = notebook.lock().unwrap();
-            counts.push(["sealed", "reports"].map(|folder| files(&store.join(folder)).len()));
+            // The bank's own trainer files this one object as it signs, which is at the same moment.
+            let count = |folder| {
+                files(&store.join(folder)).iter().filter(|it| !it.ends_with("sealed/1/profile")).count()
+            };
+            counts.push(["sealed", "reports"].map(count));
             if counts.len() < 4 {
                 return Vec::new();
             }

@@ -55,7 +55,9 @@ async fn stalling_a_run_does_not_change_what_the_others_read() {
         refresh_during_a_stall(&mut consortium, day, || telecom.stop_meddling()).await;
         assert!(risks(&consortium).await == unstalled, "stalling {call:?} changed the answers");
 
-        success(consortium.command(&["refresh"]).await);
+        // The new files have rows that were other customers', which a run notices.
+        let accepted = ["insurer", "payroll", "retailer"].map(|member| ["--accept-data-change", member]);
+        success(consortium.command(&[&["refresh"], accepted.as_flattened()].concat()).await);
         let earlier = std::mem::replace(&mut unstalled, risks(&consortium).await);
         assert!(earlier != unstalled, "the new files change nothing");
     }
