@@ -63,7 +63,9 @@ impl Point {
                 trial.until("the bank has copied the ledger", async || copied(trial).await).await;
                 let jam = Jam::of(copies);
                 trial.set(Trap::Embeddings(step));
-                trial.committed(step).await;
+                // `status` does not show a commit that the bank's store lacks.
+                let is_in_the_ledger = async || trial.record().await.runs[0].committed_step().0 >= step;
+                trial.until("the ledger has the commit", is_in_the_ledger).await;
                 return Some(jam);
             }
             Self::CommittedButUntold => {
