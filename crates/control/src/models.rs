@@ -1,6 +1,8 @@
 //! Every published version's charter and heads, which the bank's store keeps for as long as the decision
 //! log: nothing deletes them. With them, any decision can be worked out again from its record.
 
+use std::collections::BTreeSet;
+
 use anyhow::Context;
 use bytes::Bytes;
 use charter::{CarriedOver, Charter, Digest, MemberId, Publication, Version};
@@ -9,11 +11,17 @@ use cluster::{
     wire,
 };
 
+/// The digests of a version's charter and heads, and whom it has done without.
+type Entry = ([Digest; 2], Option<CarriedOver>);
+
 /// By digest, so that a night which changes neither adds nothing here.
 const OBJECTS: &str = "models/objects";
+const VERSIONS: &str = "models/versions";
+/// A coordinator's disk has copies of the latest so many, which outlast the decisions that nodes can send again.
+const COPIED_VERSIONS: usize = 64;
 
 fn name(version: Version) -> String {
-    format!("models/versions/{version}")
+    format!("{VERSIONS}/{version}")
 }
 
 /// This must be done before the version is served. It is harmless to repeat.
@@ -29,6 +37,42 @@ pub async fn keep(store: &Store, publication: &Publication) -> Result<(), StoreE
     store.put(&name(publication.version), wire::json(&(digests, publication.carried_over))).await
 }
 
+/// Gives the store and a coordinator's disk whatever each lacks of the latest versions. A store that is put back is
+/// sent its lost decisions again, and without these they could not be explained.
+pub async fn reconcile(store: &Store, disk: &Store) -> Result<(), StoreError> {
+    let listed = async |place: &Store| Ok::<_, StoreError>(BTreeSet::from_iter(place.list("models").await?));
+    let (stored, mut unwanted) = (listed(store).await?, listed(disk).await?);
+    let number = |name: &String| name.strip_prefix(VERSIONS)?.strip_prefix('/')?.parse().ok().map(Version);
+    let versions = BTreeSet::from_iter(stored.union(&unwanted).filter_map(number));
+    let on_disk = unwanted.clone();
+    for name in versions.into_iter().rev().take(COPIED_VERSIONS).map(name) {
+        let (in_store, copy): (Option<Entry>, Option<Entry>) =
+            (store.get_json(&name).await?, disk.get_json(&name).await?);
+        let Some(entry) = in_store.or(copy) else { continue };
+        for digest in entry.0 {
+            let object = format!("{OBJECTS}/{digest}");
+            for (has_it, to, from) in [(&stored, store, disk), (&on_disk, disk, store)] {
+                if !has_it.contains(&object)
+                    && let Some(bytes) = unless_lost(from.load(OBJECTS, digest).await)?
+                {
+                    to.save(OBJECTS, bytes).await?;
+                }
+            }
+            unwanted.remove(&object);
+        }
+        for (found, place) in [(in_store, store), (copy, disk)] {
+            if found != Some(entry) {
+                place.put(&name, wire::json(&entry)).await?;
+            }
+        }
+        unwanted.remove(&name);
+    }
+    for name in unwanted {
+        disk.delete(&name).await?;
+    }
+    Ok(())
+}
+
 /// The charter that a version was made under, and its heads.
 pub async fn load(store: &Store, version: Version) -> anyhow::Result<(Charter, Bytes)> {
     let ([charter, heads], _) = entry(store, version).await?;
@@ -42,7 +86,7 @@ pub async fn signed_as(store: &Store, version: Version, member: MemberId) -> any
     Ok(carried_over.filter(|it| it.member == member).map_or(version, |it| it.version))
 }
 
-async fn entry(store: &Store, version: Version) -> anyhow::Result<([Digest; 2], Option<CarriedOver>)> {
+async fn entry(store: &Store, version: Version) -> anyhow::Result<Entry> {
     let json = store.get(&name(version)).await?;
     Ok(wire::document(&json.with_context(|| format!("the bank's store has no version {version}"))?)?)
 }

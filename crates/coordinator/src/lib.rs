@@ -57,7 +57,10 @@ use control::ledger::{
     heartbeat::{self, News},
     keys::{self, PULSE, Pulse, Reach},
 };
-use tokio::{net::TcpListener, sync::watch};
+use tokio::{
+    net::TcpListener,
+    sync::{Notify, watch},
+};
 use tonic::service::Routes;
 
 use self::{
@@ -82,6 +85,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         founded: OnceLock::new(),
         highest_floor: AtomicU64::default(),
         bank_alone: BankAlone::default(),
+        model_kept: Notify::new(),
         overlay: Overlay::new(&node, cache.store())?,
         cache,
         node: node.clone(),
@@ -95,6 +99,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         never = heartbeat::keep(&node, &hub.ledger, || News::Coordinator(registry.attendance())) => match never {},
         never = control::conduct::keep(&node, hub.store(), || hub.metrics.conduct(hub.charter())) => match never {},
         never = file_charter(&hub) => match never {},
+        never = copy_models(&hub) => match never {},
         never = follow_runs(&hub) => match never {},
         never = hub.last_run.keep() => match never {},
         never = overlay::follow(&hub) => match never {},
@@ -128,6 +133,17 @@ async fn file_charter(hub: &Hub) -> Infallible {
     }
 }
 
+/// The same goes for what it takes to explain a decision.
+async fn copy_models(hub: &Hub) -> Infallible {
+    loop {
+        let disk = Store::open(&StoreConfig::folder(&hub.node.data_dir.join("kept")));
+        if let Err(error) = async { control::models::reconcile(hub.store(), &disk?).await }.await {
+            tracing::warn!(%error, "cannot compare the store's models with this disk's copies");
+        }
+        tokio::time::timeout(Duration::from_mins(1), hub.model_kept.notified()).await.ok();
+    }
+}
+
 /// What a coordinator has, whether or not it leads.
 struct Hub {
     node: Arc<Node>,
@@ -146,6 +162,7 @@ struct Hub {
     /// The highest version that a gateway has registered as its floor.
     highest_floor: AtomicU64,
     bank_alone: BankAlone,
+    model_kept: Notify,
     overlay: Overlay,
 }
 

@@ -254,6 +254,7 @@ impl Attempt<'_> {
             self.carry_over(member, &mut publication).await?;
         }
         self.leader.with_store(|| control::models::keep(self.store(), &publication)).await;
+        self.leader.hub.model_kept.notify_one();
         self.leader.with_store(|| self.file_outlines()).await;
         self.leader.promptly(crate::overlay::until_another_version_is_allowed(self.leader)).await;
         let announce = move |record: &mut Record| {

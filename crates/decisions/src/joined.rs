@@ -97,8 +97,7 @@ fn moved(group: &RowGroupMetaData, by: i64, ordinal: usize) -> Result<RowGroupMe
 /// The names that a joined file in the store says that it holds, and where in it each is.
 pub async fn contents(store: &Store, joined: &str) -> Result<Vec<(String, Range<u64>)>, StoreError> {
     let mut start = store.get_part(joined, 0..SHORT_CONTENTS_BYTES).await?.unwrap_or_default();
-    // Empty lines follow the last.
-    if !start.windows(3).any(|bytes| bytes == b"\n\n\n") {
+    if start.get(MAGIC.len()..).and_then(end_of_contents).is_none() {
         start = store.get_part(joined, 0..CONTENTS_BYTES as u64).await?.unwrap_or_default();
     }
     Ok(read_contents(joined, &start))
@@ -126,7 +125,16 @@ fn read_contents(joined: &str, bytes: &[u8]) -> Vec<(String, Range<u64>)> {
         Some((name, offset.into()..u64::from(offset) + u64::from(length)))
     };
     let lines = bytes.get(MAGIC.len()..bytes.len().min(CONTENTS_BYTES)).unwrap_or_default();
-    lines.split(|&byte| byte == b'\n').filter_map(read).collect()
+    lines[..end_of_contents(lines).unwrap_or(lines.len())]
+        .split(|&byte| byte == b'\n')
+        .filter_map(read)
+        .collect()
+}
+
+/// Empty lines follow the last, and then the first file, in case those are damaged. The files hold text that clients
+/// have chosen, which may look like a line.
+fn end_of_contents(lines: &[u8]) -> Option<usize> {
+    lines.windows(4).position(|bytes| bytes == b"\n\n\n\n" || bytes == b"PAR1")
 }
 
 /// Files of decisions by their own names, whether they are loose or joined, or become joined while they are read.
@@ -204,5 +212,14 @@ impl<'a> Shelf<'a> {
             }
         }
         Ok(())
+    }
+}
+
+#[test]
+fn what_a_client_has_put_in_a_file_is_no_line_of_the_contents() {
+    let line = |first| format!("{first}-2-{}.parquet 300 9\n", charter::Digest::of(b""));
+    for padding in ["\n\n\n\n\n", "\n\n?\n\n"] {
+        let bytes = format!("{MAGIC}{}{}{padding}PAR1..\n{}", line(0), line(2), line(4));
+        assert_eq!(read_contents("decisions/day=2027-01-02/2027-01-02-a/joined", bytes.as_bytes()).len(), 2);
     }
 }

@@ -119,20 +119,25 @@ impl Footer {
     }
 }
 
-/// Corrects two types. Spark's timestamps would be read as nanoseconds, in which the year 9999 wraps round to 1816.
-/// And only the writer's Arrow schema tells a duration from an integer.
+/// Corrects three types. Spark's timestamps would be read as nanoseconds, in which the year 9999 wraps round to 1816.
+/// And only the writer's Arrow schema tells a duration from an integer, or a date that arrow-rs stores in milliseconds.
 fn with_true_times(plain: ArrowReaderMetadata) -> parquet::errors::Result<ArrowReaderMetadata> {
     let stored = plain.parquet_schema();
     let written = parquet_to_arrow_schema(stored, plain.metadata().file_metadata().key_value_metadata()).ok();
     let mut fields: Vec<_> = plain.schema().fields().iter().map(|field| field.as_ref().clone()).collect();
     for (at, (field, stored)) in fields.iter_mut().zip(stored.root_schema().get_fields()).enumerate() {
         let written = written.as_ref().and_then(|schema| schema.fields().get(at)).map(|it| it.data_type());
+        let written =
+            written.map(|kind| if let DataType::Dictionary(_, values) = kind { values } else { kind });
         match (field.data_type(), written) {
             (DataType::Timestamp(..), _) if stored.get_physical_type() == Type::INT96 => {
                 field.set_data_type(DataType::Timestamp(TimeUnit::Microsecond, None));
             }
             (DataType::Int64, Some(duration @ DataType::Duration(_))) => {
                 field.set_data_type(duration.clone())
+            }
+            (DataType::Int64, Some(DataType::Date64)) => {
+                field.set_data_type(DataType::Timestamp(TimeUnit::Millisecond, None));
             }
             _ => {}
         }

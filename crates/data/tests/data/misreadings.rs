@@ -189,6 +189,22 @@ fn a_duration_keeps_its_unit() {
 }
 
 #[test]
+fn a_date_in_milliseconds_and_a_dictionary_of_durations_keep_their_units() {
+    let file = |cells| parquet_bytes(vec![ids(0..3), cells], 64);
+    let days = file(column("x", arrow_array::Date32Array::from(vec![1, 2, 3])));
+    let millis =
+        file(column("x", arrow_array::Date64Array::from(vec![86_400_000, 172_800_000, 259_200_000])));
+    let table = Export::of("bank.parquet", &days);
+    assert_eq!(updated(&table, millis), updated(&table, days));
+
+    let (name, values) = column("x", arrow_array::DurationMillisecondArray::from(vec![1000, 2000, 3000]));
+    let (plain, keys) = (file((name, values.clone())), arrow_array::Int32Array::from(vec![0, 1, 2]));
+    let coded = file(column(name, arrow_array::DictionaryArray::new(keys, values)));
+    let table = Export::of("bank.parquet", &plain);
+    assert_eq!(updated(&table, coded), updated(&table, plain));
+}
+
+#[test]
 fn an_update_that_two_dialects_would_read_differently_is_refused() {
     let table = Export::of("bank.toml", "source = \"cover.csv\"\ncsv = { decimal = \",\" }");
     let description = Description::find(table.0.path(), "bank").unwrap();

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs};
 use bytes::Bytes;
 use charter::Version;
 use client::{Answer, Status};
-use cluster::store::Store;
+use cluster::store::{Store, StoreConfig};
 use cluster::wire::inference::{InputTensor, ModelInferRequest, TensorContents};
 use control::ledger::streams;
 use futures::StreamExt;
@@ -19,6 +19,7 @@ use serde_json::{Map, Value, json};
 use crate::support::{Consortium, assert_fails_naming, eventually, small_world, success, text};
 
 const GATEWAY: &str = "bank-gateway-0";
+const COORDINATOR: &str = "bank-coordinator-0";
 const MIRROR: &str = "bank-embedder-0";
 const GRPC: &str = "/inference.GRPCInferenceService/ModelInfer";
 /// How many groups of answers are synced under load, before the gateway is struck.
@@ -115,6 +116,18 @@ async fn no_answer_is_lost_to_a_stop_or_a_crash_and_two_destroyed_disks_are_a_ga
     let exported = consortium.command(&["decisions", "--out", text(&export)]).await;
     assert!(String::from_utf8_lossy(&exported.stderr).contains(&format!("gap in the stream {stream}")));
     success(exported);
+}
+
+#[tokio::test]
+async fn a_store_that_has_lost_a_versions_heads_gets_them_back_from_a_coordinator() {
+    let mut consortium = serving(60_000).await;
+    let disk = consortium.cluster.node(COORDINATOR).unwrap().data_dir.clone();
+    eventually("they are copied", async || disk.join("kept/models/versions/1").exists()).await;
+    consortium.kill(COORDINATOR).await;
+    fs::remove_dir_all(consortium.cluster.store("bank").join("models")).unwrap();
+    consortium.start(COORDINATOR);
+    let store = Store::open(&StoreConfig::folder(&consortium.cluster.store("bank"))).unwrap();
+    eventually("they are back", async || control::models::load(&store, Version(1)).await.is_ok()).await;
 }
 
 /// L10, in the README's known issues.

@@ -151,7 +151,10 @@ async fn explain_passes_over_no_later_answer_in_silence() {
     success(consortium.command(&["erase", &customer]).await);
     let body = json!({"customer_id": customer, "application_id": "A-000"}).to_string();
     assert_eq!(consortium.client().post(0, "/v1/score", body.into()).await.unwrap().0, 404);
-    assert_fails_naming(consortium.command(&explain).await, &["may be in a gap", "are missing"]);
+    eventually("explain tells of the gap", async || {
+        String::from_utf8_lossy(&consortium.command(&explain).await.stderr).contains("to 10 are missing")
+    })
+    .await;
 
     // The mirror then sends the store what it has.
     consortium.kill(GATEWAY).await;
