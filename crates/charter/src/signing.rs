@@ -18,6 +18,11 @@ impl Signature {
         Self::on(entry_statement(entry), secret)
     }
 
+    /// The bank's, on a declaration of what has been served.
+    pub fn on_declaration(declaration: Digest, secret: &Secret) -> Self {
+        Self::on(declaration_statement(declaration), secret)
+    }
+
     /// A stream's own, on a part of the decision log.
     pub fn on_decisions(part: Digest, secret: &Secret) -> Self {
         Self::on(decisions_statement(part), secret)
@@ -41,6 +46,10 @@ impl PublicKey {
         self.has_signed(entry_statement(entry), signature)
     }
 
+    pub fn has_signed_declaration(&self, declaration: Digest, signature: &Signature) -> bool {
+        self.has_signed(declaration_statement(declaration), signature)
+    }
+
     pub fn has_signed_decisions(&self, part: Digest, signature: &Signature) -> bool {
         self.has_signed(decisions_statement(part), signature)
     }
@@ -53,6 +62,10 @@ impl PublicKey {
 
 fn entry_statement(entry: Digest) -> Digest {
     Digest::of_json(&("tribunal entry", entry))
+}
+
+fn declaration_statement(declaration: Digest) -> Digest {
+    Digest::of_json(&("tribunal served", declaration))
 }
 
 fn decisions_statement(part: Digest) -> Digest {

@@ -27,6 +27,7 @@ use super::{
     connection_table::{Caller, ConnectionTable},
     hosts::Hosts,
     sips::Sips,
+    unread::read_in_any_case,
 };
 use crate::quota::meter::MeteredSocket;
 
@@ -158,7 +159,7 @@ impl<S: Site> Server<S> {
             let connection = connection.clone();
             async move {
                 let (site, caller) = &*connection;
-                Ok::<_, Infallible>(site.respond(request.map(Body::new), caller).await)
+                Ok::<_, Infallible>(site.respond(read_in_any_case(request), caller).await)
             }
         });
         let stream = TokioIo::new(Sips::new(stream, caller.clone()));

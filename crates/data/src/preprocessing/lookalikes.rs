@@ -16,8 +16,11 @@ use rayon::prelude::*;
 
 use super::{Cohort, MISSING, Preprocessing};
 
-/// How many former rows are sought, and how many of today's.
-const SOUGHT: usize = 64;
+/// How many former rows are sought, and how many of today's. Honest change can crowd the moved rows out of the fewest,
+/// and chance can drown them in the most, so each number is judged.
+const SOUGHT: [usize; 3] = [FEWEST, 128, MOST];
+const FEWEST: usize = 64;
+const MOST: usize = 256;
 /// This many former rows must be found, and [`FOUND_FOR_EACH_BY_CHANCE`] more for each of today's that is. Whatever
 /// the rate of chance, it then gets that far about once in a million files at most.
 const MIN_FOUND: usize = 16;
@@ -67,14 +70,14 @@ impl Search {
         });
         let mut changed: Vec<_> = changed.filter(|&(distance, _)| distance >= LEADS[0]).collect();
         changed.sort_by_key(|&(distance, _)| Reverse(distance));
-        let former: Vec<_> = changed.into_iter().take(SOUGHT).map(|(_, sought)| sought).collect();
+        let former: Vec<_> = changed.into_iter().take(MOST).map(|(_, sought)| sought).collect();
 
         // A row that crowds share, such as a dormant account's, would make chance look rarer than it is.
         let mut holders = HashMap::<_, usize>::new();
         now.rows().for_each(|(_, row)| *holders.entry(row).or_default() += 1);
-        let todays = now.rows().filter(|(_, row)| holders[row] <= 2).take(SOUGHT);
+        let todays = now.rows().filter(|(_, row)| holders[row] <= 2).take(former.len().max(FEWEST));
         let todays: Vec<_> = todays.map(|(owner, row)| sought(row.into(), owner, Some(owner))).collect();
-        (former.len() >= MIN_FOUND && todays.len() == SOUGHT).then_some(Self { former, todays })
+        (former.len() >= MIN_FOUND && todays.len() >= FEWEST).then_some(Self { former, todays })
     }
 
     /// Takes some of today's rows, each with the prefix of its customer's key.
@@ -97,10 +100,14 @@ impl Search {
     }
 
     pub fn rows_have_passed_to_others(&self) -> bool {
+        SOUGHT.into_iter().any(|sought| self.finds_enough_among(sought.min(self.todays.len())))
+    }
+
+    fn finds_enough_among(&self, first: usize) -> bool {
         // Customers are counted, and not rows, since one outlier can be the nearest to many.
         let found = |is_found: &dyn Fn(u32, u32) -> bool| {
             [&self.former, &self.todays].map(|sought| {
-                let finders = sought.iter().filter_map(|it| {
+                let finders = sought.iter().take(first).filter_map(|it| {
                     let [(least, customer), (next, _)] = it.nearest.0;
                     (customer != it.owner && is_found(least, next)).then_some(customer)
                 });
@@ -110,7 +117,7 @@ impl Search {
         let by_lead = LEADS.map(|lead| found(&|least, next| next - least >= lead));
         // A narrow table gives no long leads, but a row that has only moved is still the same to the last cell.
         let [exactly, by_chance] = found(&|least, next| least == 0 && next > 0);
-        exactly >= SOUGHT / 2 + by_chance
+        exactly >= first / 2 + by_chance
             || by_lead
                 .iter()
                 .any(|&[found, by_chance]| found >= MIN_FOUND + FOUND_FOR_EACH_BY_CHANCE * by_chance)

@@ -211,6 +211,7 @@ fn an_update_that_two_dialects_would_read_differently_is_refused() {
     let open =
         |cell| description.open_rows(Path::new("rows"), format!("customer_id,cover\n7,{cell}\n").into());
     assert_refused(open("31.337"), &["decimal point", "Parquet"]);
+    assert_refused(open("\"31.337\""), &["decimal point", "Parquet"]);
     assert!(["1250", "\"1,25\"", "\"1.250,5\""].map(open).iter().all(Result::is_ok));
 }
 
