@@ -64,14 +64,14 @@ impl Logged {
             askers.len(),
             Vec::from_iter(askers.into_iter().take(2)).join(", and for ")
         );
-        let time = |record: &Map<String, Value>| {
-            record["time"].as_str().map(|it| it.trim_end_matches('Z').to_owned())
-        };
-        let record = records.into_iter().max_by_key(time);
-        // Earlier days may have been deleted on purpose, and could not hold a later decision.
-        let stream = record.as_ref().and_then(|record| record["stream"].as_str()?.parse::<Stream>().ok());
-        for gap in
-            coverage.gaps.iter().filter(|gap| stream.as_ref().is_none_or(|it| gap.stream.day >= it.day))
+        let (record, is_in_doubt) = latest(&records);
+        // Earlier days may have been deleted on purpose, and could not hold a later decision. A record can be dated ahead.
+        let today = report::day_of(control::clock::unix_ms());
+        let stream = record.and_then(|record| record["stream"].as_str()?.parse::<Stream>().ok());
+        for gap in coverage
+            .gaps
+            .iter()
+            .filter(|gap| stream.as_ref().is_none_or(|it| gap.stream.day >= it.day.min(today)))
         {
             eprintln!("warning: the latest decision may be in a {gap}");
         }
@@ -79,7 +79,13 @@ impl Logged {
             "the log has no such decision, other than refusals. One takes a few seconds to arrive, and \
              `tribunal decisions --check` shows any gaps",
         )?;
-        if refusals.iter().any(|refusal| asker(refusal) == asker(&record) && time(refusal) > time(&record)) {
+        if is_in_doubt {
+            eprintln!(
+                "warning: another gateway or stream has a different decision, and only their clocks say that this \
+                 one is later; `tribunal decisions` lists them all"
+            );
+        }
+        if refusals.iter().any(|refusal| asker(refusal) == asker(record) && follows(refusal, record)) {
             eprintln!("warning: this is the latest decision, but a later request was refused");
         }
 
@@ -87,7 +93,55 @@ impl Logged {
         let (charter, heads) = control::models::load(&store, version).await?;
         let positions: Vec<u64> = serde_json::from_value(record["positions"].clone())?;
         let positions = charter.member_names().into_iter().zip(positions).collect();
-        let answer = Auditor::new(charter, &heads)?.recompute_logged(version, &record);
+        let answer = Auditor::new(charter, &heads)?.recompute_logged(version, record);
         Ok((serde_json::from_value(answer.context("the record is not what its version gives")?)?, positions))
+    }
+}
+
+type Record = Map<String, Value>;
+
+/// The latest record, and whether only the gateways' clocks say that it follows one with another outcome.
+fn latest(records: &[Record]) -> (Option<&Record>, bool) {
+    let mut last_of_streams = BTreeMap::new();
+    for record in records {
+        let last = last_of_streams.entry(record["stream"].as_str()).or_insert(record);
+        *last = if follows(record, last) { record } else { last };
+    }
+    let latest = last_of_streams.values().copied().reduce(|a, b| if follows(b, a) { b } else { a });
+    let rivals = |other: &&Record| {
+        let differs = |field: &str| latest.is_some_and(|latest| latest.get(field) != other.get(field));
+        !differs("version") && ["action", "risk", "application"].into_iter().any(differs)
+    };
+    (latest, last_of_streams.values().any(rivals))
+}
+
+/// A stream's own numbers and the versions never go back, so a clock is asked last.
+fn follows(record: &Record, other: &Record) -> bool {
+    let place = |it: &Record| {
+        let sequence = it["sequence"].as_u64().filter(|_| record["stream"] == other["stream"]);
+        (
+            sequence,
+            it["version"].as_u64(),
+            it["time"].as_str().map(|time| time.trim_end_matches('Z').to_owned()),
+        )
+    };
+    place(record) > place(other)
+}
+
+#[test]
+fn a_clock_says_which_decision_is_the_latest_only_if_nothing_else_can_and_is_then_doubted() {
+    let record = |stream: &str, sequence: u64, version: u64, second: u64, action: &str| -> Record {
+        let time = format!("2027-01-02T00:00:{second}Z");
+        let json = serde_json::json!({"stream": stream, "sequence": sequence, "version": version, "time": time, "action": action});
+        serde_json::from_value(json).unwrap()
+    };
+    let first = record("a", 5, 1, 50, "approve");
+    for (second, is_in_doubt) in [
+        (record("a", 6, 1, 20, "refer"), false),
+        (record("b", 0, 2, 20, "refer"), false),
+        (record("b", 0, 1, 55, "approve"), false),
+        (record("b", 0, 1, 55, "refer"), true),
+    ] {
+        assert_eq!(latest(&[first.clone(), second.clone()]), (Some(&second), is_in_doubt));
     }
 }
