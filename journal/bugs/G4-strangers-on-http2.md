@@ -19,6 +19,7 @@ Floods of 16 requests a connection, of one, and of unknown frames left the lende
 
 The flood still cost processor time. The case held on a quiet machine, but failed both times that it ran on a saturated one, where the lender's worst rounds were 57% and 84% on time. A thread that works for a flood uses up its share of the processor,
 and its honest clients wait with it. So an address that ends more than 50 connections a second without a token, and has never shown one, now gets a thread of its own (`cluster/src/net/hosts.rs`).
+The test is `strangers::a_flood_of_connections_is_moved_off_the_threads_that_serve_other_addresses`, in `cluster`.
 
 **What remains.** A flood that comes through the same proxy as honest clients is not set aside, since their address has shown a token.
 

@@ -58,7 +58,10 @@ use control::ledger::{
     heartbeat::{self, News},
     keys::{self, Reach},
 };
-use tokio::{net::TcpListener, sync::watch};
+use tokio::{
+    net::TcpListener,
+    sync::{Notify, watch},
+};
 use tonic::service::Routes;
 
 use self::{
@@ -85,6 +88,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         highest_floor: LastVersion::of(&node),
         vouched_at: parking_lot::Mutex::default(),
         bank_alone: BankAlone::default(),
+        model_kept: Notify::new(),
         overlay: Overlay::new(&node, cache.store())?,
         cache,
         node: node.clone(),
@@ -98,6 +102,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         never = heartbeat::keep(&node, &hub.ledger, || News::Coordinator(registry.attendance())) => match never {},
         never = control::conduct::keep(&node, hub.store(), || hub.metrics.conduct(hub.charter())) => match never {},
         never = file_charter(&hub) => match never {},
+        never = copy_models(&hub) => match never {},
         never = follow_runs(&hub) => match never {},
         never = hub.last_run.keep() => match never {},
         never = hub.highest_floor.keep() => match never {},
@@ -134,6 +139,17 @@ async fn file_charter(hub: &Hub) -> Infallible {
     }
 }
 
+/// The same goes for what it takes to explain a decision.
+async fn copy_models(hub: &Hub) -> Infallible {
+    loop {
+        let disk = Store::open(&StoreConfig::folder(&hub.node.data_dir.join("kept")));
+        if let Err(error) = async { control::models::reconcile(hub.store(), &disk?).await }.await {
+            tracing::warn!(%error, "cannot compare the store's models with this disk's copies");
+        }
+        tokio::time::timeout(Duration::from_mins(1), hub.model_kept.notified()).await.ok();
+    }
+}
+
 /// What a coordinator has, whether or not it leads.
 struct Hub {
     node: Arc<Node>,
@@ -155,6 +171,7 @@ struct Hub {
     /// When the latest look at the ledger began, if a running node had vouched for it.
     vouched_at: parking_lot::Mutex<Option<Moment>>,
     bank_alone: BankAlone,
+    model_kept: Notify,
     overlay: Overlay,
 }
 

@@ -102,3 +102,17 @@ async fn a_flood_of_connections_is_moved_off_the_threads_that_serve_other_addres
     }
     assert!(dialled >= 200 && !is_set_aside(1).await);
 }
+
+#[tokio::test]
+async fn a_request_that_is_answered_before_its_body_has_come_leaves_the_connection_open() {
+    let ((socket, address), runtimes) = (listen_anywhere(), vec![Handle::current()]);
+    let listener =
+        PublicListener { socket, tls: None, max_connections: 1000, runtimes, runtime_for_floods: None };
+    tokio::spawn(listener.serve(axum::Router::new().fallback(async || "~"), CancellationToken::new()));
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    for _ in 0..3 {
+        stream.write_all(b"POST / HTTP/1.1\r\nContent-Length: 4\r\n\r\n").await.unwrap();
+        while stream.read_u8().await.unwrap() != b'~' {}
+        stream.write_all(b"late").await.unwrap();
+    }
+}

@@ -136,6 +136,13 @@ fn a_file_that_is_partly_shuffled_or_is_shifted_by_a_row_stops_any_run() {
 }
 
 #[test]
+fn a_partial_shuffle_is_not_hidden_by_rows_that_have_honestly_changed_as_much() {
+    let holder =
+        |id: u64, night| if id % 25 > 17 { id + night * CUSTOMERS } else { passed_on(25, id, night) };
+    assert_eq!(wide_halts(20, |id, at, night| amount(holder(id, night), at, night)), [true; 2]);
+}
+
+#[test]
 fn rows_that_change_honestly_are_not_taken_for_other_customers() {
     type Night = fn(u64, u64, u64) -> f64;
     let nights: [(&str, Night); 6] = [
