@@ -70,7 +70,7 @@ mod tests {
 
     #[test]
     fn a_long_list_of_empty_items_is_refused_before_it_is_decoded() {
-        let one = ChangesReply { versions: vec![ChangesFound::default()], head: 0 };
+        let one = ChangesReply { versions: vec![ChangesFound::default()], ..Default::default() };
         let repeated = |item: &[u8], times| Bytes::from(item.repeat(times));
         let reply = |times| decode::<ChangesReply>(repeated(&one.encode_to_vec(), times));
         assert_eq!(reply(2).unwrap().versions.len(), 2);

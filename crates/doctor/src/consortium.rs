@@ -85,14 +85,15 @@ impl View {
             let (held, served) = tokio::join!(join_all(held), ledger::served(charter, &served, &operator));
             [held, served].concat()
         };
-        let (record, leader, run, version, enlisted) = tokio::join!(
+        let (record, leader, run, lost, version, enlisted) = tokio::join!(
             ledger::record(&operator),
             ledger::leader(&operator),
             ledger::last_run(&operator),
+            ledger::lost_updates(&operator),
             version,
             self.enlisted(&operator),
         );
-        findings.extend([vec![record, leader], Vec::from_iter(run), version, enlisted].concat());
+        findings.extend([vec![record, leader], Vec::from_iter(run), lost, version, enlisted].concat());
         findings
     }
 

@@ -1,7 +1,7 @@
 //! Amending a running cluster's charter: every member's part of the runbook, played in turn.
 
 use std::{
-    fs,
+    fs::{self, File, TryLockError},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -25,6 +25,8 @@ use crate::{
 const SETTLING: Duration = Duration::from_secs(1);
 /// It names the nodes that an amendment is about to start, until they are ready.
 const RESTARTING: &str = "nodes/restarting";
+/// An amendment keeps it locked while it runs.
+const LOCK: &str = "nodes/amending";
 
 #[derive(Clone, Debug, Default)]
 pub struct Change {
@@ -43,6 +45,7 @@ impl LocalCluster {
             self.nodes.iter().all(|node| node.address.starts_with("127.")),
             "this cluster is on several machines; see \"Amend the charter\" in docs/runbook.md"
         );
+        let _lock = self.lock_amendments()?;
         self.install_draft()?;
         let mut charter = CharterFile::read(&self.dir.join("charter.toml"))?.signed()?;
         if !change.terms.is_empty() || change.expel.is_some() || change.admit.is_some() {
@@ -95,6 +98,20 @@ impl LocalCluster {
         let is_running = staying.iter().any(|node| node.running().is_some());
         self.restart(if is_running { &newcomers } else { &[] }, lifetime).await?;
         Ok(charter)
+    }
+
+    /// Two at once would sign rival successors of one charter, and stop both replicas of a role.
+    fn lock_amendments(&self) -> anyhow::Result<File> {
+        let path = self.dir.join(LOCK);
+        let file = File::create(&path).with_context(|| format!("cannot open {}", path.display()))?;
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                bail!(
+                    "another `tribunal amend` is at work on this cluster; run this one again when that has ended"
+                )
+            }
+            locked => Ok(locked.map(|()| file)?),
+        }
     }
 
     /// If this is cut short, the next amendment does it again before it stops any other node.

@@ -84,7 +84,7 @@ pub async fn sweep(store: &Store, needs: Needs) -> Result<()> {
     while let Some((_, index)) = walk.next().await?.filter(|(_, index)| index.first <= needs.served) {
         for entry in index.entries.iter().filter(|it| it.position <= needs.served) {
             customers.note(entry);
-            for key in entry.keys().filter(|key| customers.erasures.contains_key(key)) {
+            for key in entry.customers().filter(|key| customers.erasures.contains_key(key)) {
                 match entry.erases {
                     true => _ = returns.remove(&key),
                     false => _ = returns.entry(key).or_insert(entry.position),
@@ -228,14 +228,19 @@ impl Judge {
         parts.iter_mut().for_each(|it| (it.index.first, it.index.last) = (whole.index.first, whole.last()));
         for (at, entry) in whole.entries().iter().enumerate() {
             let fates = self.fates(entry);
-            let is_recent = entry.position > self.forgotten;
+            let (is_recent, mut entry) = (entry.position > self.forgotten, entry.clone());
+            // Its writer may not have known of the erasure.
+            let position = entry.position;
+            entry.note_returns(|key| self.returns.get(key) == Some(&position));
             for (part, is_kept) in parts.iter_mut().zip([true, false]) {
                 let chosen: Vec<_> = fates.iter().map(|&fate| (fate == Fate::Kept) == is_kept).collect();
                 let keys =
                     entry.keys().zip(&chosen).filter(|(_, chosen)| **chosen).flat_map(|(key, _)| key.0);
                 let entry = Entry { keys: keys.collect(), ..entry.clone() };
                 let cells = match entry.keys().len() {
-                    0 if is_kept && (is_recent || entry.mark.is_some()) => Bytes::new(),
+                    0 if is_kept && (is_recent || entry.mark.is_some() || !entry.returns.is_empty()) => {
+                        Bytes::new()
+                    }
                     0 => continue,
                     all if all == fates.len() || entry.erases => whole.cells[at].clone(),
                     _ => compress(&whole.rows(at)?.filter(&chosen)),

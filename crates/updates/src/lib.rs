@@ -37,10 +37,10 @@ pub async fn erased(store: &Store) -> Result<HashSet<CustomerKey>> {
         match entry.erases {
             true => erased.extend(entry.keys()),
             false if erased.is_empty() => {}
-            false => entry.keys().for_each(|key| _ = erased.remove(&key)),
+            false => entry.customers().for_each(|key| _ = erased.remove(&key)),
         }
     };
-    let (erased, losses) = shelf::gather(store, note).await?;
+    let ((erased, losses), _) = shelf::gather(store, note).await?;
     losses.open.map_or(Ok(erased), |loss| Err(loss.into()))
 }
 

@@ -242,7 +242,7 @@ impl Customers {
         if entry.erases {
             return self.erasures.extend(entry.keys().map(|key| (key, entry.position)));
         }
-        for key in entry.keys().map(|key| half(&key)) {
+        for key in entry.customers().map(|key| half(&key)) {
             // An entry that is noted again changes nothing.
             let latest = self.rows.entry(key).or_insert(entry.position);
             if *latest < entry.position {
@@ -513,6 +513,7 @@ impl Log {
                         })?,
                         None => (entry.clone(), cells.clone()),
                     };
+                    entry.note_returns(|key| customers.is_erased_after(key, customers.row(key).unwrap_or(0)));
                     if let Some(Mark::Replaced(ranges) | Mark::InTable(ranges)) = &mut entry.mark {
                         let open =
                             ranges.iter().flat_map(|it| customers.losses.open_within(it.first, it.last));

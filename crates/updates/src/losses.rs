@@ -29,6 +29,12 @@ impl Losses {
         self.in_table.iter().any(|range| range.within(loss.first, loss.last).is_some())
     }
 
+    /// Whether the log lacks any entry between these two positions, even if a repair has made up for it.
+    pub fn lacks_any(&self, first: u64, last: u64) -> bool {
+        let mut ranges = self.unrepaired.iter().chain(&self.excused).chain(&self.in_table);
+        ranges.any(|range| range.within(first, last).is_some())
+    }
+
     /// The ranges between these two positions that no version can have passed without their entries.
     pub(crate) fn impassable_within(&self, first: u64, last: u64) -> Vec<Loss> {
         let mut ranges = self.open_within(first, last);

@@ -234,15 +234,26 @@ pub async fn contained(store: &Store, position: u64) -> anyhow::Result<(HashSet<
 
 /// The customers whom the bank has erased, unless it had added them again by this position. A version that starts
 /// there may leave them off its roster, since its updates will add those who come back.
+///
+/// It fails unless the store has the log up to that position, since a backup may have an erasure without the return.
 pub async fn erased_for(store: &Store, position: u64) -> anyhow::Result<HashSet<CustomerKey>> {
-    let note = |erased: &mut HashSet<_>, entry: &Entry| {
+    let note = |(erased, losses): &mut (HashSet<_>, Losses), entry: &Entry| {
+        losses.note(entry);
+        // A repair stands later than the return that it hands in again.
+        let is_contained = entry.position <= position || entry.repairs_what_is_in(position);
         if entry.erases {
             erased.extend(entry.keys());
-        } else if entry.position <= position && !erased.is_empty() {
-            entry.keys().for_each(|key| _ = erased.remove(&key));
+        } else if is_contained && !erased.is_empty() {
+            entry.customers().for_each(|key| _ = erased.remove(&key));
+        } else if !entry.returns.is_empty() {
+            // Every kept table contains a return whose row is swept, wherever a journal has moved it.
+            let swept = &HashSet::<_>::from_iter(entry.returns()) - &entry.keys().collect();
+            swept.iter().for_each(|key| _ = erased.remove(key));
         }
     };
-    shelf::gather(store, note).await
+    let ((erased, losses), head) = shelf::gather(store, note).await?;
+    let unmarked = (head < position).then(|| Loss { first: head + 1, last: position });
+    losses.open.filter(|loss| loss.first <= position).or(unmarked).map_or(Ok(erased), |loss| Err(loss.into()))
 }
 
 /// A column that a version with this preprocessing would read as null in some customer's latest update after this

@@ -1,6 +1,9 @@
 //! What one object of the log holds. It is MessagePack, in a Zstandard frame that has a checksum.
 
-use std::{collections::BTreeMap, io::Write};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::Write,
+};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -41,6 +44,9 @@ pub struct Entry {
     /// For a repair's rows, the lowest position of a table that was exported after they were first sent.
     #[serde(default)]
     pub(crate) in_tables_from: Option<u64>,
+    /// The erased customers whom it adds again. No sweep drops these, since a backup may bring their erasures back.
+    #[serde(default)]
+    pub(crate) returns: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -117,6 +123,22 @@ impl Entry {
         self.keys.as_chunks().0.iter().map(|&key| CustomerKey(key))
     }
 
+    /// Its [`Self::keys`], and the customers whom it added again and whose rows a sweep has dropped. Some come twice.
+    pub(crate) fn customers(&self) -> impl Iterator<Item = CustomerKey> {
+        self.keys().chain(self.returns())
+    }
+
+    pub(crate) fn returns(&self) -> impl Iterator<Item = CustomerKey> {
+        self.returns.as_chunks().0.iter().map(|&key| CustomerKey(key))
+    }
+
+    /// Adds to [`Self::returns`] the customers of those rows that end an erasure.
+    pub(crate) fn note_returns(&mut self, is_return: impl Fn(&CustomerKey) -> bool) {
+        let new = self.keys().filter(|key| !self.erases && is_return(key));
+        let all = BTreeSet::from_iter(new.chain(self.returns()).map(|key| key.0));
+        self.returns = all.into_iter().flatten().collect();
+    }
+
     /// An erasure has no rows, and compaction may have dropped all of another entry's.
     pub fn has_rows(&self) -> bool {
         !self.erases && !self.keys.is_empty()
@@ -134,7 +156,7 @@ impl Entry {
 
     /// It only holds a position, and says nothing.
     pub(crate) fn is_blank(&self) -> bool {
-        self.keys.is_empty() && self.mark.is_none() && self.submission.is_none()
+        self.keys.is_empty() && self.returns.is_empty() && self.mark.is_none() && self.submission.is_none()
     }
 
     /// Where and when it was accepted, before any journal moved it.
@@ -251,7 +273,8 @@ pub fn retain(
 ) -> Result<(Entry, Bytes)> {
     let chosen = Vec::from_iter(entry.keys().map(|key| is_wanted(&key)));
     let keys = entry.keys().zip(&chosen).filter(|(_, chosen)| **chosen).flat_map(|(key, _)| key.0);
-    let kept = Entry { keys: keys.collect(), ..entry.clone() };
+    let returns = entry.returns().filter(&is_wanted).flat_map(|key| key.0).collect();
+    let kept = Entry { keys: keys.collect(), returns, ..entry.clone() };
     let cells = match kept.has_rows() {
         false => Bytes::new(),
         true if kept.keys.len() == entry.keys.len() => cells.clone(),

@@ -138,15 +138,15 @@ pub fn unreplaced(mut packs: Vec<Pack>) -> Vec<Pack> {
     packs
 }
 
-/// Gives `note` every entry in order, and begins afresh if a sweep overtakes it.
-pub async fn gather<T: Default>(store: &Store, note: impl Fn(&mut T, &Entry)) -> Result<T> {
+/// Gives `note` every entry in order, and begins afresh if a sweep overtakes it. It also returns the head.
+pub async fn gather<T: Default>(store: &Store, note: impl Fn(&mut T, &Entry)) -> Result<(T, u64)> {
     for _ in 0..WALKS {
         let (mut walk, mut gathered) = (Walk::after(store, 0), T::default());
         while let Some((_, index)) = walk.next().await? {
             index.entries.iter().for_each(|entry| note(&mut gathered, entry));
         }
         if !walk.was_overtaken().await? {
-            return Ok(gathered);
+            return Ok((gathered, walk.position));
         }
     }
     Err(KeepsChanging.into())

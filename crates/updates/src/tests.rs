@@ -10,6 +10,7 @@ use data::{Description, Preprocessing, Record, RowBinner, Source};
 use tempfile::TempDir;
 
 mod restores;
+mod returns;
 
 use super::*;
 use crate::compact::Needs;

@@ -60,7 +60,7 @@ impl Forger {
             let changes = (wanted.version == self.bundle.version().0).then(|| self.forge(forgery, since));
             wire::ChangesFound { changes, roster_changes_held: since.roster_changes, ..Default::default() }
         };
-        wire::ChangesReply { versions: request.versions.iter().map(found).collect(), head: 0 }
+        wire::ChangesReply { versions: request.versions.iter().map(found).collect(), ..Default::default() }
     }
 
     fn forge(&self, forgery: Forgery, asked: Cursor) -> wire::Changes {

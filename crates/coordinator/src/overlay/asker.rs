@@ -170,6 +170,7 @@ impl<'a> Asker<'a> {
             found.problem.is_empty() && found.roster_changes_held < question.roster_changes
         });
         let tracks: Vec<_> = asked.iter().map(|(_, track)| track.clone()).collect();
+        let open_loss = cluster::quote(reply.open_loss.clone());
         let offers = blocking(move || verify(asked, reply)).await?;
 
         let has_changes = offers.iter().any(|offer| offer.changes.is_some());
@@ -184,6 +185,7 @@ impl<'a> Asker<'a> {
             // Another embedder may do better, but must be sent every roster change from the first.
             Some(problem) if !has_changes && !is_relaying => return Err(problem),
             Some(problem) => Some(problem.to_string()),
+            None if !open_loss.is_empty() => Some(format!("says that {open_loss}")),
             None if !rest.is_zero() || !self.resting.is_empty() => {
                 Some("is over its quota of changed rows".into())
             }

@@ -157,7 +157,8 @@ impl Home {
                 positions_before,
             });
         }
-        wire::ChangesReply { versions, head }
+        let open_loss = self.log.open_loss().map(|loss| loss.to_string()).unwrap_or_default();
+        wire::ChangesReply { versions, head, open_loss }
     }
 
     async fn find(self: &Arc<Self>, followed: &mut Followed, head: u64) -> Result<Option<wire::Changes>> {
@@ -264,7 +265,10 @@ impl Told {
             followed.is_settled = !wanted.is_bank_behind
                 && wanted.roster_changes.is_empty()
                 && since.roster_changes == held.len() as u64;
-            followed.vetted_at.take_if(|_| since.roster_changes < followed.since.roster_changes);
+            followed.vetted_at.take_if(|_| {
+                since.roster_changes < followed.since.roster_changes
+                    || since.position < followed.since.position
+            });
             (followed.since, followed.floor) = (since, wanted.floor);
             self.versions.push(followed);
         }
@@ -335,8 +339,14 @@ impl<'a> Draft<'a> {
         }
         let yet_to_return = self.yet_to_return().await?;
         let customers = self.home.log.customers().await;
+        let cursor = self.followed.since.position;
+        // The log may have been read afresh since the caller looked.
+        customers.losses.open.filter(|loss| loss.first <= self.sealed.start).map_or(Ok(()), Err)?;
         let stands = |&(key, &erased): &(&CustomerKey, &u64)| {
-            erased <= self.followed.since.position.max(repaired)
+            // A version that has moved has made this erasure already, and may have taken a return that is now lost.
+            let may_have_returned = cursor > self.sealed.start && customers.losses.lacks_any(erased, cursor);
+            erased <= cursor.max(repaired)
+                && !may_have_returned
                 && (customers.row(key).is_none_or(|added| added < erased) || yet_to_return.contains(key))
         };
         let erased = customers.erasures.iter().filter(stands).map(|(&key, _)| key);
@@ -347,7 +357,8 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    /// Those who stand erased at the cursor, and are on the roster only because a later entry adds them again.
+    /// Those who stand erased at the start, and are on the roster only because a later entry adds them again.
+    /// A version takes no entry before they are off it.
     async fn yet_to_return(&self) -> Result<HashSet<CustomerKey>> {
         let (cursor, customers) = (self.followed.since.position, self.home.log.customers().await);
         let may_be_one = |(key, &erased): (&CustomerKey, &u64)| {
@@ -356,8 +367,8 @@ impl<'a> Draft<'a> {
         let candidates: HashSet<_> =
             customers.erasures.iter().filter(|&it| may_be_one(it)).map(|it| *it.0).collect();
         drop(customers);
-        if candidates.is_empty() {
-            return Ok(candidates);
+        if candidates.is_empty() || cursor > self.sealed.start {
+            return Ok(HashSet::new());
         }
         // Their latest row need not be the one that added them.
         Ok(&candidates & &updates::position::erased_for(self.home.log.store(), cursor).await?)

@@ -28,7 +28,6 @@ impl Amend {
     pub async fn run(self) -> anyhow::Result<()> {
         let Self { target, expel, admit, set } = self;
         let change = Change { terms: set, expel, admit };
-        let mut cluster = LocalCluster::open(&target.dir)?;
         if let Some(expelled) = &change.expel {
             // Otherwise the gateways would find two members missing, and refuse every application.
             let other = lacking(&target).await.into_iter().find(|name| name != expelled);
@@ -39,6 +38,8 @@ impl Amend {
                 );
             }
         }
+        // That may have taken a while, in which another amendment may have changed the nodes.
+        let mut cluster = LocalCluster::open(&target.dir)?;
         if cluster.gateways.len() < 2 {
             eprintln!("warning: with one replica of each role, the restarts will cost some answers");
         }

@@ -393,7 +393,7 @@ impl Log {
         entries.sort_by_key(|(entry, _)| entry.birth().position);
         let (births, mut newest) = (Vec::from_iter(entries.iter().map(|it| it.0.birth())), HashMap::new());
         for (at, (entry, _)) in entries.iter().enumerate() {
-            for key in entry.keys() {
+            for key in entry.customers() {
                 let other: &mut usize = newest.entry(key).or_insert(at);
                 if !births[*other].is_after(&births[at]) {
                     *other = at;

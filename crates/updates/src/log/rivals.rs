@@ -53,7 +53,7 @@ impl Rivals {
         let fork = positions.find(|&it| stamps.at(it).is_some_and(|stamp| stamp != Stamp::LOST));
         let (mut by_id, mut by_body, mut rivals) = (HashMap::new(), HashMap::new(), HashMap::new());
         for (entry, _) in lacking.entries.values() {
-            rivals.extend(entry.keys().map(|key| (key, Vec::new())));
+            rivals.extend(entry.customers().map(|key| (key, Vec::new())));
             if let Some((id, body)) = entry.submission {
                 lower(&mut by_id, id, entry.birth());
                 by_body.insert(body, entry.birth());
@@ -97,7 +97,7 @@ impl Rivals {
                     }
                     _ => Rank::At(entry.birth()),
                 };
-                for key in entry.keys() {
+                for key in entry.customers() {
                     let Some(all) = rivals.get_mut(&key) else { continue };
                     all.push((entry.position, rank.clone()));
                     if let Some((id, _)) = named {
@@ -155,7 +155,7 @@ impl Rivals {
 
     /// Whether the entry, in its own position, would come after all that is older and before all that is newer.
     pub fn leave_room_for(&self, entry: &Entry) -> bool {
-        entry.keys().all(|key| {
+        entry.customers().all(|key| {
             self.outrank(entry, &key) == self.of(&key).any(|&(position, _)| position > entry.position)
         })
     }
@@ -215,7 +215,7 @@ fn date_retries(lacking: &mut Lacking, originals: &HashMap<Digest, Birth>) -> Ha
         if entry.birth().is_after(original) && !matches!(entry.origin, Some(Origin::Repair(_))) {
             (entry.origin, entry.past) =
                 (Some(Origin::Journal { position, accepted_ms }), original.past.clone());
-            entry.keys().for_each(|key| lower(&mut customers, key, original.clone()));
+            entry.customers().for_each(|key| lower(&mut customers, key, original.clone()));
         }
     }
     customers

@@ -151,6 +151,35 @@ async fn a_retry_whose_id_is_lost_with_every_journal_undoes_no_erasure() {
 }
 
 #[tokio::test]
+async fn a_customer_whose_return_the_store_has_lost_is_not_erased_again() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [returned, other] = consortium.customers().as_chunks().0[0];
+    success(consortium.command(&["erase", returned.as_str()]).await);
+    consortium.kill("bank-embedder").await;
+    disk::snapshot(&consortium.cluster.store("bank").join("updates")).unwrap();
+    consortium.start("bank-embedder");
+    consortium.update_with("bank", returned, returned).await;
+    consortium.put_back("bank", false).await;
+    let intake = consortium.intake("bank");
+    eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
+    consortium.update_with("bank", other, other).await;
+    assert!(!consortium.is_unknown(returned).await);
+
+    // The served version has passed the loss, so nothing lags, and the operator must be told all the same.
+    eventually("status names it", async || consortium.is_said_to_have_lost_updates("bank").await).await;
+    let doctor = consortium.command(&["doctor"]).await;
+    assert!(!doctor.status.success() && String::from_utf8_lossy(&doctor.stdout).contains("lost the updates"));
+
+    let file = consortium.lend("bank", &[(returned, returned)]);
+    let repair = ["repair", "lost-updates", "--member", "bank", "--give-up", text(&file)];
+    success(consortium.command(&repair).await);
+    consortium.update_with("bank", other, other).await;
+    assert!(!consortium.is_unknown(returned).await);
+    eventually("nobody lags", async || consortium.status().await.lagging.is_empty()).await;
+}
+
+#[tokio::test]
 async fn a_receipt_that_finds_an_entry_lost_has_it_made_again() {
     let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;

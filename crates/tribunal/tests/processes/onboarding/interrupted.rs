@@ -49,3 +49,18 @@ async fn the_next_amendment_mends_the_files_that_the_last_one_left_half_replaced
         assert_eq!(config::read::<NodeConfig>(&node.config).unwrap().identity.charter, charter);
     }
 }
+
+#[tokio::test]
+async fn an_amendment_is_refused_while_another_is_at_work() {
+    let mut consortium = Consortium::up_with(small_world(), |settings| settings.replicas = 1).await;
+    let mut rival = local::LocalCluster::open(&consortium.cluster.dir).unwrap();
+    let (one, other) = (cutoff(0.1), cutoff(0.2));
+    // The first is polled first, and is restarting nodes when the second begins.
+    let (first, second) = tokio::join!(
+        biased;
+        consortium.cluster.amend(&one, Lifetime::Tethered),
+        rival.amend(&other, Lifetime::Tethered)
+    );
+    assert!(second.unwrap_err().to_string().contains("another `tribunal amend`"));
+    first.unwrap();
+}

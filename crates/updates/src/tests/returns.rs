@@ -1,0 +1,64 @@
+//! The bank's store is put back to a copy that has a customer's erasure, and lacks their return.
+
+use charter::{Digest, Version};
+
+use super::{Member, append, erasure, key};
+use crate::{
+    Submission,
+    compact::{self, Needs},
+    erased,
+    position::erased_for,
+};
+
+#[tokio::test]
+async fn a_store_that_lacks_a_return_does_not_say_that_the_customer_is_erased() {
+    let member = Member::new();
+    let log = member.embedder().await;
+    append(&log, erasure("erasure", 1)).await;
+    member.back_up();
+    member.send(&log, 1, 0).await;
+    member.restore();
+    assert!(erased_for(&member.store, 2).await.is_err(), "nobody has noticed the loss");
+    log.catch_up().await.unwrap();
+    assert!(erased_for(&member.store, 2).await.is_err(), "the loss is marked");
+
+    append(&log, member.rows("again", &[(1, 0)]).older_than_all_after(2)).await;
+    append(&log, Submission::of_repair(Digest::of(b"repair"), None)).await;
+    assert_eq!(erased_for(&member.store, 1).await.unwrap(), [key(1)].into());
+    assert_eq!(erased_for(&member.store, 2).await.unwrap(), [].into(), "the return was lost at position 2");
+}
+
+#[tokio::test]
+async fn a_journal_that_has_only_the_swept_log_puts_a_return_back() {
+    for (goes_late, is_displaced, is_erased_again) in (0..8).map(|it| (it & 1 > 0, it & 2 > 0, it & 4 > 0)) {
+        let member = Member::new();
+        let log = member.embedder().await;
+        append(&log, erasure("erasure", 1)).await;
+        member.back_up();
+        member.send(&log, 1, 0).await;
+        // The row may outlast the erasure by a sweep.
+        for drops_rows in [!goes_late, true] {
+            let is_needless = Box::new(move |_: &_, _: &_| drops_rows);
+            let needs = Needs { version: Version(1), served: 2, contained: 2, is_needless };
+            compact::sweep(&member.store, needs).await.unwrap();
+        }
+        assert!(member.read(&member.embedder().await).await.is_empty());
+        member.embedder_on("new disk").await.copy_through(2).await.unwrap();
+
+        member.restore();
+        if is_displaced {
+            member.send(&member.embedder().await, 2, 0).await;
+        }
+        if is_erased_again {
+            append(&member.embedder().await, erasure("another", 1)).await;
+        }
+        let log = member.embedder_on("new disk").await;
+        let customers = log.customers().await;
+        let said = [
+            customers.is_erased_after(&key(1), customers.row(&key(1)).unwrap_or(0)),
+            erased(&member.store).await.unwrap().contains(&key(1)),
+            erased_for(&member.store, 2).await.unwrap().contains(&key(1)),
+        ];
+        assert_eq!((said, log.open_loss()), ([is_erased_again; 3], None), "{goes_late} {is_displaced}");
+    }
+}
