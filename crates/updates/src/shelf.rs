@@ -125,21 +125,28 @@ pub async fn packed_through(store: &Store) -> Result<u64> {
 
 /// The packs that no other pack replaces, in rising order. Neighbours may overlap.
 pub async fn packs(store: &Store) -> Result<Vec<Pack>> {
-    let mut packs: Vec<_> = store.list(PACKS).await?.iter().filter_map(|name| Pack::parse(name)).collect();
-    packs.sort_unstable_by_key(|pack| (pack.first, Reverse(pack.last), pack.lost, pack.rows));
-    packs.dedup_by(|later, earlier| earlier.replaces(*later));
-    Ok(packs)
+    all_packs(store).await.map(unreplaced)
 }
 
-/// Gives `note` every entry in order, and begins afresh if a sweep overtakes it.
-pub async fn gather<T: Default>(store: &Store, note: impl Fn(&mut T, &Entry)) -> Result<T> {
+pub async fn all_packs(store: &Store) -> Result<Vec<Pack>> {
+    Ok(store.list(PACKS).await?.iter().filter_map(|name| Pack::parse(name)).collect())
+}
+
+pub fn unreplaced(mut packs: Vec<Pack>) -> Vec<Pack> {
+    packs.sort_unstable_by_key(|pack| (pack.first, Reverse(pack.last), pack.lost, pack.rows));
+    packs.dedup_by(|later, earlier| earlier.replaces(*later));
+    packs
+}
+
+/// Gives `note` every entry in order, and begins afresh if a sweep overtakes it. It also returns the head.
+pub async fn gather<T: Default>(store: &Store, note: impl Fn(&mut T, &Entry)) -> Result<(T, u64)> {
     for _ in 0..WALKS {
         let (mut walk, mut gathered) = (Walk::after(store, 0), T::default());
         while let Some((_, index)) = walk.next().await? {
             index.entries.iter().for_each(|entry| note(&mut gathered, entry));
         }
         if !walk.was_overtaken().await? {
-            return Ok(gathered);
+            return Ok((gathered, walk.position));
         }
     }
     Err(KeepsChanging.into())

@@ -206,7 +206,13 @@ impl Description {
         }
         open(Self { csv, ..self.clone() }).or_else(|error| {
             let plain = Self { csv: Dialect::default(), ..self.clone() };
-            open(plain.clone()).or_else(|_| open(Self { id: None, ..plain })).map_err(|_| error)
+            // Rows that were meant to have the table's ID may have a `customer_id` that is something else.
+            let is_plain = |rows: &Source| {
+                !self.ignores(ID_COLUMN)
+                    && !rows.columns.values().any(|it| it.trim().eq_ignore_ascii_case(self.id()))
+            };
+            let by_default_id = || open(Self { id: None, ..plain.clone() }).ok().filter(is_plain);
+            open(plain.clone()).ok().or_else(by_default_id).ok_or(error)
         })
     }
 
@@ -279,8 +285,9 @@ fn has_point_or_thousands(rows: &[u8]) -> bool {
         let [point, comma] = [DecimalMark::Point, DecimalMark::Comma].map(|mark| mark.parse(cell.trim()));
         cell.contains('.') && point.zip(comma).is_some_and(|(point, comma)| point != comma)
     };
-    let cells = rows.split(|byte| b",\r\n".contains(byte));
-    !rows.starts_with(b"PAR1") && cells.flat_map(str::from_utf8).any(has_two_meanings)
+    let lines = csv::ReaderBuilder::new().has_headers(false).flexible(true).from_reader(rows);
+    let has_one = |line: csv::ByteRecord| line.iter().flat_map(str::from_utf8).any(has_two_meanings);
+    !rows.starts_with(b"PAR1") && lines.into_byte_records().map_while(Result::ok).any(has_one)
 }
 
 fn is_toml(path: &Path) -> bool {

@@ -26,6 +26,10 @@ pub(super) struct Rivals {
     ranks: HashMap<CustomerKey, Vec<(u64, Rank)>>,
     /// Every kept table was written after the lacking rows up to here. So it has them, or newer ones that are swept.
     pub in_tables: u64,
+    /// The first position that has rows which are newer than all the lacking ones.
+    pub first_newer: Option<u64>,
+    /// By the digest of its body, where a repair has handed in a lacking submission again.
+    repeated: HashMap<Digest, u64>,
     /// The customers of those lacking entries that were retries themselves, and when the oldest was first accepted.
     lost_retries: HashMap<CustomerKey, Birth>,
     /// By ID, the earliest acceptance that the log shows, for the lacking entries and those that a journal has moved.
@@ -53,7 +57,7 @@ impl Rivals {
         let fork = positions.find(|&it| stamps.at(it).is_some_and(|stamp| stamp != Stamp::LOST));
         let (mut by_id, mut by_body, mut rivals) = (HashMap::new(), HashMap::new(), HashMap::new());
         for (entry, _) in lacking.entries.values() {
-            rivals.extend(entry.keys().map(|key| (key, Vec::new())));
+            rivals.extend(entry.customers().map(|key| (key, Vec::new())));
             if let Some((id, body)) = entry.submission {
                 lower(&mut by_id, id, entry.birth());
                 by_body.insert(body, entry.birth());
@@ -62,6 +66,8 @@ impl Rivals {
         let (mut walk, mut forked, mut recovered) = (Walk::after(store, 0), Vec::new(), Vec::new());
         let (dropped, mut rowless) = (compact::dropped_through(store).await?, 0);
         let (mut logged, mut names) = (HashMap::new(), HashMap::new());
+        let latest = lacking.entries.values().map(|(entry, _)| entry.birth()).max_by_key(|it| it.position);
+        let (mut newer, mut repeated) = (Vec::new(), HashMap::new());
         while let Some((_, index)) = walk.next().await? {
             // Only the last entry of a submission names it.
             let mut named = None;
@@ -82,6 +88,19 @@ impl Rivals {
                 {
                     lower(&mut logged, id, entry.birth());
                 }
+                match (entry.origin, entry.submission) {
+                    _ if entry.position <= last || !entry.has_rows() => {}
+                    (Some(Origin::Repair(_)), Some((_, body))) if by_body.contains_key(&body) => {
+                        repeated.insert(body, entry.position);
+                    }
+                    (None, Some((id, _)))
+                        if !by_id.contains_key(&id)
+                            && latest.as_ref().is_some_and(|it| entry.birth().is_after(it)) =>
+                    {
+                        newer.push(entry.position);
+                    }
+                    _ => {}
+                }
                 let rank = match entry.origin {
                     Some(Origin::Repair(end)) if entry.position >= first => {
                         match named.and_then(|(_, body)| by_body.get(&body)) {
@@ -97,7 +116,7 @@ impl Rivals {
                     }
                     _ => Rank::At(entry.birth()),
                 };
-                for key in entry.keys() {
+                for key in entry.customers() {
                     let Some(all) = rivals.get_mut(&key) else { continue };
                     all.push((entry.position, rank.clone()));
                     if let Some((id, _)) = named {
@@ -127,7 +146,13 @@ impl Rivals {
         }
         // A table gets past positions that hold no rows without being written again.
         let in_tables = if first + rowless <= dropped { dropped } else { 0 };
-        Ok(Self { ranks: rivals, in_tables, lost_retries: date_retries(lacking, &originals), logged })
+        let (first_newer, lost_retries) = (newer.into_iter().min(), date_retries(lacking, &originals));
+        Ok(Self { ranks: rivals, in_tables, first_newer, repeated, lost_retries, logged })
+    }
+
+    /// Where a repair has handed in the submission that this entry ends.
+    pub fn repeat_of(&self, entry: &Entry) -> Option<u64> {
+        self.repeated.get(&entry.submission?.1).copied()
     }
 
     /// Whether the log has this entry's ID only from a retry, and so does not show how old the submission is.
@@ -155,7 +180,7 @@ impl Rivals {
 
     /// Whether the entry, in its own position, would come after all that is older and before all that is newer.
     pub fn leave_room_for(&self, entry: &Entry) -> bool {
-        entry.keys().all(|key| {
+        entry.customers().all(|key| {
             self.outrank(entry, &key) == self.of(&key).any(|&(position, _)| position > entry.position)
         })
     }
@@ -215,7 +240,7 @@ fn date_retries(lacking: &mut Lacking, originals: &HashMap<Digest, Birth>) -> Ha
         if entry.birth().is_after(original) && !matches!(entry.origin, Some(Origin::Repair(_))) {
             (entry.origin, entry.past) =
                 (Some(Origin::Journal { position, accepted_ms }), original.past.clone());
-            entry.keys().for_each(|key| lower(&mut customers, key, original.clone()));
+            entry.customers().for_each(|key| lower(&mut customers, key, original.clone()));
         }
     }
     customers

@@ -93,6 +93,37 @@ async fn a_repair_by_hand_undoes_nothing_that_is_newer() {
 }
 
 #[tokio::test]
+async fn a_late_repair_does_not_outrank_a_table_that_was_exported_after_the_loss() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let changed = consortium.customers().into_iter().find(|it| ![safe, risky].contains(it)).unwrap();
+    consortium.update_with("payroll", safe, safe).await;
+    consortium.kill("payroll-embedder").await;
+    disk::snapshot(&consortium.cluster.store("payroll").join("updates")).unwrap();
+    consortium.start("payroll-embedder");
+    let monday = consortium.lend("payroll", &[(changed, safe)]);
+    success(consortium.command(&["update", "--member", "payroll", text(&monday)]).await);
+    consortium.put_back("payroll", false).await;
+    consortium.export("payroll", &[(changed, risky)]);
+    consortium.state_position("payroll", 2);
+    success(consortium.command(&["refresh"]).await);
+
+    success(
+        consortium
+            .command(&["repair", "lost-updates", "--member", "payroll", "--give-up", text(&monday)])
+            .await,
+    );
+    consortium.update_with("payroll", safe, safe).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&changed.key()], held[&risky.key()]);
+    // The version before has no other way to get the lost row.
+    success(consortium.command(&["rollback"]).await);
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&changed.key()], held[&safe.key()]);
+}
+
+#[tokio::test]
 async fn a_retry_whose_id_is_lost_with_every_journal_undoes_no_erasure() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;
@@ -117,6 +148,35 @@ async fn a_retry_whose_id_is_lost_with_every_journal_undoes_no_erasure() {
     success(consortium.command(&[&today[..], &["--made-after", "3"]].concat()).await);
     success(consortium.command(&today).await);
     assert!(consortium.is_unknown(erased).await);
+}
+
+#[tokio::test]
+async fn a_customer_whose_return_the_store_has_lost_is_not_erased_again() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [returned, other] = consortium.customers().as_chunks().0[0];
+    success(consortium.command(&["erase", returned.as_str()]).await);
+    consortium.kill("bank-embedder").await;
+    disk::snapshot(&consortium.cluster.store("bank").join("updates")).unwrap();
+    consortium.start("bank-embedder");
+    consortium.update_with("bank", returned, returned).await;
+    consortium.put_back("bank", false).await;
+    let intake = consortium.intake("bank");
+    eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
+    consortium.update_with("bank", other, other).await;
+    assert!(!consortium.is_unknown(returned).await);
+
+    // The served version has passed the loss, so nothing lags, and the operator must be told all the same.
+    eventually("status names it", async || consortium.is_said_to_have_lost_updates("bank").await).await;
+    let doctor = consortium.command(&["doctor"]).await;
+    assert!(!doctor.status.success() && String::from_utf8_lossy(&doctor.stdout).contains("lost the updates"));
+
+    let file = consortium.lend("bank", &[(returned, returned)]);
+    let repair = ["repair", "lost-updates", "--member", "bank", "--give-up", text(&file)];
+    success(consortium.command(&repair).await);
+    consortium.update_with("bank", other, other).await;
+    assert!(!consortium.is_unknown(returned).await);
+    eventually("nobody lags", async || consortium.status().await.lagging.is_empty()).await;
 }
 
 #[tokio::test]
