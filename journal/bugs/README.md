@@ -12,7 +12,6 @@ These gaps remain behind a fix. Most were only read from the code, and none has 
 | U28 | An embedder that is paused across a restore can leave an object inside a loss. If no journal has that position, the object is taken for the lost one. |
 | U29 | A journal that returns after a repair outranks a newer table, if the log has no rows between the loss and that table's position. |
 | U40 | A journal that returns after the sweep erases a returned customer, if the repair left that erasure out, or they have been erased and added once more. |
-| U31 | A ledger that is put back can forget an embedder which is cut off from the bank. It then has no say, although it takes updates for up to an hour. |
 
 Of the review's smaller items, these have been neither shown by a test nor fixed: U18 to U22, R9, R10, N16, N18, V20 to V24, V26, V27, L8, M11 to M14, M16, G10, G11, G14, D21, D25 to D30, S5 and S6.
 
