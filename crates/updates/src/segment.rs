@@ -41,7 +41,7 @@ pub struct Entry {
     /// For an erasure, how far each member's log was known to have come before it was acknowledged.
     #[serde(default)]
     pub positions_before: BTreeMap<String, u64>,
-    /// For a repair's rows, the lowest position of a table that was exported after they were first sent.
+    /// For rows that make up for a loss, the lowest position of a table that was exported after they were first sent.
     #[serde(default)]
     pub(crate) in_tables_from: Option<u64>,
     /// The erased customers whom it adds again. No sweep drops these, since a backup may bring their erasures back.
