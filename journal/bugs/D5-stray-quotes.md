@@ -21,6 +21,7 @@ The bytes are the same, so a reader that accepts sound CSV must take the first m
 **Tests.** `misreadings::two_stray_quotes_do_not_swallow_the_rows_between_them` and `two_stray_quotes_on_neighbouring_rows_do_not_make_one_row_of_them`, in `data`.
 
 **Attacked.** An independent review read the reader of quotes, at the edges of reads and after a byte order mark, and reran its test. It found nothing new.
+An independent tester of the second rule lost 300 rows to it, with one row of bare delimiters between the quotes. The present rule refuses that file.
 
 **Cost.** CSV that has quotes is passed over once more, which was not timed. A header whose names are wrapped over two lines must be renamed.
 A narrow table that has words for IDs can be refused for a sound address of several lines. The error says to join the lines, or to use Parquet.

@@ -13,6 +13,7 @@ mod public;
 
 mod server;
 mod sips;
+mod unread;
 
 use std::{net::IpAddr, os::fd::AsFd, time::Duration};
 

@@ -26,6 +26,8 @@ const WATCH_EVERY: Duration = Duration::from_millis(100);
 /// Gateways and the leader write several times a second. This is how long they have to vouch for the ledger.
 const VOUCHING_PATIENCE: Duration = Duration::from_secs(3);
 const VOUCHING_POLL: Duration = Duration::from_millis(20);
+/// A living node writes its heartbeat twice in this time.
+const HEARTBEAT_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -97,6 +99,16 @@ pub enum State {
     Halted,
 }
 
+impl Status {
+    /// The same without the version, since the ledger may have forgotten a later one.
+    #[must_use]
+    pub fn unconfirmed(self) -> Self {
+        let (version, revision, model_digest, version_age_seconds) = Default::default();
+        let version_is_unconfirmed = self.version.is_some();
+        Self { version, version_is_unconfirmed, revision, model_digest, version_age_seconds, ..self }
+    }
+}
+
 impl Operator {
     pub async fn status(&self) -> Result<Status, ReadError> {
         let quota_breaches = self.quota_breaches().await?;
@@ -124,9 +136,7 @@ impl Operator {
                     return Ok(status);
                 }
                 if began.elapsed() > VOUCHING_PATIENCE {
-                    let (version, revision, model_digest, version_age_seconds) = Default::default();
-                    let status = Status { version_is_unconfirmed: true, ..status };
-                    return Ok(Status { version, revision, model_digest, version_age_seconds, ..status });
+                    return Ok(status.unconfirmed());
                 }
             }
             has_waited = began.elapsed() > VOUCHING_PATIENCE;
@@ -135,10 +145,24 @@ impl Operator {
     }
 
     async fn quota_breaches(&self) -> Result<Vec<QuotaBreach>, ReadError> {
-        let mut found = Vec::new();
-        for beat in self.ledger.list(HEARTBEATS).await?.iter().filter_map(Heartbeat::of) {
+        let (mut found, patience) = (Vec::new(), Instant::now() + HEARTBEAT_PATIENCE);
+        for entry in self.ledger.list(HEARTBEATS).await? {
+            let Some(beat) = Heartbeat::of(&entry) else { continue };
             // A node that has died leaves its last heartbeat behind, so what that reports must age here.
-            let age = beat.age().as_secs();
+            let mut age = beat.age().as_secs();
+            let is_too_old = |breach: &Breach| breach.seconds_ago + age >= Breach::REMEMBERED.as_secs();
+            // Or only its date is wrong, and it will soon write another.
+            if age > HEARTBEAT_PATIENCE.as_secs() && beat.breaches.iter().any(is_too_old) {
+                loop {
+                    if self.ledger.get(&entry.key).await?.is_some_and(|it| it.revision != entry.revision) {
+                        age = 0;
+                    }
+                    if age == 0 || Instant::now() > patience {
+                        break;
+                    }
+                    sleep(WATCH_EVERY).await;
+                }
+            }
             for mut breach in beat.breaches {
                 breach.seconds_ago += age;
                 found.push(QuotaBreach { node: beat.name.clone(), breach });

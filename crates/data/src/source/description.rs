@@ -285,8 +285,9 @@ fn has_point_or_thousands(rows: &[u8]) -> bool {
         let [point, comma] = [DecimalMark::Point, DecimalMark::Comma].map(|mark| mark.parse(cell.trim()));
         cell.contains('.') && point.zip(comma).is_some_and(|(point, comma)| point != comma)
     };
-    let cells = rows.split(|byte| b",\r\n".contains(byte));
-    !rows.starts_with(b"PAR1") && cells.flat_map(str::from_utf8).any(has_two_meanings)
+    let lines = csv::ReaderBuilder::new().has_headers(false).flexible(true).from_reader(rows);
+    let has_one = |line: csv::ByteRecord| line.iter().flat_map(str::from_utf8).any(has_two_meanings);
+    !rows.starts_with(b"PAR1") && lines.into_byte_records().map_while(Result::ok).any(has_one)
 }
 
 fn is_toml(path: &Path) -> bool {
