@@ -8,7 +8,7 @@ use control::outline::Outline;
 
 use super::{leader::Leader, overlay};
 
-/// To be called before a version is announced. A rollback files only those that cannot wait.
+/// To be called after each run, and before a version is announced. A rollback files only those that cannot wait.
 pub async fn file_past(leader: &Leader) -> Result<(), StoreError> {
     let (record, hub) = (leader.record(), &leader.hub);
     let past = &record.serving.past;

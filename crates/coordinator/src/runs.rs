@@ -45,6 +45,9 @@ pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallib
         } else if retired < record.last_run() {
             retired = record.last_run();
             tokio::spawn(retire(leader.hub.clone(), record));
+            // A later loss of entries would spoil the outline. No order waits for this, since the next run tries again.
+            let leader = leader.clone();
+            tokio::spawn(async move { outlines::file_past(&leader).await.ok() });
         } else {
             match keys::read::<Order>(&leader.hub.ledger, keys::ORDER).await {
                 Ok((Some(order), _)) if record.awaits(&order) => {

@@ -52,6 +52,8 @@ pub struct Trace {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Updated {
     pub view: Steps,
+    /// The peak that the seals alone had set.
+    pub sealed_peak: Steps,
     /// `Some(false)` if the record is withdrawn, and `Some(true)` if only the update holds it.
     pub record: Option<bool>,
 }
@@ -95,7 +97,8 @@ impl History {
     /// or not its table contains them, since only the member's word says that it will send them again.
     pub fn take_in(&mut self, member: MemberId, row: Row, trace: Trace) {
         let (past, at, view) = (&mut self.members[member.index()], row.0 as usize, trace.view);
-        past.peaks[at] = past.peaks[at].max(trace.peak);
+        let sealed_peak = past.peaks[at];
+        past.peaks[at] = sealed_peak.max(trace.peak);
         match past.ages.get_mut(&row).filter(|age| !age.has_ended()) {
             Some(age) if trace.is_replay && age.view.saturating_sub(view) <= past.threshold => {}
             _ if trace.is_replay => _ = past.ages.insert(row, Age { versions: 1, view }),
@@ -109,7 +112,7 @@ impl History {
             past.records.set(at, false);
             past.withdrawn.set(at, true);
         }
-        past.updated.insert(row, Updated { view, record });
+        past.updated.insert(row, Updated { view, sealed_peak, record });
     }
 
     /// Ends the member's `replay` and `anomaly` alerts on the rows that are chosen, and returns those that had one.

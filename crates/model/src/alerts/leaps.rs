@@ -17,7 +17,7 @@ use rayon::prelude::*;
 
 use super::{
     ByMember, Examined, Terms, Warning,
-    history::MemberHistory,
+    history::{MemberHistory, Updated},
     others_view,
     own_head::{Scale, Steps, deviations},
 };
@@ -105,7 +105,7 @@ pub fn find(members: &[Examined], terms: Terms, history: &mut [MemberHistory]) -
         let wanted = rises[at].rare.max(history[at].threshold - history[at].fade);
         let threshold = wanted.clamp(FLOOR.on(member.scale), ceiling);
         let rows = leaps_of(members, history, at, threshold);
-        let rows = without_crowds(rows, members, (at, &history[at]), terms.cutoff);
+        let rows = without_crowds(rows, members, (at, &history[at]), threshold, terms.cutoff);
         let leaps = Leaps { rows, threshold, warning: None };
         let moves_both_ways = rises[at].rare.min(rises[at].broad) > CEILING.on(member.scale);
         if terms.new_towers && moves_both_ways {
@@ -207,10 +207,17 @@ fn without_crowds(
     mut leaps: Vec<usize>,
     members: &[Examined],
     (member, past): (usize, &MemberHistory),
+    threshold: Steps,
     cutoff: f64,
 ) -> Vec<usize> {
     let (views, peaks) = (&members[member].views, &past.peaks);
-    let are_many = |rows: &[usize]| rows.len() as f64 > CROWD_SHARE * views.len() as f64;
+    // Rows that have leapt only from an update make no crowd, or updates for some customers would excuse others.
+    let is_sealed_leap = |&&row: &&usize| {
+        let fall = |it: &Updated| it.sealed_peak.saturating_sub(past.fade).saturating_sub(views[row]);
+        past.updated.get(&Row(row as u32)).is_none_or(|it| fall(it) > threshold)
+    };
+    let are_many =
+        |rows: &[usize]| rows.iter().filter(is_sealed_leap).count() as f64 > CROWD_SHARE * views.len() as f64;
     // Even without the leap, these customers would be safer than average, and that is enough for approval.
     let average_is_approved = members[member].base_log_odds < log_odds(cutoff);
     let is_safe_anyway = |row: usize| {

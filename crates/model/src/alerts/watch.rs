@@ -126,8 +126,11 @@ impl Watch {
     /// The peak that the member has fallen from, if the row has a `replay`, or may get one from an update's peak.
     pub fn leapt_from(&self, id: MemberId, row: Row) -> Option<Steps> {
         let (past, at) = (&self.pasts[id.index()], row.0 as usize);
-        let has_fallen = past.peaked.holds(at) && past.peaks[at] > self.members[id.index()].views[at];
-        (has_fallen || self.alerts(row).replay.contains(id)).then_some(past.peaks[at])
+        // No history has a customer who is on no roster, and the next version may be sent a table's row in its place.
+        let is_added = at >= self.sealed.len() / Alerts::BYTES;
+        let may_leap =
+            past.peaked.holds(at) && (is_added || past.peaks[at] > self.members[id.index()].views[at]);
+        (may_leap || self.alerts(row).replay.contains(id)).then_some(past.peaks[at])
     }
 
     /// Takes over what [`Self::leapt_from`] gave under the version before, unless that alert has ended in this one.

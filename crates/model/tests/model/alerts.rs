@@ -692,3 +692,31 @@ fn small_steps_between_updates_add_up_across_a_switch() {
     });
     assert!(alerted[0] > 0 && alerted[1] == alerted[0], "{alerted:?}");
 }
+
+#[test]
+fn updates_that_a_table_lacks_excuse_no_other_customers_leap() {
+    let [without, with] = [0, 300].map(|count| {
+        let mut world = World::published().next().unwrap();
+        let (mut watch, table) = (world.watch(), world.opinions.clone());
+        let is_safe = |&row: &usize| table.iter().all(|opinions| (-1.5..-0.3).contains(&opinions[row]));
+        let leapers = Vec::from_iter((0..ROWS).filter(is_safe).take(3));
+        let updated = Vec::from_iter(everyone_but(&leapers).into_iter().take(count));
+        world.set(LIAR, &updated, |row| table[LIAR.index()][row] + 3.0);
+        world.send(&mut watch, LIAR, &updated, true);
+        world.opinions = table.clone();
+        world.set(LIAR, &leapers, |row| table[LIAR.index()][row] - 1.5);
+        world.take_in(&watch);
+        replayed(&world.publish(), &leapers)
+    });
+    assert_eq!([without, with], [1.0; 2]);
+}
+
+#[test]
+fn an_added_customers_peak_is_carried_before_the_row_has_fallen() {
+    let mut world = World::published().next().unwrap();
+    let (mut watch, added) = (world.watch(), Row(ROWS as u32));
+    watch.add_row();
+    let width = world.heads.layout().embedding_bytes(LIAR);
+    watch.update(LIAR, &[added], &world.embeddings()[LIAR.index()][..width], |_| true);
+    assert!(watch.leapt_from(LIAR, added).is_some());
+}

@@ -240,3 +240,16 @@ async fn lost_entries_end_no_alert_and_lead_to_no_guess_at_when_a_customer_retur
     assert_fails_naming(at_the_return, &["lost", "added again"]);
     success(consortium.command(&export).await);
 }
+
+#[tokio::test]
+async fn a_replaced_versions_reasons_outlast_a_later_loss_of_entries() {
+    let consortium = Consortium::under(world(), &[]).await;
+    consortium.train().await;
+    let (donor, added) = (consortium.customers()[0], "newcomer".parse().unwrap());
+    consortium.update_with("bank", added, donor).await;
+    success(consortium.command(&["refresh"]).await);
+    let store = consortium.cluster.store("bank");
+    eventually("the outline is filed", async || store.join("models/outlines/1").exists()).await;
+    fs::remove_dir_all(store.join("overlay/entries")).unwrap();
+    assert_eq!(consortium.payrolls_reasons(added, &["--version", "1"]).await["no_record"], true);
+}
