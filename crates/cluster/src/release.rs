@@ -76,6 +76,11 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_release_that_would_take_a_withheld_row_for_data_is_refused() {
+        assert!("2.0.0".parse::<Release>().unwrap().check().is_err());
+    }
+
+    #[test]
     fn two_releases_share_a_protocol_exactly_when_they_may_run_side_by_side() {
         let releases = ["1.0.0", "1.0.7", "1.1.0-rc.1", "1.2.0", "1.10.0", "2.0.0", "2.1.0"];
         let releases = releases.map(|number| number.parse::<Release>().unwrap());

@@ -43,6 +43,7 @@ pub struct Registration {
     pub yielded_at: Option<u64>,
     /// When it was sent, by the gateway's own clock. This only makes each renewal's bytes differ. A restored ledger gives
     /// revisions out again, so nothing else keeps the deletion of an expired entry from striking a renewed one.
+    #[serde(default)]
     pub sent: Duration,
 }
 

@@ -193,3 +193,12 @@ pub async fn lacking_everywhere(ledger: &Ledger, charter: &Charter) -> Option<Me
     let lacking = alike.map(|status| status.lacking.bits());
     lacking.reduce(|all, one| all & one).map(MemberSet::from_bits).filter(|members| !members.is_empty())
 }
+
+#[test]
+fn a_registration_that_an_earlier_release_left_keeps_its_lease_and_its_floor() {
+    let mut status = GatewayStatus::default();
+    (status.registration.lease, status.floor.version) = (std::time::Duration::from_secs(5), Version(7));
+    let mut json = serde_json::to_value(&status).unwrap();
+    json.as_object_mut().unwrap().remove("sent").unwrap();
+    assert_eq!(serde_json::from_value::<GatewayStatus>(json).unwrap(), status);
+}

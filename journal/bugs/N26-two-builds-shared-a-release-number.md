@@ -1,0 +1,13 @@
+# N26. Two builds shared a release number, and the older took a withheld row for data
+
+Found by an independent tester of the fix of [N24](N24-a-rollback-reads-a-lacking-column-as-null.md). Another had found [N20](README.md#tables-updates-and-clocks) in the same way.
+
+**How it showed.** After a rollback, two members withheld a customer's row, and new gateways refused that customer. A gateway of the earlier build took the same entries, and certified an approval.
+
+**Cause.** N24's fix gave one value of an embedding a new meaning, and the release was still called 2.0.0. So the handshake let the two builds talk.
+
+**Fix.** The release is 3.0.0, which nodes of 2.0.0 cannot call or be called by. Each says which release the other runs.
+
+**Test.** `a_release_that_would_take_a_withheld_row_for_data_is_refused`, in `cluster`. `onboarding::upgrades` shows on real processes what such a refusal does.
+
+**Cost.** There is no rolling upgrade from 2.0.0. Every node stops first, as for 1.0.0.
