@@ -1,5 +1,7 @@
 # V27. A late put in the overlay could give a receipt another entry's head
 
+Found by the review of 1.0.0, from the code.
+
 **How it showed.** A put that S3 applies late can bring back an object that was deleted. [The list of harmless cases](../the-s3-server.md) was older than `updates/` and `overlay/`,
 so a test now puts back every object that either has ever deleted, and compares what is read.
 

@@ -179,6 +179,10 @@ impl Shelf {
     /// One entry, loose or packed.
     pub(crate) async fn find(&self, revision: Revision) -> Result<Stored, ReadError> {
         let mut found = self.entry(revision.0).await?;
+        // Under the mark, a loose entry may be a rival that was put after packing had freed its name.
+        if found.is_some() && self.mark().await? >= revision.0 {
+            found = None;
+        }
         if found.is_none()
             && let Some(span) = self.packs().await?.iter().rfind(|span| span.contains(&revision.0))
         {
