@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::{Args, Recorder, UPDATES, clients::in_origin_form};
+use super::{Args, RESTING, Recorder, UPDATES, clients::in_origin_form};
 use crate::cast::{self, FIRST_NEWCOMER, LEAVERS, REGULARS};
 use crate::files;
 use crate::gateway::{Body, Gateway, hear};
@@ -23,7 +23,8 @@ const PAUSE: Duration = Duration::from_millis(400);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// Shorter than many faults, so that a frozen embedder wakes to a submission that the other has taken since.
 const TRY_THE_OTHER_AFTER: Duration = Duration::from_secs(3);
-/// With a third, a customer could have any stock row, and an answer that lacked an overdue one would pass.
+/// With this many a customer could have any stock row, and an answer that lacked an overdue one would pass.
+/// So every other customer is kept to one fewer.
 const MOST_UNSERVED_ROWS: usize = 2;
 
 /// One submission. It is written to the record again at each stage, and the last line counts.
@@ -88,7 +89,7 @@ pub async fn hand_in(recorder: Arc<Recorder>, index: usize) -> Result<()> {
         let mut rows = Vec::new();
         for customer in regulars.chain(others) {
             if let Some(filed) = cast::filed(customer)
-                && member.unserved_rows(customer).await < MOST_UNSERVED_ROWS
+                && member.unserved_rows(customer).await < MOST_UNSERVED_ROWS - customer as usize % 2
             {
                 let held = member.sender.lock().await.held.get(&customer).copied();
                 rows.push((customer, held.unwrap_or(filed[index]) % 3 + 1));
@@ -162,7 +163,9 @@ impl Member {
         update.durable_us = Some(recorder.now_us());
         note(recorder, &update)?;
         self.unserved.lock().await.push_back(Unserved { update, id: submission.id, position });
-        if let Some(last) = sender.last.replace(submission) {
+        // While the operator rests a store may be put back, which would then take a repeat for a new submission.
+        let repeatable = (!recorder.args.out.join(RESTING).exists()).then_some(submission);
+        if let Some(last) = std::mem::replace(&mut sender.last, repeatable) {
             sender.intakes.send(&last).await?;
         }
         Ok(())
