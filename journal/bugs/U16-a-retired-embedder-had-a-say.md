@@ -8,7 +8,7 @@ The case is `replaced_embedder_makes_a_store_outage_degrade_answers.py`.
 **The fix.** An embedder that has left the directory and is silent has no say, once another has read the store since. Until then, an update that it accepted last could wait unseen. It counts again if it answers.
 Replies now say when the store was last read, and the rule has moved from the gateway into `commit::presence`.
 
-**The tests** are the story `a_retired_embedder_has_no_say_once_another_has_read_the_store_since`, and the simulator's protocol `backlogs`, which catches a gateway that forgets a retired embedder too soon.
+**The tests** are `an_embedder_that_was_replaced_has_no_say_when_its_members_store_goes_down` on real processes, the story `a_retired_embedder_has_no_say_once_another_has_read_the_store_since`, and the simulator's protocol `backlogs`, which catches a gateway that forgets a retired embedder too soon.
 
 **Attacked.** An independent tester found that this also left out an embedder that had only been struck off, which is [U31](U31-an-embedder-that-was-struck-off-lost-its-say.md).
 

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    convert::Infallible,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -13,6 +12,7 @@ use tokio::{
     sync::{Mutex, Notify},
     time::sleep,
 };
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     file::{self, FOLDER, File, Kind, Name},
@@ -86,9 +86,13 @@ impl Outbox {
 
     /// Sends files as they are posted, and once `posting` has ended, offers the store what is left.
     pub async fn send_during(&self, posting: impl Future<Output = ()>) {
+        let ended = CancellationToken::new();
+        let posting = async {
+            posting.await;
+            ended.cancel();
+        };
         tokio::select! {
-            () = posting => {}
-            never = self.keep_sending() => match never {},
+            _ = futures::future::join(posting, self.keep_sending(&ended)) => {}
             never = self.sent.keep_restoring(&self.store) => match never {},
         }
         if let Err(error) = self.send().await {
@@ -96,15 +100,16 @@ impl Outbox {
         }
     }
 
-    async fn keep_sending(&self) -> Infallible {
-        loop {
+    /// A round is never cut short, since a file could then leave the disk uncounted, and its damage unreported.
+    async fn keep_sending(&self, ended: &CancellationToken) {
+        while !ended.is_cancelled() {
             match self.send().await {
-                Ok(()) => self.posted.notified().await,
+                Ok(()) => ended.run_until_cancelled(self.posted.notified()).await,
                 Err(error) => {
                     tracing::warn!(%error, waiting = self.counts.waiting.get(), "cannot store decisions yet");
-                    sleep(RETRY).await;
+                    ended.run_until_cancelled(sleep(RETRY)).await
                 }
-            }
+            };
         }
     }
 

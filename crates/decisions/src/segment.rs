@@ -82,7 +82,8 @@ impl Segment {
         segment.append(&Entry::Header(origin.clone(), identity, Some(secret.clone())))?;
         fs::rename(&segment.path, &path)?;
         File::open(folder)?.sync_all()?;
-        Ok(Self { path, ..segment })
+        segment.path = path;
+        Ok(segment)
     }
 
     /// The decisions are already encoded. They would not survive a loss of power until [`Self::sync`].
@@ -138,6 +139,13 @@ impl Segment {
         self.file.write_all_at(&self.frame, self.length)?;
         self.length = end;
         Ok(())
+    }
+}
+
+impl Drop for Segment {
+    /// Closing is not enough. A child process that another thread is starting shares the lock until it runs its program.
+    fn drop(&mut self) {
+        self.file.unlock().ok();
     }
 }
 
@@ -237,4 +245,21 @@ fn take_entry<'a>(bytes: &mut &'a [u8]) -> Option<(Entry, &'a [u8])> {
     let entry = rmp_serde::from_read(&mut payload).ok()?;
     *bytes = rest;
     Some((entry, payload))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_segment_is_finished_even_if_a_child_process_has_a_copy_of_its_descriptor() {
+        let folder = tempfile::tempdir().unwrap();
+        let origin = Origin { gateway: "gateway".into(), members: Vec::new() };
+        let (stream, secret) = Stream::new(&origin.gateway, chrono::Utc::now()).unwrap();
+        let segment = Segment::create(folder.path(), &stream, 0, &origin, &secret).unwrap();
+        let (reader, _copy) = (File::open(&segment.path).unwrap(), segment.file.try_clone().unwrap());
+        reader.try_lock_shared().unwrap_err();
+        segment.mark_closed().unwrap();
+        reader.try_lock_shared().unwrap();
+    }
 }

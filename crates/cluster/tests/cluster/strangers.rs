@@ -10,6 +10,7 @@ use std::{
 
 use axum::{body::Body, response::Response};
 use cluster::net::{Caller, PublicListener, Site};
+use futures::future::join_all;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
@@ -90,17 +91,21 @@ async fn a_flood_of_connections_is_moved_off_the_threads_that_serve_other_addres
     let is_set_aside = async |host: u8| {
         let (socket, mut reply) = (TcpSocket::new_v4().unwrap(), String::new());
         socket.bind(([127, 0, 0, host], 0).into()).unwrap();
-        let mut stream = socket.connect(address).await.unwrap();
-        stream.write_all(b"GET / HTTP/1.0\r\n\r\n").await.unwrap();
-        stream.read_to_string(&mut reply).await.unwrap();
-        reply.ends_with("Some(\"aside\")")
+        let mut stream = socket.connect(address).await.ok()?;
+        stream.write_all(b"GET / HTTP/1.0\r\n\r\n").await.ok()?;
+        stream.read_to_string(&mut reply).await.ok()?;
+        (!reply.is_empty()).then(|| reply.ends_with("Some(\"aside\")"))
     };
-    let mut dialled = 0;
-    while !is_set_aside(2).await {
-        dialled += 1;
+    for _ in 0..200 {
+        assert_eq!(is_set_aside(2).await, Some(false));
+    }
+    // A busy machine could make no flood one by one. Some of a batch may be closed unanswered.
+    let mut dialled = 200;
+    while !join_all((0..300).map(|_| is_set_aside(2))).await.contains(&Some(true)) {
+        dialled += 300;
         assert!(dialled < 5000, "the flood is served beside everyone else");
     }
-    assert!(dialled >= 200 && !is_set_aside(1).await);
+    assert_eq!(is_set_aside(1).await, Some(false));
 }
 
 #[tokio::test]

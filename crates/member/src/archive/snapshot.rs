@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use charter::{Addition, Charter, Contents, Cursor, CustomerId, Digest, MemberId, Slopes, Version};
 use cluster::{store::Store, wire};
-use data::{MISSING, Preprocessing, Record, RowBinner};
+use data::{MISSING, Preprocessing, Record, Roster, RowBinner};
 use model::{Layout, Towers};
 use tokio::sync::OnceCell;
 
@@ -32,6 +32,8 @@ pub struct Sample {
     entries: BTreeMap<u64, Vec<u8>>,
     peers: Vec<u64>,
     twins: Twins,
+    /// A table that has become a patch no longer has one.
+    roster: Option<Roster>,
 }
 
 /// A customer's row as it stood at some position in the member's log.
@@ -157,7 +159,8 @@ impl Snapshot {
         for (table, patch) in patches.iter().rev() {
             patch.apply(&self.store, *table, &mut entries).await?;
         }
-        Ok(Sample { version: self.version, entries, peers, twins })
+        let roster = patches.is_empty().then_some(whole.roster);
+        Ok(Sample { version: self.version, entries, peers, twins, roster })
     }
 }
 
@@ -174,6 +177,7 @@ impl Sample {
 
     pub fn cells_of(&self, customer: CustomerId) -> Result<&[u8]> {
         let cells = self.cells(customer.key().prefix()).or_else(|| self.twins.cells_of(customer));
+        let cells = cells.filter(|_| self.roster.as_ref().is_none_or(|it| it.row(customer).is_some()));
         cells.with_context(|| format!("customer {customer} is not on version {}'s roster", self.version))
     }
 

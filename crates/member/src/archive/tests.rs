@@ -240,3 +240,32 @@ async fn two_customers_whose_keys_begin_alike_each_get_their_own_row() {
         nights.tidy(&[5], 0).await;
     }
 }
+
+/// Whether version 1, which has only one of two customers whose keys begin alike, gives the other a row.
+async fn a_stranger_is_given_a_row(is_patched: bool) -> bool {
+    let [known, stranger] = ["ipigdhbegleldmee", "libjdmeeoaakafpi"].map(|id| id.parse().unwrap());
+    let mut nights = Nights::new();
+    for night in 0..2 {
+        let customers = (0..48).map(CustomerId::from).chain([known]).zip(night..);
+        nights.seal_rows("a", customers.map(|(id, at)| (id, (at % 49).to_string())).collect()).await;
+    }
+    if is_patched {
+        nights.tidy(&[2], 0).await;
+    }
+    let snapshot = Snapshot::load(nights.archive.store.clone(), "bank", Version(1)).await.unwrap();
+    let sample = snapshot.sample(&[known.key().prefix()]).await.unwrap();
+    sample.cells_of(known).unwrap();
+    sample.cells_of(stranger).is_ok()
+}
+
+#[tokio::test]
+async fn a_whole_table_has_no_row_for_a_stranger_whose_key_begins_like_a_customers() {
+    assert!(!a_stranger_is_given_a_row(false).await);
+}
+
+/// D33 is open for these tables.
+#[tokio::test]
+#[should_panic(expected = "another customer's row")]
+async fn a_patched_table_has_no_row_for_a_stranger_whose_key_begins_like_a_customers() {
+    assert!(!a_stranger_is_given_a_row(true).await, "the stranger is given another customer's row");
+}

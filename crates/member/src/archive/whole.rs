@@ -56,7 +56,7 @@ pub struct Whole<'a> {
     store: &'a Store,
     id: TableId,
     pub preprocessing: Preprocessing,
-    roster: Roster,
+    pub roster: Roster,
     shards: Vec<Digest>,
     /// The one shard that is in memory, and its number.
     loaded: Option<(usize, Table)>,

@@ -665,6 +665,37 @@ fn a_cleared_alert_on_an_update_stays_cleared_while_the_file_lags_and_once_it_ha
     }
 }
 
+/// N33 is open. The next version's history is from after the clearing, and never hears of the second leap.
+#[test]
+#[should_panic(expected = "the switch has ended the new alert")]
+fn a_new_alert_on_a_customer_who_was_once_cleared_outlasts_a_switch() {
+    let mut world = World::published().next().unwrap();
+    let safe = Vec::from_iter(
+        (0..ROWS).filter(|&row| (-1.5..-1.0).contains(&world.opinions[LIAR.index()][row])).take(5),
+    );
+    let leap = |world: &mut World, watch: &mut Watch| {
+        let table = world.opinions.clone();
+        world.set(LIAR, &safe, |_| 2.5);
+        world.send(watch, LIAR, &safe, true);
+        world.opinions = table;
+        world.send(watch, LIAR, &safe, true);
+        assert_eq!(replayed(&watched(watch), &safe), 1.0);
+    };
+    let mut first = world.watch();
+    leap(&mut world, &mut first);
+    world.take_in(&first);
+    world.history.clear_alerts(LIAR, |_| true);
+    let (mut active, mut next) = (world.watch(), world.watch());
+    assert_eq!(replayed(&watched(&active), &safe), 0.0);
+
+    leap(&mut world, &mut active);
+    world.send(&mut next, LIAR, &safe, true);
+    for row in safe.iter().map(|&row| Row(row as u32)) {
+        next.inherit(LIAR, row, active.leapt_from(LIAR, row).unwrap());
+    }
+    assert_eq!(replayed(&watched(&next), &safe), 1.0, "the switch has ended the new alert");
+}
+
 /// The history never hears of these updates, as if they had come after the candidate was examined.
 #[test]
 fn small_steps_between_updates_add_up_across_a_switch() {

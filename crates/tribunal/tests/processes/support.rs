@@ -11,7 +11,7 @@ use std::{
 use charter::CustomerId;
 use client::{Answer, Client, Gateways};
 use cluster::{
-    config::{self, Limits, NodeConfig},
+    config::{self, Limits, NodeConfig, RoleConfig},
     ledger::Ledger,
 };
 use control::operator::{Operator, Published, Status};
@@ -257,6 +257,35 @@ impl Consortium {
         for node in self.nodes(part) {
             self.cluster.start(&node.name, Lifetime::Tethered).unwrap();
         }
+    }
+
+    /// Starts one more node like an existing one, on the same ports of another address.
+    pub async fn add(&mut self, name: &str, like: &str) {
+        let model = self.cluster.node(like).unwrap().clone();
+        let mut config = config_of(&model);
+        let file = model.config.with_file_name(format!("{name}.toml"));
+        [&mut config.listen, &mut config.metrics].into_iter().for_each(|at| at.set_ip([127, 0, 0, 3].into()));
+        (config.name, config.pid_file) = (name.into(), Some(file.with_extension("pid")));
+        config.data_dir.set_file_name(name);
+        match &mut config.role {
+            RoleConfig::Embedder(embedder) => {
+                embedder.enlist.advertise = config.listen.to_string();
+                embedder.intake.iter_mut().for_each(|intake| intake.listen.set_ip(config.listen.ip()));
+            }
+            _ => self.cluster.gateways.push(format!("http://{}", config.listen)),
+        }
+        fs::write(&file, toml::to_string(&config).unwrap()).unwrap();
+        self.cluster.nodes.push(LocalNode {
+            name: config.name,
+            data_dir: config.data_dir,
+            command: model.command.iter().map(|word| word.replace(like, name)).collect(),
+            metrics: format!("http://{}/metrics", config.metrics),
+            address: config.listen.to_string(),
+            config: file,
+            ..model
+        });
+        self.start(name);
+        self.ready(name).await;
     }
 
     pub async fn ready(&self, part: &str) {

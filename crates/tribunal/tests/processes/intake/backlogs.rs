@@ -168,6 +168,28 @@ async fn an_embedder_that_was_struck_off_may_still_be_taking_updates_that_its_pe
 }
 
 #[tokio::test]
+async fn an_embedder_that_was_replaced_has_no_say_when_its_members_store_goes_down() {
+    let mut consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let customer = consortium.customers()[0];
+    consortium.add("payroll-embedder-2", "payroll-embedder-1").await;
+    let (gateways, up) = (consortium.nodes("gateway"), r#"tribunal_embedders_up{member="payroll"}"#);
+    for gateway in &gateways {
+        eventually("the gateway hears all three", async || gateway.metric(up).await == Some(3.0)).await;
+    }
+    consortium.stop("payroll-embedder-1").await;
+    for gateway in &gateways {
+        eventually("the gateway hears two", async || gateway.metric(up).await == Some(2.0)).await;
+    }
+    // Its peers read the store well after that.
+    tokio::time::sleep(4 * PRESENCE).await;
+
+    let _outage = StoreOutage::begin(&consortium.cluster.store("payroll")).unwrap();
+    tokio::time::sleep(LEASE + 2 * PRESENCE).await;
+    eventually("payroll is present", async || consortium.lacks(customer, &[], true).await).await;
+}
+
+#[tokio::test]
 async fn a_listed_erasure_holds_when_the_bank_goes_missing() {
     let consortium = Consortium::up_with(world(), |_| ()).await;
     consortium.train().await;

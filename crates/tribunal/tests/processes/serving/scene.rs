@@ -1,7 +1,6 @@
 //! A consortium that serves a version, and clients that keep asking its gateways and never retry.
 
 use std::{
-    fs,
     ops::{Deref, DerefMut},
     path::PathBuf,
     time::Duration,
@@ -9,13 +8,12 @@ use std::{
 
 use check::{Archive, check};
 use client::{Client, Gateways};
-use cluster::config::RoleConfig;
 use control::operator::{Operator, Published};
 use lab::{patrol::Patrol, relay::Wiring};
-use local::{LocalNode, Settings};
+use local::Settings;
 
 use super::heard::Heard;
-use crate::support::{Consortium, config_of, eventually, small_world};
+use crate::support::{Consortium, eventually, small_world};
 
 pub const BOTH: &[usize] = &[0, 1];
 const PACE: Duration = Duration::from_millis(20);
@@ -121,35 +119,6 @@ impl Scene {
         let wiring = Wiring::insert(&mut self.cluster, name).await.unwrap();
         self.ready(name).await;
         wiring
-    }
-
-    /// Starts one more node like an existing one, on the same ports of another address.
-    pub async fn add(&mut self, name: &str, like: &str) {
-        let model = self.cluster.node(like).unwrap().clone();
-        let mut config = config_of(&model);
-        let file = model.config.with_file_name(format!("{name}.toml"));
-        [&mut config.listen, &mut config.metrics].into_iter().for_each(|at| at.set_ip([127, 0, 0, 3].into()));
-        (config.name, config.pid_file) = (name.into(), Some(file.with_extension("pid")));
-        config.data_dir.set_file_name(name);
-        match &mut config.role {
-            RoleConfig::Embedder(embedder) => {
-                embedder.enlist.advertise = config.listen.to_string();
-                embedder.intake.iter_mut().for_each(|intake| intake.listen.set_ip(config.listen.ip()));
-            }
-            _ => self.cluster.gateways.push(format!("http://{}", config.listen)),
-        }
-        fs::write(&file, toml::to_string(&config).unwrap()).unwrap();
-        self.cluster.nodes.push(LocalNode {
-            name: config.name,
-            data_dir: config.data_dir,
-            command: model.command.iter().map(|word| word.replace(like, name)).collect(),
-            metrics: format!("http://{}/metrics", config.metrics),
-            address: config.listen.to_string(),
-            config: file,
-            ..model
-        });
-        self.start(name);
-        self.ready(name).await;
     }
 
     /// Holds all that was heard to the promises.

@@ -30,6 +30,18 @@ fn held_out(consortium: &Consortium, count: usize) -> Vec<CustomerId> {
     entries.map(|entry| by_key[entry.first_chunk().unwrap()]).collect()
 }
 
+fn label(world: &synth::World, customer: CustomerId) -> Option<bool> {
+    let index = (0..).find(|&index| world.customer(index) == customer)?;
+    world.is_labelled(index).then(|| world.defaults(index))
+}
+
+/// The risk that is served and the true label, for those who have both.
+async fn risks_and_labels(consortium: &Consortium, customers: &[CustomerId]) -> Vec<(f64, bool)> {
+    let answers = consortium.client().score_all(customers, false).await.unwrap();
+    let both = answers.iter().zip(customers);
+    both.filter_map(|(it, &id)| Some((it.risk?, label(&consortium.world, id)?))).collect()
+}
+
 async fn gauge_is(consortium: &Consortium, name: &str, holds: fn(f64) -> bool) {
     let coordinator = &consortium.nodes("coordinator")[0];
     eventually(name, async || coordinator.metric(name).await.is_some_and(holds)).await;
@@ -64,12 +76,8 @@ async fn a_candidate_is_measured_on_held_out_customers_and_served_only_if_it_pas
     let figures = consortium.json::<Report>(&["report"]).await.figures.unwrap();
     let held_out = held_out(&consortium, figures.customers);
     let answers = consortium.client().score_all(&held_out, false).await.unwrap();
-    let label = |customer| {
-        let index = (0..).find(|&index| world.customer(index) == customer)?;
-        world.is_labelled(index).then(|| world.defaults(index))
-    };
-    let scored: Vec<_> =
-        answers.iter().zip(&held_out).filter_map(|(it, &id)| Some((it.risk?, label(id)?))).collect();
+    let label = |customer| label(world, customer);
+    let scored = risks_and_labels(&consortium, &held_out).await;
     assert_eq!((figures.auc(), trained.held_out), (Some(lab::auc(&scored)), scored.len() as u64));
     let certified = answers.iter().filter(|answer| answer.status == Status::Certified).count();
     assert_eq!((figures.at_cutoff.certified() * answers.len() as f64).round(), certified as f64);
@@ -171,7 +179,13 @@ async fn a_gate_on_the_auc_judges_a_blurred_figure_and_status_counts_its_verdict
     for command in ["train", "refresh"] {
         success(consortium.command(&[command]).await);
         let report: Report = consortium.json(&["report"]).await;
-        noises.push(report.checks[0].measured.unwrap() - report.figures.unwrap().auc().unwrap());
+        let figures = report.figures.unwrap();
+        noises.push(report.checks[0].measured.unwrap() - figures.auc().unwrap());
+        if command == "train" {
+            // At this ε some labels are flipped for training, but the report's own figure uses the true ones.
+            let scored = risks_and_labels(&consortium, &held_out(&consortium, figures.customers)).await;
+            assert_eq!(figures.auc(), Some(lab::auc(&scored)));
+        }
     }
     assert!(!noises.contains(&0.0) && noises[0] != noises[1], "{noises:?}");
     assert!(success(consortium.command(&["status"]).await).contains("judged 2 candidates"));
