@@ -12,6 +12,6 @@ It takes two IDs that share the first 64 bits of their keys, and in practice tho
 **Why the rest is still open.** A patch keeps no roster, and a member cannot compare two rosters by more than those bits, since their salts differ. A whole fix keeps some of every fingerprint in every patch,
 which changes the format, and makes a patch grow with the roster and not with the changes. That has not been built.
 
-**Tests.** `a_whole_table_has_no_row_for_a_stranger_whose_key_begins_like_a_customers` passes, and `a_patched_table_has_no_row_for_a_stranger_whose_key_begins_like_a_customers` is expected to fail.
+**Tests.** `a_whole_table_has_no_row_for_a_stranger_whose_key_begins_like_a_customers` was seen to fail without the fix, and `a_patched_table_has_no_row_for_a_stranger_whose_key_begins_like_a_customers` is expected to fail.
 
 **Cost.** None.
