@@ -2,8 +2,8 @@
 //! trainers are alive, standbys too, without asking them.
 //!
 //! No call touches the ledger itself. Each member and role has one [`Writer`], which gathers the calls
-//! that are waiting and serves them all with one read and at most one write. So the load that a
-//! member puts on the ledger does not grow with the number of its calls.
+//! that are waiting and serves them all with one read and at most one write, or twice that if an embedder
+//! is leaving. So the load that a member puts on the ledger does not grow with the number of its calls.
 
 use std::{
     collections::BTreeMap,
@@ -153,13 +153,23 @@ impl Writer {
     }
 
     /// If the ledger fails, the calls are dropped, which tells their callers so.
-    async fn serve(&mut self, calls: Vec<Call>) {
+    async fn serve(&mut self, mut calls: Vec<Call>) {
         // A node that calls is alive, whether or not the ledger is.
         self.heard.send_modify(|heard| {
             for (request, _) in &calls {
                 heard.entry(request.address.clone()).and_modify(|last| *last = Instant::now());
             }
         });
+        let retires = |(request, _): &Call| request.leaving && request.position > 0;
+        if let Some(position) = calls.iter().filter(|it| retires(it)).map(|it| it.0.position).max() {
+            if let Err(exceeded) = self.account.may_change_addresses() {
+                let refusal = Status::from(exceeded);
+                calls.extract_if(.., |it| retires(it)).for_each(|it| _ = it.1.send(Err(refusal.clone())));
+            } else {
+                let Ok(has_written) = self.directory.note_retired(self.peer, position).await else { return };
+                self.account.charge_address_changes(has_written.into());
+            }
+        }
         let edit = |nodes: &mut Nodes| {
             self.struck_off.expire(nodes, Instant::now());
             let heard = self.heard.borrow().clone();

@@ -46,12 +46,13 @@ impl Enlistment {
         Self { last_run: Some(last_run), ..self }
     }
 
-    /// Keeps this node in the directory until it is told to stop, and then takes it out.
-    pub async fn keep(self, node: &Node, on_enlisted: impl Fn()) {
+    /// Keeps this node in the directory until it is told to stop, and then takes it out. It first waits for
+    /// `last_position`, beyond which the node will never have acknowledged an update.
+    pub async fn keep(self, node: &Node, on_enlisted: impl Fn(), last_position: impl Future<Output = u64>) {
         let stay = async {
             let mut failing = false;
             loop {
-                match self.tell(false).await {
+                match self.tell(None).await {
                     Ok(()) => {
                         failing = false;
                         on_enlisted();
@@ -65,16 +66,17 @@ impl Enlistment {
             }
         };
         node.stopping.run_until_cancelled(stay).await;
-        if let Err(error) = self.tell(true).await {
+        if let Err(error) = self.tell(Some(last_position.await)).await {
             tracing::info!(error, "leaving without telling the coordinators");
         }
     }
 
-    async fn tell(&self, leaving: bool) -> Result<(), String> {
+    async fn tell(&self, leaving_at: Option<u64>) -> Result<(), String> {
         let calls = self.coordinators.iter().cloned().map(|mut coordinator| {
             let request = EnlistRequest {
                 address: self.address.clone(),
-                leaving,
+                leaving: leaving_at.is_some(),
+                position: leaving_at.unwrap_or(0),
                 name: self.name.clone(),
                 last_run: self.last_run.as_ref().map_or(0, |it| it.get().0),
                 unix_ms: clock::unix_ms(),

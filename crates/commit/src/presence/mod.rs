@@ -75,6 +75,8 @@ pub struct Reply {
     pub overdue: BTreeMap<Version, u64>,
     /// For how long the embedder had not read the member's log in its store.
     pub unseen: Duration,
+    /// How far it had read or written that log.
+    pub position: u64,
 }
 
 /// Who is missing for one version at one moment.
@@ -110,6 +112,8 @@ pub struct Presence {
     embedders: Vec<BTreeMap<String, Embedder>>,
     /// By member, the addresses that are pinged, each with when it left the directory, if it has.
     pinged: Vec<BTreeMap<String, Option<Moment>>>,
+    /// By member, the furthest position at which an embedder has taken its leave, and when the gateway learnt of that.
+    retired: Vec<(u64, Moment)>,
     versions: BTreeMap<Version, Vec<Standing>>,
     /// The versions that were last dropped. Requests that had already pinned one still ask about it.
     dropped: BTreeMap<Version, Vec<Standing>>,
@@ -141,6 +145,7 @@ impl Presence {
             timers,
             embedders: (0..members).map(|_| BTreeMap::new()).collect(),
             pinged: vec![BTreeMap::new(); members],
+            retired: vec![Default::default(); members],
             versions: BTreeMap::new(),
             dropped: BTreeMap::new(),
             ledger: LedgerRead::default(),
@@ -205,7 +210,7 @@ impl Presence {
     fn common_word(&self, member: MemberId, version: Version) -> Option<(Moment, Option<u64>)> {
         let (embedders, silence) = (&self.embedders[member.index()], self.timers.silence);
         let store_read = embedders.values().map(|it| it.latest.sent.0.saturating_sub(it.latest.unseen)).max();
-        let (mut sent, mut listed) = (None::<Moment>, None);
+        let (mut sent, mut listed, mut reached) = (None::<Moment>, None, 0);
         for (address, left) in &self.pinged[member.index()] {
             let Embedder { latest, last_reply, .. } = embedders.get(address)?;
             // One that has retired has no say, once another has read whatever it accepted last.
@@ -215,8 +220,11 @@ impl Presence {
             latest.stands_by.contains(&version).then_some(())?;
             sent = Some(sent.map_or(latest.sent, |sent| sent.min(latest.sent)));
             listed = listed.max(latest.overdue.get(&version).copied());
+            reached = reached.max(latest.position);
         }
-        Some((sent?, listed))
+        // One that retired before this gateway started may have accepted more than any of these has seen.
+        let (position, learnt) = self.retired[member.index()];
+        (reached >= position || store_read.map(Moment) > Some(learnt + silence)).then_some((sent?, listed))
     }
 
     fn stand_by(
@@ -246,6 +254,14 @@ impl Presence {
     /// The directory is next read from a ledger that may have been lost or restored.
     pub fn on_reconnection(&mut self) {
         self.relisted = MemberSet::all(self.embedders.len());
+    }
+
+    /// Takes in the furthest position at which one of a member's embedders has taken its leave.
+    pub fn on_retired(&mut self, member: MemberId, position: u64, now: Moment) {
+        let retired = &mut self.retired[member.index()];
+        if position > retired.0 {
+            *retired = (position, now);
+        }
     }
 
     /// Takes in the addresses at which a member is pinged, and those of them that the directory still has.

@@ -109,19 +109,32 @@ fn the_members_have_had_their_say_once_every_embedder_has_replied_or_has_had_tim
     assert_eq!(has_heard([2, 2, 2, 2], 15), [false; 3], "those replies are from before it was away");
 }
 
-/// U35, a known issue. The second embedder accepts an update at 6 s and retires, and the gateway starts after that.
+/// A gateway starts at 100 s, and finds one embedder listed. At 200 s that one says when it last read its store.
+fn is_present_at_a_new_gateway(retired_at: u64, position: u64, read_ms: u64) -> bool {
+    let (member, mut presence) = (MemberId(0), Presence::new(1, Timers::new(&ServingTerms::default())));
+    let (listed, began, now) = (["first".to_owned()], at(100_000), at(200_000));
+    presence.on_ledger(&[VERSION], Chain::default(), began);
+    presence.on_retired(member, retired_at, began);
+    presence.on_directory(member, &listed, &listed, began);
+    let unseen = now.since(at(read_ms));
+    let reply = Reply { sent: now, stands_by: vec![VERSION], unseen, position, ..Reply::default() };
+    presence.on_reply(member, "first", &reply, now);
+    presence.absence(VERSION, MemberSet::only(member), now).missing.is_empty()
+}
+
+#[test]
+fn a_new_gateway_allows_for_an_embedder_that_retired_after_its_peer_lost_the_store() {
+    assert!(!is_present_at_a_new_gateway(8, 7, 5000), "the replaced row is served");
+    assert!(is_present_at_a_new_gateway(8, 8, 5000), "the peer has seen all that it accepted");
+    assert!(is_present_at_a_new_gateway(8, 7, 102_000), "the store has since shown a new log");
+}
+
+/// R18, a known issue. A second embedder is cut off from the bank and accepts position 8, and a lost ledger has
+/// forgotten its address. The fix has to tell the gateway of that loss.
 #[test]
 #[should_panic(expected = "the replaced row is served")]
-fn a_new_gateway_allows_for_an_embedder_that_retired_after_its_peer_lost_the_store() {
-    let (member, mut presence) = (MemberId(0), Presence::new(1, Timers::new(&ServingTerms::default())));
-    let (listed, now) = (["first".to_owned()], at(100_000));
-    presence.on_ledger(&[VERSION], Chain::default(), now);
-    presence.on_directory(member, &listed, &listed, now);
-    let reply =
-        Reply { sent: now, stands_by: vec![VERSION], unseen: now.since(at(5000)), ..Reply::default() };
-    presence.on_reply(member, "first", &reply, now);
-    let missing = presence.absence(VERSION, MemberSet::only(member), now).missing;
-    assert!(missing.contains(member), "the replaced row is served");
+fn a_new_gateway_allows_for_an_embedder_that_a_lost_ledger_has_forgotten() {
+    assert!(!is_present_at_a_new_gateway(0, 7, 5000), "the replaced row is served");
 }
 
 #[test]

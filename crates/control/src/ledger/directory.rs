@@ -12,6 +12,7 @@ use cluster::{
     ledger::{Entry, Ledger, LedgerError, Revision},
     wire,
 };
+use serde::de::DeserializeOwned;
 
 use super::keys::NODES;
 
@@ -57,13 +58,17 @@ impl Directory {
     pub async fn addresses(&self, role: Role) -> Result<Vec<Vec<String>>, LedgerError> {
         let listed =
             |nodes: Nodes| nodes.into_iter().filter(|it| it.1 != STRUCK_OFF).map(|it| it.0).collect();
-        Ok(self.nodes(role).await?.into_iter().map(listed).collect())
+        Ok(self.nodes(role).await?.into_iter().map(|it| listed(it.0)).collect())
     }
 
-    /// The same with their names, and with those that have lately been struck off.
-    pub async fn nodes(&self, role: Role) -> Result<Vec<Nodes>, LedgerError> {
+    /// The same with their names, and with those that have lately been struck off. Beside each member's is the
+    /// furthest position at which one has taken its leave.
+    pub async fn nodes(&self, role: Role) -> Result<Vec<(Nodes, u64)>, LedgerError> {
         let entries = self.ledger.list(&format!("{NODES}{role}/")).await?;
-        let of = |member| self.find(Peer { member, role }, &entries);
+        let of = |member| {
+            let peer = Peer { member, role };
+            (self.find(peer, &entries), read(&self.retired_key(peer), &entries))
+        };
         Ok(self.charter.everyone().iter().map(of).collect())
     }
 
@@ -87,14 +92,37 @@ impl Directory {
         }
     }
 
+    /// Notes that an embedder is leaving at this position, and returns whether that took a write. Call this before its
+    /// address is removed.
+    pub async fn note_retired(&self, peer: Peer, position: u64) -> Result<bool, LedgerError> {
+        let key = self.retired_key(peer);
+        loop {
+            let entry = self.ledger.get(&key).await?;
+            if position <= read(&key, entry.as_slice()) {
+                return Ok(false);
+            }
+            let unchanged = [(key.as_str(), entry.map_or(Revision::ABSENT, |entry| entry.revision))];
+            if self.ledger.put(&key, wire::json(&position), &unchanged).await?.is_some() {
+                return Ok(true);
+            }
+        }
+    }
+
     /// A list that cannot be read counts as empty, since live nodes will enlist again.
     fn find(&self, peer: Peer, entries: &[Entry]) -> Nodes {
-        let key = self.key(peer);
-        let entry = entries.iter().find(|entry| entry.key == key);
-        entry.and_then(|entry| wire::document(&entry.value).ok()).unwrap_or_default()
+        read(&self.key(peer), entries)
+    }
+
+    fn retired_key(&self, peer: Peer) -> String {
+        format!("{}/retired", self.key(peer))
     }
 
     fn key(&self, Peer { member, role }: Peer) -> String {
         format!("{NODES}{role}/{}", self.charter.name(member))
     }
+}
+
+fn read<T: DeserializeOwned + Default>(key: &str, entries: &[Entry]) -> T {
+    let entry = entries.iter().find(|entry| entry.key == key);
+    entry.and_then(|entry| wire::document(&entry.value).ok()).unwrap_or_default()
 }

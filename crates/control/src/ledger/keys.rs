@@ -30,7 +30,8 @@ pub const ORDER: &str = "order";
 pub const GIVEN_UP_DRAW: &str = "given-up-draw";
 /// Followed by a gateway process's name: its [`GatewayStatus`].
 pub const GATEWAYS: &str = "gateways/";
-/// Followed by `<role>/<member>`: the [`super::directory::Nodes`] that have enlisted.
+/// Followed by `<role>/<member>`: the [`super::directory::Nodes`] that have enlisted. With `/retired` after that, the
+/// furthest position at which one of them has taken its leave.
 pub const NODES: &str = "nodes/";
 /// Followed by `<role>/<name>`: a coordinator's or a gateway's [`super::heartbeat::Heartbeat`].
 pub const HEARTBEATS: &str = "heartbeats/";

@@ -296,7 +296,7 @@ impl Members {
 
     /// Pings every embedder in the directory. While the ledger is away, those last seen there are kept.
     pub async fn keep_pinging(self: &Arc<Self>, directory: Directory) -> Infallible {
-        let mut listed = vec![Nodes::new(); self.pools.len()];
+        let mut listed = vec![(Nodes::new(), 0); self.pools.len()];
         let list = || async { (directory.ledger.unbroken_since(), directory.nodes(Role::Embedder).await) };
         let (mut listing, mut ticks) = (Box::pin(list()), ticks(limits::DIRECTORY_REFRESH));
         let mut listed_over = Moment::default();
@@ -312,7 +312,8 @@ impl Members {
                 }
                 listing = Box::pin(list());
             }
-            for (member, nodes) in (0..).map(MemberId).zip(&listed) {
+            for (member, (nodes, retired)) in (0..).map(MemberId).zip(&listed) {
+                self.machine.send_modify(|machine| machine.on_retired(member, *retired, clock::now()));
                 self.pools[member.index()].listed.lock().clone_from(nodes);
                 self.discover(member, &Vec::from_iter(nodes.keys().cloned()));
             }

@@ -159,7 +159,7 @@ async fn ping(
     let unseen = Duration::from_millis(reply.unseen_ms);
     let waited = waits.first().copied().max(Some(unseen).filter(|&it| it > recovery)).unwrap_or_default();
     members.metrics.of(member).update_wait_seconds.set(waited.as_secs_f64());
-    members.hear(member, address, &Reply { sent, stands_by, head, overdue, unseen });
+    members.hear(member, address, &Reply { sent, stands_by, head, overdue, unseen, position: reply.head });
     Some(())
 }
 

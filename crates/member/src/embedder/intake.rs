@@ -131,6 +131,9 @@ async fn commit(home: Arc<Home>, mut waiting: mpsc::UnboundedReceiver<Waiting>) 
         let (submissions, replies): (Vec<_>, Vec<_>) = group.drain(..).unzip();
         let served = home.gateways().highest_position;
         let appended = home.log.append(&submissions, served).await.map_err(|error| format!("{error:#}"));
+        // The bank may already have been told how far this embedder came.
+        let appended =
+            if home.closed.is_cancelled() { Err("this embedder is stopping".into()) } else { appended };
         for (at, reply) in replies.into_iter().enumerate() {
             reply.send(appended.as_ref().map(|all| all[at]).map_err(Clone::clone)).ok();
         }

@@ -32,7 +32,7 @@ use commit::{Floor, Link};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::{net::TcpListener, sync::watch, time::sleep};
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tonic::{Request, Response, Status, service::Routes};
 use updates::Log;
 
@@ -78,6 +78,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         gateways: gateways.into(),
         told: Arc::default(),
         listing: Arc::default(),
+        closed: CancellationToken::new(),
         metrics: Metrics::of(&node),
         node: node.clone(),
     });
@@ -104,10 +105,15 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         async { Ok(net::serve(listener, &node.identity, admit, routes, node.stopping.clone()).await?) };
     let enlisted = home.clone();
     let enlist = async {
-        enlistment.keep(&node, || enlisted.gateways().note_listed()).await;
+        let last_position = async {
+            enlisted.closed.cancelled().await;
+            enlisted.log.head()
+        };
+        enlistment.keep(&node, || enlisted.gateways().note_listed(), last_position).await;
         Ok(())
     };
     let take_in = async {
+        let _closing = home.closed.clone().drop_guard();
         let Some(config) = config.intake else { return Ok(()) };
         intake::serve(home, config).await
     };
@@ -165,6 +171,8 @@ struct Home {
     told: Arc<tokio::sync::Mutex<Told>>,
     /// The same, for the gateways' questions about the backlog.
     listing: Arc<tokio::sync::Mutex<()>>,
+    /// The intake has ended, and acknowledges nothing more.
+    closed: CancellationToken,
     metrics: Metrics,
 }
 

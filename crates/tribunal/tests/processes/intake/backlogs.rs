@@ -187,3 +187,36 @@ async fn a_listed_erasure_holds_when_the_bank_goes_missing() {
     eventually("the bank is missing", async || consortium.lacks(other, &["bank"], true).await).await;
     assert!(consortium.lacks(erased, &["bank"], false).await, "the erased customer is scored");
 }
+
+#[tokio::test]
+async fn a_new_gateway_does_not_trust_an_embedder_that_has_seen_less_than_one_that_retired() {
+    let mut consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let [changed, other] = consortium.customers().as_chunks().0[0];
+    let retired = consortium.nodes("payroll-embedder-0").remove(0);
+    // This one never learns of the update.
+    consortium.signal("payroll-embedder-1", Signal::STOP);
+    let rows = consortium.lent("payroll", &[(changed, other)]);
+    let intake = consortium.intake("payroll");
+    eventually("it is taken", async || intake.update("last", rows.clone()).await.is_ok()).await;
+    consortium.signal(&retired.name, Signal::TERM);
+    eventually("it has stopped", async || retired.running().is_none()).await;
+
+    let outage = StoreOutage::begin(&consortium.cluster.store("payroll").join("updates")).unwrap();
+    consortium.signal("payroll-embedder-1", Signal::CONT);
+    consortium.kill("gateway").await;
+    tokio::time::sleep(LEASE).await;
+    consortium.start("gateway");
+    consortium.ready("gateway").await;
+    eventually("the others are heard", async || {
+        consortium.ask_each(other).await.iter().all(|it| it.risk.is_some())
+    })
+    .await;
+    tokio::time::sleep(2 * PRESENCE).await;
+    assert!(
+        !consortium.lacks(changed, &[], true).await,
+        "payroll is present on the word of one that saw less"
+    );
+    outage.end().unwrap();
+    eventually("payroll is back", async || consortium.lacks(changed, &[], true).await).await;
+}

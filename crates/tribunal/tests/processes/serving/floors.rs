@@ -17,7 +17,7 @@ use control::{
     },
     operator::State,
 };
-use lab::campaign::disk::{self, Damage};
+use lab::campaign::disk::{self, Damage, StoreOutage};
 use local::{LocalNode, Records};
 use rustix::process::Signal;
 use serde_json::json;
@@ -461,4 +461,53 @@ async fn the_console_names_no_older_version_than_its_gateway_has_served() {
         assert_eq!(scene.version_in_the_console(&gateway).await, None);
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_site_that_has_reached_no_other_member_names_no_version_and_takes_no_position() {
+    let mut scene = Scene::with_short_leases().await;
+    scene.kill("").await;
+    scene.start("bank-");
+    let customer = scene.world.customer(0);
+    for &gateway in BOTH {
+        eventually("only the bank is present", async || {
+            let answer = scene.ask(gateway, customer).await;
+            answer.is_some_and(|it| it.missing.len() == MEMBERS.len() - 1)
+        })
+        .await;
+    }
+    // This outlasts a gateway's patience for members that do not reply.
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    for &gateway in BOTH {
+        assert_eq!(scene.ask(gateway, customer).await.and_then(|it| it.version), None);
+    }
+    let (intake, erased) = (local::intake_in(&scene.cluster.dir, "bank").unwrap(), [customer]);
+    let taken = tokio::time::timeout(Duration::from_secs(2), intake.erase("early", &erased)).await;
+    assert!(!matches!(taken, Ok(Ok(_))), "only the others know which positions are spent");
+
+    scene.start("payroll-embedder");
+    eventually("it is taken", async || intake.erase("early", &erased).await.is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_embedder_that_a_lost_ledger_has_forgotten_may_still_be_taking_updates() {
+    let mut scene = Scene::with_short_leases().await;
+    let customer = scene.world.customer(0);
+    // No gateway can tell this from one that is cut off.
+    scene.kill("payroll-embedder-0").await;
+    scene.kill("ledger").await;
+    fs::remove_file(scene.cluster.store("ledger.redb")).unwrap();
+    scene.start("ledger");
+    eventually("it is repaired", async || scene.operator.restore_ledger().await.is_ok()).await;
+    let lacks = async |missing: &[&str]| {
+        scene.ask(0, customer).await.is_some_and(|it| it.risk.is_some() && it.missing == missing)
+    };
+    eventually("everyone is present", async || lacks(&[]).await).await;
+    // The peer reads the store well after that.
+    tokio::time::sleep(4 * scene.operator.charter.serving.presence()).await;
+
+    let outage = StoreOutage::begin(&scene.cluster.store("payroll")).unwrap();
+    eventually("one embedder's word is not enough", async || lacks(&["payroll"]).await).await;
+    outage.end().unwrap();
+    eventually("payroll is back", async || lacks(&[]).await).await;
 }
