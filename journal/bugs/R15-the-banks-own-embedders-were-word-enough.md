@@ -7,6 +7,6 @@ A new row took the erasure's position, the customer was certified, and no loss w
 
 **Fix.** It has not heard the members until two have replied, however long that takes. Until it has, a refusal for too few members names no version.
 
-**Test.** The story `the_members_have_had_their_say_once_every_embedder_has_replied_or_has_had_time_to`.
+**Tests.** The story `the_members_have_had_their_say_once_every_embedder_has_replied_or_has_had_time_to`, and `a_site_that_has_reached_no_other_member_names_no_version_and_takes_no_position`, in `serving/floors.rs`.
 
 **Cost.** After the bank's gateways and embedders have all restarted, the bank takes no updates until one other member is reached.

@@ -4,8 +4,8 @@
 
 **Cause.** Gateways took an address that the directory lacked for that of an embedder which had taken its leave.
 
-**Fix.** One that vanishes as the gateway reconnects to the ledger keeps its say for 70 minutes, by when it takes no more updates. A gateway that starts afterwards has never heard of it, which is [U35](U35-a-new-gateway-knows-no-retired-embedder.md).
+**Fix.** One that vanishes as the gateway reconnects to the ledger keeps its say for 70 minutes, by when it takes no more updates. A gateway that starts afterwards has never heard of it, which is [R18](R18-a-new-gateway-knows-no-forgotten-embedder.md).
 
-**Test.** The story `an_embedder_that_a_lost_ledger_has_forgotten_keeps_its_say`.
+**Tests.** The story `an_embedder_that_a_lost_ledger_has_forgotten_keeps_its_say`, and `an_embedder_that_a_lost_ledger_has_forgotten_may_still_be_taking_updates`, in `serving/floors.rs`.
 
 **Cost.** If an embedder retires just as a gateway reconnects, an outage of its member's store in that time makes the member missing there.

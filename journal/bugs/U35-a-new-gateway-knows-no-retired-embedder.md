@@ -1,13 +1,17 @@
-# U35. A gateway that has just started does not allow for an embedder that retired before
+# U35. A gateway that had just started did not allow for an embedder that retired before
 
-**This is open.** Found by a developer while fixing [U31](U31-an-embedder-that-was-struck-off-lost-its-say.md), and only read from the code. Release 1.0.0 has it too.
+**How it showed.** Found by a developer while fixing [U31](U31-an-embedder-that-was-struck-off-lost-its-say.md). Release 1.0.0 has it too.
+One of a member's embedders lost the store. The other acknowledged an update, and took its leave before a coordinator had collected it. A gateway that started afterwards served the old row until the first had the store again.
 
-One of a member's embedders loses the store. The other acknowledges an update, and takes its leave before a coordinator has collected it. Gateways that are running know that the second may have accepted something, and count the member as missing a minute later.
-One that starts afterwards has never heard of it, so it serves the old row until the first has the store again.
+**Cause.** Only the gateways that had pinged the second embedder knew that it might have accepted something.
 
-**What was considered.** A new gateway could distrust every embedder that has not read its store since the gateway started. Any restart of a gateway would then make a member missing throughout an outage of its store.
-An embedder with unserved updates could stay listed for two hours, as one that is struck off does. That brings [U16](U16-a-retired-embedder-had-a-say.md) back for every member with a steady feed.
+**Fix.** An embedder takes its leave once its intake has ended, and says how far its log had come. The directory keeps the furthest such position for each member, and has it before the address is removed.
+Embedders without their store count only if one of them has reached that position, or has read the store since the gateway learnt of it. The second clause is for a member that was admitted again with a new log.
 
-**The fix to try.** The directory should keep the last position that a retired embedder had reached. A peer without the store would then count only if its own head, which its replies give, is at least that.
+**What was rejected.** If a new gateway distrusted every embedder that has not read its store since, any restart would make a member missing throughout an outage of its store.
+Keeping an embedder with unserved updates listed for two hours would bring back [U16](U16-a-retired-embedder-had-a-say.md) for every member with a steady feed.
 
-**The test** is the story `a_new_gateway_allows_for_an_embedder_that_retired_after_its_peer_lost_the_store`, which is expected to fail.
+**Tests.** `a_new_gateway_does_not_trust_an_embedder_that_has_seen_less_than_one_that_retired`, in `intake/backlogs.rs`, and the story `a_new_gateway_allows_for_an_embedder_that_retired_after_its_peer_lost_the_store`.
+
+**Cost.** `EnlistRequest` has a new field, and the ledger one more key for each member. An embedder that is stopping stays listed for up to 2 s longer, while its intake drains.
+The member is missing at a new gateway even if that last update was collected, as it is at the others. An embedder that the ledger forgets without its leave is [R18](R18-a-new-gateway-knows-no-forgotten-embedder.md).

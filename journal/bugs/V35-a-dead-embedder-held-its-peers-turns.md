@@ -1,7 +1,7 @@
 # V35. An embedder that died at the wrong moment kept a gateway from pinging the rest of its member's
 
 **How it showed.** Found by a developer while tracing why `embedders_and_gateways_are_added_and_removed_while_running` sometimes hung on a saturated machine. One of a member's three embedders had exited. One gateway then heard neither of the other two,
-for as long as it was watched, so the member was missing there and no new version became ready.
+for as long as it was watched, so the member was missing there and no new version became ready. An independent tester met it too, by killing one embedder of each member.
 
 **Cause.** A member's embedders take turns to be pinged, and waited for a turn under one lock. The task of an embedder whose connection had failed stopped polling that wait, but kept the lock, or its place in the queue, until that embedder came back. Release 1.0.0 has this too.
 
