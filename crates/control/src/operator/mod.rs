@@ -23,7 +23,7 @@ use tokio::sync::Mutex;
 
 pub use self::{
     orders::{AWAITS_APPROVAL, LABELS_NOT_NOISY, Published, Waivers},
-    status::{QuotaBreach, State, Status, Training},
+    status::{Glances, QuotaBreach, State, Status, Training},
     versions::Contributions,
 };
 use crate::{

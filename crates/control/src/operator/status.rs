@@ -3,7 +3,10 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use charter::{Digest, LabelPrivacy, MemberId, MemberSet, Night, RunId, Step, Version};
-use cluster::{ledger::Revision, quota::Breach};
+use cluster::{
+    ledger::{Entry, Revision},
+    quota::Breach,
+};
 use commit::{Floor, Job, Order, Outcome, Record, Rejection, Run, Serving, Stage, overlay::Origin};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -109,9 +112,27 @@ impl Status {
     }
 }
 
+/// The revisions at which a reader that keeps looking has lately seen the heartbeats that look old.
+#[derive(Default)]
+pub struct Glances(Vec<(Instant, String, Revision)>);
+
+impl Glances {
+    /// Whether this heartbeat has lately been written again.
+    fn is_renewed(&mut self, Entry { key, revision, .. }: &Entry) -> bool {
+        self.0.retain(|(at, ..)| at.elapsed() < 2 * HEARTBEAT_PATIENCE);
+        self.0.push((Instant::now(), key.clone(), *revision));
+        self.0.iter().any(|it| it.1 == *key && it.2 != *revision)
+    }
+}
+
 impl Operator {
     pub async fn status(&self) -> Result<Status, ReadError> {
-        let quota_breaches = self.quota_breaches().await?;
+        self.status_after(None).await
+    }
+
+    /// With earlier glances to compare, it does not wait to see which nodes are alive.
+    pub async fn status_after(&self, glances: Option<&mut Glances>) -> Result<Status, ReadError> {
+        let quota_breaches = self.quota_breaches(glances).await?;
         let ((mut status, seen), (head, _)) = (self.look().await?, keys::overlay(&self.ledger).await?);
         if let Some(active) = &seen.record.serving.active {
             let origin = Origin::of(active, &self.charter.label_holder);
@@ -144,7 +165,7 @@ impl Operator {
         }
     }
 
-    async fn quota_breaches(&self) -> Result<Vec<QuotaBreach>, ReadError> {
+    async fn quota_breaches(&self, mut glances: Option<&mut Glances>) -> Result<Vec<QuotaBreach>, ReadError> {
         let (mut found, patience) = (Vec::new(), Instant::now() + HEARTBEAT_PATIENCE);
         for entry in self.ledger.list(HEARTBEATS).await? {
             let Some(beat) = Heartbeat::of(&entry) else { continue };
@@ -153,14 +174,12 @@ impl Operator {
             let is_too_old = |breach: &Breach| breach.seconds_ago + age >= Breach::REMEMBERED.as_secs();
             // Or only its date is wrong, and it will soon write another.
             if age > HEARTBEAT_PATIENCE.as_secs() && beat.breaches.iter().any(is_too_old) {
-                loop {
-                    if self.ledger.get(&entry.key).await?.is_some_and(|it| it.revision != entry.revision) {
-                        age = 0;
-                    }
-                    if age == 0 || Instant::now() > patience {
-                        break;
-                    }
-                    sleep(WATCH_EVERY).await;
+                let is_alive = match &mut glances {
+                    Some(glances) => glances.is_renewed(&entry),
+                    None => self.is_renewed_by(&entry, patience).await?,
+                };
+                if is_alive {
+                    age = 0;
                 }
             }
             for mut breach in beat.breaches {
@@ -170,6 +189,17 @@ impl Operator {
         }
         found.retain(|found| found.breach.seconds_ago < Breach::REMEMBERED.as_secs());
         Ok(found)
+    }
+
+    async fn is_renewed_by(&self, entry: &Entry, deadline: Instant) -> Result<bool, ReadError> {
+        loop {
+            let is_renewed =
+                self.ledger.get(&entry.key).await?.is_some_and(|it| it.revision != entry.revision);
+            if is_renewed || Instant::now() > deadline {
+                return Ok(is_renewed);
+            }
+            sleep(WATCH_EVERY).await;
+        }
     }
 
     pub(super) async fn look(&self) -> Result<(Status, Seen), ReadError> {

@@ -9,7 +9,7 @@ use commit::{Job, Outcome, Record};
 use control::{
     clock,
     ledger::directory::Directory,
-    operator::{Operator, Status},
+    operator::{Glances, Operator, Status},
     reports::Headline,
     traffic::{Counts, Meter, Traffic},
 };
@@ -101,6 +101,7 @@ struct PastRun {
 pub struct Observer {
     sources: Sources,
     roll: Roll,
+    glances: Glances,
     meter: Meter,
     headlines: Headlines,
 }
@@ -110,6 +111,7 @@ impl Observer {
         Self {
             meter: Meter::new(sources.metrics.totals(&sources.node.charter)),
             roll: Roll::default(),
+            glances: Glances::default(),
             headlines: Headlines::new(sources.operator.reports()),
             sources,
         }
@@ -120,7 +122,7 @@ impl Observer {
         let (_, servers, status, record, served) = tokio::join!(
             promptly(self.roll.take(directory)),
             directory.ledger.survey(),
-            promptly(operator.status()),
+            promptly(operator.status_after(Some(&mut self.glances))),
             promptly(operator.record()),
             versions.pin(),
         );

@@ -307,3 +307,36 @@ async fn a_node_whose_date_is_wrong_reports_its_breaches_while_it_lives() {
     }
     eventually("its last heartbeat ages", async || !is_named().await).await;
 }
+
+#[tokio::test]
+async fn the_console_keeps_its_status_when_a_node_with_old_breaches_is_dead() {
+    let consortium = Consortium::without_standbys().await;
+    let (ledger, key) = (consortium.ledger(), format!("{HEARTBEATS}coordinator/in-1970"));
+    let beat = cluster::wire::json(&serde_json::json!({
+        "name": "in-1970",
+        "at_unix_ms": 0,
+        "news": {"coordinator": {"trainers": [], "complete": false}},
+        "breaches": [{"member": "telecom", "resource": "time", "count": 1, "seconds_ago": 3}],
+    }));
+    let (gateway, token) = (consortium.nodes("gateway").remove(0), &consortium.cluster.token);
+    // There is no answer if the overview has no status.
+    let is_named = async || {
+        let request = format!("GET /console/api/overview HTTP/1.0\r\nauthorization: Bearer {token}\r\n\r\n");
+        let (mut socket, mut reply) = (TcpStream::connect(&gateway.address).await.ok()?, String::new());
+        socket.write_all(request.as_bytes()).await.ok()?;
+        socket.read_to_string(&mut reply).await.ok()?;
+        let overview: Value = serde_json::from_str(reply.split_once("\r\n\r\n")?.1).ok()?;
+        Some(overview["status"]["quota_breaches"].as_array()?.iter().any(|it| it["node"] == "in-1970"))
+    };
+    let beating = async {
+        loop {
+            ledger.put(&key, beat.clone(), &[]).await.ok();
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    tokio::select! {
+        () = eventually("its breach is named", async || is_named().await == Some(true)) => {}
+        () = beating => {}
+    }
+    eventually("there is a status without it", async || is_named().await == Some(false)).await;
+}
