@@ -21,3 +21,5 @@ The test is the story `a_number_that_only_the_members_remember_goes_to_no_roll_o
 **Cost.** After such a restore nothing is scored until a run publishes. The first requests after a switch wait for one small file to be synced, and a gateway whose disk refuses that file refuses the new version.
 A gateway's disk has one more file, which is written again for each revision.
 If the gateways' disks are lost too, `train` may have to be run twice.
+
+If only the coordinators remember, a gateway can answer before it has heard from them, which is [V37](V37-a-gateway-answers-before-it-has-read-the-pulse.md).
