@@ -20,7 +20,7 @@ open loss, and a journal put the lost row back only after the ingest, a customer
 The ingest now notes which positions were lost. If an added customer's row stands at one of them, the member is missing, and `status` asks for a `refresh`. That stops the member's updates until then.
 Storing all of the table's other rows would avoid the wait, but has no bound. The test is `a_row_that_is_put_back_after_the_table_was_read_does_not_outrank_it_for_a_new_customer`.
 
-That changed the object's format but not its name, and an independent tester found that an embedder of the build before misread it, and served the log's row (N20). The format's number is now in the name.
+That changed the object's format but not its name, which caused [N20](N20-a-new-format-under-an-old-name.md).
 
 **Cost.** Each version of a member that sends updates stores a key, and a byte for each column, for each contained row in its log. The trainer holds those in memory, and so does an embedder once it needs one.
 A version from before this change has no such object, so the member's updates stop at such an addition until the next run.

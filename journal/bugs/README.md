@@ -5,13 +5,13 @@ what an independent attempt to break the fix found, and what the fix cost. A *ca
 
 ## What is left
 
-These gaps remain behind a fix. Most were only read from the code, and none has a test yet.
+These gaps remain behind a fix. Each has a test that is expected to fail, and a row in the README's known issues.
 
 | bug | what is left |
 |---|---|
 | U28 | An embedder that is paused across a restore can leave an object inside a loss. If no journal has that position, the object is taken for the lost one. |
 | U29 | A journal that returns after a repair outranks a newer table, if the log has no rows between the loss and that table's position. |
-| U40 | A journal that returns after the sweep erases a returned customer, if the repair left that erasure out, or they have been erased and added once more. |
+| U40 | A journal that returns after the sweep erases a returned customer, if the repair left that erasure out. |
 | U26 | For a customer whom the bank adds under a version, a repair's row outranks a newer row in that version's table, until the next run. |
 
 Of the review's smaller items, these have been neither shown by a test nor fixed: U18 to U22, R9, R10, N16, N18, V20 to V24, V26, V27, L8, M11 to M14, M16, G10, G11, G14, D21, D25 to D30, S5 and S6.
@@ -32,6 +32,7 @@ Of the review's smaller items, these have been neither shown by a test nor fixed
 - [U14](U14-gateways-that-outlived-a-restore-took-no-updates.md). Gateways that outlived a restore took no more updates.
 - [U17](U17-rows-from-before-an-erasure.md). A customer who was added again got the members' rows from before the erasure.
 - [U23](U23-a-retry-while-its-journal-is-away.md). A retry is applied again while the only journal with its ID is away.
+- [U41](U41-a-later-backup-undid-an-erasure.md). After a fork, a restore to a later backup let an older row undo an erasure.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.
@@ -53,6 +54,7 @@ Of the review's smaller items, these have been neither shown by a test nor fixed
 - [N13](N13-a-wide-update-served-in-parts.md). A wide CSV of under 8,192 rows was served in parts.
 - [N14](N14-a-column-that-an-update-lacks.md). A column that a pending update lacked counted as null in silence.
 - [N15](N15-retry-refused-after-a-new-column.md). A retry was refused although it had been applied.
+- [N20](N20-a-new-format-under-an-old-name.md). An embedder of an earlier build misread the table's rows for new customers.
 
 ## Versions, training and the ledger
 - [V1](V1-a-lost-ledger-passed-for-a-new-one.md). A lost ledger passed for a new one.

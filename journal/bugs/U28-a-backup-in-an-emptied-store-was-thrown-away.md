@@ -13,6 +13,8 @@ They go back to their own positions, or are appended again if a repair by hand h
 
 An embedder that had missed a restore could write an object inside a loss, where it would pass for a stray. So every append now checks the head before it writes, as those with an ID already did.
 
+**What is left.** An embedder that is paused between that check and its write, across a restore, can still leave an object inside a loss. If no journal has that position, the object is taken for the lost one. A test in `updates/src/tests/known_issues.rs` shows it, and is expected to fail.
+
 **Test.** `a_backup_that_is_copied_into_an_emptied_store_under_a_running_embedder_is_used`, in `updates`.
 
 **Cost.** Tidying makes one more listing, and an append with no ID two more calls. An embedder holds all the strays in memory while it puts them back, and writes them as one pack.

@@ -13,7 +13,7 @@ remembers it, or was heard by a gateway, which tells every embedder. So it is no
 
 This replaced the rule of U36, the time that never fell, and the special case of [U38](U38-two-large-submissions-passed-for-one.md).
 
-**What no fix removes.** Two entries can know nothing of each other, if the store was put back between them before any gateway or the second embedder had heard of the first. If the second is still in the store, it is the newer.
+**What no fix removes.** Two entries can know nothing of each other, if the store was put back between them before any gateway or the second embedder had heard of the first. If one is still in the store, it counts as the newer, except against an erasure ([U41](U41-a-later-backup-undid-an-erasure.md)).
 If both have been lost, only their own two clocks can say. For suppose that A's entry is dated 13:00 and B's 12:30, and that neither embedder runs again until 14:00. Either A's clock was right, or it was an hour ahead and A came first.
 Both histories leave the same bytes on every disk, and they need opposite results. The same holds between a lost entry and a retry. Only a wait for a second node before each acknowledgement could prevent such a history,
 and an embedder has to acknowledge while its peer and the gateways are away.

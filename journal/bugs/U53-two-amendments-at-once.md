@@ -1,6 +1,6 @@
 # U53. Two `amend` commands could run at once on a trial cluster
 
-Found by an independent tester.
+Found by an independent tester of the operator's tools.
 
 **Cause.** Nothing kept two of them apart, although both replace the charter's files and restart the same nodes.
 

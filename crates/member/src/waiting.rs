@@ -73,3 +73,23 @@ impl Waiting {
 fn folder(run: RunId, listing: Digest) -> String {
     format!("{}/2-{listing}", folders::sealed(run, "waiting"))
 }
+
+#[cfg(test)]
+mod tests {
+    use cluster::store::StoreConfig;
+
+    use super::*;
+
+    /// The first format had no line of JSON, and lay in a folder without a number.
+    #[tokio::test]
+    async fn rows_are_never_found_by_a_reader_of_another_format() {
+        let disk = tempfile::tempdir().unwrap();
+        let store = Store::open(&StoreConfig::folder(disk.path())).unwrap();
+        let (run, listing) = (RunId(1), Digest::of(b"table"));
+        let earlier = format!("{}/{listing}", folders::sealed(run, "waiting"));
+        let cells = HashMap::from([(CustomerKey([1; KEY_BYTES]), vec![7])]);
+        Waiting(cells.clone(), Vec::new()).save(&store, run, listing).await.unwrap();
+        assert!(store.list(&earlier).await.unwrap().is_empty(), "an earlier build would misread it");
+        assert_eq!(Waiting::load(&store, run, listing, 1).await.unwrap().0, cells);
+    }
+}

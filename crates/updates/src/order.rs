@@ -56,10 +56,14 @@ impl Birth {
                 && (self.accepted_ms, self.position) > (other.accepted_ms, other.position)
     }
 
-    fn knows_of(&self, other: &Self) -> bool {
+    pub fn knows_of(&self, other: &Self) -> bool {
+        other.position <= self.past.through || self.has_seen(other)
+    }
+
+    /// Whether it knew of the other by its writer. Unlike a position, that cannot have been given out again.
+    pub fn has_seen(&self, other: &Self) -> bool {
         let (writer, position) = (other.past.writer, other.position);
-        position <= self.past.through
-            || (writer != 0 && writer == self.past.writer && position < self.position)
+        (writer != 0 && writer == self.past.writer && position < self.position)
             || self.past.writers().any(|(it, last)| it == writer && position <= last)
     }
 }

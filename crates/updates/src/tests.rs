@@ -1,5 +1,7 @@
 mod ages;
 mod clocks;
+mod forks;
+mod known_issues;
 mod positions;
 
 use std::{collections::BTreeMap, fmt::Write, fs, path::Path, task::Poll, time::Duration};

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::Result;
 use charter::{CustomerKey, Digest};
-use cluster::store::Store;
+use cluster::{clock, store::Store};
 
 use crate::{
     compact,
@@ -34,6 +34,8 @@ pub(super) struct Rivals {
     lost_retries: HashMap<CustomerKey, Birth>,
     /// By ID, the earliest acceptance that the log shows, for the lacking entries and those that a journal has moved.
     logged: HashMap<Digest, Birth>,
+    /// An entry with a later date than this had a clock that was ahead.
+    now_ms: u64,
 }
 
 #[derive(Clone)]
@@ -43,6 +45,9 @@ enum Rank {
     /// knows how the loss ended.
     BelowErasures,
     At(Birth),
+    /// It stands where the log has forked, and no journal has put it there. So it came after the restore, unless
+    /// another restore has brought the older branch back.
+    Forked(Birth),
     /// The log has taken this submission anew since it was lost.
     Retry(Birth),
 }
@@ -125,7 +130,6 @@ impl Rivals {
                 }
             }
         }
-        // What a fork has taken, and never lost, came after the restore, whatever the clocks say.
         forked.retain(|&position| !recovered.iter().any(|span| span.contains(position)));
         forked.sort_unstable();
         let mut originals = logged.clone();
@@ -140,14 +144,15 @@ impl Rivals {
         for (position, rank) in rivals.values_mut().flatten() {
             if let Some(original) = retried(position) {
                 *rank = Rank::Retry(original);
-            } else if forked.binary_search(position).is_ok() {
-                *rank = Rank::Newest;
+            } else if let (Rank::At(birth), Ok(_)) = (&*rank, forked.binary_search(position)) {
+                *rank = Rank::Forked(birth.clone());
             }
         }
         // A table gets past positions that hold no rows without being written again.
         let in_tables = if first + rowless <= dropped { dropped } else { 0 };
         let (first_newer, lost_retries) = (newer.into_iter().min(), date_retries(lacking, &originals));
-        Ok(Self { ranks: rivals, in_tables, first_newer, repeated, lost_retries, logged })
+        let now_ms = clock::unix_ms();
+        Ok(Self { ranks: rivals, in_tables, first_newer, repeated, lost_retries, logged, now_ms })
     }
 
     /// Where a repair has handed in the submission that this entry ends.
@@ -174,6 +179,13 @@ impl Rivals {
         self.of(customer).any(|(position, rank)| match (rank, entry.origin) {
             (_, Some(Origin::Repair(end))) => *position > end,
             (Rank::BelowErasures, _) => !entry.erases,
+            (Rank::Forked(rival), _) => {
+                // A date alone may be wrong. It is enough for an erasure, since that errs towards a refusal.
+                let is_dated_later =
+                    rival.accepted_ms < birth.accepted_ms && birth.accepted_ms <= self.now_ms;
+                let is_borne_out = birth.knows_of(rival) || entry.erases && !rival.knows_of(&birth);
+                !(birth.has_seen(rival) || is_dated_later && is_borne_out)
+            }
             _ => rank.is_after(&birth),
         })
     }

@@ -62,3 +62,28 @@ async fn a_journal_that_has_only_the_swept_log_puts_a_return_back() {
         assert_eq!((said, log.open_loss()), ([is_erased_again; 3], None), "{goes_late} {is_displaced}");
     }
 }
+
+#[tokio::test]
+async fn a_journal_that_comes_back_late_does_not_erase_a_customer_who_has_returned_twice() {
+    let member = Member::new();
+    member.back_up();
+    append(&member.embedder_on("away").await, erasure("erasure", 1)).await;
+    member.restore();
+    let other = member.embedder().await;
+    let repair = Submission::of_repair(Digest::of(b"repair"), None);
+    other.append(&[erasure("again", 1).older_than_all_after(1), repair], 1).await.unwrap();
+    for debt in 1..=2 {
+        if debt == 2 {
+            append(&other, erasure("once more", 1)).await;
+        }
+        let served = member.send(&other, 1, debt).await;
+        compact::will_drop_through(&member.store, served).await.unwrap();
+        for _ in 0..2 {
+            let is_needless = Box::new(|_: &_, _: &_| true);
+            let needs = Needs { version: Version(debt), served, contained: served, is_needless };
+            compact::sweep(&member.store, needs).await.unwrap();
+        }
+    }
+    member.embedder_on("away").await;
+    assert_eq!(erased(&member.store).await.unwrap(), [].into());
+}

@@ -1,0 +1,84 @@
+//! Gaps that remain behind a fix. The README lists them, and each test is expected to fail.
+
+use charter::{Digest, Version};
+
+use super::{Member, append, erasure, key};
+use crate::{
+    Loss, Submission,
+    compact::{self, Needs},
+    erased, position,
+    shelf::Object,
+};
+
+fn repair() -> Submission {
+    Submission::of_repair(Digest::of(b"repair"), None)
+}
+
+/// A member answers for an added customer from the table only if `contained` names them.
+#[tokio::test]
+#[should_panic(expected = "the table's row is not kept")]
+async fn u26_a_repair_does_not_outrank_the_table_for_a_customer_whom_the_bank_adds() {
+    let member = Member::new();
+    let log = member.embedder().await;
+    log.append(&[member.rows("later", &[(2, 2)])], 1).await.unwrap();
+    // A table is exported now, with a newer row for the customer whose update was lost.
+    let table = log.head();
+    log.append(&[member.rows("again", &[(1, 1)]).older_than_all_after(1), repair()], 0).await.unwrap();
+    let segment = log.segment(table + 1).await.unwrap().unwrap();
+    assert!(segment.entries()[0].repairs_what_is_in(table));
+    let (customers, _) = position::contained(&member.store, table).await.unwrap();
+    assert!(customers.contains(&key(1)), "the table's row is not kept");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the loss is hidden")]
+async fn u28_an_object_that_a_paused_embedder_leaves_inside_a_loss_is_not_taken_for_the_lost_one() {
+    let (member, name) = (Member::new(), Object::Loose { first: 1 }.name());
+    member.back_up();
+    // This is what an embedder is about to write when it is paused.
+    member.send(&member.embedder().await, 2, 2).await;
+    let late = member.store.get(&name).await.unwrap().unwrap();
+    member.restore();
+    append(&member.embedder().await, erasure("erasure", 1)).await;
+    member.restore();
+    let (log, lost) = (member.embedder_on("new disk").await, Some(Loss { first: 1, last: 1 }));
+    log.append(&[], 1).await.unwrap();
+    compact::pack(&member.store, 1).await.unwrap();
+    assert_eq!(log.open_loss(), lost);
+    member.store.put_if_absent(&name, late).await.unwrap();
+    log.inspect().await.unwrap();
+    assert_eq!(log.open_loss(), lost, "the loss is hidden");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the journal's row outranks the table")]
+async fn u29_a_journal_that_comes_back_does_not_outrank_a_newer_table_in_an_idle_log() {
+    let member = Member::new();
+    member.back_up();
+    member.send(&member.embedder_on("away").await, 1, 1).await;
+    member.restore();
+    let other = member.embedder().await;
+    other.append(&[repair()], 1).await.unwrap();
+    // A table is exported now, with a newer row.
+    let table = other.head();
+    member.embedder_on("away").await;
+    let row = compact::row_as_of(&member.store, (Version(1), table), key(1), table, u64::MAX).await;
+    assert!(row.unwrap().is_none(), "the journal's row outranks the table");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the customer is erased again")]
+async fn u40_a_journal_does_not_erase_a_returned_customer_whose_erasure_the_repair_left_out() {
+    let member = Member::new();
+    member.back_up();
+    append(&member.embedder_on("away").await, erasure("erasure", 1)).await;
+    member.restore();
+    let other = member.embedder().await;
+    other.append(&[repair()], 1).await.unwrap();
+    let served = member.send(&other, 1, 1).await;
+    compact::will_drop_through(&member.store, served).await.unwrap();
+    let needs = Needs { version: Version(1), served, contained: served, is_needless: Box::new(|_, _| true) };
+    compact::sweep(&member.store, needs).await.unwrap();
+    member.embedder_on("away").await;
+    assert!(erased(&member.store).await.unwrap().is_empty(), "the customer is erased again");
+}
