@@ -16,6 +16,8 @@ pub struct Losses {
     excused: Vec<Loss>,
     /// What only a table makes up for. No version that starts before one of these ever passes it.
     in_table: Vec<Loss>,
+    /// What repairs have left to a table, even if a journal has put it back since.
+    once_in_table: Vec<Loss>,
 }
 
 impl Losses {
@@ -29,10 +31,19 @@ impl Losses {
         self.in_table.iter().any(|range| range.within(loss.first, loss.last).is_some())
     }
 
-    /// Whether the log lacks any entry between these two positions, even if a repair has made up for it.
-    pub fn lacks_any(&self, first: u64, last: u64) -> bool {
+    /// It changes with each repair, and whenever a journal puts back what was left to a table.
+    pub fn mending(&self) -> (u64, u64) {
+        (self.repaired, self.in_table.iter().map(|range| range.last + 1 - range.first).sum())
+    }
+
+    /// Whether a version that has moved from `start` to `cursor` may have made the erasure at this position, and then
+    /// have taken a return that the log now lacks, even if a repair has made up for it.
+    pub fn may_hide_return(&self, erased: u64, start: u64, cursor: u64) -> bool {
+        // The version may have been made while the log lacked the erasure too.
+        let was_away = self.once_in_table.iter().any(|range| range.contains(erased));
+        let first = if was_away { erased.max(start + 1) } else { erased };
         let mut ranges = self.unrepaired.iter().chain(&self.excused).chain(&self.in_table);
-        ranges.any(|range| range.within(first, last).is_some())
+        cursor > start && ranges.any(|range| range.within(first, cursor).is_some())
     }
 
     /// The ranges between these two positions that no version can have passed without their entries.
@@ -58,6 +69,7 @@ impl Losses {
             Some(Mark::Replaced(ranges)) => self.excuse(ranges, entry.position),
             Some(Mark::InTable(ranges)) => {
                 (self.repaired, self.recovered) = (entry.position, None);
+                ranges.iter().for_each(|range| range.add_to(&mut self.once_in_table));
                 for range in Vec::from_iter(ranges.iter().flat_map(|it| self.open_within(it.first, it.last)))
                 {
                     range.take_from(&mut self.unrepaired);

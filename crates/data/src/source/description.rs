@@ -208,8 +208,8 @@ impl Description {
             let plain = Self { csv: Dialect::default(), ..self.clone() };
             // Rows that were meant to have the table's ID may have a `customer_id` that is something else.
             let is_plain = |rows: &Source| {
-                !self.ignores(ID_COLUMN)
-                    && !rows.columns.values().any(|it| it.trim().eq_ignore_ascii_case(self.id()))
+                let mut others = rows.columns.values().filter(|it| *it != ID_COLUMN);
+                !self.ignores(ID_COLUMN) && !others.any(|it| it.trim().eq_ignore_ascii_case(self.id()))
             };
             let by_default_id = || open(Self { id: None, ..plain.clone() }).ok().filter(is_plain);
             open(plain.clone()).ok().or_else(by_default_id).ok_or(error)

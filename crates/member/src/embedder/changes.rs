@@ -80,8 +80,8 @@ pub struct Followed {
     pub is_settled: bool,
     /// The head of the log when the previous question was answered.
     offered: u64,
-    /// Set once everyone whom the bank erased before the cursor is off this roster, to the log's latest repair by then.
-    vetted_at: Option<u64>,
+    /// Set once everyone whom the bank erased before the cursor is off this roster, to [`Losses::mending`] by then.
+    vetted_at: Option<(u64, u64)>,
     /// If the latest answer passes a loss and stops short of the rows that replace it, where those end.
     whole_at: u64,
     /// If the latest answer has erasures from the log, the position of each member that came before all of them.
@@ -166,7 +166,9 @@ impl Home {
         // An embedder behind the cursor could miss an erasure, or a row that waits for its customer to be added.
         ensure!(since.position <= head, "it has not read the member's log as far as the cursor");
         let Some(unanswered) = held.checked_sub(since.roster_changes as usize) else { return Ok(None) };
-        let may_have_erased = self.is_bank && head > 0 && followed.vetted_at.is_none();
+        let may_have_erased = self.is_bank
+            && head > 0
+            && followed.vetted_at != Some(self.log.customers().await.losses.mending());
         if since.position >= head && unanswered == 0 && !may_have_erased {
             return Ok(None);
         }
@@ -186,7 +188,7 @@ impl Home {
             ensure!(unanswered == 0, "it was sent roster changes that the bank has yet to make");
             // The bank's files may make up for lost rows, but never for lost erasures.
             losses.open.filter(|loss| loss.first <= sealed.start).map_or(Ok(()), Err)?;
-            draft.erase_stragglers(losses.repaired).await?;
+            draft.erase_stragglers(losses.mending()).await?;
         }
         // A version that is further behind takes entries first, and answers for new customers once it is near.
         // It must also reach the latest repair, whose rows may be theirs, and this very reply may get there.
@@ -333,8 +335,8 @@ impl<'a> Draft<'a> {
 
     /// A roster is made without the customers who were erased before it. This catches any that slipped through.
     /// Erasures that a repair has handed in again are made here too, before the version passes the loss.
-    async fn erase_stragglers(&mut self, repaired: u64) -> Result<()> {
-        if self.followed.vetted_at == Some(repaired) {
+    async fn erase_stragglers(&mut self, mending @ (repaired, _): (u64, u64)) -> Result<()> {
+        if self.followed.vetted_at == Some(mending) {
             return Ok(());
         }
         let yet_to_return = self.yet_to_return().await?;
@@ -344,7 +346,7 @@ impl<'a> Draft<'a> {
         customers.losses.open.filter(|loss| loss.first <= self.sealed.start).map_or(Ok(()), Err)?;
         let stands = |&(key, &erased): &(&CustomerKey, &u64)| {
             // A version that has moved has made this erasure already, and may have taken a return that is now lost.
-            let may_have_returned = cursor > self.sealed.start && customers.losses.lacks_any(erased, cursor);
+            let may_have_returned = customers.losses.may_hide_return(erased, self.sealed.start, cursor);
             erased <= cursor.max(repaired)
                 && !may_have_returned
                 && (customers.row(key).is_none_or(|added| added < erased) || yet_to_return.contains(key))
@@ -352,7 +354,7 @@ impl<'a> Draft<'a> {
         let erased = customers.erasures.iter().filter(stands).map(|(&key, _)| key);
         let stragglers: Vec<_> = erased.filter(|key| self.row(key).is_some()).take(self.limit / 2).collect();
         ensure!(stragglers.len() <= self.room(), Barred::Full);
-        self.followed.vetted_at = stragglers.is_empty().then_some(repaired);
+        self.followed.vetted_at = stragglers.is_empty().then_some(mending);
         stragglers.into_iter().for_each(|key| self.change_roster(RosterChange::Erased(key)));
         Ok(())
     }

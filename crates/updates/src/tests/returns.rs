@@ -87,3 +87,20 @@ async fn a_journal_that_comes_back_late_does_not_erase_a_customer_who_has_return
     member.embedder_on("away").await;
     assert_eq!(erased(&member.store).await.unwrap(), [].into());
 }
+
+#[tokio::test]
+async fn an_erasure_that_is_put_back_below_a_table_is_news_to_its_version() {
+    let member = Member::new();
+    member.back_up();
+    append(&member.embedder_on("away").await, erasure("erasure", 1)).await;
+    member.restore();
+    let (log, lost) = (member.embedder().await, crate::Loss { first: 1, last: 2 });
+    log.append(&[Submission::of_repair_by_table(Digest::of(b"repair"), lost)], 2).await.unwrap();
+    let (start, cursor) = (log.head(), member.send(&log, 2, 0).await);
+    let before = log.customers().await.losses.mending();
+
+    let losses = member.embedder_on("away").await.customers().await.losses.clone();
+    assert_ne!(losses.mending(), before, "the roster is not looked through again");
+    assert!(!losses.may_hide_return(1, start, cursor), "the version never took what is still lost");
+    assert!(losses.may_hide_return(1, 0, cursor), "an older version may have");
+}
