@@ -8,7 +8,9 @@ The store was then put back to Tuesday's. The erasure's journal left it out, and
 **Cause.** An entry that stood in a fork, and that no journal had put there, counted as newer than all that was lost. But a restore can also bring the older branch back, and that leaves no mark.
 
 **Fix.** Such an entry no longer outranks a lost one whose version vector names it, nor one that is dated later and knew that its position had been given out. Nor does it outrank an erasure that is dated later, if it did not know of that erasure.
-A date that is still in the future counts for nothing.
+A date counts for nothing if it is still in the future, or if the fork shows a restore before the entry.
+
+**What failed.** The first try lacked that last condition. In one of about 4,000 random histories, wrong clocks then let a lost erasure undo a return. `no_date_counts_against_what_follows_the_mark_of_a_restore` is that history.
 
 **What no fix removes.** Two entries at one position can know nothing of each other. Suppose that the store has A's, dated 12:30, and that only B's journal has B's, dated 13:00. Either B came first with a clock that was an hour ahead, and the
 store was put back once. Or A came first, and the store was put back twice. If neither embedder runs again until 14:00, both histories leave the same bytes on every disk, and they need opposite results.

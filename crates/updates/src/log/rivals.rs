@@ -36,6 +36,8 @@ pub(super) struct Rivals {
     logged: HashMap<Digest, Birth>,
     /// An entry with a later date than this had a clock that was ahead.
     now_ms: u64,
+    /// The first position in the fork that shows a restore. What follows it is not of the older branch.
+    restored_at: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -72,7 +74,7 @@ impl Rivals {
         let (dropped, mut rowless) = (compact::dropped_through(store).await?, 0);
         let (mut logged, mut names) = (HashMap::new(), HashMap::new());
         let latest = lacking.entries.values().map(|(entry, _)| entry.birth()).max_by_key(|it| it.position);
-        let (mut newer, mut repeated) = (Vec::new(), HashMap::new());
+        let (mut newer, mut repeated, mut restores) = (Vec::new(), HashMap::new(), Vec::new());
         while let Some((_, index)) = walk.next().await? {
             // Only the last entry of a submission names it.
             let mut named = None;
@@ -80,6 +82,9 @@ impl Rivals {
                 named = entry.submission.or(named);
                 if let Some(Mark::Recovered(span)) = entry.mark {
                     span.add_to(&mut recovered);
+                }
+                if entry.undates().is_some() && fork.is_some_and(|fork| fork <= entry.position) {
+                    restores.push(entry.position);
                 }
                 let held = entry.loss().unwrap_or(Loss { first: entry.position, last: entry.position });
                 if let Some(held) = held
@@ -151,8 +156,17 @@ impl Rivals {
         // A table gets past positions that hold no rows without being written again.
         let in_tables = if first + rowless <= dropped { dropped } else { 0 };
         let (first_newer, lost_retries) = (newer.into_iter().min(), date_retries(lacking, &originals));
-        let now_ms = clock::unix_ms();
-        Ok(Self { ranks: rivals, in_tables, first_newer, repeated, lost_retries, logged, now_ms })
+        let (now_ms, restored_at) = (clock::unix_ms(), restores.into_iter().min());
+        Ok(Self {
+            ranks: rivals,
+            in_tables,
+            first_newer,
+            repeated,
+            lost_retries,
+            logged,
+            now_ms,
+            restored_at,
+        })
     }
 
     /// Where a repair has handed in the submission that this entry ends.
@@ -184,7 +198,8 @@ impl Rivals {
                 let is_dated_later =
                     rival.accepted_ms < birth.accepted_ms && birth.accepted_ms <= self.now_ms;
                 let is_borne_out = birth.knows_of(rival) || entry.erases && !rival.knows_of(&birth);
-                !(birth.has_seen(rival) || is_dated_later && is_borne_out)
+                let may_be_older = self.restored_at.is_none_or(|restore| *position < restore);
+                !(birth.has_seen(rival) || may_be_older && is_dated_later && is_borne_out)
             }
             _ => rank.is_after(&birth),
         })

@@ -2,7 +2,12 @@
 
 use std::fs;
 
-use super::{Member, append, clocks::HOUR, erasure};
+use super::{
+    Member, append,
+    clocks::HOUR,
+    erasure,
+    restores::{HARSH, random_history_with},
+};
 
 impl Member {
     /// Exchanges the backup with one that is set aside.
@@ -80,4 +85,10 @@ async fn a_lost_entry_from_a_clock_that_was_ahead_undoes_nothing_that_a_fork_has
         member.embedder_on("ahead").await;
         assert_eq!(member.standing().await, [(1, 2)].into());
     }
+}
+
+/// A journal's mark takes the position of a lost erasure, and wrong clocks date the customer's return before that.
+#[tokio::test]
+async fn no_date_counts_against_what_follows_the_mark_of_a_restore() {
+    random_history_with(HARSH + 974, true, true).await;
 }
