@@ -35,6 +35,7 @@ Of the review's smaller items, these have been neither shown by a test nor fixed
 - [U41](U41-a-later-backup-undid-an-erasure.md). After a fork, a restore to a later backup let an older row undo an erasure.
 - [U42](U42-an-erasure-put-back-below-a-table.md). An erasure that a journal put back below a version's table was not served.
 - [U43](U43-a-plain-update-was-refused.md). A plain update was refused if the table's ID was `CUSTOMER_ID`.
+- [U44](U44-a-mark-takes-a-position-that-was-heard.md). After two restores, a wrong clock can order two changes although a gateway heard of the first. It is open.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.

@@ -22,6 +22,6 @@ With three or more embedders, or a lost disk, one that hears from no gateway can
 
 **Tests.** In `clocks` in `updates`: `a_row_from_a_clock_that_was_ahead_undoes_nothing_after_two_restores_and_a_fork`, which was expected to fail, `a_leap_that_is_over_does_not_reorder_two_later_forks`,
 `a_journal_keeps_the_order_of_many_processes_whose_clocks_run_backwards`, and `no_clock_matters_while_a_gateway_hears_of_every_position`, whose random histories set each clock wrong by up to five days at every step.
-Of 2,000 such histories none failed, nor did 2,000 with true clocks and a gateway that seldom hears.
+Of 2,000 such histories none failed, nor did 2,000 with true clocks and a gateway that seldom hears. A later search found one that does ([U44](U44-a-mark-takes-a-position-that-was-heard.md)).
 
 **Cost.** An entry grows by about 12 bytes for each of the last 16 processes that have appended. Entries from before this change are still read, and are ranked by their times.

@@ -229,7 +229,7 @@ fn an_update_that_lacks_the_tables_id_is_not_read_by_another_column() {
 
 #[test]
 fn a_plain_update_is_taken_although_the_tables_id_differs_from_it_only_in_case() {
-    let table = Export::of("bank.toml", "source = 'rows.csv'\nid = 'CUSTOMER_ID'".to_owned());
+    let table = Export::of("bank.toml", "source = 'rows.csv'\nid = 'CUSTOMER_ID'");
     let description = Description::find(table.0.path(), "bank").unwrap();
     let rows = description.open_rows(Path::new("rows"), "customer_id,pay\n1,2\n".into());
     assert_eq!(rows.unwrap().features(false), ["pay"]);
