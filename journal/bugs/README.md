@@ -12,7 +12,7 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | U28 | An embedder that is paused across a restore can leave an object inside a loss. If no journal has that position, the object is taken for the lost one. |
 | U29 | A journal that returns after a repair outranks a newer table, if the log has no rows between the loss and that table's position. |
 | U40 | A journal that returns after the sweep erases a returned customer, if the repair left that erasure out. |
-| U26 | For a customer whom the bank adds under a version, a repair's row outranks a newer row in that version's table, until the next run. |
+| U26 | For a customer whom the bank adds under a version, a repair's row outranks a newer row in that version's table, until a later table or update replaces it. |
 
 Of the review's smaller items, these have been neither shown by a test nor fixed: U18 to U22, R9, R10, N16, N18, V20 to V24, V26, V27, L8, M11 to M14, M16, G10, G11, G14, D21, D25 to D30, S5 and S6.
 
@@ -36,6 +36,7 @@ Of the review's smaller items, these have been neither shown by a test nor fixed
 - [U42](U42-an-erasure-put-back-below-a-table.md). An erasure that a journal put back below a version's table was not served.
 - [U43](U43-a-plain-update-was-refused.md). A plain update was refused if the table's ID was `CUSTOMER_ID`.
 - [U44](U44-a-mark-takes-a-position-that-was-heard.md). After two restores, a wrong clock can order two changes although a gateway heard of the first. It is open.
+- [U45](U45-a-late-journal-dropped-a-return.md). A journal that came back after a sweep dropped a customer's return.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.

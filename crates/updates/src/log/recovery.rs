@@ -401,11 +401,17 @@ impl Log {
             }
         }
         let (mut ids, mut group, mut in_tables_from) = (HashSet::new(), Vec::new(), rivals.first_newer);
+        // No table ends an erasure, so a return is needed even if every table has its row.
+        let customers = self.customers().await;
+        let stands_erased =
+            |key: &&CustomerKey| customers.is_erased_after(key, customers.row(key).unwrap_or(0));
+        let erased: HashSet<_> = newest.keys().filter(stands_erased).copied().collect();
+        drop(customers);
         for (at, (entry, cells)) in entries.iter().enumerate().rev() {
             let is_newest = |key: &CustomerKey| {
                 newest[key] == at
                     && !rivals.outrank(entry, key)
-                    && (entry.erases || entry.position > rivals.in_tables)
+                    && (entry.erases || entry.position > rivals.in_tables || erased.contains(key))
             };
             let (mut newest, cells) = segment::retain(entry, cells, is_newest)?;
             // A table that has these very rows, or later ones, was exported after this entry and all before it.

@@ -104,3 +104,32 @@ async fn an_erasure_that_is_put_back_below_a_table_is_news_to_its_version() {
     assert!(!losses.may_hide_return(1, start, cursor), "the version never took what is still lost");
     assert!(losses.may_hide_return(1, 0, cursor), "an older version may have");
 }
+
+#[tokio::test]
+async fn a_journal_that_comes_back_after_a_sweep_ends_an_erasure_that_still_stands() {
+    for is_repeated in [false, true] {
+        let member = Member::new();
+        append(&member.embedder().await, erasure("erasure", 1)).await;
+        member.back_up();
+        let rows = |id| member.rows(id, &[(1, 1)]);
+        append(&member.embedder_on("away").await, rows("return")).await;
+        member.restore();
+        let other = member.embedder().await;
+        other.append(&[Submission::of_repair(Digest::of(b"repair"), None)], 2).await.unwrap();
+        if is_repeated {
+            append(&other, rows("again").older_than_all_after(2)).await;
+        }
+        let served = member.send(&other, 2, 2).await;
+        compact::will_drop_through(&member.store, served).await.unwrap();
+        let needs =
+            Needs { version: Version(1), served, contained: served, is_needless: Box::new(|_, _| true) };
+        compact::sweep(&member.store, needs).await.unwrap();
+        member.embedder_on("away").await;
+        assert_eq!(erased(&member.store).await.unwrap(), [].into());
+        assert_eq!(
+            member.standing().await.contains_key(&1),
+            !is_repeated,
+            "no row comes back over a table's"
+        );
+    }
+}
