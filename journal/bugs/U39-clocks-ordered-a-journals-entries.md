@@ -13,7 +13,7 @@ remembers it, or was heard by a gateway, which tells every embedder. So it is no
 
 This replaced the rule of U36, the time that never fell, and the special case of [U38](U38-two-large-submissions-passed-for-one.md).
 
-**What no fix removes.** Two entries can know nothing of each other, if the store was put back between them before any gateway or the second embedder had heard of the first. If the second is still in the store, it is the newer.
+**What no fix removes.** Two entries can know nothing of each other, if the store was put back between them before any gateway or the second embedder had heard of the first. If one is still in the store, it counts as the newer, except against an erasure ([U41](U41-a-later-backup-undid-an-erasure.md)).
 If both have been lost, only their own two clocks can say. For suppose that A's entry is dated 13:00 and B's 12:30, and that neither embedder runs again until 14:00. Either A's clock was right, or it was an hour ahead and A came first.
 Both histories leave the same bytes on every disk, and they need opposite results. The same holds between a lost entry and a retry. Only a wait for a second node before each acknowledgement could prevent such a history,
 and an embedder has to acknowledge while its peer and the gateways are away.
@@ -22,6 +22,6 @@ With three or more embedders, or a lost disk, one that hears from no gateway can
 
 **Tests.** In `clocks` in `updates`: `a_row_from_a_clock_that_was_ahead_undoes_nothing_after_two_restores_and_a_fork`, which was expected to fail, `a_leap_that_is_over_does_not_reorder_two_later_forks`,
 `a_journal_keeps_the_order_of_many_processes_whose_clocks_run_backwards`, and `no_clock_matters_while_a_gateway_hears_of_every_position`, whose random histories set each clock wrong by up to five days at every step.
-Of 2,000 such histories none failed, nor did 2,000 with true clocks and a gateway that seldom hears.
+Of 2,000 such histories none failed, nor did 2,000 with true clocks and a gateway that seldom hears. A later search found one that does ([U44](U44-a-mark-takes-a-position-that-was-heard.md)).
 
 **Cost.** An entry grows by about 12 bytes for each of the last 16 processes that have appended. Entries from before this change are still read, and are ranked by their times.

@@ -62,3 +62,74 @@ async fn a_journal_that_has_only_the_swept_log_puts_a_return_back() {
         assert_eq!((said, log.open_loss()), ([is_erased_again; 3], None), "{goes_late} {is_displaced}");
     }
 }
+
+#[tokio::test]
+async fn a_journal_that_comes_back_late_does_not_erase_a_customer_who_has_returned_twice() {
+    let member = Member::new();
+    member.back_up();
+    append(&member.embedder_on("away").await, erasure("erasure", 1)).await;
+    member.restore();
+    let other = member.embedder().await;
+    let repair = Submission::of_repair(Digest::of(b"repair"), None);
+    other.append(&[erasure("again", 1).older_than_all_after(1), repair], 1).await.unwrap();
+    for debt in 1..=2 {
+        if debt == 2 {
+            append(&other, erasure("once more", 1)).await;
+        }
+        let served = member.send(&other, 1, debt).await;
+        compact::will_drop_through(&member.store, served).await.unwrap();
+        for _ in 0..2 {
+            let is_needless = Box::new(|_: &_, _: &_| true);
+            let needs = Needs { version: Version(debt), served, contained: served, is_needless };
+            compact::sweep(&member.store, needs).await.unwrap();
+        }
+    }
+    member.embedder_on("away").await;
+    assert_eq!(erased(&member.store).await.unwrap(), [].into());
+}
+
+#[tokio::test]
+async fn an_erasure_that_is_put_back_below_a_table_is_news_to_its_version() {
+    let member = Member::new();
+    member.back_up();
+    append(&member.embedder_on("away").await, erasure("erasure", 1)).await;
+    member.restore();
+    let (log, lost) = (member.embedder().await, crate::Loss { first: 1, last: 2 });
+    log.append(&[Submission::of_repair_by_table(Digest::of(b"repair"), lost)], 2).await.unwrap();
+    let (start, cursor) = (log.head(), member.send(&log, 2, 0).await);
+    let before = log.customers().await.losses.mending();
+
+    let losses = member.embedder_on("away").await.customers().await.losses.clone();
+    assert_ne!(losses.mending(), before, "the roster is not looked through again");
+    assert!(!losses.may_hide_return(1, start, cursor), "the version never took what is still lost");
+    assert!(losses.may_hide_return(1, 0, cursor), "an older version may have");
+}
+
+#[tokio::test]
+async fn a_journal_that_comes_back_after_a_sweep_ends_an_erasure_that_still_stands() {
+    for is_repeated in [false, true] {
+        let member = Member::new();
+        append(&member.embedder().await, erasure("erasure", 1)).await;
+        member.back_up();
+        let rows = |id| member.rows(id, &[(1, 1)]);
+        append(&member.embedder_on("away").await, rows("return")).await;
+        member.restore();
+        let other = member.embedder().await;
+        other.append(&[Submission::of_repair(Digest::of(b"repair"), None)], 2).await.unwrap();
+        if is_repeated {
+            append(&other, rows("again").older_than_all_after(2)).await;
+        }
+        let served = member.send(&other, 2, 2).await;
+        compact::will_drop_through(&member.store, served).await.unwrap();
+        let needs =
+            Needs { version: Version(1), served, contained: served, is_needless: Box::new(|_, _| true) };
+        compact::sweep(&member.store, needs).await.unwrap();
+        member.embedder_on("away").await;
+        assert_eq!(erased(&member.store).await.unwrap(), [].into());
+        assert_eq!(
+            member.standing().await.contains_key(&1),
+            !is_repeated,
+            "no row comes back over a table's"
+        );
+    }
+}
