@@ -49,7 +49,7 @@ The audit's 2 s more is a real loosening, and a cost of this fix. It is held to 
 If a stream's only mirror dies, the group in flight is refused. The store is sent each file once by every mirror as well. After a crash it may hold a shorter rival of a file, which those who read the files
 directly see as repeats. There is a new call, in `proto/mirror.proto`, so the bank must upgrade its embedders before its gateways. The bank's embedders need a lasting disk, and see who applies.
 
-`bench/costs.sh` was run three times on each build, in turn, on a quiet machine with 32 cores. The second build has this round's other fixes too, so not all of the difference need be the mirrors'.
+`bench/costs.sh` was run three times on each build, in turn, on a quiet machine with 32 cores. The second build has the other fixes too, so not all of the difference need be the mirrors'.
 
 | | `0014f4e` | with the fixes |
 |---|---|---|

@@ -1,5 +1,7 @@
 # M1 and M10: one reply header panicked its caller
 
+Found by the review of 1.0.0.
+
 **How it showed.** A member failed a call with `grpc-status-details-bin: !!!`. From a trainer, that ended both coordinators
 (`one_reply_header_from_a_trainer_kills_the_coordinators.py`). From an embedder, it ended the leader's task for updates while the pulse went on, so
 updates and erasures hung (`one_reply_header_from_an_embedder_stops_updates_and_scoring.py`). The bank could do the same to any member, in its reply to `Enlist` (M10).

@@ -1,5 +1,7 @@
 # M15: a member's words could turn the text round
 
+Found by the review of 1.0.0.
+
 **How it showed.** By reading. `cluster::quote` let U+202E and its kind through, so a member could reorder the line of `status` in which its words appear.
 
 **Cause.** `char::is_control` covers neither the bidirectional controls nor the separators of lines and paragraphs.

@@ -1,5 +1,7 @@
 # M2: a member that answered calls without reading them exhausted every gateway
 
+Found by the review of 1.0.0.
+
 **How it showed.** An embedder answered each ping at once, but its HTTP/2 settings left no room to send one. Every gateway kept each request, and its connection, for good.
 The member stayed present and breached no quota (`a_member_that_never_reads_its_pings_fills_every_gateway.py`).
 

@@ -1,5 +1,7 @@
 # M4: one member's card broke every node's handshakes
 
+Found by the review of 1.0.0.
+
 **How it showed.** A member rotated to two authorities with names of 40 KB. Everyone signed the amendment, and after the restart no two nodes could connect
 (`one_members_card_breaks_every_nodes_handshakes.py`).
 

@@ -1,5 +1,7 @@
 # M5. A stolen secret held up every training, even after it was replaced
 
+Found by the review of 1.0.0.
+
 **How it showed.** A thief of a member's key signed one empty change that ended at position 2^62. After a new key, a repair and a fresh export, every `train` still halted for that member.
 The case is `a_stolen_embedder_key_holds_up_training_after_a_new_key.py`.
 

@@ -1,5 +1,7 @@
 # M6: the bank could fill a member's store past its quota
 
+Found by the review of 1.0.0.
+
 **How it showed.** With a quota of 4 MB, the bank left 300 MB of notes by hanging up on `KeepNote` before the older ones were deleted, and 10.7 MB by having one manifest signed under
 number after number. Nobody was named (`the_bank_fills_a_members_store_past_its_quota.py`).
 

@@ -1,5 +1,7 @@
 # N12. An erased customer's cells outlasted `explain_days`
 
+Found by the review of 1.0.0.
+
 **How it showed.** With 24 versions in one day and `explain_days = 1`, a member still printed an erased customer's cell after the run of two days later (`erased_rows_outlast_explain_days.py`).
 
 **Cause.** The archive let at most two versions expire at a time, as a guard against a clock that leaps.

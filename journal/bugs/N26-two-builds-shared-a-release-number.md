@@ -1,6 +1,6 @@
 # N26. Two builds shared a release number, and the older took a withheld row for data
 
-Found by an independent tester of the fix of [N24](N24-a-rollback-reads-a-lacking-column-as-null.md). Another had found [N20](README.md#tables-updates-and-clocks) in the same way.
+Found by an independent tester of the fix of [N24](N24-a-rollback-reads-a-lacking-column-as-null.md). Another had found [N20](N20-a-new-format-under-an-old-name.md) in the same way.
 
 **How it showed.** After a rollback, two members withheld a customer's row, and new gateways refused that customer. A gateway of the earlier build took the same entries, and certified an approval.
 

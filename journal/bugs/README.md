@@ -1,7 +1,7 @@
 # Bugs
 
 A review of `0014f4e`, which was release 1.0.0, found 99 bugs on real processes, and listed 49 smaller items. Each entry here says how a bug showed, what caused it, how it was fixed, which test shows it,
-what an independent attempt to break the fix found, and what the fix cost. A *case* is the review's own script for a bug. The README lists [the bugs that are still open](../../README.md#known-issues).
+what an independent attempt to break the fix found, and what the fix cost. A *case* is the review's own script for a bug, and the *witness* is its checker, which records a cluster's answers while it injects faults. The README lists [the bugs that are still open](../../README.md#known-issues).
 
 ## What is left
 
@@ -14,7 +14,21 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | U40 | A journal that returns after the sweep erases a returned customer, if the repair left that erasure out. |
 | U26 | For a customer whom the bank adds under a version, a repair's row outranks a newer row in that version's table, until a later table or update replaces it. |
 
-Of the review's smaller items, these have been neither shown by a test nor fixed: U18 to U22, R9, R10, N16, N18, V20 to V24, V26, V27, L8, M11 to M14, M16, G10, G11, G14, D21, D25 to D30, S5 and S6.
+Testers read these leads from the code, and had no time to try them:
+
+- Two updates for one returning customer in a single group are both noted as returns. Once the second is swept, the return may pass for one that an older table contains.
+- For about 2 s after a failover, a standby embedder may answer an addition from a swept row that `reasons` no longer finds.
+- A customer whom the bank's table drops and an update adds again gets a member's row or its nulls, by whether a sweep has run. A tester's own checker saw that twice.
+- One unreadable cell withholds every row of its entry ([N24](N24-a-rollback-reads-a-lacking-column-as-null.md)), while `reasons` judges each row alone. `refresh --accept-data-change` may turn withheld rows into nulls.
+- More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
+- The peaks that updates raised are lost if their entries are lost and the leader restarts too ([N10](N10-alerts-forgot-updates.md)).
+- Both clients let a later batch that is wholly refused replace an earlier one that was mostly answered.
+- A late put in S3 could overwrite the list of the tables that were read, or a version's outline.
+- A forged file of decisions that names a later day may silence the warning of `explain` about itself.
+- A long backup may tear the decision log, as it did the log of updates ([U27](U27-a-backup-that-a-sweep-overtook.md)).
+- After an upgrade, the joining of old days may push recent files out of what the mirrors keep.
+- A restored ledger whose record is two releases old may be refused by every coordinator.
+- A second bare `rollback` probably returns to the version that the first one left.
 
 ## Updates and restores
 - [U1](U1-forked-log.md). After a store was put back, the log forked, and a repair was silently lost.

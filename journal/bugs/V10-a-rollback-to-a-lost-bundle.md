@@ -1,5 +1,7 @@
 # V10. A rollback to a damaged bundle waited for ever
 
+Found by the review of 1.0.0.
+
 **How it showed.** The rollback was signed and announced, no gateway could load it, and every other run waited behind it. The case is
 `rollback_to_a_lost_bundle_never_ends.py`.
 

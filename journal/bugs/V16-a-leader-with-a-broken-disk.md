@@ -1,5 +1,7 @@
 # V16. A leader whose own disk was full or broken paused the run for ever
 
+Found by the review of 1.0.0.
+
 **How it showed.** With 700,000 customers, a leader whose disk took no large file kept the lead and paused the run. Its healthy standby trained only once the leader was killed (`leader_with_a_broken_disk_keeps_the_lead.py`).
 
 **Cause.** The cache fell back to memory only for files of up to 16 MB.

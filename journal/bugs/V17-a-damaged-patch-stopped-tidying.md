@@ -1,5 +1,7 @@
 # V17. One damaged patch stopped all tidying of an archive
 
+Found by the review of 1.0.0.
+
 **How it showed.** One byte was cut from a patch, and every later run left a whole table in that member's store. The case is
 `one_damaged_patch_stops_all_tidying.py`.
 

@@ -1,5 +1,7 @@
 # V18. `train` attached to runs that were not trainings
 
+Found by the review of 1.0.0.
+
 **How it showed.** During a refresh, a refit or a rollback, `train` exited 0 after no steps. During a training, it dropped its own `--epochs` and
 `--accept-data-change` without a word.
 

@@ -1,5 +1,7 @@
 # V5. A cached file that went bad changed the model, and dropped updates and erasures
 
+Found by the review of 1.0.0.
+
 This also covers V16 and V25.
 
 **How it showed.** Half of a cached file was overwritten while its node ran. With a trainer's shard or the coordinator's labels, `train` gave another

@@ -14,7 +14,7 @@ leader put the switch off and leases were given again. Nothing that they can rea
 **Why a shorter wait would be wrong.** Take two histories. In the first, the ledger restarts just after the decision. In the second, the ledger and the bank's store are backed up just after the decision, and are put back to before it.
 A leader then puts the switch off, a gateway takes a lease on the old version and is cut off, and the backups are restored. Every node that can be reached may hold the same in both, but in the second that gateway
 answers from the old version until its lease ends. So whoever activates sooner in the first lets a version go backwards in the second. Nor may the gateways go on with the old version, since in a third history the activation
-was written, served and lost. The brief puts the order of versions before availability, so they refuse for one lease. A shorter `lease_seconds` shortens that.
+was written, served and lost. Tribunal puts the order of versions before availability, so they refuse for one lease. A shorter `lease_seconds` shortens that.
 
 **That is still open, and is no limit.** The third history exists only because a gateway serves a version as soon as the ledger has its activation. If it waited until the bank's store had that too, a copy that says `decided` would prove that nobody
 has seen the new version, and gateways could go on with the old one while the leader waits. But an outage of the store that began in that same moment would then stop the scoring for as long as it lasted, which is worse.

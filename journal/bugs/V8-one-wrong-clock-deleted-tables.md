@@ -1,5 +1,7 @@
 # V8. One trainer's wrong clock deleted the tables that reasons need
 
+Found by the review of 1.0.0.
+
 This also covers N12.
 
 **How it showed.** A standby trainer's clock was 100 days ahead, and versions that had been retired seconds earlier lost their reasons for good. The
