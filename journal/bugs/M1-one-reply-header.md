@@ -1,4 +1,4 @@
-# M1 and M10: one reply header panicked its caller
+# M1 and M10. One reply header panicked its caller
 
 Found by the review of 1.0.0.
 

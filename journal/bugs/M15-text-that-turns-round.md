@@ -1,4 +1,4 @@
-# M15: a member's words could turn the text round
+# M15. A member's words could turn the text round
 
 Found by the review of 1.0.0.
 

@@ -1,4 +1,4 @@
-# M2: a member that answered calls without reading them exhausted every gateway
+# M2. A member that answered calls without reading them exhausted every gateway
 
 Found by the review of 1.0.0.
 

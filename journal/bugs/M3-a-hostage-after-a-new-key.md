@@ -1,4 +1,4 @@
-# M3: after an honest change of keys, one member could block training for good
+# M3. After an honest change of keys, one member could block training for good
 
 **How it showed.** Found by the review of 1.0.0. The insurer replaced its secret, and the telecom stopped its trainer. The four others signed the telecom's expulsion, but `train` said that this would unseat two
 members, and every application was refused (`a_new_key_lets_one_member_hold_every_answer_hostage.py`).

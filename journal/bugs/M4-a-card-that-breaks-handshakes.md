@@ -1,4 +1,4 @@
-# M4: one member's card broke every node's handshakes
+# M4. One member's card broke every node's handshakes
 
 Found by the review of 1.0.0.
 

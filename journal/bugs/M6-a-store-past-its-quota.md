@@ -1,4 +1,4 @@
-# M6: the bank could fill a member's store past its quota
+# M6. The bank could fill a member's store past its quota
 
 Found by the review of 1.0.0.
 

@@ -1,4 +1,4 @@
-# M7: the bank could fill a trainer's disk and memory
+# M7. The bank could fill a trainer's disk and memory
 
 **How it showed.** Found by the review of 1.0.0. Inputs that were supplied through one trainer and retired through the other left 440 MB on the first one's disk, under a quota of 100 MB. 48 `Train` streams in one term took
 its memory from 130 MB to 1,480 MB (`the_bank_fills_a_trainers_disk_and_memory.py`).

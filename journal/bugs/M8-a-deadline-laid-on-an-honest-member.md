@@ -1,4 +1,4 @@
-# M8: a missed deadline was laid on an honest member
+# M8. A missed deadline was laid on an honest member
 
 **How it showed.** Found by the review of 1.0.0. The telecom deleted its checkpoints near the end of training, so everyone began again, and the run missed its deadline. The halt and the veto named the insurer, which was
 on a long line (`a_missed_deadline_is_laid_on_an_honest_member.py`).

@@ -40,23 +40,62 @@ Testers read these leads from the code, and had no time to try them:
 - [U7](U7-served-was-said-too-soon.md). "Served" was said too soon.
 - [U8](U8-repair-overwrites-newer-rows.md). The repair brought erased customers back, and overwrote newer rows.
 - [U9, U10 and R8](U9-U10-R8-what-a-repair-left-out.md). A repair gave up erasures, IDs and returns that only the store had held.
+- [U10](U10-a-retry-whose-id-is-lost.md). With every journal lost, a retry of a lost submission undid a later erasure.
 - [U11](U11-repair-hides-later-loss.md). Any repair hid every later loss of an older object.
 - [U12](U12-large-repair-served-early.md). A large repair was served before its last rows.
 - [U13](U13-added-customers-without-members-rows.md). Added customers were scored without members' rows, and nobody was named.
 - [U14](U14-gateways-that-outlived-a-restore-took-no-updates.md). Gateways that outlived a restore took no more updates.
+- [U15](U15-two-rows-stopped-all-scoring.md). With no coordinator, two rows stopped the scoring of everyone.
+- [U16](U16-a-retired-embedder-had-a-say.md). After an embedder was replaced, an outage of its member's store made that member missing.
 - [U17](U17-rows-from-before-an-erasure.md). A customer who was added again got the members' rows from before the erasure.
-- [U23](U23-a-retry-while-its-journal-is-away.md). A retry is applied again while the only journal with its ID is away.
+- [U18](U18-a-new-version-waits-for-a-lost-row.md). A new version waits at an open loss if the bank adds anyone.
+- [U19](U19-a-damaged-entry-lowered-the-floors.md). With an old ledger, a damaged newest entry lowered the floors.
+- [U20](U20-a-sweep-before-the-bank-caught-up.md). A sweep could take an added customer for a stranger.
+- [U21](U21-receipts-failed-on-a-lost-entry.md). Receipts failed for as long as nobody else noticed a lost entry.
+- [U22](U22-check-keeps-every-revision.md). `tribunal check` keeps every revision, and can be slow.
+- [U23](U23-a-retry-while-its-journal-is-away.md). A retry was applied again while the only journal with its ID was away.
+- [U24](U24-a-row-after-an-erasure-was-swept.md). A member's row that was acknowledged just after an erasure was swept away.
+- [U25](U25-an-update-was-read-by-another-id.md). An update that lacked the table's ID column was applied to other customers.
+- [U26](U26-a-late-repair-outranked-a-newer-table.md). A late repair undid a later update, once a table had taken that one's place.
+- [U27](U27-a-backup-that-a-sweep-overtook.md). A backup lacked updates that were acknowledged before it began.
+- [U28](U28-a-backup-in-an-emptied-store-was-thrown-away.md). A sound backup that was copied back under running embedders was ignored, and deleted.
+- [U29](U29-a-returning-journal-outranked-a-newer-table.md). A journal that returned after a repair put its old row over the served table's newer one.
+- [U30](U30-a-wait-was-counted-from-the-first-sighting.md). An embedder that had been cut off from its store gave an update a second minute to wait.
+- [U31](U31-an-embedder-that-was-struck-off-lost-its-say.md). An embedder that was struck off while it was cut off lost its say, and its update waited behind certified answers.
+- [U32](U32-added-customers-stopped-the-backlog.md). Once the bank had added about 113 customers, two rows stopped all scoring again.
+- [U33](U33-an-update-that-was-put-back-waited-again.md). An overdue update that a journal put back was given a second minute to wait.
+- [U34](U34-a-listed-erasure-was-scored-again.md). A customer whose overdue erasure was listed was scored again once the bank was missing.
+- [U35](U35-a-new-gateway-knows-no-retired-embedder.md). A gateway that had just started did not allow for an embedder that retired before.
+- [U36](U36-a-clock-that-was-ahead-undid-an-erasure.md). A row from a clock that was ahead undid a later erasure.
+- [U37](U37-a-leap-of-the-clock-emptied-the-journals.md). A leap of the clock emptied the embedders' journals.
+- [U38](U38-two-large-submissions-passed-for-one.md). After a leap of the clock, two large submissions passed for one.
+- [U39](U39-clocks-ordered-a-journals-entries.md). After several restores, a wrong clock let an older row undo a later change.
+- [U40](U40-a-returning-journal-erased-a-returned-customer.md). A journal that returned late erased a customer whom the bank had added again.
 - [U41](U41-a-later-backup-undid-an-erasure.md). After a fork, a restore to a later backup let an older row undo an erasure.
 - [U42](U42-an-erasure-put-back-below-a-table.md). An erasure that a journal put back below a version's table was not served.
 - [U43](U43-a-plain-update-was-refused.md). A plain update was refused if the table's ID was `CUSTOMER_ID`.
-- [U44](U44-a-mark-takes-a-position-that-was-heard.md). After two restores, a wrong clock can order two changes although a gateway heard of the first. It is open.
+- [U44](U44-a-mark-takes-a-position-that-was-heard.md). After two restores, a wrong clock can order two changes although a gateway heard of the first.
 - [U45](U45-a-late-journal-dropped-a-return.md). A journal that came back after a sweep dropped a customer's return.
+- [U50](U50-a-returned-customer-was-erased-again.md). After the bank's store was put back, a customer who had returned was erased again.
+- [U51](U51-a-swept-return-was-put-back-as-nothing.md). A journal put a swept return back as nothing, and the backup's erasure stood for good.
+- [U52](U52-a-live-restore-erased-and-added-a-returned-customer.md). A restore under running nodes erased a returned customer and added them again.
+- [U53](U53-two-amendments-at-once.md). Two `amend` commands could run at once on a trial cluster.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.
 - [R7](R7-restore-loses-updates.md). A store that was put back lost acknowledged updates, which someone had to hand in again.
 - [R8](R8-a-returned-customer-stayed-erased.md). After the bank's repair, a customer who had returned stayed erased.
+- [R9 and R10](R9-R10-two-sightings-after-restores.md). After restores, positions were acknowledged twice, and a rollback left a member missing.
 - [R11](R11-rollback-to-a-version-that-the-store-lost.md). A rollback to a version that a member's store had lost was served without that member's updates.
+- [R12](R12-a-renewed-lease-was-deleted.md). After a restore, a frozen leader could delete a lease that had been renewed.
+- [R13](R13-status-named-an-older-version.md). Just after the ledger and the bank's store were put back, `status` named an older version.
+- [R14](R14-the-console-named-an-older-version.md). After a restore the console, and sometimes `status`, named an older version.
+- [R15](R15-the-banks-own-embedders-were-word-enough.md). A restored site that could not yet reach the members forgot an erasure for good.
+- [R16](R16-a-lost-ledger-forgot-an-embedder.md). A lost ledger forgot an embedder that was cut off, which then lost its say.
+- [R17](R17-a-readmitted-member-was-held-to-its-old-log.md). A member that was admitted again with a new store was held to its old log.
+- [R18](R18-a-new-gateway-knows-no-forgotten-embedder.md). A gateway that has just started does not allow for an embedder that the ledger has forgotten.
+- [R19](R19-the-first-reply-opened-the-intake.md). After a restore, the first reply from outside the bank ended the wait for the others.
+- [R20](R20-an-old-registration-could-not-be-read.md). After an upgrade, the first roll-out waited ten minutes.
 
 ## Tables, updates and clocks
 - [N1](N1-a-date-taken-as-proof.md). A table's date was taken as proof that it contained an update.
@@ -68,11 +107,22 @@ Testers read these leads from the code, and had no time to try them:
 - [N7](N7-two-readings-of-the-banks-table.md). The bank's roster and its position came from two readings of its table.
 - [N8](N8-too-many-new-customers.md). Too many new customers stopped every erasure, and then scoring.
 - [N9](N9-updates-cut-by-the-wrong-charter.md). After a rollback across an amendment, an update was scored without one of its columns.
+- [N10](N10-alerts-forgot-updates.md). A refresh cleared an alert that an update had raised.
+- [N11](N11-N16-reasons-for-added-customers.md). `reasons` cited an erased row that was not scored.
 - [N12](N12-erased-cells-outlasted-explain-days.md). An erased customer's cells outlasted `explain_days`.
 - [N13](N13-a-wide-update-served-in-parts.md). A wide CSV of under 8,192 rows was served in parts.
 - [N14](N14-a-column-that-an-update-lacks.md). A column that a pending update lacked counted as null in silence.
 - [N15](N15-retry-refused-after-a-new-column.md). A retry was refused although it had been applied.
+- [N18](N18-a-reading-that-a-sweep-overtook.md). A reading that a sweep overtook saw an erasure without the customer's return.
+- [N19](N19-reasons-cited-a-swept-update.md). `reasons` cited an erased update that the version had never scored.
 - [N20](N20-a-new-format-under-an-old-name.md). An embedder of an earlier build misread the table's rows for new customers.
+- [N24](N24-a-rollback-reads-a-lacking-column-as-null.md). A rollback read a column that an update lacked as null, in silence.
+- [N25](N25-two-embedders-passed-the-limit-together.md). Two embedders together took too many new customers.
+- [N26](N26-two-builds-shared-a-release-number.md). Two builds shared a release number, and the older took a withheld row for data.
+- [N30](N30-a-later-loss-spoiled-an-outline.md). A loss of entries under one version spoiled the reasons of the version before.
+- [N31](N31-updates-excused-other-customers.md). Updates for some customers ended the alerts of others.
+- [N32](N32-an-added-customer-leapt-through-the-file.md). An added customer's leap from an update to the next file raised no alert.
+- [N33](N33-a-second-alert-ends-at-a-switch.md). A new `replay` on a customer who was once cleared is ended by the next switch.
 
 ## Versions, training and the ledger
 - [V1](V1-a-lost-ledger-passed-for-a-new-one.md). A lost ledger passed for a new one.
@@ -83,16 +133,31 @@ Testers read these leads from the code, and had no time to try them:
 - [V6](V6-a-store-put-back-in-mid-run.md). A store that was put back in mid-run gave a version whose table existed nowhere.
 - [V7](V7-ledger-restart-in-a-switch.md). A restart of the ledger in a switch stopped all scoring for a lease.
 - [V8](V8-one-wrong-clock-deleted-tables.md). One trainer's wrong clock deleted the tables that reasons need.
+- [V9](V9-a-hung-table.md). A node whose table hung was never replaced by its standby.
 - [V10](V10-a-rollback-to-a-lost-bundle.md). A rollback to a damaged bundle waited for ever.
 - [V11](V11-a-candidate-was-served-under-anothers-number.md). A candidate was served under another model's number.
 - [V12](V12-a-ledger-went-back-without-breaking-a-connection.md). A ledger went back without breaking a connection.
 - [V13](V13-a-deposed-leader-on-a-restored-ledger.md). A deposed leader's write landed on a restored ledger.
+- [V14](V14-a-first-export-left-no-note.md). Labels that were exported before the first training were not counted after a restore.
 - [V15](V15-a-leader-refused-for-ever.md). A leader refused for ever if the ledger was put back before the bank's store.
 - [V16](V16-a-leader-with-a-broken-disk.md). A leader whose own disk was full or broken paused the run for ever.
 - [V17](V17-a-damaged-patch-stopped-tidying.md). One damaged patch stopped all tidying of an archive.
 - [V18](V18-train-attached-to-any-run.md). `train` attached to runs that were not trainings.
 - [V19](V19-a-gateway-that-outlived-a-restore-stopped-registering.md). A gateway that outlived a restore stopped registering.
-- [V28](V28-a-run-number-is-given-out-again.md). A run's number is given out again after a restore.
+- [V20](V20-one-members-memory-was-not-believed.md). If only one member remembered the newest version, an older one was served.
+- [V21](V21-notes-under-an-old-secret.md). After the bank replaced its secret, a restore forgot draws.
+- [V22](V22-one-clock-spent-a-draw.md). One wrong clock spent a draw early.
+- [V23](V23-a-commit-was-shown-too-soon.md). `committed_step` fell after `restore-ledger`.
+- [V24](V24-a-hung-store-showed-as-running.md). A bank's store that hung showed as `running`.
+- [V26](V26-honest-members-beside-a-liar.md). A halt named honest members beside a liar.
+- [V27](V27-a-late-put-in-the-overlay.md). A late put in the overlay could give a receipt another entry's head.
+- [V28](V28-a-run-number-is-given-out-again.md). A run's number was given out again after a restore.
+- [V29](V29-a-liar-dated-a-draw.md). A liar could date a draw, and so have it made again.
+- [V30](V30-a-note-that-is-heard-late.md). A forgotten draw is not counted if its note is heard late.
+- [V31](V31-the-tutorials-export-waited-for-ever.md). The tutorial's export of labels waited for ever.
+- [V35](V35-a-dead-embedder-held-its-peers-turns.md). An embedder that died at the wrong moment kept a gateway from pinging the rest of its member's.
+- [V36](V36-a-dead-nodes-breaches-emptied-the-console.md). The console said that the ledger was not answering while a node with old breaches was down.
+- [V37](V37-a-gateway-answers-before-it-has-read-the-pulse.md). A gateway can answer from an older version before it has read the leader's pulse.
 
 ## The decision log
 - [L1](L1-a-lost-disk-lost-answers.md). A gateway's lost disk lost answers that clients held.
@@ -102,30 +167,52 @@ Testers read these leads from the code, and had no time to try them:
 - [L5](L5-a-torn-write-failed-the-check-for-ever.md). A torn write made `--check` fail for ever.
 - [L6](L6-explain-ignored-gaps.md). `explain` gave an earlier decision as the latest.
 - [L7](L7-a-damaged-file-was-deleted.md). One bad bit made the gateway delete a whole file from its outbox.
+- [L8](L8-a-stream-could-be-rewritten.md). Whoever could write to the bank's store could rewrite a stream.
+- [L9](L9-explain-passed-over-a-later-answer.md). `explain` gave an earlier decision as the latest while the store took no writes.
+- [L10](L10-an-old-stream-can-vanish.md). An old stream can be taken out of the store unnoticed.
+- [L11](L11-a-leap-of-the-date-emptied-sent.md). A leap of the date deleted the copies that a restored store needs.
+- [L12](L12-an-application-id-hid-decisions.md). A client's application ID could take others' decisions out of the log.
+- [L13](L13-a-restored-store-lost-a-versions-heads.md). After a restore, a lost version's decisions came back and could never be explained.
+- [L14](L14-explain-trusted-the-clocks.md). `explain` chose the latest decision by the gateways' clocks.
+- [L15](L15-a-child-process-held-a-segments-lock.md). A finished segment could look unfinished while a child process started.
+- [L16](L16-a-stop-cut-a-round-of-sending-short.md). A stop could leave a damaged file uncounted.
 
 ## One dishonest member
-- [M1 and M10](M1-one-reply-header.md). one reply header panicked its caller.
-- [M2](M2-calls-that-are-never-read.md). a member that answered calls without reading them exhausted every gateway.
-- [M3](M3-a-hostage-after-a-new-key.md). after an honest change of keys, one member could block training for good.
-- [M4](M4-a-card-that-breaks-handshakes.md). one member's card broke every node's handshakes.
+- [M1 and M10](M1-one-reply-header.md). One reply header panicked its caller.
+- [M2](M2-calls-that-are-never-read.md). A member that answered calls without reading them exhausted every gateway.
+- [M3](M3-a-hostage-after-a-new-key.md). After an honest change of keys, one member could block training for good.
+- [M4](M4-a-card-that-breaks-handshakes.md). One member's card broke every node's handshakes.
 - [M5](M5-stolen-secret-raises-a-floor.md). A stolen secret held up every training, even after it was replaced.
-- [M6](M6-a-store-past-its-quota.md). the bank could fill a member's store past its quota.
-- [M7](M7-a-trainers-disk-and-memory.md). the bank could fill a trainer's disk and memory.
-- [M8](M8-a-deadline-laid-on-an-honest-member.md). a missed deadline was laid on an honest member.
-- [M15](M15-text-that-turns-round.md). a member's words could turn the text round.
+- [M6](M6-a-store-past-its-quota.md). The bank could fill a member's store past its quota.
+- [M7](M7-a-trainers-disk-and-memory.md). The bank could fill a trainer's disk and memory.
+- [M8](M8-a-deadline-laid-on-an-honest-member.md). A missed deadline was laid on an honest member.
+- [M9](M9-a-gate-told-a-true-label.md). A gate on the AUC told a member one chosen true label each run.
+- [M11](M11-late-beside-one-answer.md). A member that answered at once had the others called late.
+- [M12](M12-rows-under-numbers-never-served.md). Rows under version numbers that are never served are within the quota.
+- [M13](M13-two-trainers-overshot-the-quota.md). Two trainers together could fill a store to twice its quota.
+- [M14](M14-a-raw-table-outlived-grading.md). The bank could go on training on a raw table after its member had begun to grade.
+- [M15](M15-text-that-turns-round.md). A member's words could turn the text round.
+- [M16](M16-releases-that-meet-in-the-ledger.md). Releases that met only in the ledger never refused each other.
+- [M21](M21-a-malformed-head-bought-interim-heads.md). A malformed head bought a thousand interim heads.
 
 ## The gateway's edge
-- [G1](G1-withdrawn-token.md). a withdrawn token kept working.
-- [G2](G2-spliced-receipts.md). a spliced receipt hid an alert.
-- [G3](G3-replayed-hello.md). one replayed hello locked every new client out.
-- [G4](G4-strangers-on-http2.md). strangers on HTTP/2 starved honest clients.
-- [G5](G5-receipts-hung-batches.md). a few receipts hung a token's batches while the store was silent.
-- [G6](G6-unread-errors.md). unread errors filled a gateway's memory.
-- [G7](G7-metrics-flood.md). a flood of requests for `/metrics` stalled a node.
-- [G8](G8-late-body.md). a sound request that arrived late was called malformed.
-- [G9](G9-repeated-key.md). a repeated key in a request was scored silently.
+- [G1](G1-withdrawn-token.md). A withdrawn token kept working.
+- [G2](G2-spliced-receipts.md). A spliced receipt hid an alert.
+- [G3](G3-replayed-hello.md). One replayed hello locked every new client out.
+- [G4](G4-strangers-on-http2.md). Strangers on HTTP/2 starved honest clients.
+- [G5](G5-receipts-hung-batches.md). A few receipts hung a token's batches while the store was silent.
+- [G6](G6-unread-errors.md). Unread errors filled a gateway's memory.
+- [G7](G7-metrics-flood.md). A flood of requests for `/metrics` stalled a node.
+- [G8](G8-late-body.md). A sound request that arrived late was called malformed.
+- [G9](G9-repeated-key.md). A repeated key in a request was scored silently.
+- [G10](G10-one-token-on-many-connections.md). One token on thousands of connections made another's answers late.
+- [G11](G11-a-burst-filled-the-disk.md). While the store was away, one token's burst could fill a gateway's disk.
 - [G12](G12-grace-for-a-member-that-is-behind.md). `review verify` accepted a grace that no gateway grants.
-- [G13](G13-application-ids-as-floats.md). the Python client sent application IDs as floats.
+- [G13](G13-application-ids-as-floats.md). The Python client sent application IDs as floats.
+- [G14](G14-batches-too-large.md). The clients sent batches that were too large for a gateway.
+- [G15](G15-the-python-client-hung-after-a-fork.md). The Python client hung for ever in a forked worker.
+- [G16](G16-an-early-refusal-closed-the-connection.md). A refusal that came before a request's body closed the connection without saying so.
+- [G30](G30-a-wrong-date-hid-breaches.md). A node whose date was wrong hid its breaches from `status`.
 
 ## Data, labels and commands
 - [D1](D1-stale-noisy-labels.md). As the loan book turned over, the nights replaced good towers with noise.
@@ -142,16 +229,31 @@ Testers read these leads from the code, and had no time to try them:
 - [D12](D12-commands-overwrote-data.md). `synth` and `monitor` overwrote the user's data.
 - [D13](D13-a-ban-stops-updates.md). Banning a column stopped all of that member's updates.
 - [D14](D14-empty-column-unnoticed.md). An empty column went unnoticed behind a grader, or beside a sound history.
+- [D15](D15-a-value-that-was-never-scored.md). `reasons` quoted a value that was never scored.
 - [D16](D16-null-as-a-group.md). `review fairness` took a CSV file's nulls for a group.
 - [D17](D17-alerts-counted-twice.md). `review members` counted an answer once for each kind of alert.
 - [D18](D18-small-partition.md). One small partition made a sound table unreadable.
 - [D19](D19-few-rare-codes.md). `grade apply` refused a few sound rows.
 - [D20](D20-labels-of-one-outcome.md). Labels that were all 0 were published.
-- [D22](D22-unsynced-output.md). a loss of power could empty a grader.
-- [D23](D23-readable-heads.md). everyone could read the file of heads.
-- [D24](D24-up-dropped-tokens.md). a second `up` dropped the user's tokens.
+- [D21](D21-a-closed-pipe-panicked.md). Commands panicked on a closed pipe or a full disk.
+- [D22](D22-unsynced-output.md). A loss of power could empty a grader.
+- [D23](D23-readable-heads.md). Everyone could read the file of heads.
+- [D24](D24-up-dropped-tokens.md). A second `up` dropped the user's tokens.
+- [D25](D25-clearing-nothing.md). `repair clear-alerts` cleared nothing, and did not say so.
+- [D26](D26-rows-that-pass-to-other-customers.md). A file that was partly shuffled, or shifted by a row, was published.
+- [D27](D27-keys-that-begin-alike.md). `reasons` refused two customers whose keys begin alike.
+- [D28](D28-no-alerts-with-a-history.md). With a history, the report counted no referrals for alerts.
+- [D29](D29-counts-that-a-restart-lost.md). `review members` did not say that a restart had lost some of its counts.
+- [D30](D30-three-limits-of-the-data.md). Three things that were listed as faults of reading or fitting, and have no fix.
+- [D33](D33-a-stranger-was-given-anothers-reasons.md). `reasons` explains a stranger by another customer's row, if their keys begin alike.
+- [D35](D35-dates-in-milliseconds.md). Dates that arrow-rs wrote as Date64 were read as bare milliseconds.
+- [D36](D36-quoted-cells-and-the-decimal-mark.md). A quoted 1.250 slipped past the check of the decimal mark.
+- [D39](D39-an-interrupted-amend-could-not-be-finished.md). An interrupted `amend` could not always be finished.
 
 ## etcd and S3
 - [S1](S1-two-puts-of-one-name.md). Two puts took one name.
 - [S2](S2-a-second-server-crashes.md). The death of one store server crashed a second.
+- [S3](S3-small-files-filled-the-etcd.md). The decision log's small files filled the etcd of the bank's store, and all writing stopped.
 - [S4](S4-the-repair-only-simulated.md). The repair for a store's lost disk only simulated.
+- [S5](S5-a-server-started-from-an-old-folder.md). A SeaweedFS server that started from an old folder never caught up, and said nothing.
+- [S6](S6-a-name-without-its-bytes.md). An object whose name has outlived its bytes is waited for.

@@ -27,3 +27,6 @@ So do two whose embedders have not loaded the roster, or no longer hold the entr
 
 **Cost.** The protocol has one more call, and pings have three more fields. A gateway holds up to two bits for each row and member, which is 10 MB for 40 million customers, and twice that while it extends a list.
 While the bank has an overdue update, an unknown customer gets 503, as before. An inference call that names one, or a customer whose erasure is overdue, is refused whole.
+
+**A test that changed.** `serving::overlay` took a refusal of one customer, beside an answer for another, for a wrong answer. The bank can now be missing for some customers only, and on a busy machine the test met that once.
+It now waits through a refusal for too few members that names the bank, as it did when that covered everyone. Any other refusal still fails it.

@@ -119,7 +119,8 @@ pub struct Presence {
     dropped: BTreeMap<Version, Vec<Standing>>,
     ledger: LedgerRead,
     doubt: Doubt,
-    first_reply: Option<Moment>,
+    /// The first may be the bank, long before its line to the others is up.
+    second_member_heard: Option<Moment>,
     /// The members whose next listing may come from a ledger that has forgotten some of their embedders.
     relisted: MemberSet,
 }
@@ -150,7 +151,7 @@ impl Presence {
             dropped: BTreeMap::new(),
             ledger: LedgerRead::default(),
             doubt: Doubt::new(members, timers),
-            first_reply: None,
+            second_member_heard: None,
             relisted: MemberSet::EMPTY,
         }
     }
@@ -172,7 +173,9 @@ impl Presence {
 
     pub fn on_reply(&mut self, member: MemberId, address: &str, reply: &Reply, now: Moment) {
         let took = now.since(reply.sent);
-        self.first_reply.get_or_insert(now);
+        if self.embedders.iter().enumerate().any(|(at, it)| at != member.index() && !it.is_empty()) {
+            self.second_member_heard.get_or_insert(now);
+        }
         let first = || Embedder {
             latest: Reply::default(),
             last_reply: now,
@@ -339,7 +342,7 @@ impl Presence {
             0 | 1 => PATIENCE_FOR_EMBEDDERS,
             _ => PATIENCE_FOR_MEMBERS,
         };
-        self.first_reply.is_some_and(|first| now.since(first.max(since)) > patience)
+        self.second_member_heard.is_some_and(|heard| now.since(heard.max(since)) > patience)
     }
 
     pub fn replied_within(&self, member: MemberId, address: &str, span: Duration, now: Moment) -> bool {

@@ -109,6 +109,30 @@ fn the_members_have_had_their_say_once_every_embedder_has_replied_or_has_had_tim
     assert_eq!(has_heard([2, 2, 2, 2], 15), [false; 3], "those replies are from before it was away");
 }
 
+/// The bank's own embedder replies at once, and one other member's only after a minute.
+fn has_heard_after_a_late_line(ms: u64) -> bool {
+    let mut presence = Presence::new(5, Timers::new(&ServingTerms::default()));
+    for (member, sent) in [(0, 10), (1, 60_000)] {
+        presence.on_reply(MemberId(member), "first", &Reply { sent: at(sent), ..Reply::default() }, at(sent));
+        for member in (0..5).map(MemberId) {
+            presence.on_directory(member, &["first".into()], &["first".into()], at(sent));
+        }
+    }
+    presence.has_heard_since(at(0), at(60_000 + ms))
+}
+
+#[test]
+fn the_first_reply_over_a_late_line_does_not_end_the_wait_for_the_others() {
+    assert!(!has_heard_after_a_late_line(4000));
+}
+
+/// R19, a known issue. That one embedder may have been down during an erasure which all the others remember.
+#[test]
+#[should_panic(expected = "one member's word is taken")]
+fn one_member_beside_the_bank_is_never_word_enough() {
+    assert!(!has_heard_after_a_late_line(6000), "one member's word is taken");
+}
+
 /// A gateway starts at 100 s, and finds one embedder listed. At 200 s that one says when it last read its store.
 fn is_present_at_a_new_gateway(retired_at: u64, position: u64, read_ms: u64) -> bool {
     let (member, mut presence) = (MemberId(0), Presence::new(1, Timers::new(&ServingTerms::default())));

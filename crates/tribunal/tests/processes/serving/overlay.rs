@@ -116,7 +116,10 @@ impl Desk {
             "an erased customer is back: {erased:?}"
         );
         pairs.chunks(2).all(|pair| {
-            if pair[1].status == Status::Refused {
+            // While the bank's updates wait, it can be missing for some customers and not for others.
+            let awaits_the_bank = pair[0].reason.as_deref() == Some("too few members")
+                && pair[0].missing.iter().any(|member| member == "bank");
+            if pair[1].status == Status::Refused || awaits_the_bank {
                 return false;
             }
             assert_eq!(panels(&pair[0], absent), panels(&pair[1], absent), "{pair:?}");
