@@ -22,7 +22,9 @@ pub struct History {
 pub(super) struct MemberHistory {
     /// For each row, the riskiest view that the member has held, less what has faded since.
     pub peaks: Vec<Steps>,
-    /// Likewise the safest view, for the first rows only.
+    /// The peak that the seals alone have set, for the rows where an update has set a higher one.
+    pub sealed_peaks: BTreeMap<Row, Steps>,
+    /// Like `peaks`, the safest view, for the first rows only.
     pub troughs: Vec<Steps>,
     pub threshold: Steps,
     /// How far the peaks, the troughs and the threshold fade before the next version is compared with them.
@@ -52,8 +54,6 @@ pub struct Trace {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Updated {
     pub view: Steps,
-    /// The peak that the seals alone had set.
-    pub sealed_peak: Steps,
     /// `Some(false)` if the record is withdrawn, and `Some(true)` if only the update holds it.
     pub record: Option<bool>,
 }
@@ -75,11 +75,12 @@ impl History {
     pub fn empty(members: usize, rows: usize) -> Self {
         let (peaks, troughs) = (vec![Steps::MIN; rows], vec![Steps::MAX; rows.min(TROUGH_ROWS)]);
         let (records, withdrawn) = (Records::none(rows), Records::none(rows));
-        let (ages, updated) = Default::default();
+        let (sealed_peaks, ages, updated) = Default::default();
         Self {
             members: vec![
                 MemberHistory {
                     peaks,
+                    sealed_peaks,
                     troughs,
                     threshold: 0,
                     fade: 0,
@@ -97,8 +98,10 @@ impl History {
     /// or not its table contains them, since only the member's word says that it will send them again.
     pub fn take_in(&mut self, member: MemberId, row: Row, trace: Trace) {
         let (past, at, view) = (&mut self.members[member.index()], row.0 as usize, trace.view);
-        let sealed_peak = past.peaks[at];
-        past.peaks[at] = sealed_peak.max(trace.peak);
+        if trace.peak > past.peaks[at] {
+            past.sealed_peaks.entry(row).or_insert(past.peaks[at]);
+            past.peaks[at] = trace.peak;
+        }
         match past.ages.get_mut(&row).filter(|age| !age.has_ended()) {
             Some(age) if trace.is_replay && age.view.saturating_sub(view) <= past.threshold => {}
             _ if trace.is_replay => _ = past.ages.insert(row, Age { versions: 1, view }),
@@ -112,7 +115,7 @@ impl History {
             past.records.set(at, false);
             past.withdrawn.set(at, true);
         }
-        past.updated.insert(row, Updated { view, sealed_peak, record });
+        past.updated.insert(row, Updated { view, record });
     }
 
     /// Ends the member's `replay` and `anomaly` alerts on the rows that are chosen, and returns those that had one.
@@ -165,6 +168,9 @@ impl History {
         }
         let reorder = |member: MemberHistory| MemberHistory {
             peaks: pick(&member.peaks, earlier, Steps::MIN),
+            sealed_peaks: (member.sealed_peaks.into_iter())
+                .filter_map(|(row, peak)| Some((later[row.0 as usize]?, peak)))
+                .collect(),
             troughs: pick(&member.troughs, &earlier[..earlier.len().min(TROUGH_ROWS)], Steps::MAX),
             threshold: member.threshold,
             fade: member.fade,
@@ -194,6 +200,13 @@ impl History {
             let ages: Vec<_> = member.ages.values().flat_map(|age| [age.versions, age.view]).collect();
             writer.vector(&format!("{index}.aged"), &aged.0);
             writer.vector(&format!("{index}.ages"), &ages);
+            if !member.sealed_peaks.is_empty() {
+                let mut raised = Records::none(member.peaks.len());
+                member.sealed_peaks.keys().for_each(|row| raised.set(row.0 as usize, true));
+                writer.vector(&format!("{index}.raised"), &raised.0);
+                let peaks = Vec::from_iter(member.sealed_peaks.into_values());
+                writer.vector(&format!("{index}.sealed_peaks"), &peaks);
+            }
         }
         writer.finish()
     }
@@ -201,13 +214,22 @@ impl History {
     pub fn from_bytes(bytes: &[u8], members: usize, rows: usize) -> Result<Self, WeightsError> {
         let reader = Reader::new(bytes)?;
         let records = |name: String| reader.vector(&name, Records::bytes(rows)).map(Records);
+        let rows_in =
+            |set: Records| Vec::from_iter((0..rows as u32).filter(|&row| set.holds(row as usize)).map(Row));
         let read = |index| {
-            let aged = records(format!("{index}.aged"))?;
-            let aged: Vec<_> = (0..rows as u32).filter(|&row| aged.holds(row as usize)).map(Row).collect();
+            let sealed_peaks = match records(format!("{index}.raised")).map(rows_in) {
+                Ok(raised) => {
+                    let peaks = reader.vector(&format!("{index}.sealed_peaks"), raised.len())?;
+                    raised.into_iter().zip(peaks).collect()
+                }
+                Err(_) => BTreeMap::new(),
+            };
+            let aged = rows_in(records(format!("{index}.aged"))?);
             let ages = reader.vector(&format!("{index}.ages"), 2 * aged.len())?;
             let ages = ages.as_chunks().0.iter().map(|&[versions, view]| Age { versions, view });
             Ok(MemberHistory {
                 updated: BTreeMap::new(),
+                sealed_peaks,
                 ages: aged.into_iter().zip(ages).collect(),
                 peaks: reader.vector(&format!("{index}.peaks"), rows)?,
                 troughs: reader.vector(&format!("{index}.troughs"), rows.min(TROUGH_ROWS))?,

@@ -17,7 +17,7 @@ use rayon::prelude::*;
 
 use super::{
     ByMember, Examined, Terms, Warning,
-    history::{MemberHistory, Updated},
+    history::MemberHistory,
     others_view,
     own_head::{Scale, Steps, deviations},
 };
@@ -135,6 +135,10 @@ fn remember(views: &[Steps], past: &mut MemberHistory) {
         .zip(views)
         .for_each(|(peak, &view)| *peak = peak.saturating_sub(fade).max(view));
     accepted.into_iter().for_each(|(row, peak)| past.peaks[row.0 as usize] = peak);
+    past.sealed_peaks.retain(|row, peak| {
+        *peak = peak.saturating_sub(fade).max(views[row.0 as usize]);
+        *peak < past.peaks[row.0 as usize]
+    });
     past.troughs
         .iter_mut()
         .zip(views)
@@ -213,8 +217,7 @@ fn without_crowds(
     let (views, peaks) = (&members[member].views, &past.peaks);
     // Rows that have leapt only from an update make no crowd, or updates for some customers would excuse others.
     let is_sealed_leap = |&&row: &&usize| {
-        let fall = |it: &Updated| it.sealed_peak.saturating_sub(past.fade).saturating_sub(views[row]);
-        past.updated.get(&Row(row as u32)).is_none_or(|it| fall(it) > threshold)
+        past.sealed_peaks.get(&Row(row as u32)).is_none_or(|peak| peak.saturating_sub(views[row]) > threshold)
     };
     let are_many =
         |rows: &[usize]| rows.iter().filter(is_sealed_leap).count() as f64 > CROWD_SHARE * views.len() as f64;

@@ -743,6 +743,25 @@ fn updates_that_a_table_lacks_excuse_no_other_customers_leap() {
 }
 
 #[test]
+fn nor_do_such_updates_excuse_a_leap_on_a_later_night() {
+    let mut world = World::published().next().unwrap();
+    let (mut watch, table) = (world.watch(), world.opinions.clone());
+    let is_safe = |&row: &usize| table.iter().all(|opinions| (-1.5..-0.3).contains(&opinions[row]));
+    let leapers = Vec::from_iter((0..ROWS).filter(is_safe).take(3));
+    let updated = Vec::from_iter(everyone_but(&leapers).into_iter().take(300));
+    world.set(LIAR, &updated, |row| table[LIAR.index()][row] + 3.0);
+    world.send(&mut watch, LIAR, &updated, true);
+    world.opinions = table.clone();
+    world.take_in(&watch);
+    world.publish();
+
+    let stored = History::from_bytes(&world.history.clone().into_bytes(), table.len(), ROWS).unwrap();
+    world.history = stored.reordered(&Vec::from_iter((0..ROWS as u32).map(|row| Some(Row(row)))));
+    world.set(LIAR, &leapers, |row| table[LIAR.index()][row] - 1.5);
+    assert_eq!(replayed(&world.publish(), &leapers), 1.0);
+}
+
+#[test]
 fn an_added_customers_peak_is_carried_before_the_row_has_fallen() {
     let mut world = World::published().next().unwrap();
     let (mut watch, added) = (world.watch(), Row(ROWS as u32));
