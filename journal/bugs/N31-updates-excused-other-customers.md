@@ -7,8 +7,9 @@
 **Fix.** A row counts towards a crowd only if it has leapt from a peak that the seals set.
 
 **What failed.** The first fix knew the seals' own peak only on the night that took the update in. From the next night on the rows made a crowd again, and the audit with seed 2028 still found 977 answers without their twin's `replay`.
-The history now keeps that peak for as long as an update's is higher.
+The history now keeps that peak for as long as an update's is higher. Seed 2029 failed on the first night too, since a row also counted if its sealed fall was one that the other members bore out.
+So crowds are now found among the leaps that the seals alone give.
 
-**Tests.** `updates_that_a_table_lacks_excuse_no_other_customers_leap` and `nor_do_such_updates_excuse_a_leap_on_a_later_night`, in `model`.
+**Tests.** `updates_that_a_table_lacks_excuse_no_other_customers_leap` and the two that follow it, in `model`.
 
 **Cost.** Once updates have raised a member's peaks, its stored history has one more bit for each customer, and two bytes for each such row.

@@ -65,6 +65,10 @@ impl MemberHistory {
         self.ages.get(&row)?.still_accepts(view, self.threshold).then_some(view)
     }
 
+    pub fn sealed_peak(&self, row: usize) -> Steps {
+        self.sealed_peaks.get(&Row(row as u32)).copied().unwrap_or(self.peaks[row])
+    }
+
     pub fn is_alerted(&self, row: usize) -> bool {
         self.ages.get(&Row(row as u32)).is_some_and(|age| !age.has_ended())
     }

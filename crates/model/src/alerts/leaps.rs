@@ -10,7 +10,7 @@
 //! Falls, rises and so the threshold come from the member's own values. The other members' values can only
 //! excuse a leap, so the most that a liar can do to an honest member is to withhold an excuse.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::HashSet};
 
 use charter::Row;
 use rayon::prelude::*;
@@ -105,7 +105,7 @@ pub fn find(members: &[Examined], terms: Terms, history: &mut [MemberHistory]) -
         let wanted = rises[at].rare.max(history[at].threshold - history[at].fade);
         let threshold = wanted.clamp(FLOOR.on(member.scale), ceiling);
         let rows = leaps_of(members, history, at, threshold);
-        let rows = without_crowds(rows, members, (at, &history[at]), threshold, terms.cutoff);
+        let rows = without_crowds(rows, members, (at, history), threshold, terms.cutoff);
         let leaps = Leaps { rows, threshold, warning: None };
         let moves_both_ways = rises[at].rare.min(rises[at].broad) > CEILING.on(member.scale);
         if terms.new_towers && moves_both_ways {
@@ -179,6 +179,23 @@ fn leaps_of(members: &[Examined], history: &[MemberHistory], member: usize, thre
     (0..members[member].views.len()).into_par_iter().filter(leaps).collect()
 }
 
+/// The rows that would have leapt if no member had ever sent an update.
+fn sealed_leaps_of(
+    members: &[Examined],
+    history: &[MemberHistory],
+    member: usize,
+    threshold: Steps,
+) -> Vec<usize> {
+    let fall = |at: usize, row: usize| history[at].sealed_peak(row).saturating_sub(members[at].views[row]);
+    let borne_out = |row| ByMember::from_fn(members.len(), |at| fall(at, row)).middle_of_others(member)[1];
+    // No sealed peak is above the other, so the first test only saves looking every row up.
+    let leaps = |&row: &usize| {
+        history[member].peaks[row].saturating_sub(members[member].views[row]) > threshold
+            && is_leap(fall(member, row), borne_out(row), threshold)
+    };
+    (0..members[member].views.len()).into_par_iter().filter(leaps).collect()
+}
+
 /// A member that changes its grader or its columns gets new towers that move most of its views, both ways, and
 /// so a crowd of leaps. That is an *overhaul*, and most of those leaps are excused. A liar could imitate one,
 /// so the operator is told, and the largest and the most needed leaps are kept, as are the alerts already raised.
@@ -210,17 +227,12 @@ fn start_afresh(views: &[Steps], leaps: &[usize], past: &mut MemberHistory) {
 fn without_crowds(
     mut leaps: Vec<usize>,
     members: &[Examined],
-    (member, past): (usize, &MemberHistory),
+    (member, history): (usize, &[MemberHistory]),
     threshold: Steps,
     cutoff: f64,
 ) -> Vec<usize> {
-    let (views, peaks) = (&members[member].views, &past.peaks);
-    // Rows that have leapt only from an update make no crowd, or updates for some customers would excuse others.
-    let is_sealed_leap = |&&row: &&usize| {
-        past.sealed_peaks.get(&Row(row as u32)).is_none_or(|peak| peak.saturating_sub(views[row]) > threshold)
-    };
-    let are_many =
-        |rows: &[usize]| rows.iter().filter(is_sealed_leap).count() as f64 > CROWD_SHARE * views.len() as f64;
+    let (past, views, peaks) = (&history[member], &members[member].views, &history[member].peaks);
+    let are_many = |rows: &[usize]| rows.len() as f64 > CROWD_SHARE * views.len() as f64;
     // Even without the leap, these customers would be safer than average, and that is enough for approval.
     let average_is_approved = members[member].base_log_odds < log_odds(cutoff);
     let is_safe_anyway = |row: usize| {
@@ -232,20 +244,26 @@ fn without_crowds(
         let median = others[(others.len() - 1) / 2].midpoint(others[others.len() / 2]);
         average_is_approved && members[member].scale.log_odds(peaks[row]) + others.len() as f32 * median < 0.0
     };
-    let many_leap = are_many(&leaps);
+    // Only the seals make a crowd, or updates for some customers would excuse others.
+    let mut sealed = sealed_leaps_of(members, history, member, threshold);
+    let many_leap = are_many(&sealed);
 
-    leaps.par_sort_unstable_by_key(|&row| (views[row], peaks[row], row));
-    let mut kept = Vec::new();
-    for arrivals in leaps.chunk_by(|&a, &b| views[a] == views[b]) {
-        for group in arrivals.chunk_by(|&a, &b| peaks[a] == peaks[b]) {
+    sealed.par_sort_unstable_by_key(|&row| (views[row], past.sealed_peak(row)));
+    let mut identical = HashSet::new();
+    for arrivals in sealed.chunk_by(|&a, &b| views[a] == views[b]) {
+        for group in arrivals.chunk_by(|&a, &b| past.sealed_peak(a) == past.sealed_peak(b)) {
             // Identical customers start from one peak, where the victims of a replay start from many.
-            let are_identical = are_many(group) && 2 * group.len() > arrivals.len();
-            let is_excused = |row: usize| {
-                many_leap && is_safe_anyway(row)
-                    || are_identical && others_view(members, member, row) <= RISKY_IN_A_CROWD
-            };
-            kept.extend(group.iter().filter(|&&row| past.is_alerted(row) || !is_excused(row)));
+            if are_many(group) && 2 * group.len() > arrivals.len() {
+                identical.insert((views[group[0]], past.sealed_peak(group[0])));
+            }
         }
     }
-    kept
+    let is_excused = |row: usize| {
+        many_leap && is_safe_anyway(row)
+            || identical.contains(&(views[row], peaks[row]))
+                && others_view(members, member, row) <= RISKY_IN_A_CROWD
+    };
+    leaps.par_sort_unstable_by_key(|&row| (views[row], peaks[row], row));
+    leaps.retain(|&row| past.is_alerted(row) || !is_excused(row));
+    leaps
 }

@@ -762,6 +762,30 @@ fn nor_do_such_updates_excuse_a_leap_on_a_later_night() {
 }
 
 #[test]
+fn nor_do_updates_to_rows_whose_sealed_fall_the_others_bear_out() {
+    let [without, with] = [false, true].map(|is_updated| {
+        let mut world = World::published().next().unwrap();
+        let (mut watch, table) = (world.watch(), world.opinions.clone());
+        let is_safe = |&row: &usize| table.iter().all(|opinions| (-1.5..-0.3).contains(&opinions[row]));
+        let leapers = Vec::from_iter((0..ROWS).filter(is_safe).take(3));
+        let improved = Vec::from_iter(everyone_but(&leapers).into_iter().take(300));
+        if is_updated {
+            world.set(LIAR, &improved, |row| table[LIAR.index()][row] + 5.0);
+            world.send(&mut watch, LIAR, &improved, true);
+            world.opinions = table.clone();
+        }
+        for member in (0..table.len() as u8).map(MemberId) {
+            let fall = if member == LIAR { 1.5 } else { 2.0 };
+            world.set(member, &improved, |row| table[member.index()][row] - fall);
+        }
+        world.set(LIAR, &leapers, |row| table[LIAR.index()][row] - 1.5);
+        world.take_in(&watch);
+        replayed(&world.publish(), &leapers)
+    });
+    assert_eq!([without, with], [1.0; 2]);
+}
+
+#[test]
 fn an_added_customers_peak_is_carried_before_the_row_has_fallen() {
     let mut world = World::published().next().unwrap();
     let (mut watch, added) = (world.watch(), Row(ROWS as u32));
