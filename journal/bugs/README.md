@@ -76,6 +76,7 @@ Testers read these leads from the code, and had no time to try them:
 - [U43](U43-a-plain-update-was-refused.md). A plain update was refused if the table's ID was `CUSTOMER_ID`.
 - [U44](U44-a-mark-takes-a-position-that-was-heard.md). After two restores, a wrong clock can order two changes although a gateway heard of the first.
 - [U45](U45-a-late-journal-dropped-a-return.md). A journal that came back after a sweep dropped a customer's return.
+- [U46](U46-two-late-journals-left-a-customer-erased.md). Two late journals leave a returned customer erased.
 - [U50](U50-a-returned-customer-was-erased-again.md). After the bank's store was put back, a customer who had returned was erased again.
 - [U51](U51-a-swept-return-was-put-back-as-nothing.md). A journal put a swept return back as nothing, and the backup's erasure stood for good.
 - [U52](U52-a-live-restore-erased-and-added-a-returned-customer.md). A restore under running nodes erased a returned customer and added them again.
@@ -123,6 +124,7 @@ Testers read these leads from the code, and had no time to try them:
 - [N31](N31-updates-excused-other-customers.md). Updates for some customers ended the alerts of others.
 - [N32](N32-an-added-customer-leapt-through-the-file.md). An added customer's leap from an update to the next file raised no alert.
 - [N33](N33-a-second-alert-ends-at-a-switch.md). A new `replay` on a customer who was once cleared is ended by the next switch.
+- [N34](N34-new-towers-flag-added-customers.md). New towers give honest added customers a `replay`.
 
 ## Versions, training and the ledger
 - [V1](V1-a-lost-ledger-passed-for-a-new-one.md). A lost ledger passed for a new one.

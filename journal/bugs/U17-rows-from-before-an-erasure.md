@@ -14,3 +14,5 @@ reads the log's indexes if there is any candidate. The sweep keeps the erasure, 
 **Attacked.** An independent review read it, and ran erasures and returns through refreshes and rollbacks without a halt or an unknown customer. It tried a table between an erasure and its return only by the case.
 
 **Cost.** One more row in the bank's log for each such customer, and one walk of the indexes when a version with such a customer begins.
+
+The case's first check can fail by chance, since a customer of whom the members know almost nothing may have the same panels without their rows. The answer then has the `no_record` alert.

@@ -15,3 +15,5 @@ the customers that the log names, and a lost update names nobody. A test in `upd
 **Test.** `intake::journals::a_late_repair_does_not_outrank_a_table_that_was_exported_after_the_loss`.
 
 **Cost.** An entry has one more field.
+
+The test at first ordered its refresh before the restarted embedder had marked the loss, and in one run of five the refresh rightly halted. It now waits for the mark.

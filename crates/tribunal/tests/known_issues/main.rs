@@ -1,4 +1,4 @@
-//! The bugs that are still open, which the README lists. Each has a script here that shows it on real processes.
+//! Scripts that show open bugs on real processes. The README lists those, and the ones that smaller tests show.
 //!
 //! Every test is expected to fail. One whose script finds that the promise holds fails the build, so that whoever
 //! fixes a bug also takes it off the list. Those that could hold by chance, or that need more than the other tests do,
@@ -39,7 +39,12 @@ macro_rules! expected_to_fail {
     )*};
 }
 
-expected_to_fail! {}
+expected_to_fail! {
+    #[ignore = "it could hold by chance"]
+    n34_new_towers_give_added_customers_a_replay,
+    #[ignore = "it rests on fixed waits"]
+    u46_two_late_journals_leave_a_customer_erased,
+}
 
 /// This bug is fixed. Its script stays, since no smaller test shows it on real processes.
 #[tokio::test]

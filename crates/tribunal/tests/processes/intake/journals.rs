@@ -105,6 +105,9 @@ async fn a_late_repair_does_not_outrank_a_table_that_was_exported_after_the_loss
     let monday = consortium.lend("payroll", &[(changed, safe)]);
     success(consortium.command(&["update", "--member", "payroll", text(&monday)]).await);
     consortium.put_back("payroll", false).await;
+    // Until the loss is marked, the store's log ends before the table's position, and a run rightly halts.
+    let intake = consortium.intake("payroll");
+    eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
     consortium.export("payroll", &[(changed, risky)]);
     consortium.state_position("payroll", 2);
     success(consortium.command(&["refresh"]).await);
