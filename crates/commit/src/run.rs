@@ -134,6 +134,9 @@ pub struct Inputs {
     pub held_out_rows: u64,
     pub steps: u64,
     pub warning: Option<String>,
+    /// A digest of the files that all this was read from, which the bank's trainer must read too.
+    #[serde(default)]
+    pub sources: Option<Digest>,
 }
 
 /// What one member's file held when the run read it.

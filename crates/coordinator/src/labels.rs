@@ -70,7 +70,9 @@ pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, RunError> {
         }
     }
     let (file, warnings) = read_file(leader, run).await?;
-    let (inputs, draw, doubt) = read(leader, run, file).await?;
+    let (mut inputs, draw, doubt) = read(leader, run, file).await?;
+    // Other files may make up for lost inputs, if they give the same ones.
+    inputs.sources = run.inputs.as_ref().map_or(inputs.sources, |pinned| pinned.sources);
     if run.inputs.as_ref().is_some_and(|pinned| *pinned != inputs) {
         return Err(RunError::LabelsLost(run.id));
     }
@@ -147,6 +149,7 @@ struct BankFile {
     /// By row.
     outcomes: Vec<Option<bool>>,
     loan_terms: LoanTerms,
+    sources: Digest,
 }
 
 /// Also returns the warnings that the file draws.
@@ -158,19 +161,23 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
     let erased = updates::erased(hub.store()).await.map_err(RunError::Erasures)?;
     let read = move || {
         let history = watched::history_in(&data)?;
+        let table = watched::find(&data, &bank)?;
         let current = history.as_ref().map(|_| {
-            let customers = watched::find(&data, &bank)?.customers()?.without(&erased, &mut Vec::<()>::new());
+            let customers = table.customers()?.without(&erased, &mut Vec::<()>::new());
             Roster::new(&customers, &secret).map(|roster| (roster, customers))
         });
-        let (current, source) = (current.transpose()?, watched::find(&history.unwrap_or(data), &bank)?);
+        let current = current.transpose()?;
+        let history = history.map(|folder| watched::find(&folder, &bank)).transpose()?;
+        let sources = data::digest_of_both(table.digest()?, history.as_ref())?;
+        let source = history.unwrap_or(table);
         let (customers, mut outcomes) = source.labels()?;
         let customers = customers.without(&erased, &mut outcomes);
         let roster = Roster::new(&customers, &secret)?;
         let loan_terms = LoanTerms::read(&source, &fields, &roster)?;
         let profiles = fields.into_iter().zip(loan_terms.profiles(&outcomes)).collect();
-        source
-            .label_copies(true, &roster, &outcomes)
-            .map(|copies| (BankFile { current, roster, customers, outcomes, loan_terms }, profiles, copies))
+        source.label_copies(true, &roster, &outcomes).map(|copies| {
+            (BankFile { current, roster, customers, outcomes, loan_terms, sources }, profiles, copies)
+        })
     };
     // The pause goes on through the next try, so that a standby has the time to take over.
     let pause = hub.table.is_failing(run.id).then(|| {
@@ -191,7 +198,7 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
 async fn read(
     leader: &Arc<Leader>,
     run: &Run,
-    BankFile { current, roster, customers, outcomes, loan_terms }: BankFile,
+    BankFile { current, roster, customers, outcomes, loan_terms, sources }: BankFile,
 ) -> Result<(Inputs, Option<Draw>, Option<&'static str>), RunError> {
     let (hub, charter) = (&leader.hub, leader.hub.charter());
     let (hash, share, everyone) = (HoldOutHash::new(&hub.secret), charter.held_out, customers.clone());
@@ -269,6 +276,7 @@ async fn read(
         held_out_rows: split.hidden as u64,
         steps: plan.as_ref().map_or(0, |plan| plan.steps),
         warning: plan.and_then(|plan| plan.warning(charter.privacy.label_epsilon)),
+        sources: Some(sources),
     };
     Ok((inputs, draw, doubt))
 }
@@ -314,6 +322,7 @@ mod tests {
             held_out_rows: 0,
             steps: 1,
             warning: None,
+            sources: None,
         };
 
         let pinned = load(&cache, run, &inputs).await.unwrap();

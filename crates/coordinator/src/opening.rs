@@ -117,6 +117,11 @@ impl Attempt<'_> {
             accept_change: self.pinned(|run| run.accepted_changes.contains(member)),
             served_run: self.leader.record().serving.active.as_ref().map(|it| it.manifest.contents.run.0),
             floor,
+            sources: inputs
+                .sources
+                .filter(|_| member == self.charter().bank())
+                .map(wire::bytes)
+                .unwrap_or_default(),
         };
         let wire::IngestReply { ingested, warning, columns, records, history_records } =
             trainer.ingest(request).await?.into_inner();

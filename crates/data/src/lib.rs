@@ -38,8 +38,8 @@ pub use record::Record;
 pub use roster::Roster;
 pub use rows::Rows;
 pub use source::{
-    Comparison, Description, Doubt, Entry, Kind, MAX_COLUMNS, S3Access, Source, Storage, Survey, history_in,
-    members_in,
+    Comparison, Description, Doubt, Entry, Kind, MAX_COLUMNS, S3Access, Source, Storage, Survey,
+    digest_of_both, history_in, members_in,
 };
 pub use table::{Shard, Table};
 pub use tensor::Tensor;

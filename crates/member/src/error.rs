@@ -56,7 +56,7 @@ pub enum TrainerError {
     #[error("that table was made for another roster, or with other preprocessing")]
     OtherRoster,
     #[error(
-        "its trainer and its coordinator have read different customers, so its table was replaced as the run began, \
+        "its trainer and its coordinator have read different customers or cells, so its table was replaced as the run began, \
          or they have different copies; give them the same table, and run the command again"
     )]
     TwoReadings,

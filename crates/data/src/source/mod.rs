@@ -101,6 +101,11 @@ impl Batch {
     }
 }
 
+/// One digest for a table, given its own, and for the history beside it. Two readers can compare what they read by it.
+pub fn digest_of_both(table: Digest, history: Option<&Source>) -> Result<Digest, DataError> {
+    Ok(Digest::of_json(&(table, history.map(Source::digest).transpose()?)))
+}
+
 impl Source {
     /// Opens a member's table, if it is on this machine. Nodes and commands use `cluster::tables` instead.
     pub fn find(folder: &Path, member: &str) -> Result<Self, DataError> {

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bundle::changes::{Changes, MAX_ROWS, WITHHELD};
 use charter::{Cursor, CustomerKey, Role, RosterChange, Row, SignedVersion, Version};
-use cluster::{on_own_thread, wire};
+use cluster::{on_own_thread, store::StoreError, wire};
 use data::{MISSING, Roster};
 use tokio::{
     sync::OwnedMutexGuard,
@@ -59,6 +59,9 @@ enum Barred {
         "its log has dropped the updates up to position {0}, since its store had lost this version; train anew"
     )]
     Dropped(u64),
+    /// Nothing stores a version again once it has been announced.
+    #[error("its store has lost this version ({0}); train anew")]
+    Lost(String),
     /// The intake prevents this for the served version, but not for an older one.
     #[error(
         "the version has no room for more additions and erasures; bring the bank's table up to date with its \
@@ -177,7 +180,10 @@ impl Home {
         let loading = followed.loading.get_or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(load)));
         let loaded = timeout(TURN, loading).await.ok().context("it is still loading")?;
         followed.loading = None;
-        let (sealed, roster) = loaded??;
+        let (sealed, roster) = loaded?.map_err(|error| match error.downcast_ref::<StoreError>() {
+            Some(cause) if cause.is_lost() => Barred::Lost(cause.to_string()).into(),
+            _ => error,
+        })?;
         ensure!(since.position >= sealed.start, "the cursor is before the version's start");
 
         let (losses, mut draft) =

@@ -47,6 +47,8 @@ pub struct Order {
     pub accept_change: bool,
     /// The run that sealed the served version, by the bank's word.
     pub served_run: Option<RunId>,
+    /// At the bank, a digest of the tables that the coordinator has read.
+    pub sources: Option<Digest>,
 }
 
 /// The work of turning the files into stored tables. It belongs to the run and not to a term, because any member
@@ -219,7 +221,11 @@ impl Session {
         let roster = async { Ok(save("roster", self.input(order.roster).await?).await?) };
         let tables = async {
             let files = self.seek_former_rows(self.home.read(wanted).await?, order).await?;
-            let Files { preprocessing, current, source, history, position, warning } = files;
+            let Files { preprocessing, current, source, history, sources, position, warning } = files;
+            // A table that is pinned already is compared with its pin instead.
+            if order.pinned.is_none() && order.sources.is_some_and(|read| Some(read) != sources) {
+                return Err(TrainerError::TwoReadings);
+            }
             self.require_readable_updates(order, &preprocessing, position).await?;
             let current = self.require_one_reading(current, order.roster, position).await?;
             let (current, waiting) = self.waiting(current, position).await?;
@@ -302,8 +308,8 @@ impl Session {
         Ok(json.map(|json| wire::document(&json)).transpose()?)
     }
 
-    /// The roster comes from the coordinator's reading of the bank's table, and the position from this one. If they
-    /// differ, a customer whom the bank has added could be neither on the roster nor among the later updates.
+    /// The roster comes from the coordinator's reading of the bank's table and log, and the position from this one. If
+    /// they differ, a customer whom the bank has added could be neither on the roster nor among the later updates.
     async fn require_one_reading(
         &self,
         file: SortedFile,

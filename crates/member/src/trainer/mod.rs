@@ -271,6 +271,7 @@ impl trainer_server::Trainer for Trainer {
             pinned: request.pinned.map(TryInto::try_into).transpose()?,
             accept_change: request.accept_change,
             served_run: request.served_run.map(RunId),
+            sources: (!request.sources.is_empty()).then(|| wire::digest(&request.sources)).transpose()?,
         };
         let session = self.session(request.term)?;
         self.home.reader.note_floor(request.floor);

@@ -33,6 +33,8 @@ pub struct Files {
     /// The digest of the bytes that `current` was read from.
     pub source: Digest,
     pub history: Option<SortedFile>,
+    /// At the bank, a digest of both tables' bytes.
+    pub sources: Option<Digest>,
     /// The last position in the log of updates that `current` contains.
     pub position: u64,
     /// A reason to doubt that position.
@@ -125,11 +127,13 @@ impl Home {
             };
             let sort = |source| SortedFile::read(source, &preprocessing, &self.node.data_dir, &cancelled);
             let (sorted, digest) = (sort(&current)?, current.digest()?);
+            let sources =
+                is_label_holder.then(|| data::digest_of_both(digest, history.as_ref())).transpose()?;
             let history = history.as_ref().map(sort).transpose()?;
             let table = Table { source: current, digest, preprocessing, is_label_holder };
-            Ok::<_, TrainerError>((turn, Arc::new(table), sorted, history))
+            Ok::<_, TrainerError>((turn, Arc::new(table), sorted, history, sources))
         };
-        let (turn, table, current, history) = blocking(read).await?;
+        let (turn, table, current, history, sources) = blocking(read).await?;
         // This may read the table again, so it keeps the turn until it has ended, even if nobody waits for it.
         let (preprocessing, source) = (table.preprocessing.clone(), table.digest);
         let find = async move {
@@ -137,7 +141,7 @@ impl Home {
             position::find(&store, table, log, signed).await
         };
         let Found { position, warning } = tokio::spawn(find).await??;
-        Ok(Files { preprocessing, current, source, history, position, warning })
+        Ok(Files { preprocessing, current, source, history, sources, position, warning })
     }
 
     /// The position of the last table that this member has signed for. A rollback signs for an earlier one again.

@@ -40,6 +40,8 @@ macro_rules! expected_to_fail {
 }
 
 expected_to_fail! {
+    #[ignore = "it needs root and nft"]
+    v48_an_idle_leader_that_is_cut_off_stays,
     #[ignore = "it could hold by chance"]
     n34_new_towers_give_added_customers_a_replay,
     #[ignore = "it rests on fixed waits"]

@@ -112,6 +112,53 @@ async fn a_run_halts_if_the_banks_roster_and_position_come_from_different_tables
 }
 
 #[tokio::test]
+async fn a_run_halts_on_two_readings_of_a_bank_that_has_sent_no_update() {
+    for (place, closed) in [("bank.parquet", 1), ("bank.parquet", 0), ("history/bank.parquet", 0)] {
+        let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+        let (data, tonight) =
+            (consortium.file("bank").with_file_name(""), consortium.cluster.dir.join("tonight"));
+        for folder in [data.join("history"), tonight.clone(), tonight.join("history")] {
+            fs::create_dir(&folder).unwrap();
+            for member in MEMBERS {
+                fs::copy(consortium.file(member), folder.join(format!("{member}.parquet"))).unwrap();
+            }
+        }
+        // Only the trainer's machine has tonight's table, in which an account is closed, or a row has changed.
+        let mut rows = Vec::from_iter(consortium.customers().into_iter().map(|it| (it, it)));
+        rows[1].1 = rows[2].1;
+        fs::copy(consortium.lend("bank", &rows[closed..]), tonight.join(place)).unwrap();
+        consortium.kill("bank-trainer").await;
+        edit_config(&consortium.nodes("bank-trainer")[0], |config| match &mut config.role {
+            RoleConfig::Trainer(own) => own.data = tonight.clone(),
+            _ => unreachable!(),
+        });
+        consortium.start("bank-trainer");
+        assert_fails_naming(consortium.command(&["train"]).await, &["bank", "different customers"]);
+
+        fs::copy(tonight.join(place), data.join(place)).unwrap();
+        consortium.train().await;
+    }
+}
+
+#[tokio::test]
+async fn a_roll_out_halts_once_a_members_store_has_lost_the_version() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [customer, donor] = consortium.customers().as_chunks().0[0];
+    consortium.update_with("payroll", customer, donor).await;
+    consortium.kill("payroll-embedder").await;
+    let (refresh, operator) = (tokio::spawn(consortium.command(&["refresh"])), consortium.operator());
+    eventually("it is announced", async || operator.record().await.is_ok_and(|it| it.serving.next.is_some()))
+        .await;
+    fs::remove_dir_all(consortium.cluster.store("payroll").join("sealed/2")).unwrap();
+    consortium.start("payroll-embedder");
+
+    eventually("the run halts", async || refresh.is_finished()).await;
+    assert_fails_naming(refresh.await.unwrap(), &["payroll", "has lost this version"]);
+    consortium.train().await;
+}
+
+#[tokio::test]
 async fn an_added_customer_gets_the_row_of_the_table_that_contains_their_update() {
     let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;
