@@ -1,6 +1,6 @@
 """V48. With no run under way, only the leading coordinator is cut off from payroll. The standby should take over, and
 serve payroll's update. This needs root and nft, and runs in a network namespace of its own."""
-import os, re, subprocess, sys, urllib.request
+import os, re, subprocess, sys, time, urllib.request
 import pyarrow.parquet as pq
 from rig import Trial, case, synth
 
@@ -28,6 +28,7 @@ def check(folder):
         ports = ",".join(node["address"].split(":")[1] for node in trial.select(member="payroll"))
         rule = f"meta skgid {leader['group']} tcp dport {{{ports}}} drop"
         subprocess.run(["nft", f"table inet cut {{ chain out {{ type filter hook output priority 0; {rule}; }}; }}"], check=True)
+        time.sleep(2)  # A question that was asked before the cut would still get its answer.
         try:
             trial.run("update", "--member", "payroll", row, timeout=70)
         except subprocess.TimeoutExpired:
