@@ -13,8 +13,13 @@ They go back to their own positions, or are appended again if a repair by hand h
 
 An embedder that had missed a restore could write an object inside a loss, where it would pass for a stray. So every append now checks the head before it writes, as those with an ID already did.
 
-**What is left.** An embedder that is paused between that check and its write, across a restore, can still leave an object inside a loss. If no journal has that position, the object is taken for the lost one. A test in `updates/src/tests/known_issues.rs` shows it, and is expected to fail.
+**A second fix.** An embedder that was paused between that check and its write could still leave an object inside a loss. If no journal had that position, the object was taken for the lost one, and the loss was no longer reported.
+Such an object has the same bytes as a backup's, so a loose stray now ends a loss only if something shows that it was once part of the log. Each group commit names the entry before it, and an embedder remembers the head that it knew.
+Nothing is ever appended after a late write, so nothing vouches for one. A pack needs no proof, since only what was read as the log is packed.
 
-**Test.** `a_backup_that_is_copied_into_an_emptied_store_under_a_running_embedder_is_used`, in `updates`.
+A stray without proof is kept, and its positions stay lost. After the repair it is appended again, less the customers of whom the log has something newer, in case it was acknowledged.
+
+**Tests.** In `updates`, `a_backup_that_is_copied_into_an_emptied_store_under_a_running_embedder_is_used`, and for the second fix those in `tests/strays.rs`.
 
 **Cost.** Tidying makes one more listing, and an append with no ID two more calls. An embedder holds all the strays in memory while it puts them back, and writes them as one pack.
+An entry has one more field. If embedders start on new disks before a backup has been copied in, its last group commit may be reported as lost, and then needs a repair by hand.

@@ -90,6 +90,8 @@ pub(crate) struct Lacking {
     pub entries: BTreeMap<(u64, Stamp), (Entry, Bytes)>,
     /// The lost positions of which the journal knows, including those that held nothing any more.
     pub covered: Vec<Loss>,
+    /// These entries may not be the ones that were lost, so they make up for no position.
+    pub is_unproven: bool,
 }
 
 impl Journal {

@@ -528,6 +528,7 @@ impl Log {
                     if !matches!(entry.origin, Some(Origin::Journal { .. })) && entry.past.writer == 0 {
                         entry.past = past.clone();
                     }
+                    entry.follows = known.stamps.at(head).filter(|_| segment.last() == head);
                     segment.index.last += 1;
                     let submission = (at + 1 == entries.len()).then_some((*id, *body));
                     segment.push(Entry { position: segment.last(), accepted_ms, submission, ..entry }, cells);

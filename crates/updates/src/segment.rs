@@ -47,6 +47,9 @@ pub struct Entry {
     /// The erased customers whom it adds again. No sweep drops these, since a backup may bring their erasures back.
     #[serde(default)]
     pub(crate) returns: Bytes,
+    /// The first entry of a group commit names the one before it, which shows that that one was part of the log.
+    #[serde(default)]
+    pub(crate) follows: Option<Stamp>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

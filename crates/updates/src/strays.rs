@@ -2,6 +2,9 @@
 //!
 //! A backup that is copied into an emptied store arrives after the running embedders have marked its positions as lost,
 //! and have packed over them. Its objects then look replaced. They are kept until an embedder has put their entries back.
+//!
+//! A write that was paused across a restore can land inside a loss too, and has the same bytes as a backup's object.
+//! So a loose stray ends a loss only if something shows that it was once part of the log.
 
 use anyhow::Result;
 use cluster::store::Store;

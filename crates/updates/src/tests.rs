@@ -13,6 +13,7 @@ use tempfile::TempDir;
 
 mod restores;
 mod returns;
+mod strays;
 
 use super::*;
 use crate::compact::Needs;

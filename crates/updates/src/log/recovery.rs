@@ -7,7 +7,7 @@
 //! another submission is appended again.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     mem,
     path::Path,
     time::Duration,
@@ -23,6 +23,7 @@ use super::{Log, Submission, Submissions, rivals::Rivals, steady_ms};
 use crate::{
     compact,
     journal::{Journal, Lacking, Unwritable},
+    losses::Losses,
     order::Past,
     segment::{self, Entry, Index, Loss, Mark, Origin, Segment, Stamp, Stamps},
     shelf::{self, KeepsChanging, LOOSE, Object, Pack},
@@ -36,6 +37,8 @@ const SLOW_LOOK: Duration = if cfg!(test) { Duration::MAX } else { Duration::fro
 const LOOK_REST: u32 = 50;
 /// The log remembers for at least this long when each entry arrived.
 const NEWS_MS: u64 = 3_600_000;
+/// A store that is being copied back changes many times, so this many of its former heads are remembered.
+const FORMER_HEADS: usize = 64;
 
 /// What an embedder has yet to do before it can trust its memory. It outlasts a call that fails or is cut short.
 #[derive(Default)]
@@ -50,9 +53,23 @@ pub(super) struct Doubts {
     lossy_packs: Vec<Pack>,
     /// What the last inspection found.
     strays: Vec<Stray>,
+    /// The position of the latest repair at the last inspection.
+    repaired: u64,
+    /// What stood at the head when this embedder last found the log changed, and at the times before that.
+    former_heads: Vec<(u64, Stamp)>,
     /// A pack that was found to have the known entry at a position.
     confirmed: Option<(Pack, u64)>,
     next_look: Option<Instant>,
+}
+
+/// The strays that can be read, and what they have at lost positions.
+#[derive(Default)]
+struct Copies {
+    strays: Vec<Stray>,
+    /// These were once part of the log.
+    proven: Vec<Segment>,
+    /// These may never have been, and the operator has since given up waiting for their positions.
+    unproven: Vec<Segment>,
 }
 
 impl Doubts {
@@ -133,7 +150,10 @@ impl Log {
         // Another embedder may have put entries back, or have packed over those that this one put back.
         known.doubts.is_stale |= !is_whole || known.doubts.lossy_packs != lossy;
         known.doubts.is_uncompared |= strays.iter().any(|it| !known.doubts.strays.contains(it));
-        known.doubts.strays = strays;
+        // A stray that could not end a loss has waited for the repair.
+        let repaired = self.customers().await.losses.repaired;
+        known.doubts.is_uncompared |= !strays.is_empty() && known.doubts.repaired != repaired;
+        (known.doubts.strays, known.doubts.repaired) = (strays, repaired);
         self.settle(&mut known, None).await
     }
 
@@ -231,6 +251,9 @@ impl Log {
         }
         found.doubts.is_uncompared = known.doubts.is_uncompared || changed.is_some();
         found.doubts.recovered = known.doubts.recovered;
+        let head = changed.and(known.stamps.at(self.head())).map(|stamp| (self.head(), stamp));
+        let heads = head.into_iter().chain(known.doubts.former_heads.iter().copied());
+        found.doubts.former_heads = heads.take(FORMER_HEADS).collect();
         found.knowledge.merge(&known.knowledge);
         // Every lock is taken first, so that a call that is cut short swaps all or nothing.
         let (mut customers, mut objects) = (self.customers.write().await, self.objects.lock().await);
@@ -256,15 +279,20 @@ impl Log {
     async fn recover(&self, known: &mut Submissions) -> Result<()> {
         if let Some(journal) = &self.journal {
             let losses = self.customers().await.losses.clone();
-            let (strays, copies) = self.load_strays(known).await?;
-            let mut lacking = journal.lacking(known.stamps.clone(), losses.clone(), copies).await;
+            let Copies { strays, proven, unproven } = self.load_strays(known, &losses).await?;
+            let mut lacking = journal.lacking(known.stamps.clone(), losses.clone(), proven).await;
+            if lacking.entries.is_empty() && lacking.covered.is_empty() && !unproven.is_empty() {
+                lacking = journal.lacking(known.stamps.clone(), losses.clone(), unproven).await;
+                (lacking.covered, lacking.is_unproven) = (Vec::new(), !lacking.entries.is_empty());
+            }
             let positions = Vec::from_iter(lacking.entries.keys().map(|&(position, _)| position));
             // Entries go back to their places only if they can all go back, or they would change their order.
             let is_displaced = |&position: &u64| losses.impassable_within(position, position).is_empty();
             let is_shared = |pair: &[u64]| pair[0] == pair[1];
             let rivals = Rivals::find(&self.store, &mut lacking, &known.stamps).await?;
             let is_out_of_order = |(entry, _): &(Entry, _)| !rivals.leave_room_for(entry);
-            if positions.iter().any(is_displaced)
+            if lacking.is_unproven
+                || positions.iter().any(is_displaced)
                 || positions.windows(2).any(is_shared)
                 || lacking.entries.values().any(is_out_of_order)
                 || rivals.have_retries()
@@ -285,11 +313,11 @@ impl Log {
                     is_mended || shelf::packed_through(&self.store).await? < span.last;
                 return Ok(());
             }
-            // A repaired loss keeps its mark, so nothing else would show that these have been appended again.
+            // A loss that is given up keeps its mark, so nothing else would show that these have been appended again.
             let packs = shelf::packs(&self.store).await?;
             for Stray { object, has } in strays {
                 let is_read = matches!(object, Object::Pack(pack) if packs.contains(&pack));
-                if !is_read && has.into_iter().all(|it| losses.is_repaired(it)) {
+                if !is_read && has.iter().all(|it| losses.open_within(it.first, it.last).is_empty()) {
                     self.store.delete(&object.name()).await?;
                 }
             }
@@ -304,14 +332,34 @@ impl Log {
         Ok(())
     }
 
-    /// The strays that can be read, and what they have at lost positions.
-    async fn load_strays(&self, known: &mut Submissions) -> Result<(Vec<Stray>, Vec<Segment>)> {
-        let (mut loaded, mut copies) = (Vec::new(), Vec::new());
+    async fn load_strays(&self, known: &mut Submissions, losses: &Losses) -> Result<Copies> {
+        let (mut loaded, mut copies) = (Vec::new(), Copies::default());
+        let mut witnessed = BTreeSet::from_iter(known.doubts.former_heads.iter().copied());
+        let predecessor = |entry: &Entry| Some((entry.position - 1, entry.follows?));
         for stray in strays::find(&self.store).await?.into_iter().filter(|it| !it.has.is_empty()) {
-            let Ok(Some(Segment { index, cells })) = stray.object.load(&self.store).await else {
+            let Ok(Some(segment)) = stray.object.load(&self.store).await else {
                 // The next inspection tries again.
                 known.doubts.strays.retain(|it| it.object != stray.object);
                 continue;
+            };
+            witnessed.extend(segment.entries().iter().filter_map(predecessor));
+            if known.stamps.at(segment.last() + 1).is_some_and(|stamp| stamp != Stamp::LOST)
+                && let Some(next) = self.segment(segment.last() + 1).await?
+            {
+                let successor = next.entries().iter().find(|it| it.position == segment.last() + 1);
+                witnessed.extend(successor.and_then(predecessor));
+            }
+            loaded.push((stray, segment));
+        }
+        for (stray, Segment { index, cells }) in loaded {
+            // Only what has been read as the log is ever packed.
+            let is_proven = matches!(stray.object, Object::Pack(_))
+                || index.entries.last().is_some_and(|it| witnessed.contains(&(it.position, it.stamp())));
+            let is_awaited = stray.has.iter().any(|it| !losses.open_within(it.first, it.last).is_empty());
+            let parts = match is_proven {
+                true => &mut copies.proven,
+                false if is_awaited => continue,
+                false => &mut copies.unproven,
             };
             let mut entries = index.entries.into_iter().zip(cells).peekable();
             for &Loss { first, last } in &stray.has {
@@ -322,11 +370,11 @@ impl Log {
                         part.push(entry, cells);
                     }
                 }
-                copies.push(part);
+                parts.push(part);
             }
-            loaded.push(stray);
+            copies.strays.push(stray);
         }
-        Ok((loaded, copies))
+        Ok(copies)
     }
 
     /// Appends what a recovery needs, and returns whether the store has it. Nobody waits for this to be acknowledged,
@@ -377,7 +425,7 @@ impl Log {
         let (first, last) = (moved[0].0, moved[moved.len() - 1].0);
         let is_taken = |position| known.stamps.at(position).is_some_and(|stamp| stamp != Stamp::LOST);
         let taken = Vec::from_iter(moved.iter().map(|it| it.0).filter(|&it| is_taken(it)));
-        let free = lacking.entries.values().filter(|(entry, _)| !is_taken(entry.position));
+        let free = lacking.entries.values().filter(|(it, _)| !lacking.is_unproven && !is_taken(it.position));
         let emptied = BTreeMap::from_iter(free.map(|(entry, _)| (entry.position, entry.accepted_ms)));
         let again = |entry: &Entry, cells: Bytes, (id, body), after| {
             let Entry { position, accepted_ms, .. } = *entry;

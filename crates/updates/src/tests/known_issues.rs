@@ -4,10 +4,9 @@ use charter::{Digest, Version};
 
 use super::{Member, append, erasure, key};
 use crate::{
-    Loss, Submission,
+    Submission,
     compact::{self, Needs},
     erased, position,
-    shelf::Object,
 };
 
 fn repair() -> Submission {
@@ -28,26 +27,6 @@ async fn u26_a_repair_does_not_outrank_the_table_for_a_customer_whom_the_bank_ad
     assert!(segment.entries()[0].repairs_what_is_in(table));
     let (customers, _) = position::contained(&member.store, table).await.unwrap();
     assert!(customers.contains(&key(1)), "the table's row is not kept");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the loss is hidden")]
-async fn u28_an_object_that_a_paused_embedder_leaves_inside_a_loss_is_not_taken_for_the_lost_one() {
-    let (member, name) = (Member::new(), Object::Loose { first: 1 }.name());
-    member.back_up();
-    // This is what an embedder is about to write when it is paused.
-    member.send(&member.embedder().await, 2, 2).await;
-    let late = member.store.get(&name).await.unwrap().unwrap();
-    member.restore();
-    append(&member.embedder().await, erasure("erasure", 1)).await;
-    member.restore();
-    let (log, lost) = (member.embedder_on("new disk").await, Some(Loss { first: 1, last: 1 }));
-    log.append(&[], 1).await.unwrap();
-    compact::pack(&member.store, 1).await.unwrap();
-    assert_eq!(log.open_loss(), lost);
-    member.store.put_if_absent(&name, late).await.unwrap();
-    log.inspect().await.unwrap();
-    assert_eq!(log.open_loss(), lost, "the loss is hidden");
 }
 
 #[tokio::test]

@@ -13,7 +13,7 @@ use crate::{
 
 pub(super) const WEEK: Duration = Duration::from_hours(7 * 24);
 
-fn copy(from: &Path, to: &Path) {
+pub(super) fn copy(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
         match file.file_type().unwrap().is_dir() {
