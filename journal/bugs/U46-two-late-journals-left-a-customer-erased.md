@@ -1,13 +1,15 @@
-# U46. Two late journals leave a returned customer erased
+# U46. Two late journals left a returned customer erased
 
-Found by an independent tester of the fix of U42, which caused it. **It is open.**
+Found by an independent tester of the fix of U42, which caused it.
 
 **How it showed.** One journal had a customer's erasure, and another their return. The store was put back while both were away, and a repair and a training followed. When both had come back, the customer was unknown until a refresh, although nothing stayed lost.
 
 **Cause.** A version acts on an erasure that is put back below its start, but not on a return.
 
-**Why U42's fix stays.** Without it an erased customer is certified, and with it a returned one is refused.
+**Fix.** If a repair has left a return's position to the table, the journal appends its entries again at the head, where every version reads them. They record that a table at their old positions has their rows, so nobody else's row changes.
 
-**The fix to try.** Append such a return again at the head of the log.
+That way of putting entries back had a bug of its own, [U48](U48-a-late-journal-forgot-a-return.md).
 
-**Test.** `u46_two_late_journals_leave_a_customer_erased`, in `known_issues`, is expected to fail.
+**Tests.** `returns::a_return_that_a_journal_brings_back_below_a_table_is_appended_where_its_version_reads_it`, in `updates`, and on real processes `u46_two_late_journals_leave_a_customer_erased`, in `known_issues`.
+
+**Cost.** As after [U45](U45-a-late-journal-dropped-a-return.md), a customer whom the version had erased is scored like anyone whom the bank adds, on the journal's row, until the next table or update.

@@ -236,6 +236,10 @@ impl Customers {
         self.erasures.get(customer).is_some_and(|&erased| erased > position)
     }
 
+    pub(crate) fn stands_erased(&self, customer: &CustomerKey) -> bool {
+        self.is_erased_after(customer, self.row(customer).unwrap_or(0))
+    }
+
     pub(crate) fn note(&mut self, entry: &Entry) {
         self.losses.note(entry);
         self.noted += entry.keys().len();
@@ -513,7 +517,7 @@ impl Log {
                         })?,
                         None => (entry.clone(), cells.clone()),
                     };
-                    entry.note_returns(|key| customers.is_erased_after(key, customers.row(key).unwrap_or(0)));
+                    entry.note_returns(|key| customers.stands_erased(key));
                     if let Some(Mark::Replaced(ranges) | Mark::InTable(ranges)) = &mut entry.mark {
                         let open =
                             ranges.iter().flat_map(|it| customers.losses.open_within(it.first, it.last));

@@ -138,8 +138,16 @@ impl Entry {
     /// Adds to [`Self::returns`] the customers of those rows that end an erasure.
     pub(crate) fn note_returns(&mut self, is_return: impl Fn(&CustomerKey) -> bool) {
         let new = self.keys().filter(|key| !self.erases && is_return(key));
-        let all = BTreeSet::from_iter(new.chain(self.returns()).map(|key| key.0));
-        self.returns = all.into_iter().flatten().collect();
+        self.set_returns(Vec::from_iter(new.chain(self.returns())));
+    }
+
+    pub(crate) fn set_returns(&mut self, keys: impl IntoIterator<Item = CustomerKey>) {
+        self.returns = BTreeSet::from_iter(keys.into_iter().map(|key| key.0)).into_iter().flatten().collect();
+    }
+
+    /// Its one position, as a range.
+    pub(crate) fn place(&self) -> Loss {
+        Loss { first: self.position, last: self.position }
     }
 
     /// An erasure has no rows, and compaction may have dropped all of another entry's.

@@ -292,6 +292,7 @@ impl Log {
             let rivals = Rivals::find(&self.store, &mut lacking, &known.stamps).await?;
             let is_out_of_order = |(entry, _): &(Entry, _)| !rivals.leave_room_for(entry);
             if lacking.is_unproven
+                || self.has_return_below_a_table(&lacking).await
                 || positions.iter().any(is_displaced)
                 || positions.windows(2).any(is_shared)
                 || lacking.entries.values().any(is_out_of_order)
@@ -330,6 +331,16 @@ impl Log {
         }
         (known.doubts.is_uncompared, known.doubts.recovered) = (false, None);
         Ok(())
+    }
+
+    /// A version that starts beyond a return never reads it, but does make the erasure before it.
+    async fn has_return_below_a_table(&self, lacking: &Lacking) -> bool {
+        let customers = self.customers().await;
+        lacking.entries.values().any(|(entry, _)| {
+            entry.has_rows()
+                && customers.losses.is_left_to_table(entry.place())
+                && (!entry.returns.is_empty() || entry.keys().any(|key| customers.stands_erased(&key)))
+        })
     }
 
     async fn load_strays(&self, known: &mut Submissions, losses: &Losses) -> Result<Copies> {
@@ -451,20 +462,24 @@ impl Log {
         let (mut ids, mut group, mut in_tables_from) = (HashSet::new(), Vec::new(), rivals.first_newer);
         // No table ends an erasure, so a return is needed even if every table has its row.
         let customers = self.customers().await;
-        let stands_erased =
-            |key: &&CustomerKey| customers.is_erased_after(key, customers.row(key).unwrap_or(0));
-        let erased: HashSet<_> = newest.keys().filter(stands_erased).copied().collect();
+        let erased: HashSet<_> = newest.keys().filter(|key| customers.stands_erased(key)).copied().collect();
+        let losses = customers.losses.clone();
         drop(customers);
+        let returned: HashSet<_> = entries.iter().flat_map(|(entry, _)| entry.returns()).collect();
         for (at, (entry, cells)) in entries.iter().enumerate().rev() {
-            let is_newest = |key: &CustomerKey| {
-                newest[key] == at
-                    && !rivals.outrank(entry, key)
-                    && (entry.erases || entry.position > rivals.in_tables || erased.contains(key))
+            let is_newest = |key: &CustomerKey| newest[key] == at && !rivals.outrank(entry, key);
+            let is_needed = |key: &CustomerKey| {
+                is_newest(key) && (entry.erases || entry.position > rivals.in_tables || erased.contains(key))
             };
-            let (mut newest, cells) = segment::retain(entry, cells, is_newest)?;
+            let (mut newest, cells) = segment::retain(entry, cells, is_needed)?;
+            // Another journal may yet bring the erasure, so a return must show even if its row is left out.
+            newest.set_returns(
+                entry.customers().filter(|key| !entry.erases && returned.contains(key) && is_newest(key)),
+            );
             // A table that has these very rows, or later ones, was exported after this entry and all before it.
             in_tables_from = in_tables_from.into_iter().chain(rivals.repeat_of(entry)).min();
-            newest.in_tables_from = entry.in_tables_from.or(in_tables_from);
+            let left_to_table = losses.is_left_to_table(entry.place()).then_some(entry.position);
+            newest.in_tables_from = entry.in_tables_from.or(left_to_table).or(in_tables_from);
             // Of two copies of one submission, the second that is appended would be left out as a repeat.
             let name = entry.submission.filter(|(id, _)| ids.insert(*id)).unwrap_or_else(|| unnamed(entry));
             // Otherwise the retry would pass for the newer one after another restore.

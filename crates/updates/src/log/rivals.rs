@@ -16,7 +16,7 @@ use crate::{
     compact,
     journal::Lacking,
     order::Birth,
-    segment::{Entry, Loss, Mark, Origin, Stamp, Stamps},
+    segment::{Entry, Mark, Origin, Stamp, Stamps},
     shelf::Walk,
 };
 
@@ -86,7 +86,7 @@ impl Rivals {
                 if entry.undates().is_some() && fork.is_some_and(|fork| fork <= entry.position) {
                     restores.push(entry.position);
                 }
-                let held = entry.loss().unwrap_or(Loss { first: entry.position, last: entry.position });
+                let held = entry.loss().unwrap_or(entry.place());
                 if let Some(held) = held
                     .within(first, dropped)
                     .filter(|_| entry.erases || entry.mark.is_some() || entry.is_blank())

@@ -133,3 +133,60 @@ async fn a_journal_that_comes_back_after_a_sweep_ends_an_erasure_that_still_stan
         );
     }
 }
+
+impl Member {
+    /// One journal has a customer's erasure at position 1, and another their return. The store loses both.
+    async fn lose_an_erasure_and_a_return(&self) {
+        self.back_up();
+        append(&self.embedder_on("erasure").await, erasure("erasure", 1)).await;
+        append(&self.embedder_on("return").await, self.rows("return", &[(1, 1), (2, 1)])).await;
+        self.restore();
+    }
+}
+
+#[tokio::test]
+async fn a_return_that_a_journal_brings_back_below_a_table_is_appended_where_its_version_reads_it() {
+    for disks in [["erasure", "return"], ["return", "erasure"]] {
+        let member = Member::new();
+        member.lose_an_erasure_and_a_return().await;
+        let (log, lost) = (member.embedder().await, crate::Loss { first: 1, last: 2 });
+        log.append(&[Submission::of_repair_by_table(Digest::of(b"repair"), lost)], 2).await.unwrap();
+        let start = log.head();
+        for disk in disks {
+            member.embedder_on(disk).await;
+        }
+        let log = member.embedder().await;
+        let position = log.customers().await.row(&key(1)).unwrap();
+        assert!(position > start, "the version never reads the return");
+        let segment = log.segment(position).await.unwrap().unwrap();
+        let entry = segment.entries().iter().find(|it| it.position == position).unwrap();
+        assert!(
+            entry.repairs_what_is_in(2) && !entry.repairs_what_is_in(1),
+            "no other row outranks the table"
+        );
+        assert_eq!(member.standing().await, [(1, 1), (2, 1)].into());
+        assert!(!log.customers().await.losses.is_left_to_table(lost));
+    }
+}
+
+#[tokio::test]
+async fn a_return_whose_row_every_table_has_outranks_the_erasure_of_a_journal_that_comes_later_still() {
+    for is_left_to_table in [false, true] {
+        let member = Member::new();
+        member.lose_an_erasure_and_a_return().await;
+        let (log, id) = (member.embedder().await, Digest::of(b"repair"));
+        let repair = match is_left_to_table {
+            true => Submission::of_repair_by_table(id, crate::Loss { first: 1, last: 2 }),
+            false => Submission::of_repair(id, None),
+        };
+        log.append(&[repair], 2).await.unwrap();
+        let served = member.send(&log, 3, 3).await;
+        compact::will_drop_through(&member.store, served).await.unwrap();
+        let needs =
+            Needs { version: Version(1), served, contained: served, is_needless: Box::new(|_, _| true) };
+        compact::sweep(&member.store, needs).await.unwrap();
+        member.embedder_on("return").await;
+        member.embedder_on("erasure").await;
+        assert_eq!(erased(&member.store).await.unwrap(), [].into(), "{is_left_to_table}");
+    }
+}
