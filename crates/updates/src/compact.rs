@@ -158,6 +158,15 @@ pub async fn expire(store: &Store, oldest: Version) -> Result<(), StoreError> {
     delete_where(store, ARCHIVE, |name| number_at(name, 2).is_some_and(|version| version < oldest.0)).await
 }
 
+/// The name of each object in the archive, the version under which its rows were dropped, and its positions.
+pub(crate) async fn archived(store: &Store) -> Result<Vec<(String, Version, Pack)>> {
+    let parse = |name: String| {
+        let (version, pack) = (Version(number_at(&name, 2)?), Pack::parse(name.rsplit_once('/')?.0)?);
+        Some((name, version, pack))
+    };
+    Ok(store.list(ARCHIVE).await?.into_iter().filter_map(parse).collect())
+}
+
 pub(crate) async fn save(store: &Store, pack: Segment) -> Result<()> {
     let name = Pack::of(&pack.index);
     let (whole, index) = blocking(move || (encode(&pack), encode(&pack.index))).await;
@@ -294,10 +303,10 @@ pub async fn row_as_of(
             read(object.load(store).await?.context("the log is being compacted; try again")?, &mut newest)?;
         }
     }
-    for name in store.list(ARCHIVE).await? {
-        let pack = name.rsplit_once('/').and_then(|(folder, _)| Pack::parse(folder));
-        if pack.is_some_and(|pack| pack.last > newest && pack.first <= until)
-            && number_at(&name, 2).is_some_and(|dropped_under| dropped_under >= version.0)
+    for (name, dropped_under, pack) in archived(store).await? {
+        if pack.last > newest
+            && pack.first <= until
+            && dropped_under >= version
             && let Some(segment) = shelf::load(store, &name).await?
         {
             read(segment, &mut newest)?;

@@ -289,7 +289,7 @@ impl Log {
             // Entries go back to their places only if they can all go back, or they would change their order.
             let is_displaced = |&position: &u64| losses.impassable_within(position, position).is_empty();
             let is_shared = |pair: &[u64]| pair[0] == pair[1];
-            let rivals = Rivals::find(&self.store, &mut lacking, &known.stamps).await?;
+            let rivals = Rivals::find(&self.store, &mut lacking, &known.stamps, &losses).await?;
             let is_out_of_order = |(entry, _): &(Entry, _)| !rivals.leave_room_for(entry);
             if lacking.is_unproven
                 || self.has_return_below_a_table(&lacking).await

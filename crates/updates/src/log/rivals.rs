@@ -10,20 +10,26 @@ use std::{
 
 use anyhow::Result;
 use charter::{CustomerKey, Digest};
-use cluster::{clock, store::Store};
+use cluster::{
+    clock,
+    store::{Store, StoreError},
+};
 
 use crate::{
     compact,
     journal::Lacking,
+    losses::Losses,
     order::Birth,
-    segment::{Entry, Mark, Origin, Stamp, Stamps},
-    shelf::Walk,
+    segment::{Entry, Mark, Origin, Segment, Stamp, Stamps},
+    shelf::{self, Walk},
 };
 
 #[derive(Default)]
 pub(super) struct Rivals {
     /// For each customer of the lacking entries, the position and the rank of all that the log has of them.
     ranks: HashMap<CustomerKey, Vec<(u64, Rank)>>,
+    /// For the customers of lacking erasures, when the rows came that sweeps have dropped since.
+    swept: HashMap<CustomerKey, Vec<Birth>>,
     /// Every kept table was written after the lacking rows up to here. So it has them, or newer ones that are swept.
     pub in_tables: u64,
     /// The first position that has rows which are newer than all the lacking ones.
@@ -56,7 +62,12 @@ enum Rank {
 
 impl Rivals {
     /// It also gives each lacking entry that was a retry the origin of the first submission with its ID.
-    pub async fn find(store: &Store, lacking: &mut Lacking, stamps: &Stamps) -> Result<Self> {
+    pub async fn find(
+        store: &Store,
+        lacking: &mut Lacking,
+        stamps: &Stamps,
+        losses: &Losses,
+    ) -> Result<Self> {
         let mut positions = lacking.entries.keys().map(|&(position, _)| position);
         let (Some(first), Some(last)) = (positions.clone().min(), positions.clone().max()) else {
             return Ok(Self::default());
@@ -157,8 +168,11 @@ impl Rivals {
         let in_tables = if first + rowless <= dropped { dropped } else { 0 };
         let (first_newer, lost_retries) = (newer.into_iter().min(), date_retries(lacking, &originals));
         let (now_ms, restored_at) = (clock::unix_ms(), restores.into_iter().min());
+        // A sweep fills the archive before it changes the log, so this comes after the walk.
+        let swept = swept_rows(store, lacking, losses).await?;
         Ok(Self {
             ranks: rivals,
+            swept,
             in_tables,
             first_newer,
             repeated,
@@ -190,6 +204,9 @@ impl Rivals {
     /// Whether the log has something newer than this entry of this customer.
     pub fn outrank(&self, entry: &Entry, customer: &CustomerKey) -> bool {
         let birth = entry.birth();
+        if entry.erases && self.swept.get(customer).into_iter().flatten().any(|row| row.is_after(&birth)) {
+            return true;
+        }
         self.of(customer).any(|(position, rank)| match (rank, entry.origin) {
             (_, Some(Origin::Repair(end))) => *position > end,
             (Rank::BelowErasures, _) => !entry.erases,
@@ -247,6 +264,45 @@ impl Rank {
     fn is_after(&self, other: &Birth) -> bool {
         self.birth().is_none_or(|birth| birth.is_after(other))
     }
+}
+
+/// While the log lacks an erasure, the customer's return looks like any other row, and a sweep moves it to the archive.
+async fn swept_rows(
+    store: &Store,
+    lacking: &Lacking,
+    losses: &Losses,
+) -> Result<HashMap<CustomerKey, Vec<Birth>>> {
+    let (mut erased, mut ids) = (HashSet::new(), HashSet::new());
+    for (entry, _) in lacking.entries.values() {
+        ids.extend(entry.submission.map(|(id, _)| id));
+        // The bank makes no version while a loss is open, so no table can have taken a later row's place.
+        if entry.erases && losses.open_within(entry.position, entry.position).is_empty() {
+            erased.extend(entry.keys());
+        }
+    }
+    let mut swept = HashMap::<_, Vec<_>>::new();
+    let Some(&(first, _)) = lacking.entries.keys().next().filter(|_| !erased.is_empty()) else {
+        return Ok(swept);
+    };
+    for (name, ..) in compact::archived(store).await?.into_iter().filter(|(_, _, pack)| pack.last >= first) {
+        let segment = match shelf::load::<Segment>(store, &name).await {
+            Err(error) if !error.is::<StoreError>() => {
+                tracing::warn!("{error:#}");
+                None
+            }
+            loaded => loaded?,
+        };
+        for entry in segment.iter().flat_map(Segment::entries) {
+            // A repair's rows and a retry's are older than they look.
+            let is_new = !matches!(entry.origin, Some(Origin::Repair(_)))
+                && entry.submission.is_none_or(|(id, _)| !ids.contains(&id));
+            if is_new && entry.has_rows() && entry.position >= first {
+                let keys = entry.keys().filter(|key| erased.contains(key));
+                keys.for_each(|key| swept.entry(key).or_default().push(entry.birth()));
+            }
+        }
+    }
+    Ok(swept)
 }
 
 fn lower<K: Eq + Hash>(earliest: &mut HashMap<K, Birth>, key: K, birth: Birth) {

@@ -46,23 +46,6 @@ async fn u29_a_journal_that_comes_back_does_not_outrank_a_newer_table_in_an_idle
 }
 
 #[tokio::test]
-#[should_panic(expected = "the customer is erased again")]
-async fn u40_a_journal_does_not_erase_a_returned_customer_whose_erasure_the_repair_left_out() {
-    let member = Member::new();
-    member.back_up();
-    append(&member.embedder_on("away").await, erasure("erasure", 1)).await;
-    member.restore();
-    let other = member.embedder().await;
-    other.append(&[repair()], 1).await.unwrap();
-    let served = member.send(&other, 1, 1).await;
-    compact::will_drop_through(&member.store, served).await.unwrap();
-    let needs = Needs { version: Version(1), served, contained: served, is_needless: Box::new(|_, _| true) };
-    compact::sweep(&member.store, needs).await.unwrap();
-    member.embedder_on("away").await;
-    assert!(erased(&member.store).await.unwrap().is_empty(), "the customer is erased again");
-}
-
-#[tokio::test]
 #[should_panic(expected = "the older row stands")]
 async fn u44_no_clock_matters_although_a_journals_mark_takes_a_position_that_a_gateway_has_heard_of() {
     let member = Member::new();
@@ -78,4 +61,22 @@ async fn u44_no_clock_matters_although_a_journals_mark_takes_a_position_that_a_g
     member.embedder_on("ahead").await;
     member.embedder_on("other").await;
     assert_eq!(member.standing().await[&1], 2, "the older row stands");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the customer is erased again")]
+async fn u40_a_journal_that_outlasts_the_archive_does_not_erase_a_returned_customer() {
+    let member = Member::new();
+    member.back_up();
+    append(&member.embedder_on("away").await, erasure("erasure", 1)).await;
+    member.restore();
+    let other = member.embedder().await;
+    other.append(&[repair()], 1).await.unwrap();
+    let served = member.send(&other, 1, 1).await;
+    compact::will_drop_through(&member.store, served).await.unwrap();
+    let needs = Needs { version: Version(1), served, contained: served, is_needless: Box::new(|_, _| true) };
+    compact::sweep(&member.store, needs).await.unwrap();
+    compact::expire(&member.store, Version(2)).await.unwrap();
+    member.embedder_on("away").await;
+    assert!(erased(&member.store).await.unwrap().is_empty(), "the customer is erased again");
 }

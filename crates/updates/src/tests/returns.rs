@@ -190,3 +190,46 @@ async fn a_return_whose_row_every_table_has_outranks_the_erasure_of_a_journal_th
         assert_eq!(erased(&member.store).await.unwrap(), [].into(), "{is_left_to_table}");
     }
 }
+
+#[tokio::test]
+async fn a_journal_does_not_erase_a_returned_customer_whose_erasure_the_repair_left_out() {
+    let member = Member::new();
+    member.back_up();
+    append(&member.embedder_on("away").await, erasure("erasure", 1)).await;
+    member.restore();
+    let other = member.embedder().await;
+    other.append(&[Submission::of_repair(Digest::of(b"repair"), None)], 1).await.unwrap();
+    let served = member.send(&other, 1, 1).await;
+    compact::will_drop_through(&member.store, served).await.unwrap();
+    let needs = Needs { version: Version(1), served, contained: served, is_needless: Box::new(|_, _| true) };
+    compact::sweep(&member.store, needs).await.unwrap();
+    member.embedder_on("away").await;
+    assert!(erased(&member.store).await.unwrap().is_empty(), "the customer is erased again");
+}
+
+#[tokio::test]
+async fn only_a_swept_row_that_is_newer_ends_a_late_journals_erasure() {
+    for is_left_to_table in [false, true] {
+        let member = Member::new();
+        member.send(&member.embedder().await, 2, 1).await;
+        member.back_up();
+        let away = member.embedder_on("away").await;
+        for customer in 1..=3 {
+            append(&away, erasure(&format!("erasure of {customer}"), customer)).await;
+        }
+        member.restore();
+        let (other, id) = (member.embedder().await, Digest::of(b"repair"));
+        let repair = match is_left_to_table {
+            true => Submission::of_repair_by_table(id, crate::Loss { first: 2, last: 4 }),
+            false => Submission::of_repair(id, None),
+        };
+        other.append(&[member.rows("old", &[(3, 1)]).older_than_all_after(4), repair], 4).await.unwrap();
+        let served = member.send(&other, 1, 1).await;
+        compact::will_drop_through(&member.store, served).await.unwrap();
+        let needs =
+            Needs { version: Version(1), served, contained: served, is_needless: Box::new(|_, _| true) };
+        compact::sweep(&member.store, needs).await.unwrap();
+        member.embedder_on("away").await;
+        assert_eq!(erased(&member.store).await.unwrap(), [key(2), key(3)].into(), "{is_left_to_table}");
+    }
+}
