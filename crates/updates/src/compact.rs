@@ -21,7 +21,7 @@ use cluster::{
 use data::Rows;
 
 use crate::{
-    Customers, Entry, Segment,
+    Customers, Entry, Reach, Segment,
     ages::Ages,
     segment::{Origin, compress, encode},
     shelf::{self, ARCHIVE, DROPPED, INDEXES, LOOSE, Object, PACKED, PACKS, Pack, Walk},
@@ -276,17 +276,17 @@ impl Judge {
 /// The row that stood for a customer at the position `until`, and its own position, if that came after `since`.
 /// It looks in the archive too, and reads all that could hold the row, so it is for a few customers only.
 ///
-/// Only a row that this version can have used counts. `table` is the position of its table, or 0 if it added the customer.
+/// Only a row that this version can have used counts. `table` is the reach of its table, or none if it added the customer.
 pub async fn row_as_of(
     store: &Store,
-    (version, table): (Version, u64),
+    (version, table): (Version, Reach),
     customer: CustomerKey,
     since: u64,
     until: u64,
 ) -> Result<Option<(u64, Rows)>> {
     let place = |entries: &[Entry], after: u64| {
         let is_between = |entry: &&Entry| !entry.erases && after < entry.position && entry.position <= until;
-        let is_used = |entry: &&Entry| is_between(entry) && !entry.repairs_what_is_in(table);
+        let is_used = |entry: &&Entry| is_between(entry) && !entry.is_outranked_by(table);
         let mut entries = entries.iter().enumerate().rev().filter(|(_, entry)| is_used(entry));
         entries
             .find_map(|(at, entry)| Some((entry.position, at, entry.keys().position(|it| it == customer)?)))

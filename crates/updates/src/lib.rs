@@ -27,7 +27,7 @@ use cluster::store::Store;
 pub use self::{
     log::{Appended, Customers, LONGEST_SKIP, Log, Submission},
     losses::Losses,
-    segment::{ENTRY_ROWS, Entry, Loss, Segment},
+    segment::{ENTRY_ROWS, Entry, Loss, Reach, Segment},
 };
 
 /// The customers whom the bank has erased, and has not added again. It fails if the log may have lost some.

@@ -101,6 +101,8 @@ pub struct Table {
 
 pub struct Found {
     pub position: u64,
+    /// See [`crate::Reach::stated`].
+    pub stated: u64,
     pub warning: Option<String>,
 }
 
@@ -109,6 +111,8 @@ struct TableRead {
     digest: Digest,
     position: u64,
     written: SystemTime,
+    #[serde(default)]
+    stated: u64,
 }
 
 impl Extent {
@@ -149,7 +153,7 @@ pub async fn find(
     let mut read: Vec<TableRead> = store.get_json(TABLES_READ).await?.unwrap_or_default();
     let (known, written) = (read.iter().find(|it| it.digest == table.digest), table.source.written());
     let mut warning = None;
-    let position = match (table.source.stated_position()?, known) {
+    let (position, stated) = match (table.source.stated_position()?, known) {
         (Some(stated), _) => {
             let head = if stated > log.head { Extent::of(store, 0).await?.head } else { log.head };
             if stated > head {
@@ -170,11 +174,11 @@ pub async fn find(
                     known.position
                 ));
             }
-            stated
+            (stated, stated)
         }
         (None, Some(known)) => match log.unmarked_loss {
             Some(loss) if known.position > log.head => return Err(PositionError::Lost(loss)),
-            _ => known.position.min(log.head),
+            _ => (known.position.min(log.head), known.stated.min(log.head)),
         },
         (None, None) => {
             // A table that was read and never signed shows that the exports have gone back, and this may follow it.
@@ -196,19 +200,20 @@ pub async fn find(
                 return Err(PositionError::DatedEarlier { head: log.head });
             }
             // Only a statement takes a table further while a loss is open.
-            if log.open_loss.is_some() { since } else { log.head }
+            let position = if log.open_loss.is_some() { since } else { log.head };
+            (position, read.last().map_or(0, |last| last.stated.min(since)))
         }
     };
 
     // One that is too old is remembered too, since the next export may be made from it.
-    let now = TableRead { digest: table.digest, position, written };
+    let now = TableRead { digest: table.digest, position, written, stated };
     if read.last() != Some(&now) {
         read.retain(|it| it.digest != now.digest);
         read.push(now);
         store.put(TABLES_READ, wire::json(&&read[read.len().saturating_sub(REMEMBERED_TABLES)..])).await?;
     }
     require_later_updates(store, position).await?;
-    Ok(Found { position, warning })
+    Ok(Found { position, stated, warning })
 }
 
 /// Fails unless the log still has what a version that starts at this position must apply.

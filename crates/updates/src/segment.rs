@@ -50,6 +50,18 @@ pub struct Entry {
     /// The first entry of a group commit names the one before it, which shows that that one was part of the log.
     #[serde(default)]
     pub(crate) follows: Option<Stamp>,
+    /// For rows that a journal has appended again, their old position, if that was marked as lost.
+    #[serde(default)]
+    pub(crate) lost_at: Option<u64>,
+}
+
+/// How much of the log a table contains.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Reach {
+    pub position: u64,
+    /// How far that rests on its owner's word. A comparison also takes a table past the updates that a repair gave
+    /// up, which it may lack.
+    pub stated: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -158,6 +170,11 @@ impl Entry {
     /// Whether a table at this position has these rows or newer ones, although the entry stands beyond it.
     pub fn repairs_what_is_in(&self, table: u64) -> bool {
         self.in_tables_from.is_some_and(|first| first <= table)
+    }
+
+    /// The same, for a table of which it is known how its position was found.
+    pub fn is_outranked_by(&self, table: Reach) -> bool {
+        self.repairs_what_is_in(table.position) || self.lost_at.is_some_and(|it| it <= table.stated)
     }
 
     pub fn loss(&self) -> Option<Loss> {

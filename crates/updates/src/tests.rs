@@ -252,7 +252,7 @@ async fn sweeping_levels_the_log_off_and_the_archive_explains_the_past_until_it_
     assert_eq!(append(&member.embedder().await, member.rows("doomed", &[(900, 1), (901, 1)])).await, 1);
 
     let debt = async |customer, until| {
-        compact::row_as_of(store, (Version(1), 0), key(customer), 0, until)
+        compact::row_as_of(store, (Version(1), <_>::default()), key(customer), 0, until)
             .await
             .unwrap()
             .map(|(_, row)| member.debt(&row))
@@ -261,7 +261,8 @@ async fn sweeping_levels_the_log_off_and_the_archive_explains_the_past_until_it_
         [debt(5, returned).await, debt(5, returned + 3).await, debt(900, 1).await],
         [None, Some(2), Some(1)]
     );
-    let in_version_2 = compact::row_as_of(store, (Version(2), 0), key(900), 0, u64::MAX).await.unwrap();
+    let in_version_2 =
+        compact::row_as_of(store, (Version(2), <_>::default()), key(900), 0, u64::MAX).await.unwrap();
     assert!(in_version_2.is_none(), "the row was dropped before that version was served");
     compact::expire(store, Version(4)).await.unwrap();
     assert_eq!(

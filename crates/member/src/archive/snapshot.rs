@@ -8,6 +8,7 @@ use cluster::{store::Store, wire};
 use data::{MISSING, Preprocessing, Record, Roster, RowBinner};
 use model::{Layout, Towers};
 use tokio::sync::OnceCell;
+use updates::Reach;
 
 use super::{
     is_lost,
@@ -86,13 +87,14 @@ impl Snapshot {
         let (start, until) = (self.position(Cursor::default()), self.position(*cursor));
         let (binner, mut rows) = (RowBinner::new(self.preprocessing.clone()), Vec::new());
         let (waiting, added) = (OnceCell::new(), BTreeMap::from_iter(added.iter().map(|&it| (it.key, it))));
+        let table = Reach { position: start, stated: self.table.stated(&self.store).await? };
         for &customer in customers {
             // The row of a customer whom the bank has added may have been waiting in the log since long before.
             let addition = added.get(&Digest(customer.key().0)).copied();
             let (since, mut update) = (addition.map_or(start, |it| it.no_record_through.unwrap_or(0)), None);
             let sealed = addition.is_none().then(|| sample.cells_of(customer)).transpose()?;
             if since < until {
-                let reader = (self.version, if addition.is_none() { start } else { 0 });
+                let reader = (self.version, if addition.is_none() { table } else { Reach::default() });
                 update =
                     updates::compact::row_as_of(&self.store, reader, customer.key(), since, until).await?;
             }

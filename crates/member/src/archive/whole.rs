@@ -31,6 +31,19 @@ impl TableId {
         format!("{}/{}", folders::sealed(self.run, "source"), self.listing)
     }
 
+    /// Notes how far the table's position rests on a statement. See [`updates::Reach`].
+    pub async fn note_stated(self, store: &Store, position: u64) -> Result<(), StoreError> {
+        if position > 0 { store.put(&self.statement(), wire::json(&position)).await } else { Ok(()) }
+    }
+
+    pub async fn stated(self, store: &Store) -> Result<u64, StoreError> {
+        Ok(store.get_json(&self.statement()).await?.unwrap_or(0))
+    }
+
+    fn statement(self) -> String {
+        format!("{}/{}", folders::sealed(self.run, "stated"), self.listing)
+    }
+
     pub async fn load(self, store: &Store, kind: &str, digest: Digest) -> Result<Bytes, StoreError> {
         store.load(&folders::sealed(self.run, kind), digest).await
     }

@@ -457,9 +457,7 @@ impl<'a> Draft<'a> {
             {
                 self.change_roster(RosterChange::Added(customer));
             }
-            let is_in_table = |row: &Row| {
-                (row.0 as usize) < self.roster.len() && entry.repairs_what_is_in(self.sealed.start)
-            };
+            let is_in_table = |row: &Row| (row.0 as usize) < self.roster.len() && self.sealed.outranks(entry);
             if let Some(row) = self.row(&key).filter(|row| !is_in_table(row)) {
                 self.rows.insert(row, self.cells_of(cells.as_deref(), within));
             }

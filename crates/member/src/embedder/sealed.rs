@@ -9,8 +9,9 @@ use data::{Roster, RowBinner, Rows};
 use model::{Layout, Towers};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
+use updates::{Entry, Reach};
 
-use crate::{nulls, signed, waiting::Waiting};
+use crate::{archive::TableId, nulls, signed, waiting::Waiting};
 
 /// The active version, the next, and the one that a slow gateway may still name.
 const LOADED_VERSIONS: usize = 3;
@@ -19,6 +20,8 @@ pub struct Sealed {
     pub contents: Contents,
     /// The position that the version's table already contains.
     pub start: u64,
+    /// See [`Reach::stated`].
+    stated: u64,
     pub binner: RowBinner,
     pub embedding_bytes: usize,
     /// See [`nulls`].
@@ -97,16 +100,18 @@ impl Versions {
         let contents = signed::exactly(store, version).await?.contents;
         let member = contents.place(&self.member).context("its manifest leaves this member out")?;
         let load = async |kind, digest| store.load(&folders::sealed(contents.run, kind), digest).await;
-        let (charter, towers, preprocessing, nulls_through) = tokio::try_join!(
+        let (charter, towers, preprocessing, nulls_through, stated) = tokio::try_join!(
             load("charter", contents.charter),
             load("towers", contents.towers[member.index()]),
             load("preprocessing", contents.preprocessing[member.index()]),
             nulls::accepted_through(store, contents.run),
+            TableId::of(&contents, &self.member).stated(store),
         )?;
         blocking(move || {
             let layout = Layout::of(&Charter::from_toml(&String::from_utf8_lossy(&charter))?);
             Ok(Arc::new(Sealed {
                 start: Cursor::at_start(&contents, member).position,
+                stated,
                 contents,
                 binner: RowBinner::new(wire::document(&preprocessing)?),
                 embedding_bytes: layout.embedding_bytes(member),
@@ -121,6 +126,11 @@ impl Versions {
 }
 
 impl Sealed {
+    /// Whether the table has this entry's rows or newer ones, although the entry stands beyond it.
+    pub fn outranks(&self, entry: &Entry) -> bool {
+        entry.is_outranked_by(Reach { position: self.start, stated: self.stated })
+    }
+
     /// The cells of the rows at this position, end to end. There are none if the rows must be withheld.
     pub fn cells(&self, rows: &Rows, position: u64) -> Option<Vec<u8>> {
         if position > self.nulls_through

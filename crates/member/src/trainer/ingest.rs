@@ -219,7 +219,7 @@ impl Session {
         let roster = async { Ok(save("roster", self.input(order.roster).await?).await?) };
         let tables = async {
             let files = self.seek_former_rows(self.home.read(wanted).await?, order).await?;
-            let Files { preprocessing, current, source, history, position, warning } = files;
+            let Files { preprocessing, current, source, history, position, stated, warning } = files;
             self.require_readable_updates(order, &preprocessing, position).await?;
             let current = self.require_one_reading(current, order.roster, position).await?;
             let (current, waiting) = self.waiting(current, position).await?;
@@ -230,15 +230,26 @@ impl Session {
                 cache,
                 current,
                 history,
-                position,
+                (position, stated),
                 warning,
                 waiting,
                 source,
             ))
         };
         // The roster goes to the store while the files are still being read.
-        let ((preprocessing, cache, (current, mut doubts), history, position, warning, waiting, source), _) =
-            tokio::try_join!(tables, roster)?;
+        let (
+            (
+                preprocessing,
+                cache,
+                (current, mut doubts),
+                history,
+                (position, stated),
+                warning,
+                waiting,
+                source,
+            ),
+            _,
+        ) = tokio::try_join!(tables, roster)?;
         let history = match history.zip(order.history) {
             Some((file, roster)) => {
                 let (part, more) = self.shard(file, roster, (&cache, &folders[1])).await?;
@@ -252,7 +263,9 @@ impl Session {
         let salt = Digest(*self.home.secret.derive("listings' salt").expose());
         let listing = wire::json(&Listing { preprocessing, current, history, position, salt });
         let table = save("listing", listing.clone()).await?;
-        self.store().save(&TableId { run: self.run, listing: table }.sources(), wire::json(&source)).await?;
+        let id = TableId { run: self.run, listing: table };
+        self.store().save(&id.sources(), wire::json(&source)).await?;
+        id.note_stated(self.store(), stated).await?;
         if let Some(waiting) = waiting {
             waiting.save(self.store(), self.run, table).await?;
         }

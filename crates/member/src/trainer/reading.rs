@@ -35,6 +35,8 @@ pub struct Files {
     pub history: Option<SortedFile>,
     /// The last position in the log of updates that `current` contains.
     pub position: u64,
+    /// How far that rests on the member's word.
+    pub stated: u64,
     /// A reason to doubt that position.
     pub warning: Option<String>,
 }
@@ -136,8 +138,8 @@ impl Home {
             let _turn = turn;
             position::find(&store, table, log, signed).await
         };
-        let Found { position, warning } = tokio::spawn(find).await??;
-        Ok(Files { preprocessing, current, source, history, position, warning })
+        let Found { position, stated, warning } = tokio::spawn(find).await??;
+        Ok(Files { preprocessing, current, source, history, position, stated, warning })
     }
 
     /// The position of the last table that this member has signed for. A rollback signs for an earlier one again.

@@ -435,6 +435,7 @@ impl Log {
         let moved = Vec::from_iter(lacking.entries.keys().copied());
         let (first, last) = (moved[0].0, moved[moved.len() - 1].0);
         let is_taken = |position| known.stamps.at(position).is_some_and(|stamp| stamp != Stamp::LOST);
+        let is_lost = |position| known.stamps.at(position) == Some(Stamp::LOST);
         let taken = Vec::from_iter(moved.iter().map(|it| it.0).filter(|&it| is_taken(it)));
         let free = lacking.entries.values().filter(|(it, _)| !lacking.is_unproven && !is_taken(it.position));
         let emptied = BTreeMap::from_iter(free.map(|(entry, _)| (entry.position, entry.accepted_ms)));
@@ -480,6 +481,7 @@ impl Log {
             in_tables_from = in_tables_from.into_iter().chain(rivals.repeat_of(entry)).min();
             let left_to_table = losses.is_left_to_table(entry.place()).then_some(entry.position);
             newest.in_tables_from = entry.in_tables_from.or(left_to_table).or(in_tables_from);
+            newest.lost_at = entry.lost_at.or(is_lost(entry.position).then_some(entry.position));
             // Of two copies of one submission, the second that is appended would be left out as a repeat.
             let name = entry.submission.filter(|(id, _)| ids.insert(*id)).unwrap_or_else(|| unnamed(entry));
             // Otherwise the retry would pass for the newer one after another restore.

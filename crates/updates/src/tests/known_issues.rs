@@ -30,22 +30,6 @@ async fn u26_a_repair_does_not_outrank_the_table_for_a_customer_whom_the_bank_ad
 }
 
 #[tokio::test]
-#[should_panic(expected = "the journal's row outranks the table")]
-async fn u29_a_journal_that_comes_back_does_not_outrank_a_newer_table_in_an_idle_log() {
-    let member = Member::new();
-    member.back_up();
-    member.send(&member.embedder_on("away").await, 1, 1).await;
-    member.restore();
-    let other = member.embedder().await;
-    other.append(&[repair()], 1).await.unwrap();
-    // A table is exported now, with a newer row.
-    let table = other.head();
-    member.embedder_on("away").await;
-    let row = compact::row_as_of(&member.store, (Version(1), table), key(1), table, u64::MAX).await;
-    assert!(row.unwrap().is_none(), "the journal's row outranks the table");
-}
-
-#[tokio::test]
 #[should_panic(expected = "the older row stands")]
 async fn u44_no_clock_matters_although_a_journals_mark_takes_a_position_that_a_gateway_has_heard_of() {
     let member = Member::new();

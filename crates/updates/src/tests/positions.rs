@@ -190,3 +190,25 @@ async fn a_sweep_keeps_what_shows_whether_a_table_contains_a_customers_return() 
     let is_erased = async |at| position::erased_for(&member.store, at).await.unwrap().contains(&key(1));
     assert_eq!([is_erased(1).await, is_erased(2).await], [true, false]);
 }
+
+#[tokio::test]
+async fn a_journal_that_comes_back_to_an_idle_log_outranks_only_a_table_that_states_no_later_position() {
+    for (line, is_taken) in [("contains_updates = 1", false), ("contains_updates = 2", false), ("", true)] {
+        let member = Member::new();
+        member.back_up();
+        member.send(&member.embedder_on("away").await, 1, 7).await;
+        member.restore();
+        let repair = Submission::of_repair(Digest::of(b"repair"), None);
+        member.embedder().await.append(&[repair], 1).await.unwrap();
+        let first = member.export("1,8", line, 0).await.unwrap();
+        // The same bytes, and then the next export, need not state it again.
+        let same = member.export("1,8", "", first.position).await.unwrap();
+        let next = member.export("1,9", "", first.position).await.unwrap();
+        member.embedder_on("away").await;
+        for Found { position, stated, .. } in [first, same, next] {
+            let reader = (Version(1), Reach { position, stated });
+            let row = compact::row_as_of(&member.store, reader, key(1), position, u64::MAX).await;
+            assert_eq!(row.unwrap().is_some(), is_taken, "with `{line}`, at {position}");
+        }
+    }
+}

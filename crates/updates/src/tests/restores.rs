@@ -509,7 +509,8 @@ async fn a_row_that_a_journal_appends_again_does_not_outrank_a_table_that_has_la
         other.append(&[Submission::of_repair(id("repair"), None), rows], 1).await.unwrap();
         member.embedder_on("away").await;
         for (table, is_taken) in [(2, true), (3, false)] {
-            let row = compact::row_as_of(&member.store, (Version(1), table), key(1), 3, u64::MAX).await;
+            let reader = (Version(1), crate::Reach { position: table, stated: 0 });
+            let row = compact::row_as_of(&member.store, reader, key(1), 3, u64::MAX).await;
             assert_eq!(row.unwrap().is_some(), is_taken, "under a table at position {table}");
         }
     }

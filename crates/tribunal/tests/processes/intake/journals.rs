@@ -280,3 +280,49 @@ async fn a_version_whose_rows_a_sweep_has_dropped_does_without_the_member() {
     success(consortium.command(&["rollback", "--to", "1"]).await);
     assert!(consortium.ask_each(customer).await.iter().all(|it| it.missing == ["payroll"]));
 }
+
+impl Consortium {
+    /// Payroll's store loses its only update, and the journal that has it is set aside. Returns that journal's place.
+    async fn lose_payrolls_update(&mut self, customer: CustomerId, donor: CustomerId) -> PathBuf {
+        self.update_with("payroll", customer, donor).await;
+        self.kill("payroll-embedder").await;
+        let journal = self.nodes("payroll-embedder").remove(0).data_dir.join("updates");
+        fs::rename(&journal, journal.with_extension("away")).unwrap();
+        fs::remove_dir_all(self.cluster.store("payroll").join("updates")).unwrap();
+        self.start("payroll-embedder");
+        let intake = self.intake("payroll");
+        eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
+        journal
+    }
+}
+
+#[tokio::test]
+async fn a_journal_that_comes_back_after_a_repair_does_not_outrank_a_table_that_states_a_later_position() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let changed = consortium.customers().into_iter().find(|it| ![safe, risky].contains(it)).unwrap();
+    let journal = consortium.lose_payrolls_update(changed, safe).await;
+    let other = consortium.lend("payroll", &[(safe, safe)]);
+    success(
+        consortium
+            .command(&["repair", "lost-updates", "--member", "payroll", "--give-up", text(&other)])
+            .await,
+    );
+    consortium.export("payroll", &[(changed, risky)]);
+    consortium.state_position("payroll", 3);
+    success(consortium.command(&["refresh"]).await);
+
+    consortium.kill("payroll-embedder").await;
+    consortium.lose_journals("payroll");
+    fs::rename(journal.with_extension("away"), &journal).unwrap();
+    consortium.start("payroll-embedder");
+    consortium.ready("payroll-embedder").await;
+    consortium.update_with("payroll", safe, safe).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&changed.key()], held[&risky.key()]);
+    // The version before has no other way to get the lost row.
+    success(consortium.command(&["rollback"]).await);
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&changed.key()], held[&safe.key()]);
+}

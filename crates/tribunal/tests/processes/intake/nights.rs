@@ -72,10 +72,11 @@ async fn an_update_keeps_a_banned_column_for_the_versions_that_read_it() {
     consortium.train_accepting(&["payroll"]).await;
     consortium.update_with("payroll", safe, risky).await;
     let store = consortium.store_of("payroll");
-    let (_, row) = updates::compact::row_as_of(&store, (charter::Version(1), 0), safe.key(), 0, 2)
-        .await
-        .unwrap()
-        .unwrap();
+    let (_, row) =
+        updates::compact::row_as_of(&store, (charter::Version(1), <_>::default()), safe.key(), 0, 2)
+            .await
+            .unwrap()
+            .unwrap();
     assert!(row.to_bytes().windows(banned.len()).any(|name| name == banned.as_bytes()));
     success(consortium.command(&["rollback"]).await);
     consortium.update_with("payroll", risky, risky).await;

@@ -83,8 +83,14 @@ async fn rows_change_customers_come_and_go_and_every_version_follows() {
     // The erased customer's row leaves the member's store with the versions that had them.
     let store = Store::open(&StoreConfig::folder(&consortium.cluster.store("payroll"))).unwrap();
     let holds_row = async |customer: CustomerId| {
-        let row =
-            updates::compact::row_as_of(&store, (charter::Version(1), 0), customer.key(), 0, u64::MAX).await;
+        let row = updates::compact::row_as_of(
+            &store,
+            (charter::Version(1), <_>::default()),
+            customer.key(),
+            0,
+            u64::MAX,
+        )
+        .await;
         row.ok().map(|row| row.is_some())
     };
     for _ in 0..3 {
