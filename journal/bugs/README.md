@@ -10,7 +10,6 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | bug | what is left |
 |---|---|
 | U40 | A journal that returns after the archive of swept rows has expired erases a returned customer, if the repair left that erasure out. |
-| U26 | For a customer whom the bank adds under a version, a repair's row outranks a newer row in that version's table, until a later table or update replaces it. |
 
 Testers read these leads from the code, and had no time to try them:
 

@@ -9,11 +9,16 @@ Found by an independent tester of the operator's tools.
 **Fix.** A repair's entry records from which position on a table has its rows, or newer ones. A version with such a table passes over the entry for the customers on its roster, and so does `reasons`.
 An older version still takes it, since a rollback has no other way to get the lost rows.
 
-**What is left.** For a customer whom the bank adds under a version, a repair's row outranks a newer row in that version's table, until a later table or update replaces it. An independent tester has shown that, and that a `refresh` on the same table does not help. The ingest keeps the table's rows only for the roster and for
-the customers that the log names, and a lost update names nobody. A test in `updates/src/tests/known_issues.rs` shows it, and is expected to fail.
+**A second fix.** An independent tester showed that the repair's row still outranked the table's for a customer whom the bank adds, even after a `refresh`. The ingest keeps the table's rows only for the roster and for
+the customers that the log names, and a lost update names nobody. It now counts the customers of a repair that the table outranks, so they get the table's row. If the table was read before the repair, that row was not kept.
+The member then counts as missing for that customer until the next version, unless a short list of the table's customers who are off the roster shows that it lacks them. The same holds for the rows of a late journal.
 
-**Test.** `intake::journals::a_late_repair_does_not_outrank_a_table_that_was_exported_after_the_loss`.
+Keeping every row of the table would have spared that wait, but would also have kept the rows of erased customers for as long as the member's file has them.
 
-**Cost.** An entry has one more field.
+**Test.** `intake::journals::a_late_repair_does_not_outrank_a_table_that_was_exported_after_the_loss`. For the second fix, `a_late_repair_does_not_outrank_the_table_for_a_customer_whom_the_bank_adds` beside it,
+and `positions::a_table_contains_the_customers_of_a_repair_that_stands_beyond_it` in `updates`.
+
+**Cost.** An entry has one more field. Those customers' answers are `degraded` until the next version. A member's ingest looks each of its customers up in the roster once more, and keeps 32 bits of the key of each who is not on it.
+The rows for new customers have a new format, so a version from an earlier build asks for a `refresh` when it needs them.
 
 The test at first ordered its refresh before the restarted embedder had marked the loss, and in one run of five the refresh rightly halted. It now waits for the mark.

@@ -96,6 +96,13 @@ impl SortedFile {
         Ok(found)
     }
 
+    /// The file's customers who are not on the roster, unless there are more than so many.
+    pub fn strangers(&self, roster: &Roster, most: usize) -> Option<Vec<CustomerKey>> {
+        let keys = self.spill.parts.par_iter().flat_map(|part| &part.entries).map(|entry| entry.key);
+        let found: Vec<_> = keys.filter(|key| roster.row_of_key(key).is_none()).take_any(most + 1).collect();
+        (found.len() <= most).then_some(found)
+    }
+
     /// Whether the roster has exactly the file's customers, apart from any that it may leave off.
     pub fn matches(&self, roster: &Roster, may_be_left_off: impl Fn(&CustomerKey) -> bool + Sync) -> bool {
         let entries = self.spill.parts.par_iter().flat_map(|part| &part.entries);

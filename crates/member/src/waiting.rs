@@ -3,7 +3,7 @@
 //! A member answers for a customer whom the bank adds only if its log has a row for them. If the version's table
 //! contains that update, the table's row is the newer. But only the roster's rows are stored, so these are kept beside them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -13,32 +13,73 @@ use cluster::{
     store::{Store, StoreError, unless_lost},
     wire,
 };
+use data::{DataError, Roster, SortedFile};
+use serde::{Deserialize, Serialize};
 use updates::Loss;
 
 const KEY_BYTES: usize = size_of::<CustomerKey>();
+/// If a table has more customers than this who are not on the roster, it counts as having anyone.
+const LISTED_STRANGERS: usize = 1 << 20;
 
-/// The cells, and the positions that were lost when the table was read, whose customers it may have too.
-#[derive(Default)]
-pub struct Waiting(pub HashMap<CustomerKey, Vec<u8>>, pub Vec<Loss>);
+#[derive(Default, Serialize, Deserialize)]
+pub struct Waiting {
+    #[serde(skip)]
+    pub kept: HashMap<CustomerKey, Vec<u8>>,
+    /// The positions that were lost when the table was read, whose customers it may have too.
+    lost: Vec<Loss>,
+    /// The table's customers who are not on the roster, by too few bits to name anyone, in rising order.
+    strangers: Option<Vec<u32>>,
+}
+
+/// What stands for a customer whom the bank has added, in place of a row that was handed in again after the table was made.
+pub enum Instead<'a> {
+    /// The table lacks the customer, so that row stands.
+    Nothing,
+    Cells(&'a [u8]),
+    /// The table may have a newer row, which was not kept. The member counts as missing for the customer.
+    Unknown,
+}
 
 impl Waiting {
+    /// `named` and `lost` are from [`updates::position::contained`]. It blocks.
+    pub fn of(
+        file: &SortedFile,
+        roster: &Roster,
+        named: &HashSet<CustomerKey>,
+        lost: Vec<Loss>,
+    ) -> Result<Self, DataError> {
+        let strangers = file.strangers(roster, LISTED_STRANGERS);
+        let strangers = strangers.map(|all| BTreeSet::from_iter(all.iter().map(hint)).into_iter().collect());
+        Ok(Self { kept: file.cells_of(named)?, lost, strangers })
+    }
+
     /// The table's cells for a customer whose update at this position it contains, unless it lacks the customer.
     pub fn cells(&self, customer: &CustomerKey, position: u64) -> Result<Option<&Vec<u8>>> {
-        let cells = self.0.get(customer);
+        let cells = self.kept.get(customer);
         ensure!(
-            cells.is_some() || !self.1.iter().any(|loss| (loss.first..=loss.last).contains(&position)),
+            cells.is_some() || !self.lost.iter().any(|loss| (loss.first..=loss.last).contains(&position)),
             "a new customer's update was lost when its table was read, so the table's row was not kept; run `refresh`"
         );
         Ok(cells)
     }
 
+    /// A customer who was erased and added again can be on the roster.
+    pub fn instead(&self, customer: &CustomerKey, is_on_roster: bool) -> Instead<'_> {
+        let is_stranger = self.strangers.as_ref().is_none_or(|it| it.binary_search(&hint(customer)).is_ok());
+        match self.kept.get(customer) {
+            Some(cells) => Instead::Cells(cells),
+            None if is_on_roster || is_stranger => Instead::Unknown,
+            None => Instead::Nothing,
+        }
+    }
+
     /// `listing` is the digest by which the table is known.
     pub async fn save(self, store: &Store, run: RunId, listing: Digest) -> Result<(), StoreError> {
         let compress = move || {
-            let mut rows = Vec::from_iter(self.0);
-            rows.sort_unstable();
             // One line of JSON comes before the rows.
-            let mut bytes = [&wire::json(&self.1)[..], b"\n"].concat();
+            let mut bytes = [&wire::json(&self)[..], b"\n"].concat();
+            let mut rows = Vec::from_iter(self.kept);
+            rows.sort_unstable();
             bytes.extend(rows.into_iter().flat_map(|(key, cells)| key.0.into_iter().chain(cells)));
             Bytes::from(zstd::bulk::compress(&bytes, 1).expect("memory takes any write"))
         };
@@ -59,19 +100,23 @@ impl Waiting {
         blocking(move || {
             let bytes = zstd::decode_all(&found[..])?;
             let mut parts = bytes.splitn(2, |&byte| byte == b'\n');
-            let lost = serde_json::from_slice(parts.next().unwrap_or_default())
+            let rest = serde_json::from_slice(parts.next().unwrap_or_default())
                 .context("the table's rows for new customers are damaged; run `refresh`")?;
             let rows = parts.next().unwrap_or_default().chunks_exact(KEY_BYTES + columns);
             let rows = rows.filter_map(<[u8]>::split_first_chunk);
-            Ok(Self(rows.map(|(key, cells)| (CustomerKey(*key), cells.to_vec())).collect(), lost))
+            Ok(Self { kept: rows.map(|(key, cells)| (CustomerKey(*key), cells.to_vec())).collect(), ..rest })
         })
         .await
     }
 }
 
-/// The 2 is the format's number. A node that knows another format finds nothing, and says so.
+fn hint(customer: &CustomerKey) -> u32 {
+    (customer.prefix() >> 32) as u32
+}
+
+/// The 3 is the format's number. A node that knows another format finds nothing, and says so.
 fn folder(run: RunId, listing: Digest) -> String {
-    format!("{}/2-{listing}", folders::sealed(run, "waiting"))
+    format!("{}/3-{listing}", folders::sealed(run, "waiting"))
 }
 
 #[cfg(test)]
@@ -88,8 +133,8 @@ mod tests {
         let (run, listing) = (RunId(1), Digest::of(b"table"));
         let earlier = format!("{}/{listing}", folders::sealed(run, "waiting"));
         let cells = HashMap::from([(CustomerKey([1; KEY_BYTES]), vec![7])]);
-        Waiting(cells.clone(), Vec::new()).save(&store, run, listing).await.unwrap();
+        Waiting { kept: cells.clone(), ..Waiting::default() }.save(&store, run, listing).await.unwrap();
         assert!(store.list(&earlier).await.unwrap().is_empty(), "an earlier build would misread it");
-        assert_eq!(Waiting::load(&store, run, listing, 1).await.unwrap().0, cells);
+        assert_eq!(Waiting::load(&store, run, listing, 1).await.unwrap().kept, cells);
     }
 }

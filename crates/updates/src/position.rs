@@ -27,7 +27,7 @@ use data::{Comparison, DataError, Preprocessing, RowBinner, Source};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Entry, Loss, Losses, Segment, compact,
+    Entry, Loss, Losses, Reach, Segment, compact,
     shelf::{self, Object, Walk},
 };
 
@@ -101,7 +101,7 @@ pub struct Table {
 
 pub struct Found {
     pub position: u64,
-    /// See [`crate::Reach::stated`].
+    /// See [`Reach::stated`].
     pub stated: u64,
     pub warning: Option<String>,
 }
@@ -222,18 +222,17 @@ pub async fn require_later_updates(store: &Store, position: u64) -> Result<(), P
     if position < dropped { Err(PositionError::TooOld { position, dropped }) } else { Ok(()) }
 }
 
-/// The customers for whom the log still has a row that a table at this position contains, and the positions
+/// The customers for whom the log still has a row that a table contains, wherever that stands, and the positions
 /// that may have had more, since the store has lost them.
-pub async fn contained(store: &Store, position: u64) -> anyhow::Result<(HashSet<CustomerKey>, Vec<Loss>)> {
+pub async fn contained(store: &Store, table: Reach) -> anyhow::Result<(HashSet<CustomerKey>, Vec<Loss>)> {
     let (mut walk, mut customers, mut lost) = (Walk::after(store, 0), HashSet::new(), Vec::new());
-    while walk.position < position
-        && let Some((_, index)) = walk.next().await?
-    {
-        let contained = index.entries.iter().filter(|entry| entry.position <= position && !entry.erases);
+    while let Some((_, index)) = walk.next().await? {
+        let is_contained = |entry: &&Entry| entry.position <= table.position || entry.is_outranked_by(table);
+        let contained = index.entries.iter().filter(|entry| !entry.erases).filter(is_contained);
         customers.extend(contained.flat_map(|entry| entry.keys()));
         lost.extend(index.entries.iter().filter_map(Entry::loss));
     }
-    lost.extend((walk.position < position).then(|| Loss { first: walk.position + 1, last: position }));
+    lost.extend(Loss { first: walk.position + 1, last: table.position }.within(0, u64::MAX));
     Ok((customers, lost))
 }
 

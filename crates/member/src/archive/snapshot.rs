@@ -8,14 +8,17 @@ use cluster::{store::Store, wire};
 use data::{MISSING, Preprocessing, Record, Roster, RowBinner};
 use model::{Layout, Towers};
 use tokio::sync::OnceCell;
-use updates::Reach;
+use updates::{Reach, compact::row_as_of};
 
 use super::{
     is_lost,
     patch::Patch,
     whole::{TableId, Twins, Whole},
 };
-use crate::{nulls, signed, waiting::Waiting};
+use crate::{
+    nulls, signed,
+    waiting::{Instead, Waiting},
+};
 
 pub struct Snapshot {
     pub preprocessing: Preprocessing,
@@ -81,29 +84,41 @@ impl Snapshot {
     pub async fn rows(
         &self,
         customers: &[CustomerId],
-        Slopes { cursor, added, .. }: &Slopes,
+        Slopes { cursor, added, member, charter, .. }: &Slopes,
     ) -> Result<(Vec<StandingRow>, Vec<Vec<u8>>)> {
         let sample = self.sample(&customers.iter().map(|it| it.key().prefix()).collect::<Vec<_>>()).await?;
         let (start, until) = (self.position(Cursor::default()), self.position(*cursor));
         let (binner, mut rows) = (RowBinner::new(self.preprocessing.clone()), Vec::new());
         let (waiting, added) = (OnceCell::new(), BTreeMap::from_iter(added.iter().map(|&it| (it.key, it))));
         let table = Reach { position: start, stated: self.table.stated(&self.store).await? };
+        let is_bank = Charter::from_toml(charter).is_ok_and(|it| it.label_holder == *member);
         for &customer in customers {
             // The row of a customer whom the bank has added may have been waiting in the log since long before.
             let addition = added.get(&Digest(customer.key().0)).copied();
             let (since, mut update) = (addition.map_or(start, |it| it.no_record_through.unwrap_or(0)), None);
             let sealed = addition.is_none().then(|| sample.cells_of(customer)).transpose()?;
+            let find = |table| row_as_of(&self.store, (self.version, table), customer.key(), since, until);
             if since < until {
-                let reader = (self.version, if addition.is_none() { table } else { Reach::default() });
-                update =
-                    updates::compact::row_as_of(&self.store, reader, customer.key(), since, until).await?;
+                update = find(if addition.is_none() { table } else { Reach::default() }).await?;
             }
-            if update.as_ref().is_some_and(|&(position, _)| position <= start) {
+            // The bank keeps no rows beside its table, since each of its additions has one that is later.
+            if let Some(&(position, _)) = update.as_ref().filter(|_| addition.is_some())
+                && (position <= start || !is_bank && find(table).await?.is_none_or(|it| it.0 != position))
+            {
                 let (TableId { run, listing }, columns) = (self.table, self.preprocessing.columns().len());
                 let load = || Waiting::load(&self.store, run, listing, columns);
-                if let Some(cells) = waiting.get_or_try_init(load).await?.0.get(&customer.key()) {
-                    rows.push(StandingRow { cells: cells.clone(), update: None, addition });
-                    continue;
+                let waiting = waiting.get_or_try_init(load).await?;
+                match waiting.instead(&customer.key(), sample.cells_of(customer).is_ok()) {
+                    Instead::Cells(cells) => {
+                        rows.push(StandingRow { cells: cells.to_vec(), update: None, addition });
+                        continue;
+                    }
+                    Instead::Unknown if position > start => bail!(
+                        "version {} did not keep its table's row for customer {customer}, so this member was missing \
+                         for them, and has no reasons to give",
+                        self.version
+                    ),
+                    _ => {}
                 }
             }
             if let Some((position, row)) = &update

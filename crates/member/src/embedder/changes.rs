@@ -25,6 +25,7 @@ use super::{
     roster_changes::{MAX_ROSTER_CHANGES, RosterChanges},
     sealed::Sealed,
 };
+use crate::waiting::{Instead, Waiting};
 
 /// How long a question waits for news.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -448,6 +449,9 @@ impl<'a> Draft<'a> {
             return Ok(());
         }
         let rows = segment.rows(at)?;
+        let is_added =
+            |key: CustomerKey| self.row(&key).is_some_and(|row| row.0 as usize >= self.roster.len());
+        let table = self.table_over(entry, entry.keys().any(is_added)).await?;
         let (cells, customers) = (self.sealed.cells(&rows, entry.position), self.home.log.customers().await);
         for (within, (key, customer)) in entry.keys().zip(rows.customers()).enumerate() {
             // Add no customer who was erased later, or a version that replays the log would learn their ID.
@@ -459,10 +463,35 @@ impl<'a> Draft<'a> {
             }
             let is_in_table = |row: &Row| (row.0 as usize) < self.roster.len() && self.sealed.outranks(entry);
             if let Some(row) = self.row(&key).filter(|row| !is_in_table(row)) {
-                self.rows.insert(row, self.cells_of(cells.as_deref(), within));
+                self.rows.insert(row, self.newest(table, &key, self.cells_of(cells.as_deref(), within)));
             }
         }
         Ok(())
+    }
+
+    /// What the table has for added customers, if that is needed and is newer than this entry, which stands beyond it.
+    async fn table_over(&self, entry: &Entry, has_added: bool) -> Result<Option<&'a Waiting>> {
+        let is_over = entry.position > self.sealed.start && self.sealed.outranks(entry);
+        match has_added && is_over && !self.home.is_bank {
+            true => self.home.versions.waiting(self.sealed).await.map(Some),
+            false => Ok(None),
+        }
+    }
+
+    /// An added customer's cells, given those in the log and what [`Self::table_over`] gave.
+    fn newest(&self, table: Option<&Waiting>, key: &CustomerKey, logged: Option<Vec<u8>>) -> Option<Vec<u8>> {
+        match table.map_or(Instead::Nothing, |it| it.instead(key, self.roster.row_of_key(key).is_some())) {
+            Instead::Nothing => logged,
+            Instead::Cells(cells) => Some(cells.to_vec()),
+            Instead::Unknown => {
+                tracing::warn!(
+                    "the table of version {} may have a newer row for an added customer than the one that was handed \
+                     in again, so this member counts as missing for them; run `refresh`",
+                    self.followed.version
+                );
+                None
+            }
+        }
     }
 
     /// Gives each customer who was added the row that stood for them at the new cursor, or else a row of nulls.
@@ -502,12 +531,13 @@ impl<'a> Draft<'a> {
             let Ok(at) = segment.entries().binary_search_by_key(&position, |entry| entry.position) else {
                 continue;
             };
-            let found = segment.entries()[at].keys().map(|key| wanted.get(&key));
+            let found = segment.entries()[at].keys().map(|key| wanted.get_key_value(&key));
             let (chosen, found): (Vec<_>, Vec<_>) = found.map(|row| (row.is_some(), row)).unzip();
             if chosen.contains(&true) {
                 let cells = self.sealed.cells(&segment.rows(at)?.filter(&chosen), position);
-                for (within, &row) in found.into_iter().flatten().enumerate() {
-                    self.rows.insert(row, self.cells_of(cells.as_deref(), within));
+                let table = self.table_over(&segment.entries()[at], true).await?;
+                for (within, (key, &row)) in found.into_iter().flatten().enumerate() {
+                    self.rows.insert(row, self.newest(table, key, self.cells_of(cells.as_deref(), within)));
                 }
             }
         }

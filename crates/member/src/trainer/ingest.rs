@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
-use updates::position::Extent;
+use updates::{Reach, position::Extent};
 
 use super::{
     reading::{CancelOnDrop, Files, Wanted},
@@ -222,7 +222,7 @@ impl Session {
             let Files { preprocessing, current, source, history, position, stated, warning } = files;
             self.require_readable_updates(order, &preprocessing, position).await?;
             let current = self.require_one_reading(current, order.roster, position).await?;
-            let (current, waiting) = self.waiting(current, position).await?;
+            let (current, waiting) = self.waiting(current, order.roster, Reach { position, stated }).await?;
             let cache = self.home.cache.for_shards(&preprocessing);
             let current = self.shard(current, order.roster, (&cache, &folders[0])).await?;
             Ok::<_, TrainerError>((
@@ -337,15 +337,16 @@ impl Session {
     async fn waiting(
         &self,
         file: SortedFile,
-        position: u64,
+        roster: Digest,
+        table: Reach,
     ) -> Result<(SortedFile, Option<Waiting>), TrainerError> {
-        if self.member() == self.charter().bank() || position == 0 {
+        if self.member() == self.charter().bank() || table.position == 0 {
             return Ok((file, None));
         }
         let (customers, lost) =
-            updates::position::contained(self.store(), position).await.map_err(TrainerError::Log)?;
-        Ok(blocking(move || file.cells_of(&customers).map(|cells| (file, Some(Waiting(cells, lost)))))
-            .await?)
+            updates::position::contained(self.store(), table).await.map_err(TrainerError::Log)?;
+        let roster = Roster::from_bytes(self.input(roster).await?)?;
+        Ok(blocking(move || Waiting::of(&file, &roster, &customers, lost).map(|it| (file, Some(it)))).await?)
     }
 
     /// Stores a file's rows in a roster's order.

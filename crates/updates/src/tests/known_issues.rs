@@ -2,31 +2,15 @@
 
 use charter::{Digest, Version};
 
-use super::{Member, append, erasure, key};
+use super::{Member, append, erasure};
 use crate::{
     Submission,
     compact::{self, Needs},
-    erased, position,
+    erased,
 };
 
 fn repair() -> Submission {
     Submission::of_repair(Digest::of(b"repair"), None)
-}
-
-/// A member answers for an added customer from the table only if `contained` names them.
-#[tokio::test]
-#[should_panic(expected = "the table's row is not kept")]
-async fn u26_a_repair_does_not_outrank_the_table_for_a_customer_whom_the_bank_adds() {
-    let member = Member::new();
-    let log = member.embedder().await;
-    log.append(&[member.rows("later", &[(2, 2)])], 1).await.unwrap();
-    // A table is exported now, with a newer row for the customer whose update was lost.
-    let table = log.head();
-    log.append(&[member.rows("again", &[(1, 1)]).older_than_all_after(1), repair()], 0).await.unwrap();
-    let segment = log.segment(table + 1).await.unwrap().unwrap();
-    assert!(segment.entries()[0].repairs_what_is_in(table));
-    let (customers, _) = position::contained(&member.store, table).await.unwrap();
-    assert!(customers.contains(&key(1)), "the table's row is not kept");
 }
 
 #[tokio::test]

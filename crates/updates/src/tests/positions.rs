@@ -212,3 +212,27 @@ async fn a_journal_that_comes_back_to_an_idle_log_outranks_only_a_table_that_sta
         }
     }
 }
+
+/// A member answers for an added customer from the table only if `contained` names them.
+#[tokio::test]
+async fn a_table_contains_the_customers_of_a_repair_that_stands_beyond_it() {
+    let member = Member::new();
+    let log = member.embedder().await;
+    log.append(&[member.rows("later", &[(2, 2)])], 1).await.unwrap();
+    // A table is exported now, with a newer row for the customer whose update was lost.
+    let table = log.head();
+    log.append(
+        &[
+            member.rows("again", &[(1, 1)]).older_than_all_after(1),
+            Submission::of_repair(Digest::of(b"repair"), None),
+        ],
+        0,
+    )
+    .await
+    .unwrap();
+    let segment = log.segment(table + 1).await.unwrap().unwrap();
+    assert!(segment.entries()[0].repairs_what_is_in(table));
+    let (customers, _) =
+        position::contained(&member.store, Reach { position: table, stated: table }).await.unwrap();
+    assert!(customers.contains(&key(1)), "the table's row is not kept");
+}

@@ -326,3 +326,39 @@ async fn a_journal_that_comes_back_after_a_repair_does_not_outrank_a_table_that_
     let held = consortium.held_from("payroll").await;
     assert_eq!(held[&changed.key()], held[&safe.key()]);
 }
+
+#[tokio::test]
+async fn a_late_repair_does_not_outrank_the_table_for_a_customer_whom_the_bank_adds() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let [early, late, unlisted] = ["early", "late", "unlisted"].map(|it| it.parse::<CustomerId>().unwrap());
+    consortium.lose_payrolls_update(early, safe).await;
+    consortium.export("payroll", &[(early, risky), (late, risky)]);
+    consortium.state_position("payroll", 1);
+    success(consortium.command(&["refresh"]).await);
+
+    consortium.update_with("bank", early, safe).await;
+    let monday = consortium.lend("payroll", &[(early, safe), (late, safe), (unlisted, safe)]);
+    success(
+        consortium
+            .command(&["repair", "lost-updates", "--member", "payroll", "--give-up", text(&monday)])
+            .await,
+    );
+    for customer in [late, unlisted] {
+        consortium.update_with("bank", customer, safe).await;
+    }
+    let is_missing =
+        async |customer| consortium.ask_each(customer).await.iter().any(|it| !it.missing.is_empty());
+    eventually("every member has answered", async || !is_missing(unlisted).await).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&unlisted.key()], held[&safe.key()], "the table has no newer row");
+    for customer in [early, late] {
+        assert!(consortium.ask_each(customer).await.iter().all(|it| it.missing == ["payroll"]), "{customer}");
+    }
+
+    success(consortium.command(&["refresh"]).await);
+    eventually("payroll has answered", async || !is_missing(early).await && !is_missing(late).await).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!([&held[&early.key()], &held[&late.key()]], [&held[&risky.key()]; 2]);
+}
