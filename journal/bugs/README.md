@@ -75,6 +75,7 @@ Testers read these leads from the code, and had no time to try them:
 - [U45](U45-a-late-journal-dropped-a-return.md). A journal that came back after a sweep dropped a customer's return.
 - [U46](U46-two-late-journals-left-a-customer-erased.md). Two late journals left a returned customer erased.
 - [U48](U48-a-late-journal-forgot-a-return.md). A late journal forgot a return, and a later one erased the customer.
+- [U49](U49-added-customers-lost-rows-that-were-left-to-a-table.md). After a repair by table, added customers were certified on a member's nulls.
 - [U50](U50-a-returned-customer-was-erased-again.md). After the bank's store was put back, a customer who had returned was erased again.
 - [U51](U51-a-swept-return-was-put-back-as-nothing.md). A journal put a swept return back as nothing, and the backup's erasure stood for good.
 - [U52](U52-a-live-restore-erased-and-added-a-returned-customer.md). A restore under running nodes erased a returned customer and added them again.

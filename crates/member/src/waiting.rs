@@ -63,12 +63,16 @@ impl Waiting {
         Ok(cells)
     }
 
+    /// Whether the table may have this customer, and the roster lack them.
+    pub fn may_have(&self, customer: &CustomerKey) -> bool {
+        self.strangers.as_ref().is_none_or(|it| it.binary_search(&hint(customer)).is_ok())
+    }
+
     /// A customer who was erased and added again can be on the roster.
     pub fn instead(&self, customer: &CustomerKey, is_on_roster: bool) -> Instead<'_> {
-        let is_stranger = self.strangers.as_ref().is_none_or(|it| it.binary_search(&hint(customer)).is_ok());
         match self.kept.get(customer) {
             Some(cells) => Instead::Cells(cells),
-            None if is_on_roster || is_stranger => Instead::Unknown,
+            None if is_on_roster || self.may_have(customer) => Instead::Unknown,
             None => Instead::Nothing,
         }
     }

@@ -208,7 +208,8 @@ impl LostUpdates {
             Some(_) if in_table => println!(
                 "Positions {first} to {last} of {member}'s log are left to its table. Export that afresh, state \
                  `contains_updates = {last}` or more, and have the bank run `train`. Earlier versions cannot get those \
-                 rows back. No table makes up for a lost erasure, or adds a customer whom the backup has as erased."
+                 rows back. No table makes up for a lost erasure, or adds a customer whom the backup has as erased. \
+                 A member other than the bank must then hand in its rows for those whom `export new-customers` lists."
             ),
             Some(_) => println!(
                 "Positions {first} to {last} of {member}'s log are replaced, and no version waits for them. \

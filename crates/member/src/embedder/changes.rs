@@ -290,6 +290,8 @@ struct Draft<'a> {
     roster_changes: Vec<RosterChange>,
     /// Each row's latest cells, unless it is withheld.
     rows: BTreeMap<Row, Option<Vec<u8>>>,
+    /// How many added customers are withheld because the table's row for them was not kept.
+    unkept: usize,
 }
 
 impl<'a> Draft<'a> {
@@ -304,6 +306,7 @@ impl<'a> Draft<'a> {
             followed,
             roster_changes: Vec::new(),
             rows: BTreeMap::new(),
+            unkept: 0,
         }
     }
 
@@ -463,7 +466,7 @@ impl<'a> Draft<'a> {
             }
             let is_in_table = |row: &Row| (row.0 as usize) < self.roster.len() && self.sealed.outranks(entry);
             if let Some(row) = self.row(&key).filter(|row| !is_in_table(row)) {
-                self.rows.insert(row, self.newest(table, &key, self.cells_of(cells.as_deref(), within)));
+                self.give(row, &key, self.cells_of(cells.as_deref(), within), table);
             }
         }
         Ok(())
@@ -478,20 +481,19 @@ impl<'a> Draft<'a> {
         }
     }
 
-    /// An added customer's cells, given those in the log and what [`Self::table_over`] gave.
-    fn newest(&self, table: Option<&Waiting>, key: &CustomerKey, logged: Option<Vec<u8>>) -> Option<Vec<u8>> {
-        match table.map_or(Instead::Nothing, |it| it.instead(key, self.roster.row_of_key(key).is_some())) {
-            Instead::Nothing => logged,
-            Instead::Cells(cells) => Some(cells.to_vec()),
-            Instead::Unknown => {
-                tracing::warn!(
-                    "the table of version {} may have a newer row for an added customer than the one that was handed \
-                     in again, so this member counts as missing for them; run `refresh`",
-                    self.followed.version
-                );
-                None
-            }
+    /// Gives a customer their cells from the log, unless what [`Self::table_over`] gave has newer ones.
+    fn give(&mut self, row: Row, key: &CustomerKey, logged: Option<Vec<u8>>, table: Option<&Waiting>) {
+        let instead = table.map(|it| it.instead(key, self.roster.row_of_key(key).is_some()));
+        match instead.unwrap_or(Instead::Nothing) {
+            Instead::Nothing => _ = self.rows.insert(row, logged),
+            Instead::Cells(cells) => _ = self.rows.insert(row, Some(cells.to_vec())),
+            Instead::Unknown => self.withhold(row),
         }
+    }
+
+    fn withhold(&mut self, row: Row) {
+        self.rows.insert(row, None);
+        self.unkept += 1;
     }
 
     /// Gives each customer who was added the row that stood for them at the new cursor, or else a row of nulls.
@@ -507,6 +509,8 @@ impl<'a> Draft<'a> {
         drop(customers);
         losses.open.filter(|loss| loss.first <= self.until.position).map_or(Ok(()), Err)?;
         let mut waiting = BTreeMap::<_, HashMap<_, _>>::new();
+        let is_left_to_table =
+            self.sealed.start > 0 && losses.is_left_to_table(Loss { first: 1, last: self.sealed.start });
         for (key, position) in keys.into_iter().zip(positions.context("it is far behind its log")?) {
             let row = self.row(&key).context("an added customer has no row")?;
             if !self.rows.contains_key(&row) {
@@ -519,6 +523,9 @@ impl<'a> Draft<'a> {
                     self.rows.insert(row, Some(cells.clone()));
                 } else if let Some(position) = position {
                     waiting.entry(position).or_default().insert(key, row);
+                } else if is_left_to_table && self.home.versions.waiting(self.sealed).await?.may_have(&key) {
+                    // Their update may be among the lost, and nulls would pass for it.
+                    self.withhold(row);
                 }
             }
         }
@@ -537,7 +544,7 @@ impl<'a> Draft<'a> {
                 let cells = self.sealed.cells(&segment.rows(at)?.filter(&chosen), position);
                 let table = self.table_over(&segment.entries()[at], true).await?;
                 for (within, (key, &row)) in found.into_iter().flatten().enumerate() {
-                    self.rows.insert(row, self.newest(table, key, self.cells_of(cells.as_deref(), within)));
+                    self.give(row, key, self.cells_of(cells.as_deref(), within), table);
                 }
             }
         }
@@ -556,6 +563,13 @@ impl<'a> Draft<'a> {
         let (Followed { version, signed, since, roster_changes, .. }, until) = (&*self.followed, self.until);
         if until == *since {
             return Ok(None);
+        }
+        if self.unkept > 0 {
+            tracing::warn!(
+                "this member counts as missing for {} added customers in version {version}, since its store may have \
+                 lost their updates and their rows in its table were not kept; hand in their present rows",
+                self.unkept
+            );
         }
         let nulls = vec![MISSING; self.columns()];
         let cells: Vec<_> = self.rows.values().map(|cells| cells.as_deref().unwrap_or(&nulls)).collect();

@@ -362,3 +362,31 @@ async fn a_late_repair_does_not_outrank_the_table_for_a_customer_whom_the_bank_a
     let held = consortium.held_from("payroll").await;
     assert_eq!([&held[&early.key()], &held[&late.key()]], [&held[&risky.key()]; 2]);
 }
+
+#[tokio::test]
+async fn an_added_customer_whose_row_was_left_to_the_table_is_not_scored_on_nulls() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let [added, unlisted] = ["added", "unlisted"].map(|it| it.parse::<CustomerId>().unwrap());
+    for customer in [added, unlisted] {
+        consortium.update_with("bank", customer, safe).await;
+    }
+    consortium.lose_payrolls_update(added, risky).await;
+    success(consortium.command(&["repair", "lost-updates", "--member", "payroll"]).await);
+    consortium.export("payroll", &[(added, risky)]);
+    consortium.state_position("payroll", 1);
+    success(consortium.command(&["refresh"]).await);
+
+    let is_whole =
+        async |customer| consortium.ask_each(customer).await.iter().all(|it| it.missing.is_empty());
+    eventually("every member has answered for one whom no table has", async || is_whole(unlisted).await)
+        .await;
+    assert!(consortium.ask_each(added).await.iter().all(|it| it.missing == ["payroll"]));
+
+    let listed = success(consortium.command(&["export", "new-customers", "--member", "payroll"]).await);
+    assert!(listed.lines().any(|it| it == added.as_str()), "{listed}");
+    consortium.update_with("payroll", added, risky).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&added.key()], held[&risky.key()]);
+}
