@@ -71,9 +71,10 @@ Testers read these leads from the code, and had no time to try them:
 - [U41](U41-a-later-backup-undid-an-erasure.md). After a fork, a restore to a later backup let an older row undo an erasure.
 - [U42](U42-an-erasure-put-back-below-a-table.md). An erasure that a journal put back below a version's table was not served.
 - [U43](U43-a-plain-update-was-refused.md). A plain update was refused if the table's ID was `CUSTOMER_ID`.
-- [U44](U44-a-mark-takes-a-position-that-was-heard.md). After two restores, a wrong clock can order two changes although a gateway heard of the first.
+- [U44](U44-a-mark-takes-a-position-that-was-heard.md). After two restores, a wrong clock could order two changes although a gateway heard of the first.
 - [U45](U45-a-late-journal-dropped-a-return.md). A journal that came back after a sweep dropped a customer's return.
 - [U46](U46-two-late-journals-left-a-customer-erased.md). Two late journals left a returned customer erased.
+- [U47](U47-a-journals-mark-hid-a-loss.md). A journal's mark took the position of a lost update, and hid that loss.
 - [U48](U48-a-late-journal-forgot-a-return.md). A late journal forgot a return, and a later one erased the customer.
 - [U49](U49-added-customers-lost-rows-that-were-left-to-a-table.md). After a repair by table, added customers were certified on a member's nulls.
 - [U50](U50-a-returned-customer-was-erased-again.md). After the bank's store was put back, a customer who had returned was erased again.

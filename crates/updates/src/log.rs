@@ -125,6 +125,8 @@ struct Submissions {
     stamps: Stamps,
     /// The IDs up to this position are known to be too old to be remembered.
     forgotten: u64,
+    /// The last position at which a journal has appended an entry again.
+    last_moved: u64,
     doubts: Doubts,
 }
 
@@ -436,8 +438,11 @@ impl Log {
         let served = if served <= FURTHEST_SKIP { served } else { served.min(self.head() + LONGEST_SKIP) };
         loop {
             self.settle(&mut known, None).await?;
-            if let Some(lost) = known.stamps.last_lost() {
-                known.knowledge.note_lost(lost);
+            // What a journal has appended unasked may stand in the place of an entry that the bank has seen.
+            let lost = known.stamps.last_lost().unwrap_or(0).max(known.last_moved.min(served));
+            known.knowledge.note_lost(lost);
+            if served <= self.head() && !self.mark_recovery(&mut known).await? {
+                continue;
             }
             if let Some(appended) = self.try_append(&mut known, group, served).await? {
                 return Ok(appended);
@@ -532,6 +537,7 @@ impl Log {
                     if !matches!(entry.origin, Some(Origin::Journal { .. })) && entry.past.writer == 0 {
                         entry.past = past.clone();
                     }
+                    entry.is_put_back = false;
                     entry.follows = known.stamps.at(head).filter(|_| segment.last() == head);
                     segment.index.last += 1;
                     let submission = (at + 1 == entries.len()).then_some((*id, *body));
@@ -711,6 +717,9 @@ impl Submissions {
     fn note(&mut self, entry: &Entry) {
         self.knowledge.note(&entry.birth());
         self.stamps.note(entry);
+        if matches!(entry.origin, Some(Origin::Journal { .. })) {
+            self.last_moved = self.last_moved.max(entry.position);
+        }
         let Some((id, body)) = entry.submission else { return };
         self.known.insert(id, (body, entry.position));
         self.order.push_back(id);

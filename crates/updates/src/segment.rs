@@ -53,6 +53,9 @@ pub struct Entry {
     /// For rows that a journal has appended again, their old position, if that was marked as lost.
     #[serde(default)]
     pub(crate) lost_at: Option<u64>,
+    /// It was lost, and a journal has put it back in its own place.
+    #[serde(default)]
+    pub(crate) is_put_back: bool,
 }
 
 /// How much of the log a table contains.
@@ -130,7 +133,7 @@ impl Entry {
         match (&self.mark, self.origin) {
             (Some(Mark::Recovered(span)), _) => Some(span.last),
             (Some(Mark::LostFrom(_)), _) | (_, Some(Origin::Journal { .. })) => Some(self.position),
-            _ => None,
+            _ => self.is_put_back.then_some(self.position),
         }
     }
 

@@ -420,16 +420,20 @@ impl Intake {
 
     /// Whether a submission that comes now, with this `Repair-After`, may be part of a repair.
     async fn is_repair(&self, after: Option<u64>) -> bool {
-        self.home.log.open_loss().is_some()
-            || (after.is_some() && self.home.log.customers().await.losses.recovered.is_some())
+        self.home.log.open_loss().is_some() || (after.is_some() && self.home.log.recovered().await.is_some())
     }
 
     async fn lost(&self) -> Result<Value, Refusal> {
-        let (log, seen) = (&self.home.log, self.home.gateways().highest_position);
+        let log = &self.home.log;
         log.reread().await.map_err(unavailable)?;
-        log.append(&[], seen).await.map_err(unavailable)?;
-        let losses = &log.customers().await.losses;
-        Ok(json!({ "lost": losses.open, "recovered": losses.recovered, "has_erasures": self.home.is_bank }))
+        // An append also marks what was put back, which takes a position, and so must wait for a gateway's word.
+        let is_told = self.home.served_version().is_some();
+        let seen = self.home.gateways().highest_position;
+        if is_told || seen > log.head() {
+            log.append(&[], seen).await.map_err(unavailable)?;
+        }
+        let recovered = log.recovered().await;
+        Ok(json!({ "lost": log.open_loss(), "recovered": recovered, "has_erasures": self.home.is_bank }))
     }
 
     /// After a restore a position may hold another submission, so the caller's ID says which one it means.

@@ -39,7 +39,9 @@ impl Home {
                 0 if self.log.is_moving() => self.log.inspect().await,
                 _ if self.log.is_moving() => Ok(()),
                 // A poll would miss what was packed while this embedder was out of touch.
-                1.. if !failing && self.unseen_ms() == 0 => self.log.poll().await,
+                1.. if !failing && self.unseen_ms() == 0 && !self.can_mark_recovery() => {
+                    self.log.poll().await
+                }
                 _ => self.catch_up().await,
             };
             if let Err(error) = followed.as_ref().map(|()| failing = false)
@@ -110,11 +112,20 @@ impl Home {
         if unseen > 5 * POLL_EVERY { unseen.as_millis() as u64 } else { 0 }
     }
 
+    /// The mark takes a position, so it waits until a gateway has said which positions have been given out.
+    fn can_mark_recovery(&self) -> bool {
+        self.served_version().is_some() && self.log.has_unmarked_recovery()
+    }
+
     /// Reads the log to its end, then marks as lost any further positions that the bank has seen.
     async fn catch_up(&self) -> Result<()> {
         let served = self.gateways().highest_position;
         self.log.catch_up().await?;
         self.log.inspect().await?;
+        if self.can_mark_recovery() {
+            let served = self.gateways().highest_position;
+            self.log.append(&[], served).await?;
+        }
         // A loss that is marked already needs a repair, and every append skips by itself, the repair's too. So the
         // bank can make the store take only one object for each repair.
         if served > self.log.head() && self.log.customers().await.losses.open.is_none() {

@@ -131,6 +131,7 @@ impl Log {
             let objects = self.objects.lock().await;
             (objects.places.clone(), objects.holes.clone())
         };
+        let lost = self.customers().await.losses.impassable_within(0, u64::MAX);
         // In this order, an object that is being packed is found in one list or the other.
         let loose = shelf::numbers(&self.store, LOOSE).await?;
         let (packed, all) = (shelf::packed_through(&self.store).await?, shelf::all_packs(&self.store).await?);
@@ -145,7 +146,14 @@ impl Log {
             };
             is_listed != holes.contains(&Loss { first, last })
         };
-        let (is_whole, lossy) = (places.keys().all(is_as_known), lossy(packs));
+        // Another embedder may have put entries back, and have stopped before it could mark that.
+        let is_mended = |loss: &Loss| {
+            packs
+                .iter()
+                .any(|it| it.lost == 0 && it.last <= packed && loss.within(it.first, it.last).is_some())
+        };
+        let is_whole = places.keys().all(is_as_known) && !lost.iter().any(is_mended);
+        let lossy = lossy(packs);
         let mut known = self.submissions.lock().await;
         // Another embedder may have put entries back, or have packed over those that this one put back.
         known.doubts.is_stale |= !is_whole || known.doubts.lossy_packs != lossy;
@@ -157,11 +165,13 @@ impl Log {
         self.settle(&mut known, None).await
     }
 
-    /// Checks the head of a log in which nothing is new, unless that was both slow and recent.
+    /// Checks the head of a log in which nothing is new, and its open loss, unless that was both slow and recent.
     pub(super) async fn look_at_head(&self, known: &mut Submissions) -> Result<()> {
         let began = Instant::now();
         if known.doubts.next_look.is_none_or(|next| next <= began) {
-            self.confirm(known, self.head()).await?;
+            for position in [self.head()].into_iter().chain(self.open_loss().map(|loss| loss.first)) {
+                self.confirm(known, position).await?;
+            }
             let took = began.elapsed();
             known.doubts.next_look = (took > SLOW_LOOK).then(|| began + took * LOOK_REST);
         }
@@ -323,14 +333,29 @@ impl Log {
                 }
             }
         }
-        if let Some(span) = known.doubts.recovered {
-            let id = Digest::of_json(&("recovered", span, self.head()));
-            if !self.append_own(known, &[Submission::of_mark(id, Mark::Recovered(span))]).await? {
-                return Ok(());
-            }
-        }
-        (known.doubts.is_uncompared, known.doubts.recovered) = (false, None);
+        known.doubts.is_uncompared = false;
         Ok(())
+    }
+
+    /// Whether this embedder has put entries back, and has yet to say so in the log. The next [`Self::append`] does.
+    pub fn has_unmarked_recovery(&self) -> bool {
+        self.submissions.try_lock().is_ok_and(|known| known.doubts.recovered.is_some())
+    }
+
+    /// What the journals have put back since the latest repair, if anything.
+    pub async fn recovered(&self) -> Option<Loss> {
+        let unmarked = self.submissions.lock().await.doubts.recovered;
+        unmarked.or(self.customers().await.losses.recovered)
+    }
+
+    /// Marks what has been put back. The log must have reached every position that the bank has seen, or the mark would
+    /// take a lost one's place, and hide that loss. Returns false if the caller must settle any doubts, and try again.
+    pub(super) async fn mark_recovery(&self, known: &mut Submissions) -> Result<bool> {
+        let Some(span) = known.doubts.recovered else { return Ok(true) };
+        let id = Digest::of_json(&("recovered", span, self.head()));
+        let is_marked = self.append_own(known, &[Submission::of_mark(id, Mark::Recovered(span))]).await?;
+        known.doubts.recovered.take_if(|_| is_marked);
+        Ok(is_marked)
     }
 
     /// A version that starts beyond a return never reads it, but does make the erasure before it.
@@ -547,7 +572,9 @@ impl Lacking {
             let mut rest = vec![loss];
             for range in self.covered.iter().filter_map(|range| range.within(loss.first, loss.last)) {
                 let kept = self.entries.range((range.first, Stamp::LOST)..(range.last + 1, Stamp::LOST));
-                filled.extend(kept.map(|(_, kept)| kept.clone()));
+                filled.extend(
+                    kept.map(|(_, (it, cells))| (Entry { is_put_back: true, ..it.clone() }, cells.clone())),
+                );
                 range.take_from(&mut rest);
                 is_filled = true;
             }

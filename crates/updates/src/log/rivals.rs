@@ -94,6 +94,9 @@ impl Rivals {
                 if let Some(Mark::Recovered(span)) = entry.mark {
                     span.add_to(&mut recovered);
                 }
+                if entry.is_put_back {
+                    entry.place().add_to(&mut recovered);
+                }
                 if entry.undates().is_some() && fork.is_some_and(|fork| fork <= entry.position) {
                     restores.push(entry.position);
                 }

@@ -170,3 +170,39 @@ async fn two_large_submissions_are_told_apart_although_they_have_one_time() {
         assert_eq!(erased(&member.store).await.unwrap().len(), 2 * (ENTRY_ROWS + 1));
     }
 }
+
+#[tokio::test]
+async fn no_clock_matters_although_a_journal_recovers_before_a_gateway_has_told_it_anything() {
+    let member = Member::new();
+    member.back_up();
+    let (ahead, other) = (member.embedder_on("ahead").await, member.embedder_on("other").await);
+    member.send(&other, 2, 2).await;
+    ahead.leap_by(HOUR);
+    let heard = member.send(&ahead, 1, 1).await;
+    member.restore();
+    other.catch_up().await.unwrap();
+    other.append(&[member.rows("newer", &[(1, 2)])], heard).await.unwrap();
+    member.restore();
+    member.embedder_on("ahead").await;
+    member.embedder_on("other").await;
+    assert_eq!(member.standing().await[&1], 2, "the older row stands");
+}
+
+#[tokio::test]
+async fn no_clock_matters_although_a_moved_entry_takes_a_position_that_a_gateway_has_heard_of() {
+    let member = Member::new();
+    member.back_up();
+    let (ahead, other) = (member.embedder_on("ahead").await, member.embedder_on("other").await);
+    member.send(&other, 2, 2).await;
+    ahead.leap_by(HOUR);
+    let heard = member.send(&ahead, 1, 1).await;
+    member.restore();
+    member.send(&member.embedder_on("third").await, 3, 3).await;
+    other.catch_up().await.unwrap();
+    other.append(&[member.rows("newer", &[(1, 2)])], heard).await.unwrap();
+    member.restore();
+    for disk in ["ahead", "other", "third"] {
+        member.embedder_on(disk).await;
+    }
+    assert_eq!(member.standing().await[&1], 2, "the older row stands");
+}

@@ -14,24 +14,6 @@ fn repair() -> Submission {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the older row stands")]
-async fn u44_no_clock_matters_although_a_journals_mark_takes_a_position_that_a_gateway_has_heard_of() {
-    let member = Member::new();
-    member.back_up();
-    let (ahead, other) = (member.embedder_on("ahead").await, member.embedder_on("other").await);
-    member.send(&other, 2, 2).await;
-    ahead.leap_by(super::clocks::HOUR);
-    let heard = member.send(&ahead, 1, 1).await;
-    member.restore();
-    other.catch_up().await.unwrap();
-    other.append(&[member.rows("newer", &[(1, 2)])], heard).await.unwrap();
-    member.restore();
-    member.embedder_on("ahead").await;
-    member.embedder_on("other").await;
-    assert_eq!(member.standing().await[&1], 2, "the older row stands");
-}
-
-#[tokio::test]
 #[should_panic(expected = "the customer is erased again")]
 async fn u40_a_journal_that_outlasts_the_archive_does_not_erase_a_returned_customer() {
     let member = Member::new();

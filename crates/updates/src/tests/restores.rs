@@ -161,6 +161,32 @@ async fn journals_that_each_have_a_part_of_a_loss_put_back_all_of_it() {
 }
 
 #[tokio::test]
+async fn a_journal_that_lacks_the_last_lost_entry_does_not_hide_that_loss() {
+    let member = Member::new();
+    member.back_up();
+    member.send(&member.embedder_on("behind").await, 1, 0).await;
+    let heard = append(&member.embedder().await, erasure("erasure", 1)).await;
+    member.restore();
+    let log = member.embedder_on("behind").await;
+    log.append(&[], heard).await.unwrap();
+    assert_eq!(member.stored().await, (vec![(1, 0)], Some(Loss { first: heard, last: heard })));
+    assert_eq!(member.embedder().await.recovered().await, Some(Loss { first: 1, last: 1 }));
+}
+
+#[tokio::test]
+async fn an_embedder_notices_what_a_peer_has_put_back_and_never_marked() {
+    let member = Member::new();
+    member.back_up();
+    member.send(&member.embedder_on("away").await, 1, 0).await;
+    member.restore();
+    let (log, lost) = (member.embedder().await, Loss { first: 1, last: 1 });
+    log.append(&[Submission::of_repair_by_table(id("repair"), lost)], 1).await.unwrap();
+    member.embedder_on("away").await;
+    log.inspect().await.unwrap();
+    assert_eq!(log.position_of(id("1:0")).await.unwrap(), Some(1));
+}
+
+#[tokio::test]
 async fn an_entry_whose_position_went_to_another_is_appended_again_and_replaces_nothing_newer() {
     let member = Member::new();
     let (first, ignorant) = (member.embedder_on("first").await, member.embedder_on("ignorant").await);
