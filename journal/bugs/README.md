@@ -81,6 +81,7 @@ Testers read these leads from the code, and had no time to try them:
 - [U51](U51-a-swept-return-was-put-back-as-nothing.md). A journal put a swept return back as nothing, and the backup's erasure stood for good.
 - [U52](U52-a-live-restore-erased-and-added-a-returned-customer.md). A restore under running nodes erased a returned customer and added them again.
 - [U53](U53-two-amendments-at-once.md). Two `amend` commands could run at once on a trial cluster.
+- [U54](U54-a-retry-of-a-moved-entry-stood-for-good.md). A retry of an entry that a journal had moved undid a newer row for good.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.

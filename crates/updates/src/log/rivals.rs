@@ -81,6 +81,10 @@ impl Rivals {
                 by_body.insert(body, entry.birth());
             }
         }
+        // An entry that was moved before has lost the customers who had something newer, but a retry of it has them all.
+        if lacking.entries.values().any(|(entry, _)| matches!(entry.origin, Some(Origin::Journal { .. }))) {
+            rivals.extend(customers_of(store, &by_id).await?.into_iter().map(|key| (key, Vec::new())));
+        }
         let (mut walk, mut forked, mut recovered) = (Walk::after(store, 0), Vec::new(), Vec::new());
         let (dropped, mut rowless) = (compact::dropped_through(store).await?, 0);
         let (mut logged, mut names) = (HashMap::new(), HashMap::new());
@@ -267,6 +271,21 @@ impl Rank {
     fn is_after(&self, other: &Birth) -> bool {
         self.birth().is_none_or(|birth| birth.is_after(other))
     }
+}
+
+/// The customers in the log's submissions that have these IDs.
+async fn customers_of(store: &Store, ids: &HashMap<Digest, Birth>) -> Result<HashSet<CustomerKey>> {
+    let (mut walk, mut customers) = (Walk::after(store, 0), HashSet::new());
+    while let Some((_, index)) = walk.next().await? {
+        let mut named = None;
+        for entry in index.entries.iter().rev() {
+            named = entry.submission.or(named);
+            if named.is_some_and(|(id, _)| ids.contains_key(&id)) {
+                customers.extend(entry.customers());
+            }
+        }
+    }
+    Ok(customers)
 }
 
 /// While the log lacks an erasure, the customer's return looks like any other row, and a sweep moves it to the archive.

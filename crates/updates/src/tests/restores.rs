@@ -667,6 +667,14 @@ async fn a_retry_between_two_restores_undoes_nothing() {
     }
 }
 
+/// A journal has moved the first submission, without its outranked row, and the store has lost that too.
+#[tokio::test]
+async fn a_retry_of_what_a_journal_has_moved_undoes_nothing() {
+    for seed in [HARSH + 2093, HARSH + 40198] {
+        random_history(seed).await;
+    }
+}
+
 /// The runbook's way to copy a live store. A sweep comes at each step in turn, and the first copy goes in either order.
 #[tokio::test]
 async fn a_backup_that_a_sweep_overtakes_has_all_that_was_acknowledged_before_it() {
