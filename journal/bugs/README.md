@@ -13,7 +13,8 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 
 Testers read these leads from the code, and had no time to try them:
 
-- Two updates for one returning customer in a single group are both noted as returns. Once the second is swept, the return may pass for one that an older table contains.
+- Gateways remember only how far a log has come. So a loss may go unreported if no journal has the lost entry, and its position goes to another before anyone marks it: to a write that was paused across the restore, or to an entry that a journal appends again as it starts ([U47](U47-a-journals-mark-hid-a-loss.md)).
+- A late journal's row may outrank a table that states a later position, if the row's own position went to another submission and no rows have followed ([U29](U29-a-returning-journal-outranked-a-newer-table.md)).
 - For about 2 s after a failover, a standby embedder may answer an addition from a swept row that `reasons` no longer finds.
 - A customer whom the bank's table drops and an update adds again gets a member's row or its nulls, by whether a sweep has run. A tester's own checker saw that twice.
 - One unreadable cell withholds every row of its entry ([N24](N24-a-rollback-reads-a-lacking-column-as-null.md)), while `reasons` judges each row alone. `refresh --accept-data-change` may turn withheld rows into nulls.
@@ -82,6 +83,7 @@ Testers read these leads from the code, and had no time to try them:
 - [U52](U52-a-live-restore-erased-and-added-a-returned-customer.md). A restore under running nodes erased a returned customer and added them again.
 - [U53](U53-two-amendments-at-once.md). Two `amend` commands could run at once on a trial cluster.
 - [U54](U54-a-retry-of-a-moved-entry-stood-for-good.md). A retry of an entry that a journal had moved undid a newer row for good.
+- [U55](U55-a-second-row-passed-for-a-return.md). A second row for a returning customer passed for a return that an older table contains.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.

@@ -502,7 +502,7 @@ impl Log {
         let past = known.knowledge.past(self.writer);
         let (mut segment, mut fresh, mut appended) = (Segment::default(), HashMap::new(), Vec::new());
         (segment.index.first, segment.index.last) = (head + 1, head);
-        let customers = self.customers().await;
+        let (customers, mut returned) = (self.customers().await, HashSet::new());
         for Submission { id, body, entries, after, made_after, latest, dates_a_retry } in group {
             if (*dates_a_retry || !known.known.contains_key(id)) && !fresh.contains_key(id) {
                 let lost = known.lost_ids().filter(|through| made_after < through);
@@ -522,7 +522,8 @@ impl Log {
                         })?,
                         None => (entry.clone(), cells.clone()),
                     };
-                    entry.note_returns(|key| customers.stands_erased(key));
+                    entry.note_returns(|key| customers.stands_erased(key) && !returned.contains(key));
+                    returned.extend(entry.returns());
                     if let Some(Mark::Replaced(ranges) | Mark::InTable(ranges)) = &mut entry.mark {
                         let open =
                             ranges.iter().flat_map(|it| customers.losses.open_within(it.first, it.last));

@@ -233,3 +233,18 @@ async fn only_a_swept_row_that_is_newer_ends_a_late_journals_erasure() {
         assert_eq!(erased(&member.store).await.unwrap(), [key(2), key(3)].into(), "{is_left_to_table}");
     }
 }
+
+#[tokio::test]
+async fn only_the_first_of_two_rows_in_one_group_is_the_return() {
+    let member = Member::new();
+    let log = member.embedder().await;
+    let table = append(&log, erasure("erasure", 1)).await;
+    log.append(&[member.rows("return", &[(1, 1)]), member.rows("second", &[(1, 2)])], 0).await.unwrap();
+    member.send(&log, 1, 3).await;
+    // A pack is written again only if enough of its rows are superseded.
+    let served = member.send(&log, 1, 4).await;
+    let is_needless = Box::new(|_: &_, _: &_| false);
+    let needs = Needs { version: Version(1), served, contained: table, is_needless };
+    compact::sweep(&member.store, needs).await.unwrap();
+    assert_eq!(erased_for(&member.store, table).await.unwrap(), [key(1)].into());
+}
