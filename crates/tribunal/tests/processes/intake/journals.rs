@@ -282,6 +282,10 @@ async fn a_version_whose_rows_a_sweep_has_dropped_does_without_the_member() {
 }
 
 impl Consortium {
+    async fn is_scored_in_full(&self, customer: CustomerId) -> bool {
+        self.ask_each(customer).await.iter().all(|it| it.status != Status::Refused && it.missing.is_empty())
+    }
+
     /// Payroll's store loses its only update, and the journal that has it is set aside. Returns that journal's place.
     async fn lose_payrolls_update(&mut self, customer: CustomerId, donor: CustomerId) -> PathBuf {
         self.update_with("payroll", customer, donor).await;
@@ -348,9 +352,7 @@ async fn a_late_repair_does_not_outrank_the_table_for_a_customer_whom_the_bank_a
     for customer in [late, unlisted] {
         consortium.update_with("bank", customer, safe).await;
     }
-    let is_missing =
-        async |customer| consortium.ask_each(customer).await.iter().any(|it| !it.missing.is_empty());
-    eventually("every member has answered", async || !is_missing(unlisted).await).await;
+    eventually("every member has answered", async || consortium.is_scored_in_full(unlisted).await).await;
     let held = consortium.held_from("payroll").await;
     assert_eq!(held[&unlisted.key()], held[&safe.key()], "the table has no newer row");
     for customer in [early, late] {
@@ -358,7 +360,10 @@ async fn a_late_repair_does_not_outrank_the_table_for_a_customer_whom_the_bank_a
     }
 
     success(consortium.command(&["refresh"]).await);
-    eventually("payroll has answered", async || !is_missing(early).await && !is_missing(late).await).await;
+    eventually("payroll has answered", async || {
+        consortium.is_scored_in_full(early).await && consortium.is_scored_in_full(late).await
+    })
+    .await;
     let held = consortium.held_from("payroll").await;
     assert_eq!([&held[&early.key()], &held[&late.key()]], [&held[&risky.key()]; 2]);
 }
@@ -378,10 +383,10 @@ async fn an_added_customer_whose_row_was_left_to_the_table_is_not_scored_on_null
     consortium.state_position("payroll", 1);
     success(consortium.command(&["refresh"]).await);
 
-    let is_whole =
-        async |customer| consortium.ask_each(customer).await.iter().all(|it| it.missing.is_empty());
-    eventually("every member has answered for one whom no table has", async || is_whole(unlisted).await)
-        .await;
+    eventually("every member has answered for one whom no table has", async || {
+        consortium.is_scored_in_full(unlisted).await
+    })
+    .await;
     assert!(consortium.ask_each(added).await.iter().all(|it| it.missing == ["payroll"]));
 
     let listed = success(consortium.command(&["export", "new-customers", "--member", "payroll"]).await);
