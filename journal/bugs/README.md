@@ -84,6 +84,8 @@ Testers read these leads from the code, and had no time to try them:
 - [U53](U53-two-amendments-at-once.md). Two `amend` commands could run at once on a trial cluster.
 - [U54](U54-a-retry-of-a-moved-entry-stood-for-good.md). A retry of an entry that a journal had moved undid a newer row for good.
 - [U55](U55-a-second-row-passed-for-a-return.md). A second row for a returning customer passed for a return that an older table contains.
+- [U56](U56-an-append-that-was-held-up-made-an-update-fresh.md). An append that was held up made an overdue update fresh again.
+- [U57](U57-a-repair-outranks-a-table-inside-the-loss.md). A repair outranks a table whose position is inside the loss.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.

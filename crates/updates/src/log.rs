@@ -570,7 +570,8 @@ impl Log {
             None => Ok(()),
         };
         self.objects.lock().await.cache(object, segment.clone());
-        self.absorb(known, object, segment.index.clone(), |_| steady_ms()).await;
+        // A peer may have acknowledged a retry of these while this call was held up.
+        self.absorb(known, object, segment.index.clone(), |_| began).await;
         known.appended = Some(Instant::now());
         self.note_followed(began);
         kept.map(|()| true)

@@ -341,3 +341,20 @@ async fn an_embedder_that_sleeps_through_a_return_and_its_sweep_forgets_the_eras
     sleeper.catch_up().await.unwrap();
     assert!(sleeper.customers().await.erasures.is_empty());
 }
+
+#[tokio::test]
+async fn an_entry_has_waited_since_its_append_began_however_long_that_was_held_up() {
+    let member = Member::new();
+    let (log, name) = (member.embedder_on("disk").await, shelf::Object::Loose { first: 1 }.name());
+    let mut appending = std::pin::pin!(append(&log, erasure("erasure", 1)));
+    let mut has_ended = false;
+    while !has_ended && member.store.get(&name).await.unwrap().is_none() {
+        has_ended = std::future::poll_fn(|it| Poll::Ready(appending.as_mut().poll(it).is_ready())).await;
+    }
+    // A peer could acknowledge a retry now.
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    if !has_ended {
+        appending.await;
+    }
+    assert!(log.waited_ms(0) >= 299);
+}
