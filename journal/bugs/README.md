@@ -9,14 +9,12 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 
 | bug | what is left |
 |---|---|
-| U28 | An embedder that is paused across a restore can leave an object inside a loss. If no journal has that position, the object is taken for the lost one. |
-| U29 | A journal that returns after a repair outranks a newer table, if the log has no rows between the loss and that table's position. |
-| U40 | A journal that returns after the sweep erases a returned customer, if the repair left that erasure out. |
-| U26 | For a customer whom the bank adds under a version, a repair's row outranks a newer row in that version's table, until a later table or update replaces it. |
+| U40 | A journal that returns after the archive of swept rows has expired erases a returned customer, if the repair left that erasure out. |
 
 Testers read these leads from the code, and had no time to try them:
 
-- Two updates for one returning customer in a single group are both noted as returns. Once the second is swept, the return may pass for one that an older table contains.
+- Gateways remember only how far a log has come. So a loss may go unreported if no journal has the lost entry, and its position goes to another before anyone marks it: to a write that was paused across the restore, or to an entry that a journal appends again as it starts ([U47](U47-a-journals-mark-hid-a-loss.md)).
+- A late journal's row may outrank a table that states a later position, if the row's own position went to another submission and no rows have followed ([U29](U29-a-returning-journal-outranked-a-newer-table.md)).
 - For about 2 s after a failover, a standby embedder may answer an addition from a swept row that `reasons` no longer finds.
 - A customer whom the bank's table drops and an update adds again gets a member's row or its nulls, by whether a sweep has run. A tester's own checker saw that twice.
 - One unreadable cell withholds every row of its entry ([N24](N24-a-rollback-reads-a-lacking-column-as-null.md)), while `reasons` judges each row alone. `refresh --accept-data-change` may turn withheld rows into nulls.
@@ -74,13 +72,20 @@ Testers read these leads from the code, and had no time to try them:
 - [U41](U41-a-later-backup-undid-an-erasure.md). After a fork, a restore to a later backup let an older row undo an erasure.
 - [U42](U42-an-erasure-put-back-below-a-table.md). An erasure that a journal put back below a version's table was not served.
 - [U43](U43-a-plain-update-was-refused.md). A plain update was refused if the table's ID was `CUSTOMER_ID`.
-- [U44](U44-a-mark-takes-a-position-that-was-heard.md). After two restores, a wrong clock can order two changes although a gateway heard of the first.
+- [U44](U44-a-mark-takes-a-position-that-was-heard.md). After two restores, a wrong clock could order two changes although a gateway heard of the first.
 - [U45](U45-a-late-journal-dropped-a-return.md). A journal that came back after a sweep dropped a customer's return.
-- [U46](U46-two-late-journals-left-a-customer-erased.md). Two late journals leave a returned customer erased.
+- [U46](U46-two-late-journals-left-a-customer-erased.md). Two late journals left a returned customer erased.
+- [U47](U47-a-journals-mark-hid-a-loss.md). A journal's mark took the position of a lost update, and hid that loss.
+- [U48](U48-a-late-journal-forgot-a-return.md). A late journal forgot a return, and a later one erased the customer.
+- [U49](U49-added-customers-lost-rows-that-were-left-to-a-table.md). After a repair by table, added customers were certified on a member's nulls.
 - [U50](U50-a-returned-customer-was-erased-again.md). After the bank's store was put back, a customer who had returned was erased again.
 - [U51](U51-a-swept-return-was-put-back-as-nothing.md). A journal put a swept return back as nothing, and the backup's erasure stood for good.
 - [U52](U52-a-live-restore-erased-and-added-a-returned-customer.md). A restore under running nodes erased a returned customer and added them again.
 - [U53](U53-two-amendments-at-once.md). Two `amend` commands could run at once on a trial cluster.
+- [U54](U54-a-retry-of-a-moved-entry-stood-for-good.md). A retry of an entry that a journal had moved undid a newer row for good.
+- [U55](U55-a-second-row-passed-for-a-return.md). A second row for a returning customer passed for a return that an older table contains.
+- [U56](U56-an-append-that-was-held-up-made-an-update-fresh.md). An append that was held up made an overdue update fresh again.
+- [U57](U57-a-repair-outranks-a-table-inside-the-loss.md). A repair outranks a table whose position is inside the loss.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.

@@ -21,7 +21,7 @@ use cluster::{
 use data::Rows;
 
 use crate::{
-    Customers, Entry, Segment,
+    Customers, Entry, Reach, Segment,
     ages::Ages,
     segment::{Origin, compress, encode},
     shelf::{self, ARCHIVE, DROPPED, INDEXES, LOOSE, Object, PACKED, PACKS, Pack, Walk},
@@ -158,6 +158,15 @@ pub async fn expire(store: &Store, oldest: Version) -> Result<(), StoreError> {
     delete_where(store, ARCHIVE, |name| number_at(name, 2).is_some_and(|version| version < oldest.0)).await
 }
 
+/// The name of each object in the archive, the version under which its rows were dropped, and its positions.
+pub(crate) async fn archived(store: &Store) -> Result<Vec<(String, Version, Pack)>> {
+    let parse = |name: String| {
+        let (version, pack) = (Version(number_at(&name, 2)?), Pack::parse(name.rsplit_once('/')?.0)?);
+        Some((name, version, pack))
+    };
+    Ok(store.list(ARCHIVE).await?.into_iter().filter_map(parse).collect())
+}
+
 pub(crate) async fn save(store: &Store, pack: Segment) -> Result<()> {
     let name = Pack::of(&pack.index);
     let (whole, index) = blocking(move || (encode(&pack), encode(&pack.index))).await;
@@ -267,17 +276,17 @@ impl Judge {
 /// The row that stood for a customer at the position `until`, and its own position, if that came after `since`.
 /// It looks in the archive too, and reads all that could hold the row, so it is for a few customers only.
 ///
-/// Only a row that this version can have used counts. `table` is the position of its table, or 0 if it added the customer.
+/// Only a row that this version can have used counts. `table` is the reach of its table, or none if it added the customer.
 pub async fn row_as_of(
     store: &Store,
-    (version, table): (Version, u64),
+    (version, table): (Version, Reach),
     customer: CustomerKey,
     since: u64,
     until: u64,
 ) -> Result<Option<(u64, Rows)>> {
     let place = |entries: &[Entry], after: u64| {
         let is_between = |entry: &&Entry| !entry.erases && after < entry.position && entry.position <= until;
-        let is_used = |entry: &&Entry| is_between(entry) && !entry.repairs_what_is_in(table);
+        let is_used = |entry: &&Entry| is_between(entry) && !entry.is_outranked_by(table);
         let mut entries = entries.iter().enumerate().rev().filter(|(_, entry)| is_used(entry));
         entries
             .find_map(|(at, entry)| Some((entry.position, at, entry.keys().position(|it| it == customer)?)))
@@ -294,10 +303,10 @@ pub async fn row_as_of(
             read(object.load(store).await?.context("the log is being compacted; try again")?, &mut newest)?;
         }
     }
-    for name in store.list(ARCHIVE).await? {
-        let pack = name.rsplit_once('/').and_then(|(folder, _)| Pack::parse(folder));
-        if pack.is_some_and(|pack| pack.last > newest && pack.first <= until)
-            && number_at(&name, 2).is_some_and(|dropped_under| dropped_under >= version.0)
+    for (name, dropped_under, pack) in archived(store).await? {
+        if pack.last > newest
+            && pack.first <= until
+            && dropped_under >= version
             && let Some(segment) = shelf::load(store, &name).await?
         {
             read(segment, &mut newest)?;

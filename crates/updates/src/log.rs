@@ -125,6 +125,8 @@ struct Submissions {
     stamps: Stamps,
     /// The IDs up to this position are known to be too old to be remembered.
     forgotten: u64,
+    /// The last position at which a journal has appended an entry again.
+    last_moved: u64,
     doubts: Doubts,
 }
 
@@ -234,6 +236,10 @@ impl Customers {
 
     pub fn is_erased_after(&self, customer: &CustomerKey, position: u64) -> bool {
         self.erasures.get(customer).is_some_and(|&erased| erased > position)
+    }
+
+    pub(crate) fn stands_erased(&self, customer: &CustomerKey) -> bool {
+        self.is_erased_after(customer, self.row(customer).unwrap_or(0))
     }
 
     pub(crate) fn note(&mut self, entry: &Entry) {
@@ -432,8 +438,11 @@ impl Log {
         let served = if served <= FURTHEST_SKIP { served } else { served.min(self.head() + LONGEST_SKIP) };
         loop {
             self.settle(&mut known, None).await?;
-            if let Some(lost) = known.stamps.last_lost() {
-                known.knowledge.note_lost(lost);
+            // What a journal has appended unasked may stand in the place of an entry that the bank has seen.
+            let lost = known.stamps.last_lost().unwrap_or(0).max(known.last_moved.min(served));
+            known.knowledge.note_lost(lost);
+            if served <= self.head() && !self.mark_recovery(&mut known).await? {
+                continue;
             }
             if let Some(appended) = self.try_append(&mut known, group, served).await? {
                 return Ok(appended);
@@ -493,7 +502,7 @@ impl Log {
         let past = known.knowledge.past(self.writer);
         let (mut segment, mut fresh, mut appended) = (Segment::default(), HashMap::new(), Vec::new());
         (segment.index.first, segment.index.last) = (head + 1, head);
-        let customers = self.customers().await;
+        let (customers, mut returned) = (self.customers().await, HashSet::new());
         for Submission { id, body, entries, after, made_after, latest, dates_a_retry } in group {
             if (*dates_a_retry || !known.known.contains_key(id)) && !fresh.contains_key(id) {
                 let lost = known.lost_ids().filter(|through| made_after < through);
@@ -513,7 +522,8 @@ impl Log {
                         })?,
                         None => (entry.clone(), cells.clone()),
                     };
-                    entry.note_returns(|key| customers.is_erased_after(key, customers.row(key).unwrap_or(0)));
+                    entry.note_returns(|key| customers.stands_erased(key) && !returned.contains(key));
+                    returned.extend(entry.returns());
                     if let Some(Mark::Replaced(ranges) | Mark::InTable(ranges)) = &mut entry.mark {
                         let open =
                             ranges.iter().flat_map(|it| customers.losses.open_within(it.first, it.last));
@@ -528,6 +538,8 @@ impl Log {
                     if !matches!(entry.origin, Some(Origin::Journal { .. })) && entry.past.writer == 0 {
                         entry.past = past.clone();
                     }
+                    entry.is_put_back = false;
+                    entry.follows = known.stamps.at(head).filter(|_| segment.last() == head);
                     segment.index.last += 1;
                     let submission = (at + 1 == entries.len()).then_some((*id, *body));
                     segment.push(Entry { position: segment.last(), accepted_ms, submission, ..entry }, cells);
@@ -558,7 +570,8 @@ impl Log {
             None => Ok(()),
         };
         self.objects.lock().await.cache(object, segment.clone());
-        self.absorb(known, object, segment.index.clone(), |_| steady_ms()).await;
+        // A peer may have acknowledged a retry of these while this call was held up.
+        self.absorb(known, object, segment.index.clone(), |_| began).await;
         known.appended = Some(Instant::now());
         self.note_followed(began);
         kept.map(|()| true)
@@ -706,6 +719,9 @@ impl Submissions {
     fn note(&mut self, entry: &Entry) {
         self.knowledge.note(&entry.birth());
         self.stamps.note(entry);
+        if matches!(entry.origin, Some(Origin::Journal { .. })) {
+            self.last_moved = self.last_moved.max(entry.position);
+        }
         let Some((id, body)) = entry.submission else { return };
         self.known.insert(id, (body, entry.position));
         self.order.push_back(id);

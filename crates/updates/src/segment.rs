@@ -47,6 +47,24 @@ pub struct Entry {
     /// The erased customers whom it adds again. No sweep drops these, since a backup may bring their erasures back.
     #[serde(default)]
     pub(crate) returns: Bytes,
+    /// The first entry of a group commit names the one before it, which shows that that one was part of the log.
+    #[serde(default)]
+    pub(crate) follows: Option<Stamp>,
+    /// For rows that a journal has appended again, their old position, if that was marked as lost.
+    #[serde(default)]
+    pub(crate) lost_at: Option<u64>,
+    /// It was lost, and a journal has put it back in its own place.
+    #[serde(default)]
+    pub(crate) is_put_back: bool,
+}
+
+/// How much of the log a table contains.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Reach {
+    pub position: u64,
+    /// How far that rests on its owner's word. A comparison also takes a table past the updates that a repair gave
+    /// up, which it may lack.
+    pub stated: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -115,7 +133,7 @@ impl Entry {
         match (&self.mark, self.origin) {
             (Some(Mark::Recovered(span)), _) => Some(span.last),
             (Some(Mark::LostFrom(_)), _) | (_, Some(Origin::Journal { .. })) => Some(self.position),
-            _ => None,
+            _ => self.is_put_back.then_some(self.position),
         }
     }
 
@@ -135,8 +153,16 @@ impl Entry {
     /// Adds to [`Self::returns`] the customers of those rows that end an erasure.
     pub(crate) fn note_returns(&mut self, is_return: impl Fn(&CustomerKey) -> bool) {
         let new = self.keys().filter(|key| !self.erases && is_return(key));
-        let all = BTreeSet::from_iter(new.chain(self.returns()).map(|key| key.0));
-        self.returns = all.into_iter().flatten().collect();
+        self.set_returns(Vec::from_iter(new.chain(self.returns())));
+    }
+
+    pub(crate) fn set_returns(&mut self, keys: impl IntoIterator<Item = CustomerKey>) {
+        self.returns = BTreeSet::from_iter(keys.into_iter().map(|key| key.0)).into_iter().flatten().collect();
+    }
+
+    /// Its one position, as a range.
+    pub(crate) fn place(&self) -> Loss {
+        Loss { first: self.position, last: self.position }
     }
 
     /// An erasure has no rows, and compaction may have dropped all of another entry's.
@@ -147,6 +173,11 @@ impl Entry {
     /// Whether a table at this position has these rows or newer ones, although the entry stands beyond it.
     pub fn repairs_what_is_in(&self, table: u64) -> bool {
         self.in_tables_from.is_some_and(|first| first <= table)
+    }
+
+    /// The same, for a table of which it is known how its position was found.
+    pub fn is_outranked_by(&self, table: Reach) -> bool {
+        self.repairs_what_is_in(table.position) || self.lost_at.is_some_and(|it| it <= table.stated)
     }
 
     pub fn loss(&self) -> Option<Loss> {

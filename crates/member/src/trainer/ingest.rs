@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
-use updates::position::Extent;
+use updates::{Reach, position::Extent};
 
 use super::{
     reading::{CancelOnDrop, Files, Wanted},
@@ -221,14 +221,14 @@ impl Session {
         let roster = async { Ok(save("roster", self.input(order.roster).await?).await?) };
         let tables = async {
             let files = self.seek_former_rows(self.home.read(wanted).await?, order).await?;
-            let Files { preprocessing, current, source, history, sources, position, warning } = files;
+            let Files { preprocessing, current, source, history, sources, position, stated, warning } = files;
             // A table that is pinned already is compared with its pin instead.
             if order.pinned.is_none() && order.sources.is_some_and(|read| Some(read) != sources) {
                 return Err(TrainerError::TwoReadings);
             }
             self.require_readable_updates(order, &preprocessing, position).await?;
             let current = self.require_one_reading(current, order.roster, position).await?;
-            let (current, waiting) = self.waiting(current, position).await?;
+            let (current, waiting) = self.waiting(current, order.roster, Reach { position, stated }).await?;
             let cache = self.home.cache.for_shards(&preprocessing);
             let current = self.shard(current, order.roster, (&cache, &folders[0])).await?;
             Ok::<_, TrainerError>((
@@ -236,15 +236,26 @@ impl Session {
                 cache,
                 current,
                 history,
-                position,
+                (position, stated),
                 warning,
                 waiting,
                 source,
             ))
         };
         // The roster goes to the store while the files are still being read.
-        let ((preprocessing, cache, (current, mut doubts), history, position, warning, waiting, source), _) =
-            tokio::try_join!(tables, roster)?;
+        let (
+            (
+                preprocessing,
+                cache,
+                (current, mut doubts),
+                history,
+                (position, stated),
+                warning,
+                waiting,
+                source,
+            ),
+            _,
+        ) = tokio::try_join!(tables, roster)?;
         let history = match history.zip(order.history) {
             Some((file, roster)) => {
                 let (part, more) = self.shard(file, roster, (&cache, &folders[1])).await?;
@@ -258,7 +269,9 @@ impl Session {
         let salt = Digest(*self.home.secret.derive("listings' salt").expose());
         let listing = wire::json(&Listing { preprocessing, current, history, position, salt });
         let table = save("listing", listing.clone()).await?;
-        self.store().save(&TableId { run: self.run, listing: table }.sources(), wire::json(&source)).await?;
+        let id = TableId { run: self.run, listing: table };
+        self.store().save(&id.sources(), wire::json(&source)).await?;
+        id.note_stated(self.store(), stated).await?;
         if let Some(waiting) = waiting {
             waiting.save(self.store(), self.run, table).await?;
         }
@@ -330,15 +343,16 @@ impl Session {
     async fn waiting(
         &self,
         file: SortedFile,
-        position: u64,
+        roster: Digest,
+        table: Reach,
     ) -> Result<(SortedFile, Option<Waiting>), TrainerError> {
-        if self.member() == self.charter().bank() || position == 0 {
+        if self.member() == self.charter().bank() || table.position == 0 {
             return Ok((file, None));
         }
         let (customers, lost) =
-            updates::position::contained(self.store(), position).await.map_err(TrainerError::Log)?;
-        Ok(blocking(move || file.cells_of(&customers).map(|cells| (file, Some(Waiting(cells, lost)))))
-            .await?)
+            updates::position::contained(self.store(), table).await.map_err(TrainerError::Log)?;
+        let roster = Roster::from_bytes(self.input(roster).await?)?;
+        Ok(blocking(move || Waiting::of(&file, &roster, &customers, lost).map(|it| (file, Some(it)))).await?)
     }
 
     /// Stores a file's rows in a roster's order.

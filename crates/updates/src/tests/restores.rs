@@ -13,7 +13,7 @@ use crate::{
 
 pub(super) const WEEK: Duration = Duration::from_hours(7 * 24);
 
-fn copy(from: &Path, to: &Path) {
+pub(super) fn copy(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
         match file.file_type().unwrap().is_dir() {
@@ -158,6 +158,32 @@ async fn journals_that_each_have_a_part_of_a_loss_put_back_all_of_it() {
     assert_eq!(member.stored().await, (vec![(1, 0), (2, 0), (3, 0), (4, 0)], None));
     other.catch_up().await.unwrap();
     assert_eq!((other.open_loss(), other.position_of(id("3:0")).await.unwrap()), (None, Some(3)));
+}
+
+#[tokio::test]
+async fn a_journal_that_lacks_the_last_lost_entry_does_not_hide_that_loss() {
+    let member = Member::new();
+    member.back_up();
+    member.send(&member.embedder_on("behind").await, 1, 0).await;
+    let heard = append(&member.embedder().await, erasure("erasure", 1)).await;
+    member.restore();
+    let log = member.embedder_on("behind").await;
+    log.append(&[], heard).await.unwrap();
+    assert_eq!(member.stored().await, (vec![(1, 0)], Some(Loss { first: heard, last: heard })));
+    assert_eq!(member.embedder().await.recovered().await, Some(Loss { first: 1, last: 1 }));
+}
+
+#[tokio::test]
+async fn an_embedder_notices_what_a_peer_has_put_back_and_never_marked() {
+    let member = Member::new();
+    member.back_up();
+    member.send(&member.embedder_on("away").await, 1, 0).await;
+    member.restore();
+    let (log, lost) = (member.embedder().await, Loss { first: 1, last: 1 });
+    log.append(&[Submission::of_repair_by_table(id("repair"), lost)], 1).await.unwrap();
+    member.embedder_on("away").await;
+    log.inspect().await.unwrap();
+    assert_eq!(log.position_of(id("1:0")).await.unwrap(), Some(1));
 }
 
 #[tokio::test]
@@ -509,7 +535,8 @@ async fn a_row_that_a_journal_appends_again_does_not_outrank_a_table_that_has_la
         other.append(&[Submission::of_repair(id("repair"), None), rows], 1).await.unwrap();
         member.embedder_on("away").await;
         for (table, is_taken) in [(2, true), (3, false)] {
-            let row = compact::row_as_of(&member.store, (Version(1), table), key(1), 3, u64::MAX).await;
+            let reader = (Version(1), crate::Reach { position: table, stated: 0 });
+            let row = compact::row_as_of(&member.store, reader, key(1), 3, u64::MAX).await;
             assert_eq!(row.unwrap().is_some(), is_taken, "under a table at position {table}");
         }
     }
@@ -636,6 +663,14 @@ async fn whatever_was_acknowledged_last_stands_after_any_restores() {
 #[tokio::test]
 async fn a_retry_between_two_restores_undoes_nothing() {
     for seed in [326, 867, 1997, HARSH + 329, HARSH + 468, HARSH + 796, HARSH + 901] {
+        random_history(seed).await;
+    }
+}
+
+/// A journal has moved the first submission, without its outranked row, and the store has lost that too.
+#[tokio::test]
+async fn a_retry_of_what_a_journal_has_moved_undoes_nothing() {
+    for seed in [HARSH + 2093, HARSH + 40198] {
         random_history(seed).await;
     }
 }

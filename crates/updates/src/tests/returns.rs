@@ -133,3 +133,118 @@ async fn a_journal_that_comes_back_after_a_sweep_ends_an_erasure_that_still_stan
         );
     }
 }
+
+impl Member {
+    /// One journal has a customer's erasure at position 1, and another their return. The store loses both.
+    async fn lose_an_erasure_and_a_return(&self) {
+        self.back_up();
+        append(&self.embedder_on("erasure").await, erasure("erasure", 1)).await;
+        append(&self.embedder_on("return").await, self.rows("return", &[(1, 1), (2, 1)])).await;
+        self.restore();
+    }
+}
+
+#[tokio::test]
+async fn a_return_that_a_journal_brings_back_below_a_table_is_appended_where_its_version_reads_it() {
+    for disks in [["erasure", "return"], ["return", "erasure"]] {
+        let member = Member::new();
+        member.lose_an_erasure_and_a_return().await;
+        let (log, lost) = (member.embedder().await, crate::Loss { first: 1, last: 2 });
+        log.append(&[Submission::of_repair_by_table(Digest::of(b"repair"), lost)], 2).await.unwrap();
+        let start = log.head();
+        for disk in disks {
+            member.embedder_on(disk).await;
+        }
+        let log = member.embedder().await;
+        let position = log.customers().await.row(&key(1)).unwrap();
+        assert!(position > start, "the version never reads the return");
+        let segment = log.segment(position).await.unwrap().unwrap();
+        let entry = segment.entries().iter().find(|it| it.position == position).unwrap();
+        assert!(
+            entry.repairs_what_is_in(2) && !entry.repairs_what_is_in(1),
+            "no other row outranks the table"
+        );
+        assert_eq!(member.standing().await, [(1, 1), (2, 1)].into());
+        assert!(!log.customers().await.losses.is_left_to_table(lost));
+    }
+}
+
+#[tokio::test]
+async fn a_return_whose_row_every_table_has_outranks_the_erasure_of_a_journal_that_comes_later_still() {
+    for is_left_to_table in [false, true] {
+        let member = Member::new();
+        member.lose_an_erasure_and_a_return().await;
+        let (log, id) = (member.embedder().await, Digest::of(b"repair"));
+        let repair = match is_left_to_table {
+            true => Submission::of_repair_by_table(id, crate::Loss { first: 1, last: 2 }),
+            false => Submission::of_repair(id, None),
+        };
+        log.append(&[repair], 2).await.unwrap();
+        let served = member.send(&log, 3, 3).await;
+        compact::will_drop_through(&member.store, served).await.unwrap();
+        let needs =
+            Needs { version: Version(1), served, contained: served, is_needless: Box::new(|_, _| true) };
+        compact::sweep(&member.store, needs).await.unwrap();
+        member.embedder_on("return").await;
+        member.embedder_on("erasure").await;
+        assert_eq!(erased(&member.store).await.unwrap(), [].into(), "{is_left_to_table}");
+    }
+}
+
+#[tokio::test]
+async fn a_journal_does_not_erase_a_returned_customer_whose_erasure_the_repair_left_out() {
+    let member = Member::new();
+    member.back_up();
+    append(&member.embedder_on("away").await, erasure("erasure", 1)).await;
+    member.restore();
+    let other = member.embedder().await;
+    other.append(&[Submission::of_repair(Digest::of(b"repair"), None)], 1).await.unwrap();
+    let served = member.send(&other, 1, 1).await;
+    compact::will_drop_through(&member.store, served).await.unwrap();
+    let needs = Needs { version: Version(1), served, contained: served, is_needless: Box::new(|_, _| true) };
+    compact::sweep(&member.store, needs).await.unwrap();
+    member.embedder_on("away").await;
+    assert!(erased(&member.store).await.unwrap().is_empty(), "the customer is erased again");
+}
+
+#[tokio::test]
+async fn only_a_swept_row_that_is_newer_ends_a_late_journals_erasure() {
+    for is_left_to_table in [false, true] {
+        let member = Member::new();
+        member.send(&member.embedder().await, 2, 1).await;
+        member.back_up();
+        let away = member.embedder_on("away").await;
+        for customer in 1..=3 {
+            append(&away, erasure(&format!("erasure of {customer}"), customer)).await;
+        }
+        member.restore();
+        let (other, id) = (member.embedder().await, Digest::of(b"repair"));
+        let repair = match is_left_to_table {
+            true => Submission::of_repair_by_table(id, crate::Loss { first: 2, last: 4 }),
+            false => Submission::of_repair(id, None),
+        };
+        other.append(&[member.rows("old", &[(3, 1)]).older_than_all_after(4), repair], 4).await.unwrap();
+        let served = member.send(&other, 1, 1).await;
+        compact::will_drop_through(&member.store, served).await.unwrap();
+        let needs =
+            Needs { version: Version(1), served, contained: served, is_needless: Box::new(|_, _| true) };
+        compact::sweep(&member.store, needs).await.unwrap();
+        member.embedder_on("away").await;
+        assert_eq!(erased(&member.store).await.unwrap(), [key(2), key(3)].into(), "{is_left_to_table}");
+    }
+}
+
+#[tokio::test]
+async fn only_the_first_of_two_rows_in_one_group_is_the_return() {
+    let member = Member::new();
+    let log = member.embedder().await;
+    let table = append(&log, erasure("erasure", 1)).await;
+    log.append(&[member.rows("return", &[(1, 1)]), member.rows("second", &[(1, 2)])], 0).await.unwrap();
+    member.send(&log, 1, 3).await;
+    // A pack is written again only if enough of its rows are superseded.
+    let served = member.send(&log, 1, 4).await;
+    let is_needless = Box::new(|_: &_, _: &_| false);
+    let needs = Needs { version: Version(1), served, contained: table, is_needless };
+    compact::sweep(&member.store, needs).await.unwrap();
+    assert_eq!(erased_for(&member.store, table).await.unwrap(), [key(1)].into());
+}
