@@ -22,7 +22,6 @@ Testers read these leads from the code, and had no time to try them:
 - One unreadable cell withholds every row of its entry ([N24](N24-a-rollback-reads-a-lacking-column-as-null.md)), while `reasons` judges each row alone. `refresh --accept-data-change` may turn withheld rows into nulls.
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
 - The peaks that updates raised are lost if their entries are lost and the leader restarts too ([N10](N10-alerts-forgot-updates.md)).
-- Both clients let a later batch that is wholly refused replace an earlier one that was mostly answered.
 - A late put in S3 could overwrite the list of the tables that were read, or a version's outline.
 - A forged file of decisions that names a later day may silence the warning of `explain` about itself.
 - A long backup may tear the decision log, as it did the log of updates ([U27](U27-a-backup-that-a-sweep-overtook.md)).
@@ -215,6 +214,8 @@ Testers read these leads from the code, and had no time to try them:
 - [G14](G14-batches-too-large.md). The clients sent batches that were too large for a gateway.
 - [G15](G15-the-python-client-hung-after-a-fork.md). The Python client hung for ever in a forked worker.
 - [G16](G16-an-early-refusal-closed-the-connection.md). A refusal that came before a request's body closed the connection without saying so.
+- [G17](G17-a-refused-batch-replaced-an-answered-one.md). Both clients let a refused batch replace one that was mostly answered.
+- [G18](G18-one-refusal-sent-calls-to-a-dead-gateway.md). One customer's refusal made the Rust client send others to a dead gateway.
 - [G30](G30-a-wrong-date-hid-breaches.md). A node whose date was wrong hid its breaches from `status`.
 
 ## Data, labels and commands

@@ -1,5 +1,6 @@
 """How little the client asks of gateways that are in trouble. These use stand-ins, on real sockets."""
 
+import json
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -56,3 +57,18 @@ def test_so_it_does_over_http2():
         with scorer, ThreadPoolExecutor(8) as threads:
             calls = [threads.submit(scorer.score, customer) for customer in range(8)]
             assert all(isinstance(call.exception(60), Unavailable) for call in calls)
+
+
+def batch(*reasons):
+    blank = dict.fromkeys(["version", "revision", "prediction", "risk", "risk_bounds"])
+    blank |= {"customer_id": "1", "action": "refer", "could_flip": [], "missing": [], "alerts": []}
+    answers = [blank | {"status": "refused" if it else "flagged", "reason": it} for it in reasons]
+    return 200, json.dumps({"answers": answers}).encode()
+
+
+@pytest.mark.parametrize("later", [batch("overload", "overload"), (401, b'{"error": "bad token"}')])
+def test_a_batch_that_was_mostly_answered_does_not_give_way_to_a_refusal(later, monkeypatch):
+    replies = [batch(None, "overload")]
+    monkeypatch.setattr(client.Gateway, "post", lambda *_: replies.pop() if replies else later)
+    with Client(["http://127.0.0.1:1", "http://127.0.0.1:2"], "token", batch_timeout_s=600) as scorer:
+        assert [answer.reason for answer in scorer.score_many([1, 2])] == [None, "overload"]

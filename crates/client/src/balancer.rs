@@ -26,7 +26,9 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 pub enum Ending {
     Answered,
     Overloaded,
-    /// The connection failed, or the gateway said that it cannot score.
+    /// The gateway said that it cannot score. That may hold for one customer alone.
+    Refused,
+    /// The connection failed.
     Failed,
     /// Nobody waited for the reply any longer.
     Abandoned,
@@ -43,6 +45,8 @@ pub struct Balancer {
 
 struct Gateway {
     state: State,
+    /// It is down for more than a refusal: a connection has failed, or it has said that it is not ready.
+    is_unfit: bool,
     in_flight: usize,
     limit: f64,
     last_decrease: Instant,
@@ -64,6 +68,7 @@ impl Balancer {
     pub fn new(gateways: usize, options: Options, now: Instant) -> Self {
         let gateway = |_| Gateway {
             state: State::Up,
+            is_unfit: false,
             in_flight: 0,
             limit: options.connections as f64,
             last_decrease: now,
@@ -110,7 +115,14 @@ impl Balancer {
         let gateway = &mut self.gateways[at];
         match ending {
             Ending::Abandoned if !is_silent => {}
-            Ending::Abandoned | Ending::Failed => gateway.mark_down(now),
+            Ending::Abandoned | Ending::Failed => {
+                gateway.is_unfit = true;
+                gateway.mark_down(now);
+            }
+            Ending::Refused => {
+                gateway.quiet_since = now;
+                gateway.mark_down(now);
+            }
             Ending::Overloaded => {
                 gateway.quiet_since = now;
                 gateway.decrease_limit(DECREASE, sent, now);
@@ -150,6 +162,7 @@ impl Balancer {
         let gateway = &mut self.gateways[at];
         // It may have come back on another machine, or by another route.
         (gateway.state, gateway.quiet_since, gateway.fastest_reply) = (State::Up, now, None);
+        gateway.is_unfit = !is_ready;
         if !is_ready {
             gateway.mark_down(now);
         }
@@ -160,9 +173,10 @@ impl Balancer {
         let untried = (self.turn..self.turn + count).map(|at| at % count).filter(|at| !tried.contains(at));
         // Floats that are not negative have the same order as their bits.
         let fullness = |gateway: &Gateway| (gateway.in_flight as f64 / gateway.limit).to_bits();
-        // A survivor that stalls for a moment is a better hope than a gateway that died a second ago.
+        // A survivor that stalls for a moment, or has refused someone, is a better hope than a gateway that has died.
         untried.min_by_key(|&at| {
-            (self.gateways[at].state != State::Up, self.silences(at, now), fullness(&self.gateways[at]))
+            let gateway = &self.gateways[at];
+            (gateway.is_unfit, self.silences(at, now), gateway.state != State::Up, fullness(gateway))
         })
     }
 

@@ -65,6 +65,14 @@ pub(crate) struct Shared {
     room: Notify,
 }
 
+/// What a reply's body says, where its status does not. That is so for a batch.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Tally {
+    /// How many customers have an answer that no other gateway would better, and how many do not.
+    pub settled: usize,
+    pub unsettled: usize,
+}
+
 /// One attempt's share of a gateway's limit.
 struct Slot {
     shared: Arc<Shared>,
@@ -87,34 +95,34 @@ impl Shared {
         })
     }
 
-    /// `has_failed` tells from a reply's body that another gateway might do better, where its status does not.
+    /// Of several replies, the one that settles the most customers stands, and among equals the last.
     pub async fn call(
         self: &Arc<Self>,
         path: &'static str,
         body: Bytes,
-        has_failed: fn(&[u8]) -> bool,
+        tally: fn(&[u8]) -> Tally,
     ) -> Exchange {
         let (began, patience) = (Instant::now(), self.options.deadline + self.options.grace);
         let Some(first) = self.wait_for_room(began).await else { return Exchange::failed(Error::Shed) };
 
         let mut exchange = Exchange::failed(Error::Deadline(patience));
         let (mut tried, mut attempts, mut next) = (Vec::new(), FuturesUnordered::new(), Some(first));
-        let (give_up, mut review) = (began + patience, began);
+        let (give_up, mut review, mut most_settled) = (began + patience, began, 0);
         loop {
             if let Some(slot) = next.take() {
                 tried.push(slot.gateway);
                 review = slot.sent + self.options.silence();
-                attempts.push(slot.attempt(path, body.clone(), has_failed));
+                attempts.push(slot.attempt(path, body.clone(), tally));
             }
             tokio::select! {
                 biased;
                 ended = attempts.next() => {
-                    let Some((gateway, ending, reply)) = ended else { break };
+                    let Some((gateway, ending, settled, reply)) = ended else { break };
                     // A refusal says more than an error does.
-                    if reply.is_ok() || exchange.reply.is_err() {
-                        (exchange.gateway, exchange.reply) = (Some(gateway), reply);
+                    if (reply.is_ok(), settled) >= (exchange.reply.is_ok(), most_settled) {
+                        (exchange.gateway, exchange.reply, most_settled) = (Some(gateway), reply, settled);
                     }
-                    if ending != Ending::Failed {
+                    if !matches!(ending, Ending::Refused | Ending::Failed) {
                         break;
                     }
                     if attempts.is_empty() {
@@ -209,15 +217,17 @@ impl Slot {
         mut self,
         path: &'static str,
         body: Bytes,
-        has_failed: fn(&[u8]) -> bool,
-    ) -> (usize, Ending, Result<Reply, Error>) {
+        tally: fn(&[u8]) -> Tally,
+    ) -> (usize, Ending, usize, Result<Reply, Error>) {
         let gateway = self.gateway;
         let reply =
             self.shared.pools[gateway].send(Method::POST, PathAndQuery::from_static(path), body).await;
+        let Tally { settled, unsettled } = reply.as_ref().map(|(_, body)| tally(body)).unwrap_or_default();
         let ending = match &reply {
             Ok((StatusCode::TOO_MANY_REQUESTS, _)) => Ending::Overloaded,
-            Ok((status, body)) if !status.is_server_error() && !has_failed(body) => Ending::Answered,
-            _ => Ending::Failed,
+            Ok((status, _)) if !status.is_server_error() && unsettled == 0 => Ending::Answered,
+            Ok(_) => Ending::Refused,
+            Err(_) => Ending::Failed,
         };
         self.end(ending);
         if ending == Ending::Overloaded {
@@ -226,7 +236,7 @@ impl Slot {
                 drop(self);
             });
         }
-        (gateway, ending, reply)
+        (gateway, ending, settled, reply)
     }
 
     fn end(&mut self, ending: Ending) {

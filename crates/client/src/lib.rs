@@ -35,7 +35,7 @@ use tokio::time::timeout;
 
 pub use answer::*;
 pub use call::Exchange;
-use call::Shared;
+use call::{Shared, Tally};
 pub use endpoint::Http;
 pub use error::Error;
 pub use intake::{Accepted, Intake, Losses, MAX_UPDATE_BYTES, Span};
@@ -144,14 +144,14 @@ impl Client {
 
     /// Like [`Self::decide`], but leaves the reply unparsed, and says what it took to get it.
     pub async fn exchange(&self, application: &Application<'_>) -> Exchange {
-        self.0.call(SCORE_PATH, application.to_json(), |_| false).await
+        self.0.call(SCORE_PATH, application.to_json(), |_| Tally::default()).await
     }
 
     /// An answer with its receipt, with nothing left out or added.
     pub async fn receipt(&self, application: &Application<'_>) -> Result<Value, Error> {
         let mut body = json!(application);
         body["receipt"] = true.into();
-        let reply = self.0.call(SCORE_PATH, body.to_string().into(), |_| false).await.reply?;
+        let reply = self.0.call(SCORE_PATH, body.to_string().into(), |_| Tally::default()).await.reply?;
         let answer = serde_json::from_slice::<Value>(&reply.1).ok();
         answer.filter(|answer| answer.get("status").is_some()).ok_or_else(|| Error::not_an_answer(&reply))
     }
@@ -176,7 +176,7 @@ impl Client {
                 unsent.extend([second, first]);
                 continue;
             }
-            let Batch { answers } = parse(self.0.call(BATCH_PATH, body.into(), batch_failed).await)?;
+            let Batch { answers } = parse(self.0.call(BATCH_PATH, body.into(), tally_batch).await)?;
             if answers.len() != some.len() {
                 return Err(Error::WrongCount { asked: some.len(), answered: answers.len() });
             }
@@ -203,15 +203,17 @@ struct Batch<T> {
 }
 
 /// A batch comes with HTTP 200 even from a gateway that cannot score, so its answers have to tell.
-fn batch_failed(body: &[u8]) -> bool {
+fn tally_batch(body: &[u8]) -> Tally {
     #[derive(Deserialize)]
     struct Summary {
         status: Status,
         reason: Option<String>,
     }
     let failed =
-        |it: &Summary| it.status == Status::Refused && it.reason.as_deref() != Some("unknown customer");
-    serde_json::from_slice(body).is_ok_and(|Batch { answers }| answers.iter().any(failed))
+        |it: &&Summary| it.status == Status::Refused && it.reason.as_deref() != Some("unknown customer");
+    let Ok(Batch { answers }) = serde_json::from_slice(body) else { return Tally::default() };
+    let unsettled = answers.iter().filter(failed).count();
+    Tally { settled: answers.len() - unsettled, unsettled }
 }
 
 fn parse<T: DeserializeOwned>(exchange: Exchange) -> Result<T, Error> {

@@ -163,7 +163,7 @@ class Client:
         self.close()
 
     def _ask(self, path: str, request: dict[str, Any], patience: _Patience) -> list[Answer]:
-        """If no gateway does better, a refusal stands."""
+        """If no gateway settles every customer, the reply that settles the most stands, and among equals the last."""
         refuse_if_forked()
         body, give_up = json.dumps(request).encode(), time.monotonic() + patience.deadline_s
 
@@ -182,7 +182,11 @@ class Client:
                 well = all(answer.is_final or answer.reason == "overload" for answer in answers)
                 if all(answer.is_final for answer in answers):
                     return answers
-                refused = answers
+                refused = max(answers, refused, key=_settled)
+            except Rejected:
+                if not _settled(refused):
+                    raise
+                break
             except Unavailable as failure:
                 failures[gateway.url] = failure
                 # A gateway is not to blame if the call had little of its time left to give it.
@@ -214,6 +218,10 @@ class Client:
             case {"error": message} if status != 429 and status < 500:
                 raise Rejected(status, message)
         raise Unavailable(f"HTTP {status}: {content[:200].decode(errors='replace')}")
+
+
+def _settled(answers: list[Answer]) -> int:
+    return sum(answer.is_final for answer in answers)
 
 
 def _application(customer: CustomerId, application_id: str | None, fields: Fields | None) -> dict[str, Any]:

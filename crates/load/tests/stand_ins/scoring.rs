@@ -93,3 +93,35 @@ async fn no_call_is_larger_than_a_gateway_takes() {
     let answers = Client::new(gateways(&[&well])).unwrap().score_all(&customers, false).await.unwrap();
     assert_eq!((answers.len(), well.requests()), (1_000, 2));
 }
+
+/// One customer's refusal has the batch sent to both gateways, in either order.
+#[tokio::test]
+async fn a_batch_that_was_mostly_answered_does_not_give_way_to_one_that_was_refused() {
+    let [well, behind] = [Health::Well, Health::Behind].map(Gateway::start);
+    for order in [[&well, &behind], [&behind, &well]].repeat(10) {
+        let client = Client::new(gateways(&order)).unwrap();
+        let answers = client.score_all(&[1, 9, 2].map(CustomerId::from), false).await.unwrap();
+        let statuses = Vec::from_iter(answers.iter().map(|answer| answer.status));
+        assert_eq!(statuses, [Status::Certified, Status::Refused, Status::Certified]);
+    }
+}
+
+#[tokio::test]
+async fn one_customers_refusal_sends_no_other_customer_to_a_gateway_that_cannot_score() {
+    for health in [Health::Killed, Health::Behind] {
+        let [sick, well] = [health, Health::Well].map(Gateway::start);
+        let options = Options { connections: 2, deadline: Duration::from_secs(600), ..Options::default() };
+        let client = Client::with_options(&gateways(&[&sick, &well]), options).unwrap();
+        let began = std::time::Instant::now();
+        client.connect(1).await.unwrap();
+        for _ in 0..50 {
+            client.score_all(&[CustomerId::from(9)], false).await.ok();
+            for customer in [1, 2].map(CustomerId::from) {
+                let status = client.score(customer, false).await.map(|answer| answer.status);
+                // After a second, a probe of the well gateway may have timed out on a slow machine.
+                let is_in_doubt = began.elapsed() >= Duration::from_secs(1);
+                assert!(matches!(status, Ok(Status::Certified)) || is_in_doubt, "{status:?}");
+            }
+        }
+    }
+}
