@@ -11,7 +11,7 @@ Found by the review of 1.0.0.
 Bins note whether they were fitted to durations. Those that were not, which includes all older ones, could be in any unit, so they refuse a duration.
 
 **What remains.** Bins or a grader that were fitted to wrapped dates before this change now meet the right ones, and carry no mark that would show it. Train or fit those again.
-A bare number that is handed in for a column of durations is taken for seconds.
+A bare number that is handed in for a column of durations was taken for seconds, until [D40](D40-bare-ticks-were-read-as-seconds.md).
 
 **Tests.** `misreadings::sparks_timestamps_do_not_wrap_round` and `a_duration_keeps_its_unit`, in `data`.
 

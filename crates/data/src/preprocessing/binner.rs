@@ -109,6 +109,13 @@ impl Evidence {
 }
 
 fn kind_changed(column: &Column, row: u64) -> Problem {
-    let trained_on = if matches!(column.bins, Bins::Numbers(_)) { "numbers" } else { "strings" };
+    let trained_on = match column.bins {
+        Bins::Numbers(_) if column.has_durations => {
+            "durations, with the unit that Parquet from Arrow gives them,"
+        }
+        Bins::Numbers(_) if column.has_times => "dates or times",
+        Bins::Numbers(_) => "numbers",
+        Bins::Categories(_) | Bins::Nothing => "strings",
+    };
     Problem::KindChanged { column: column.name.clone(), row, trained_on }
 }

@@ -66,6 +66,9 @@ struct Column {
     /// Whether the bins were fitted to durations, and so are known to count seconds.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_durations: bool,
+    /// The same for dates and times that had a type of their own.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_times: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,6 +90,7 @@ impl Preprocessing {
             .map(|(index, (values, name))| Column {
                 name: name.into(),
                 has_durations: values.has_durations,
+                has_times: values.has_times,
                 bins: Bins::fit(values, sample.rows),
                 marks_missing: marked.contains(&index),
             })
@@ -186,12 +190,26 @@ impl Column {
         matches!(&self.bins, Bins::Numbers(bins) if bins.varies())
     }
 
+    /// Writers that lose a duration's or a time's type leave its ticks, in any unit. Text can spell a time, but no duration.
+    fn would_guess_unit(&self, cells: &Cells) -> bool {
+        self.has_durations && !cells.are_durations()
+            || self.has_times && matches!(cells, Cells::Typed(_)) && !cells.are_temporal()
+    }
+
     /// A byte for each cell. `index` is built on first use, and kept for this column's later cells.
     fn bin(&self, cells: &Cells, index: &OnceLock<NumberIndex>) -> Result<Vec<u8>, Misfit> {
         Ok(match &self.bins {
             // Bins that were fitted to bare numbers could be in any unit.
             Bins::Numbers(_) if cells.are_durations() && !self.has_durations => return Err(Misfit(0)),
-            Bins::Numbers(bins) => index.get_or_init(|| bins.index()).bin(&cells.numbers()?),
+            Bins::Numbers(bins) => {
+                let numbers = cells.numbers()?;
+                if self.would_guess_unit(cells)
+                    && let Some(at) = numbers.iter().position(|number| !number.is_nan())
+                {
+                    return Err(Misfit(at));
+                }
+                index.get_or_init(|| bins.index()).bin(&numbers)
+            }
             Bins::Categories(bins) => bins.bin(cells)?,
             Bins::Nothing => vec![MISSING; cells.len()],
         })

@@ -23,6 +23,7 @@ pub(super) struct ColumnSample {
     pub numbers: Option<Vec<f64>>,
     pub categories: Vec<Category>,
     pub has_durations: bool,
+    pub has_times: bool,
     numbers_present: Presence,
     categories_present: Presence,
 }
@@ -60,6 +61,7 @@ impl ColumnSample {
             numbers: Some(Vec::new()),
             categories: Vec::new(),
             has_durations: false,
+            has_times: false,
             numbers_present: Presence::default(),
             categories_present: Presence::default(),
         }
@@ -71,7 +73,11 @@ impl ColumnSample {
 
     fn add(&mut self, cells: &Cells, picks: &[Pick]) {
         let positions = || picks.iter().map(|pick| pick.position);
-        self.has_durations |= cells.are_durations();
+        // A writer gives a column of nulls whatever type it likes.
+        if matches!(cells, Cells::Typed(typed) if typed.null_count() < typed.len()) {
+            self.has_durations |= cells.are_durations();
+            self.has_times |= cells.are_temporal() && !cells.are_durations();
+        }
         self.numbers = self.numbers.take().and_then(|mut kept| {
             let numbers = cells.numbers().ok()?;
             let picked = positions().map(|at| Some(numbers[at]).filter(|number| !number.is_nan()));

@@ -81,6 +81,11 @@ impl Cells {
         matches!(self, Self::Typed(cells) if matches!(cells.data_type(), DataType::Duration(_)))
     }
 
+    /// Whether their type says that they are dates, times or durations, and so gives them a unit.
+    pub fn are_temporal(&self) -> bool {
+        matches!(self, Self::Typed(cells) if cells.data_type().is_temporal())
+    }
+
     pub(super) fn mark(&self) -> DecimalMark {
         if let Self::Text(_, mark) = self { *mark } else { DecimalMark::Point }
     }

@@ -188,6 +188,33 @@ fn a_duration_keeps_its_unit() {
     assert_refused(table.shards(&roster(3), &bare.fit().unwrap()), &["`tenure`", "train afresh"]);
 }
 
+/// DuckDB writes a duration as its bare ticks, and so does pyarrow in CSV.
+#[test]
+fn bare_numbers_are_refused_in_a_column_of_durations_or_times() {
+    let (file, ticks) = (|cells| parquet_bytes(vec![ids(0..3), cells], 64), vec![1000, 60_000, 3_600_000]);
+    let bare = file(column("x", arrow_array::Int64Array::from(ticks.clone())));
+    let durations = file(column("x", arrow_array::DurationMillisecondArray::from(ticks.clone())));
+    let times = file(column("x", arrow_array::TimestampMillisecondArray::from(ticks)));
+    let csv = bytes::Bytes::from("customer_id,x\n0,1000\n");
+    for (trained, rows, words) in [
+        (&durations, bare.clone().into(), "durations"),
+        (&durations, csv, "durations"),
+        (&times, bare.clone().into(), "times"),
+    ] {
+        let table = Export::of("bank.parquet", trained);
+        let (bins, description) = (table.fit().unwrap(), Description::find(table.0.path(), "bank").unwrap());
+        assert_refused(Export::of("bank.parquet", &bare).shards(&roster(3), &bins), &["`x`", words]);
+        let rows = description.open_rows(Path::new("rows"), rows).unwrap();
+        assert_refused(rows.whole_rows(true, &RowBinner::new(bins), 100).map(drop), &["`x`", words]);
+
+        assert_eq!(updated(&table, "customer_id,x\n0,\n"), [data::MISSING]);
+        assert_eq!(
+            updated(&table, file(column("x", arrow_array::Int64Array::new_null(3)))),
+            [data::MISSING; 3]
+        );
+    }
+}
+
 #[test]
 fn a_date_in_milliseconds_and_a_dictionary_of_durations_keep_their_units() {
     let file = |cells| parquet_bytes(vec![ids(0..3), cells], 64);
