@@ -254,6 +254,7 @@ Testers read these leads from the code, and had no time to try them:
 - [D36](D36-quoted-cells-and-the-decimal-mark.md). A quoted 1.250 slipped past the check of the decimal mark.
 - [D39](D39-an-interrupted-amend-could-not-be-finished.md). An interrupted `amend` could not always be finished.
 - [D40](D40-bare-ticks-were-read-as-seconds.md). Durations that had lost their type were read as seconds.
+- [D41](D41-reasons-passed-over-a-lost-update.md). `reasons` passed over a lost update, and cited a row that was not scored.
 
 ## etcd and S3
 - [S1](S1-two-puts-of-one-name.md). Two puts took one name.

@@ -268,6 +268,8 @@ impl Judge {
 /// It looks in the archive too, and reads all that could hold the row, so it is for a few customers only.
 ///
 /// Only a row that this version can have used counts. `table` is the position of its table, or 0 if it added the customer.
+///
+/// It fails if a lost update may have stood there in its place. An `until` of `u64::MAX` is wherever the log ends.
 pub async fn row_as_of(
     store: &Store,
     (version, table): (Version, u64),
@@ -289,7 +291,11 @@ pub async fn row_as_of(
         }
         anyhow::Ok(())
     };
+    let mut losses = crate::Losses::default();
     while let Some((object, index)) = walk.next().await?.filter(|(_, index)| index.first <= until) {
+        // A repair that came after `until` has its rows there too, and they need not be those that were scored.
+        let counts = |entry: &&Entry| entry.position <= until || entry.loss().is_some();
+        index.entries.iter().filter(counts).for_each(|entry| losses.note(entry));
         if place(&index.entries, newest).is_some() {
             read(object.load(store).await?.context("the log is being compacted; try again")?, &mut newest)?;
         }
@@ -302,6 +308,14 @@ pub async fn row_as_of(
         {
             read(segment, &mut newest)?;
         }
+    }
+    let unmarked = (walk.position < until && until < u64::MAX).then(|| (walk.position + 1, until));
+    let marked = losses.open_within(newest + 1, until).first().map(|loss| (loss.first, loss.last));
+    if let Some((first, last)) = marked.or(unmarked.filter(|_| newest < until)) {
+        anyhow::bail!(
+            "the store has lost the updates at positions {first} to {last}, or never had them, so nobody can tell which \
+             row was scored at position {until}"
+        );
     }
     Ok(row.map(|row| (newest, row)))
 }

@@ -125,6 +125,26 @@ async fn the_row_as_of_a_position_is_the_right_one_or_is_not_given() {
 
 /// Two embedders that pack at once can leave these: one began from the start, and the other after an earlier pack.
 #[tokio::test]
+async fn no_row_is_given_for_a_position_at_which_a_lost_update_may_have_stood() {
+    let member = Member::new();
+    let log = member.embedder().await;
+    append(&log, member.rows("a", &[(1, 1)])).await;
+    let as_of = async |customer, until| {
+        let row = compact::row_as_of(&member.store, (Version(1), 0), key(customer), 0, until).await;
+        row.map(|row| row.map(|(position, _)| position)).ok()
+    };
+    assert_eq!(as_of(1, 2).await, None, "nobody has marked the loss yet");
+    // The store has lost positions 2 and 3.
+    log.append(&[member.rows("b", &[(2, 2)])], 3).await.unwrap();
+    for _ in 0..2 {
+        assert_eq!([as_of(1, 1).await, as_of(2, 4).await], [Some(Some(1)), Some(Some(4))]);
+        assert_eq!([as_of(1, 2).await, as_of(1, 4).await, as_of(3, 3).await], [None; 3]);
+        append(&log, Submission::of_repair(Digest::of(b"repair"), None)).await;
+        assert_eq!([as_of(1, 5).await, as_of(3, 5).await], [Some(Some(1)), Some(None)]);
+    }
+}
+
+#[tokio::test]
 async fn packs_that_overlap_hide_no_entry_from_an_embedder_that_knew_the_loose_segments() {
     let member = Member::new();
     let (writer, store) = (member.embedder().await, &member.store);
