@@ -22,7 +22,6 @@ Testers read these leads from the code, and had no time to try them:
 - One unreadable cell withholds every row of its entry ([N24](N24-a-rollback-reads-a-lacking-column-as-null.md)), while `reasons` judges each row alone. `refresh --accept-data-change` may turn withheld rows into nulls.
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
 - The peaks that updates raised are lost if their entries are lost and the leader restarts too ([N10](N10-alerts-forgot-updates.md)).
-- A late put in S3 could overwrite the list of the tables that were read, or a version's outline.
 - A forged file of decisions that names a later day may silence the warning of `explain` about itself.
 - A long backup may tear the decision log, as it did the log of updates ([U27](U27-a-backup-that-a-sweep-overtook.md)).
 - After an upgrade, the joining of old days may push recent files out of what the mirrors keep.
@@ -263,3 +262,5 @@ Testers read these leads from the code, and had no time to try them:
 - [S4](S4-the-repair-only-simulated.md). The repair for a store's lost disk only simulated.
 - [S5](S5-a-server-started-from-an-old-folder.md). A SeaweedFS server that started from an old folder never caught up, and said nothing.
 - [S6](S6-a-name-without-its-bytes.md). An object whose name has outlived its bytes is waited for.
+- [S7](S7-a-late-put-set-the-list-of-tables-back.md). A late put could set back the list of the tables that were read.
+- [S8](S8-a-late-put-hid-a-loss-of-entries.md). A late put could hide the second of two losses from a version's outline.

@@ -15,6 +15,6 @@ But a receipt looks its entries up by number, and until the next tidying it took
 
 **Tests.** `objects_that_are_put_late_after_their_deletion_change_nothing_that_is_read`, in both `bundle` and `updates`. The first failed before the fix.
 
-**What was only read.** Two objects in `updates/` are overwritten, so a late put can set them back. Older `ages` only keep rows for longer, and an older list of the tables that were read lacks what a run within those minutes added.
+**What was only read.** Two objects in `updates/` are overwritten, so a late put can set them back. Older `ages` only keep rows for longer, and an older list of the tables that were read lacks what a run within those minutes added. That was later mended, as [S7](S7-a-late-put-set-the-list-of-tables-back.md).
 
 **Cost.** A receipt makes one more small listing for each loose entry that it cites.

@@ -16,8 +16,10 @@ use commit::overlay::{Head, Origin};
 use data::Roster;
 use serde::{Deserialize, Serialize};
 
-/// The revision at which the updates were last collected anew, after a loss of entries.
-const RESTART: &str = "models/outlines/restart";
+/// A series of the revisions at which the updates were collected anew, after a loss of entries.
+const RESTARTS: &str = "models/outlines/restarts";
+/// Where earlier builds kept the last of those.
+const FORMER_RESTART: &str = "models/outlines/restart";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Outline {
@@ -51,7 +53,7 @@ impl Outline {
         if is_summed_up && summary.roster_changes(&origin) == 0 {
             return Ok(outline);
         }
-        let restart: Option<Revision> = store.get_json(RESTART).await?;
+        let restart = last_restart(store).await?;
         let first = summary.firsts.get(&origin.version).copied();
         outline.known_from = restart.filter(|_| first >= restart).unwrap_or_default();
         let contents = &publication.manifest.contents;
@@ -88,7 +90,7 @@ impl Outline {
 
     /// This must be done before the first entry after a loss is written.
     pub async fn note_restart(store: &Store, revision: Revision) -> Result<(), StoreError> {
-        store.put(RESTART, wire::json(&revision)).await
+        store.series(RESTARTS).note(revision.0, Digest::default()).await
     }
 
     /// Fails unless it is known whether the chosen customers had been added again by `revision`.
@@ -126,6 +128,22 @@ impl Outline {
     }
 }
 
+async fn last_restart(store: &Store) -> Result<Option<Revision>, StoreError> {
+    let noted = store.series(RESTARTS).list().await?.pop().map(|(revision, _)| Revision(revision));
+    Ok(noted.max(store.get_json(FORMER_RESTART).await?))
+}
+
 fn name(version: Version) -> String {
     format!("models/outlines/{version}")
+}
+
+/// S3 may apply a put again long after it was acknowledged.
+#[tokio::test]
+async fn a_late_put_does_not_hide_a_later_loss_of_entries() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(&cluster::store::StoreConfig::folder(folder.path())).unwrap();
+    for revision in [9, 20, 9] {
+        Outline::note_restart(&store, Revision(revision)).await.unwrap();
+    }
+    assert_eq!(last_restart(&store).await.unwrap(), Some(Revision(20)));
 }

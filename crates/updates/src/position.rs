@@ -20,6 +20,7 @@ use anyhow::Context;
 use charter::{CustomerKey, Digest};
 use cluster::{
     blocking,
+    folders::{delete_where, number_at},
     store::{Store, StoreError},
     wire,
 };
@@ -31,8 +32,11 @@ use crate::{
     shelf::{self, Object, Walk},
 };
 
-/// Where the member's store lists the tables that its runs have read, oldest first.
-const TABLES_READ: &str = "tables-read";
+/// Where the member's store lists the tables that its runs have read, oldest first. Each list has the next number for
+/// its name, and the highest counts, so a put that lands late changes nothing.
+const TABLES_READ: &str = "tables/read";
+/// Where earlier builds kept their one list.
+const FORMER_LIST: &str = "tables-read";
 /// Over ten years of nights.
 const REMEMBERED_TABLES: usize = 4096;
 
@@ -111,6 +115,33 @@ struct TableRead {
     written: SystemTime,
 }
 
+impl TableRead {
+    /// The newest list, and its number.
+    async fn all(store: &Store) -> Result<(Vec<Self>, u64), StoreError> {
+        let number = store.list(TABLES_READ).await?.iter().filter_map(|name| number_at(name, 2)).max();
+        let name = number.map_or(FORMER_LIST.into(), |number| format!("{TABLES_READ}/{number}"));
+        Ok((store.get_json(&name).await?.unwrap_or_default(), number.unwrap_or(0)))
+    }
+
+    /// A put that failed earlier may have taken the next number after all. This then follows that one.
+    async fn remember(&self, store: &Store) -> Result<(), PositionError> {
+        for _ in 0..3 {
+            let (mut read, number) = Self::all(store).await?;
+            read.retain(|it| it.digest != self.digest);
+            read.push(self.clone());
+            let list = wire::json(&&read[read.len().saturating_sub(REMEMBERED_TABLES)..]);
+            if store.put_if_absent(&format!("{TABLES_READ}/{}", number + 1), list).await? {
+                // The list before stays, for a listing that is under way. What is not deleted now goes the next time.
+                let is_old = |name: &str| number_at(name, 2).is_some_and(|it| it < number);
+                delete_where(store, TABLES_READ, is_old).await.ok();
+                store.delete_ballots(TABLES_READ, is_old).await.ok();
+                return Ok(());
+            }
+        }
+        Err(anyhow::anyhow!("another trainer keeps changing the list of the tables that were read").into())
+    }
+}
+
 impl Extent {
     /// `floor` is a position that the log is known to have reached before this call.
     pub async fn of(store: &Store, floor: u64) -> anyhow::Result<Self> {
@@ -146,7 +177,7 @@ pub async fn find(
     log: Extent,
     signed: u64,
 ) -> Result<Found, PositionError> {
-    let mut read: Vec<TableRead> = store.get_json(TABLES_READ).await?.unwrap_or_default();
+    let (read, _) = TableRead::all(store).await?;
     let (known, written) = (read.iter().find(|it| it.digest == table.digest), table.source.written());
     let mut warning = None;
     let position = match (table.source.stated_position()?, known) {
@@ -203,9 +234,7 @@ pub async fn find(
     // One that is too old is remembered too, since the next export may be made from it.
     let now = TableRead { digest: table.digest, position, written };
     if read.last() != Some(&now) {
-        read.retain(|it| it.digest != now.digest);
-        read.push(now);
-        store.put(TABLES_READ, wire::json(&&read[read.len().saturating_sub(REMEMBERED_TABLES)..])).await?;
+        now.remember(store).await?;
     }
     require_later_updates(store, position).await?;
     Ok(Found { position, warning })

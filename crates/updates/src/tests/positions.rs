@@ -190,3 +190,22 @@ async fn a_sweep_keeps_what_shows_whether_a_table_contains_a_customers_return() 
     let is_erased = async |at| position::erased_for(&member.store, at).await.unwrap().contains(&key(1));
     assert_eq!([is_erased(1).await, is_erased(2).await], [true, false]);
 }
+
+/// S3 may apply a put again long after it was acknowledged.
+#[tokio::test]
+async fn a_late_put_does_not_make_a_member_forget_that_its_exports_have_gone_back() {
+    let member = Member::new();
+    append(&member.embedder().await, member.rows("a", &[(1, 7)])).await;
+    assert_eq!(member.position("1,7 2,2", 0).await, Some(1));
+    let mut late = Vec::new();
+    for name in member.store.list("").await.unwrap() {
+        late.push((member.store.get(&name).await.unwrap().unwrap(), name));
+    }
+    for rows in ["1,1 2,2", "1,1 2,3", "1,1 2,4"] {
+        member.export(rows, "contains_updates = 0", 1).await.unwrap();
+    }
+    for (bytes, name) in late {
+        member.store.put(&name, bytes).await.unwrap();
+    }
+    assert_eq!(member.position("1,1 2,5", 1).await, None, "a table without the update was taken to have it");
+}
