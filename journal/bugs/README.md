@@ -23,8 +23,6 @@ Testers read these leads from the code, and had no time to try them:
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
 - The peaks that updates raised are lost if their entries are lost and the leader restarts too ([N10](N10-alerts-forgot-updates.md)).
 - A forged file of decisions that names a later day may silence the warning of `explain` about itself.
-- A long backup may tear the decision log, as it did the log of updates ([U27](U27-a-backup-that-a-sweep-overtook.md)).
-- After an upgrade, the joining of old days may push recent files out of what the mirrors keep.
 - A restored ledger whose record is two releases old may be refused by every coordinator.
 - A second bare `rollback` probably returns to the version that the first one left.
 
@@ -177,6 +175,8 @@ Testers read these leads from the code, and had no time to try them:
 - [L14](L14-explain-trusted-the-clocks.md). `explain` chose the latest decision by the gateways' clocks.
 - [L15](L15-a-child-process-held-a-segments-lock.md). A finished segment could look unfinished while a child process started.
 - [L16](L16-a-stop-cut-a-round-of-sending-short.md). A stop could leave a damaged file uncounted.
+- [L17](L17-a-long-backup-tore-the-decision-log.md). A long backup could lack decisions from before it began.
+- [L19](L19-old-days-pushed-recent-files-out.md). Old days that were joined late pushed recent files out of what a mirror keeps.
 
 ## One dishonest member
 - [M1 and M10](M1-one-reply-header.md). One reply header panicked its caller.

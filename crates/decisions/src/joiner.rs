@@ -95,10 +95,15 @@ impl Joiner {
         let check = move || File::checked(&name, bytes?).map(|file| (joined::intact_files(&file), file));
         let Some((held, file)) = blocking(check).await else { return Ok(false) };
         // The store may be put back at any moment to a backup that has the loose files alone, which we then delete.
-        self.sent.replace(&held, file).await.context("this node's disk cannot keep a joined file")?;
+        let date =
+            self.sent.replace(&held, file).await.context("this node's disk cannot keep a joined file")?;
         let delete = async |name: String| self.store.delete(&name).await;
         let doomed = Vec::from_iter(held.into_iter().filter(|name| loose.remove(name)));
         stream::iter(doomed).map(delete).buffered(PARALLEL_FILES).try_collect::<()>().await?;
+        // That danger is over if the store still has it. An old day must not push newer ones out of what we keep.
+        if self.store.get_part(joined, 0..1).await?.is_some() {
+            self.sent.backdate(joined, date).await;
+        }
         Ok(!self.holds_any(joined, loose).await)
     }
 

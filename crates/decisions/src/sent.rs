@@ -28,6 +28,8 @@ const MAX_BYTES: u64 = 8 << 30;
 const MAX_FILES: usize = 100_000;
 /// After the node has run for this long, a day that is deleted from the store on purpose stays deleted.
 const MAX_AGE: Duration = Duration::from_hours(35 * 24);
+/// A joined file's age if this node has none of the files in it. It is among the first to go, and lasts a day if there is room.
+const UNKNOWN_AGE: Duration = Duration::from_hours(34 * 24);
 /// An empty file, whose date is the last reading of the [`Clock`].
 const CLOCK: &str = "clock";
 
@@ -70,17 +72,29 @@ impl Sent {
         }
     }
 
-    /// Keeps a joined file in place of those that it holds.
-    pub async fn replace(&self, held: &[String], joined: File) -> anyhow::Result<()> {
-        let dir = self.dir.clone();
-        blocking(move || fs::create_dir_all(&dir).and_then(|()| disk::check_room(&dir))).await?;
+    /// Keeps a joined file in place of those that it holds, for now as the newest of all. Returns its true date, which is
+    /// that of the last of those.
+    pub async fn replace(&self, held: &[String], joined: File) -> anyhow::Result<SystemTime> {
+        let (dir, clock) = (self.dir.clone(), self.clock.clone());
+        let copies = Vec::from_iter(held.iter().chain([&joined.name]).map(|name| dir.join(name)));
+        let date = blocking(move || {
+            fs::create_dir_all(&dir).and_then(|()| disk::check_room(&dir))?;
+            let dates = copies.iter().filter_map(|file| fs::metadata(file).and_then(|it| it.modified()).ok());
+            io::Result::Ok(dates.max().unwrap_or_else(|| clock.read() - UNKNOWN_AGE))
+        })
+        .await?;
         self.disk.put(&joined.name, joined.bytes).await?;
         let (kept, clock) = (self.dir.join(&joined.name), self.clock.clone());
         blocking(move || clock.date(&kept)).await;
         for name in held {
             self.disk.delete(name).await.ok();
         }
-        Ok(())
+        Ok(date)
+    }
+
+    pub async fn backdate(&self, name: &str, date: SystemTime) {
+        let kept = self.dir.join(name);
+        blocking(move || fs::File::open(kept).and_then(|file| file.set_modified(date)).ok()).await;
     }
 
     pub async fn keep_restoring(&self, store: &Store) -> Infallible {

@@ -234,3 +234,51 @@ async fn a_file_that_the_store_cannot_read_holds_up_no_other_stream() {
         assert_eq!(site.counts(), counts);
     }
 }
+
+/// The runbook's way to copy a live store. Its first pass is so slow that two rounds of joining overtake it.
+#[tokio::test]
+async fn a_backup_that_the_joining_overtakes_has_every_decision_from_before_it() {
+    let site = Site::with_files(3).await;
+    let listed = site.files("store", "");
+    site.join_all().await;
+    let back_up = |files: Vec<PathBuf>| {
+        for file in files {
+            let to = site.path("backup").join(file.strip_prefix(site.path("store")).unwrap());
+            fs::create_dir_all(to.parent().unwrap()).unwrap();
+            fs::copy(file, to).ok();
+        }
+    };
+    back_up(listed);
+    if include_str!("../../../../docs/runbook.md").contains(r#"until rsync -a "$STORE/decisions" "$BACKUP/""#)
+    {
+        back_up(site.files("store/decisions", ""));
+    }
+    fs::remove_dir_all(site.path("store")).unwrap();
+    fs::rename(site.path("backup"), site.path("store")).unwrap();
+    assert_eq!(site.logged().await, whole(0..6));
+}
+
+/// A node keeps its newest files, so an old day that is joined only now must not pass for a new one.
+#[tokio::test]
+async fn a_joined_file_is_kept_as_one_that_is_as_old_as_its_decisions() {
+    let date = |file: &PathBuf| fs::metadata(file).unwrap().modified().unwrap();
+    for has_the_files in [true, false] {
+        let site = Site::with_files(3).await;
+        for file in site.files("disk/sent", ".parquet") {
+            match has_the_files {
+                true => fs::File::open(&file).unwrap().set_modified(date(&file) - Duration::from_hours(48)),
+                false => fs::remove_file(file),
+            }
+            .unwrap();
+        }
+        stop(site.start(&[6..8, 8..10]).await).await;
+        let recent = site.files("disk/sent", ".parquet").iter().map(date).max().unwrap();
+        let mut joiner = site.joiner("disk").await;
+        for _ in 0..2 {
+            joiner.round().await.unwrap();
+        }
+        let [old, new] = ["06", "04"].map(|end| site.files("disk/sent", &format!("{end}-joined-")).remove(0));
+        assert!(date(&old) < recent - Duration::from_hours(24), "the old day would outlast the new one");
+        assert_eq!(date(&new), recent);
+    }
+}
