@@ -22,7 +22,6 @@ Testers read these leads from the code, and had no time to try them:
 - One unreadable cell withholds every row of its entry ([N24](N24-a-rollback-reads-a-lacking-column-as-null.md)), while `reasons` judges each row alone. `refresh --accept-data-change` may turn withheld rows into nulls.
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
 - The peaks that updates raised are lost if their entries are lost and the leader restarts too ([N10](N10-alerts-forgot-updates.md)).
-- A forged file of decisions that names a later day may silence the warning of `explain` about itself.
 - A restored ledger whose record is two releases old may be refused by every coordinator.
 - A second bare `rollback` probably returns to the version that the first one left.
 
@@ -176,6 +175,7 @@ Testers read these leads from the code, and had no time to try them:
 - [L15](L15-a-child-process-held-a-segments-lock.md). A finished segment could look unfinished while a child process started.
 - [L16](L16-a-stop-cut-a-round-of-sending-short.md). A stop could leave a damaged file uncounted.
 - [L17](L17-a-long-backup-tore-the-decision-log.md). A long backup could lack decisions from before it began.
+- [L18](L18-a-forged-file-silenced-explain.md). A forged file could silence the warning of `explain` about itself.
 - [L19](L19-old-days-pushed-recent-files-out.md). Old days that were joined late pushed recent files out of what a mirror keeps.
 
 ## One dishonest member

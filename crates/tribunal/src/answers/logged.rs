@@ -6,7 +6,7 @@ use anyhow::Context;
 use charter::{CustomerId, Version};
 use clap::Args;
 use client::Answer;
-use decisions::{Day, Search, Stream};
+use decisions::{Day, Gap, Loss, Search, Stream};
 use gateway::auditor::Auditor;
 use serde_json::{Deserializer, Map, Value};
 
@@ -68,11 +68,9 @@ impl Logged {
         // Earlier days may have been deleted on purpose, and could not hold a later decision. A record can be dated ahead.
         let today = report::day_of(control::clock::unix_ms());
         let stream = record.and_then(|record| record["stream"].as_str()?.parse::<Stream>().ok());
-        for gap in coverage
-            .gaps
-            .iter()
-            .filter(|gap| stream.as_ref().is_none_or(|it| gap.stream.day >= it.day.min(today)))
-        {
+        let is_recent = |gap: &Gap| stream.as_ref().is_none_or(|it| gap.stream.day >= it.day.min(today));
+        // A forged file's rows may name any stream, so the record itself may be from one of any day.
+        for gap in coverage.gaps.iter().filter(|gap| gap.loss == Loss::Unchained || is_recent(gap)) {
             eprintln!("warning: the latest decision may be in a {gap}");
         }
         let record = record.context(

@@ -352,3 +352,21 @@ fn tally(answers: &[Answer]) -> BTreeMap<String, usize> {
     answers.iter().for_each(|answer| *tally.entry(format!("{answer:?}")).or_default() += 1);
     tally
 }
+
+#[tokio::test]
+async fn explain_warns_of_a_forged_file_whatever_day_its_rows_name() {
+    let consortium = serving(60_000).await;
+    let customer = consortium.customers()[0];
+    consortium.client().score(customer, false).await.unwrap();
+    let store = Store::open(&StoreConfig::folder(&consortium.cluster.store("bank"))).unwrap();
+    let stored =
+        async || store.list("decisions").await.unwrap().into_iter().find(|it| it.ends_with(".parquet"));
+    eventually("the decision is stored", async || stored().await.is_some()).await;
+    let (name, stream) = (stored().await.unwrap(), format!("2020-01-02-000000000-old-{}", "0".repeat(32)));
+    let forged = format!("decisions/day=2020-01-02/{stream}/{}", name.rsplit('/').next().unwrap());
+    store.put(&forged, store.get(&name).await.unwrap().unwrap()).await.unwrap();
+
+    let explained = consortium.command(&["explain", "--logged", &customer.to_string()]).await;
+    let warnings = String::from_utf8_lossy(&explained.stderr);
+    assert!(warnings.contains(&format!("{stream}: decisions 0 to 0 may have been altered")), "{warnings}");
+}
