@@ -14,7 +14,7 @@ Signatures under the nodes' own keys would give each node other bytes to store, 
 All copies still have the same bytes, and the name, which the ledger has from the start, is all that a reader needs. A file that fails is an `unchained` gap, and a closing record that fails is ignored.
 The secret is only in the headers of segments, so a damaged segment goes to the store with zeros for its header.
 
-A forger can now only take a whole stream away and put another in its place. That shows as a missing stream, with the limit that [L10](L10-an-old-stream-can-vanish.md) describes.
+A forger can now only take a whole stream away and put another in its place. That shows as a missing stream, with the limits that [L10](L10-an-old-stream-can-vanish.md) describes.
 
 **Tests.** `a_stream_that_is_rewritten_with_its_closing_record_is_a_gap`, `a_file_that_is_rewritten_before_a_chain_that_was_begun_again_is_a_gap`, `files_that_another_key_has_signed_pass_only_in_a_stream_from_before_signatures`
 and `a_damaged_segment_does_not_take_its_streams_secret_to_the_store`, in `decisions`. The test of a damaged segment now expects those zeros.

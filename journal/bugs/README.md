@@ -167,7 +167,7 @@ Testers read these leads from the code, and had no time to try them:
 - [L7](L7-a-damaged-file-was-deleted.md). One bad bit made the gateway delete a whole file from its outbox.
 - [L8](L8-a-stream-could-be-rewritten.md). Whoever could write to the bank's store could rewrite a stream.
 - [L9](L9-explain-passed-over-a-later-answer.md). `explain` gave an earlier decision as the latest while the store took no writes.
-- [L10](L10-an-old-stream-can-vanish.md). An old stream can be taken out of the store unnoticed.
+- [L10](L10-an-old-stream-can-vanish.md). An old stream could be taken out of the store unnoticed.
 - [L11](L11-a-leap-of-the-date-emptied-sent.md). A leap of the date deleted the copies that a restored store needs.
 - [L12](L12-an-application-id-hid-decisions.md). A client's application ID could take others' decisions out of the log.
 - [L13](L13-a-restored-store-lost-a-versions-heads.md). After a restore, a lost version's decisions came back and could never be explained.

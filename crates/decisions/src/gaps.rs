@@ -39,6 +39,8 @@ pub enum Loss {
     /// Its decisions are kept.
     Unchained,
     Unclosed,
+    /// The day's streams are not those that the ledger vouches for, and its list of them is lost.
+    Unlisted,
 }
 
 /// Follows one stream, file by file.
@@ -124,8 +126,16 @@ impl fmt::Display for Gap {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { stream, from, until, loss } = self;
         let last = until.unwrap_or_default().saturating_sub(1);
-        write!(f, "gap in the stream {stream}: ")?;
         match loss {
+            Loss::Unlisted => write!(f, "gap in the day {}: ", stream.day)?,
+            _ => write!(f, "gap in the stream {stream}: ")?,
+        }
+        match loss {
+            Loss::Unlisted => write!(
+                f,
+                "the index does not have the streams that it had, and the list of those is lost, so whole streams \
+                 may be missing; restore `decision-days` from a backup to see which"
+            ),
             Loss::Missing => write!(f, "decisions {from} to {last} are missing"),
             Loss::Damaged => {
                 write!(f, "decisions {from} to {last} are left out, since their file is damaged")

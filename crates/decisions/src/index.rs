@@ -1,15 +1,25 @@
 //! The index of streams: one empty object in the bank's store for every stream that was ever begun.
 //!
 //! It lies apart from the decisions, so that a stream, a day or the whole log that vanishes is missed.
+//!
+//! The ledger names only the latest streams. Before one leaves it, its day's streams are written down as a *list*, and
+//! the ledger keeps the digest of that. So nobody can take an old stream out of the index unnoticed either.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use cluster::store::{Store, StoreError};
+use charter::Digest;
+use chrono::NaiveDate;
+use cluster::{
+    store::{Store, StoreError, unless_lost},
+    wire,
+};
 
 use crate::stream::Stream;
 
 const FOLDER: &str = "decision-streams";
+/// No list is ever deleted, since a ledger that is put back names an earlier one.
+const LISTS: &str = "decision-days";
 
 pub async fn list(store: &Store) -> Result<BTreeSet<Stream>, StoreError> {
     Ok(store.list(FOLDER).await?.iter().filter_map(|name| name.rsplit('/').next()?.parse().ok()).collect())
@@ -21,4 +31,41 @@ pub async fn add(store: &Store, streams: &BTreeSet<Stream>) -> Result<(), StoreE
         store.put(&format!("{FOLDER}/{stream}"), Bytes::new()).await?;
     }
     Ok(())
+}
+
+/// Returns the digest of a list that has those of `leaving` that are of this day, and all of the `earlier` list.
+/// If that is lost, its digest stays, since nothing else shows the loss.
+pub async fn extend_list(
+    store: &Store,
+    day: NaiveDate,
+    earlier: Option<Digest>,
+    leaving: &BTreeSet<Stream>,
+) -> Result<Digest, StoreError> {
+    let (index, mut streams) = (list(store).await?, of_day(leaving, day));
+    if let Some(earlier) = earlier {
+        match read_list(store, &index, day, earlier).await? {
+            Some(listed) if !streams.is_subset(&listed) => streams.extend(listed),
+            _ => return Ok(earlier),
+        }
+    }
+    streams.extend(of_day(&index, day));
+    store.save(LISTS, wire::json(&streams)).await
+}
+
+/// `None` if it is lost. A store that is put back lacks the newer lists, but its `index` gives them again.
+pub(crate) async fn read_list(
+    store: &Store,
+    index: &BTreeSet<Stream>,
+    day: NaiveDate,
+    digest: Digest,
+) -> Result<Option<BTreeSet<Stream>>, StoreError> {
+    let indexed = of_day(index, day);
+    if Digest::of(&wire::json(&indexed)) == digest {
+        return Ok(Some(indexed));
+    }
+    Ok(unless_lost(store.load(LISTS, digest).await)?.and_then(|json| serde_json::from_slice(&json).ok()))
+}
+
+fn of_day(streams: &BTreeSet<Stream>, day: NaiveDate) -> BTreeSet<Stream> {
+    streams.range(Stream::whole_day(day)..).take_while(|stream| stream.day == day).cloned().collect()
 }

@@ -19,7 +19,7 @@ use parquet::{arrow::ArrowWriter, file::metadata::KeyValue};
 use crate::{
     columns::{self, APPLICATION_ID, CUSTOMER_ID, Logged, Rows},
     file::{self, Closing, FOLDER, File, Kind, Name},
-    gaps::{Chain, Coverage},
+    gaps::{Chain, Coverage, Gap, Loss},
     index,
     joined::Shelf,
     stream::{Origin, Stream},
@@ -53,6 +53,8 @@ pub struct Witnessed {
     pub open: BTreeMap<Stream, u64>,
     /// Each of these has given at least so many answers, whatever a closing record says.
     pub logged: BTreeMap<Stream, u64>,
+    /// For the days whose streams are too old to be among those, the digest of their [list](index).
+    pub lists: BTreeMap<NaiveDate, Digest>,
 }
 
 /// What the store holds of one stream.
@@ -61,6 +63,8 @@ struct Inventory {
     /// Its files of decisions, joined or not.
     names: Vec<String>,
     closing: Option<Closing>,
+    /// It is no stream, but stands for a day whose list is lost.
+    is_unlisted: bool,
 }
 
 struct Part {
@@ -150,6 +154,10 @@ impl Search {
     ) -> Result<Coverage> {
         let mut coverage = Coverage::default();
         for (stream, inventory) in streams {
+            if inventory.is_unlisted {
+                coverage.gaps.push(Gap { stream, from: 0, until: None, loss: Loss::Unlisted });
+                continue;
+            }
             let (mut chain, closing) = (Chain::new(&stream, &mut coverage), inventory.closing);
             let shelf = Shelf::of(store, inventory.names).await?;
             let parts = stream::iter(self.choose(&shelf, closing).await?);
@@ -176,8 +184,19 @@ impl Search {
     /// Every stream that has left any trace.
     async fn inventories(&self, store: &Store) -> Result<BTreeMap<Stream, Inventory>> {
         let folder = self.day.map_or(FOLDER.into(), file::folder);
-        let known = index::list(store).await?.into_iter().chain(self.witnessed.begun.iter().cloned());
+        let is_wanted = |it: NaiveDate| self.day.is_none_or(|day| it == day) && Some(it) >= self.since;
+        let index = index::list(store).await?;
+        let known = index.union(&self.witnessed.begun).cloned();
         let mut streams: BTreeMap<_, _> = known.map(|stream| (stream, Inventory::default())).collect();
+        for (&day, &digest) in &self.witnessed.lists {
+            if !is_wanted(day) {
+                continue;
+            }
+            match index::read_list(store, &index, day, digest).await? {
+                Some(listed) => listed.into_iter().for_each(|stream| _ = streams.entry(stream).or_default()),
+                None => streams.entry(Stream::whole_day(day)).or_default().is_unlisted = true,
+            }
+        }
         for name in store.list(&folder).await? {
             let Some(Name { stream, kind, .. }) = Name::parse(&name) else {
                 tracing::warn!("{name} is not a file of the decision log, and is left out");
@@ -194,7 +213,7 @@ impl Search {
                 Kind::Damaged => {}
             }
         }
-        streams.retain(|it, _| self.day.is_none_or(|day| it.day == day) && Some(it.day) >= self.since);
+        streams.retain(|stream, _| is_wanted(stream.day));
         ensure!(!streams.is_empty(), "the bank's store has no decisions under {folder}/");
         Ok(streams)
     }

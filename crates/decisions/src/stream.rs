@@ -47,6 +47,11 @@ impl Stream {
         Ok((Self { day: now.date_naive(), rest }, secret))
     }
 
+    /// What stands for all of a day's streams in a gap. It sorts before them.
+    pub(crate) fn whole_day(day: NaiveDate) -> Self {
+        Self { day, rest: String::new() }
+    }
+
     /// The streams of release 1.0 end in a shorter number, and have only their chain of digests.
     pub(crate) fn is_signed(&self) -> bool {
         self.rest.rsplit('-').next().is_some_and(|end| end.len() == KEY_DIGITS)

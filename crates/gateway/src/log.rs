@@ -1,7 +1,7 @@
 //! The gateway's side of the decision log: which answers are recorded, and what happens if one cannot be.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     sync::Arc,
     time::{Duration, Instant},
@@ -10,7 +10,7 @@ use std::{
 use cluster::{
     Node,
     config::Limits,
-    ledger::{Ledger, LedgerError},
+    ledger::{Ledger, LedgerError, Revision},
     store::Store,
 };
 use control::ledger::streams::{self, Note};
@@ -124,9 +124,33 @@ impl Log {
     async fn index(&self, ledger: &Ledger) -> anyhow::Result<()> {
         let own = self.log.progress().into_iter().map(|it| it.stream);
         let entered = streams::trim(ledger).await;
-        let known = entered.iter().flatten().filter_map(|name| name.parse().ok());
-        decisions::index::add(&self.store, &known.chain(own).collect()).await?;
-        Ok(entered.map(drop)?)
+        let known = entered.iter().flat_map(|it| it.latest.iter().chain(&it.leaving));
+        let known = known.filter_map(|name| name.parse().ok()).chain(own).collect();
+        decisions::index::add(&self.store, &known).await?;
+        self.retire(ledger, entered?.leaving).await
+    }
+
+    /// Takes old streams out of the ledger, once it vouches for lists that have them.
+    async fn retire(&self, ledger: &Ledger, names: Vec<String>) -> anyhow::Result<()> {
+        if names.is_empty() {
+            return Ok(());
+        }
+        let leaving: BTreeSet<Stream> = names.iter().filter_map(|name| name.parse().ok()).collect();
+        let (days, lists) =
+            (BTreeSet::from_iter(leaving.iter().map(|it| it.day)), streams::lists(ledger).await?);
+        for day in days {
+            let (earlier, at) =
+                lists.get(&day).map_or((None, Revision::ABSENT), |&(list, at)| (Some(list), at));
+            let list = decisions::index::extend_list(&self.store, day, earlier, &leaving).await?;
+            if Some(list) != earlier && !streams::enter_list(ledger, day, list, at).await? {
+                // Another gateway is at the same work.
+                return Ok(());
+            }
+        }
+        for name in &names {
+            streams::remove(ledger, name).await?;
+        }
+        Ok(())
     }
 
     /// Enters what has changed since it was `noted`. The oldest goes first, since the last entry is the open stream.

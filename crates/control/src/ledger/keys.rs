@@ -37,6 +37,8 @@ pub const NODES: &str = "nodes/";
 pub const HEARTBEATS: &str = "heartbeats/";
 /// Followed by the name of a stream of the decision log: the name of the gateway that writes it.
 pub const LOG_STREAMS: &str = "log-streams/";
+/// Followed by a day, some of whose streams have left those: the digest of the list of its streams in the bank's store.
+pub const LOG_DAYS: &str = "log-days/";
 
 /// The leader's sign of life, with what it is waiting for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -2,12 +2,14 @@
 //!
 //! A gateway may start, answer and lose its disk while the bank's store is away, or someone may delete a
 //! stream from the store together with its place in the index. Only its entry here then shows the gap.
+//! For older streams there is one entry a day, with the digest of a list of them.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use charter::Role;
+use charter::{Digest, Role};
+use chrono::NaiveDate;
 use cluster::{
-    ledger::{Entry, Ledger, LedgerError},
+    ledger::{Entry, Ledger, LedgerError, Revision},
     wire,
 };
 use serde::{Deserialize, Serialize};
@@ -15,11 +17,13 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     heartbeat::Heartbeat,
-    keys::{HEARTBEATS, LOG_STREAMS},
+    keys::{HEARTBEATS, LOG_DAYS, LOG_STREAMS},
 };
 
-/// Beyond this many, the oldest go. That is more than a year of streams for ten gateways.
-const MAX_ENTRIES: usize = 4096;
+/// Beyond this many, the oldest go once they are in their day's list. That is more than a year of streams for ten gateways.
+const KEPT_ENTRIES: usize = 4096;
+/// Beyond this many they go even if the store takes no list, since a full ledger would stop everything.
+const MAX_ENTRIES: usize = 2 * KEPT_ENTRIES;
 /// A gateway whose heartbeat does not change for this long is taken to have stopped.
 const SILENCE: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(100);
@@ -48,13 +52,48 @@ pub async fn enter(ledger: &Ledger, stream: &str, note: &Note) -> Result<(), Led
     ledger.put(&format!("{LOG_STREAMS}{stream}"), wire::json(note), &[]).await.map(drop)
 }
 
-/// Removes the entries that are too many, and returns every stream that the ledger knew.
-pub async fn trim(ledger: &Ledger) -> Result<Vec<String>, LedgerError> {
-    let entries = newest_first(ledger).await?;
-    for entry in entries.iter().skip(MAX_ENTRIES) {
-        ledger.delete(&entry.key, &[]).await?;
+/// The names of the streams that the ledger knew.
+#[derive(Default)]
+pub struct Entered {
+    pub latest: Vec<String>,
+    /// These should be put in their days' lists, and then be [removed](remove).
+    pub leaving: Vec<String>,
+}
+
+/// Also removes the entries that are far too many.
+pub async fn trim(ledger: &Ledger) -> Result<Entered, LedgerError> {
+    let mut latest = Vec::from_iter(newest_first(ledger).await?.iter().map(name));
+    for stream in latest.iter().skip(MAX_ENTRIES) {
+        remove(ledger, stream).await?;
     }
-    Ok(entries.iter().map(name).collect())
+    let leaving = latest.split_off(latest.len().min(KEPT_ENTRIES));
+    Ok(Entered { latest, leaving })
+}
+
+pub async fn remove(ledger: &Ledger, stream: &str) -> Result<(), LedgerError> {
+    ledger.delete(&format!("{LOG_STREAMS}{stream}"), &[]).await.map(drop)
+}
+
+/// The digest of each day's list, with the revision of its entry.
+pub async fn lists(ledger: &Ledger) -> Result<BTreeMap<NaiveDate, (Digest, Revision)>, LedgerError> {
+    let read = |entry: &Entry| {
+        Some((
+            entry.key[LOG_DAYS.len()..].parse().ok()?,
+            (wire::document(&entry.value).ok()?, entry.revision),
+        ))
+    };
+    Ok(ledger.list(LOG_DAYS).await?.iter().filter_map(read).collect())
+}
+
+/// Returns `false` if the day's entry is no longer at this revision.
+pub async fn enter_list(
+    ledger: &Ledger,
+    day: NaiveDate,
+    list: Digest,
+    at: Revision,
+) -> Result<bool, LedgerError> {
+    let key = format!("{LOG_DAYS}{day}");
+    Ok(ledger.put(&key, wire::json(&list), &[(&key, at)]).await?.is_some())
 }
 
 /// Takes a second or so, to see which gateways are running.

@@ -68,6 +68,11 @@ impl Operator {
         Ok(streams::list(&self.ledger).await?)
     }
 
+    /// For the days of older streams, the digests of their lists. Ask for these after the streams, so that none falls between.
+    pub async fn log_lists(&self) -> Result<Vec<(chrono::NaiveDate, charter::Digest)>, ReadError> {
+        Ok(streams::lists(&self.ledger).await?.into_iter().map(|(day, (list, _))| (day, list)).collect())
+    }
+
     pub async fn earlier_charters(
         &self,
         served: Option<&Publication>,

@@ -113,6 +113,9 @@ async fn read_ledger(cluster: &Target) -> anyhow::Result<Witnessed> {
         witnessed.logged.insert(stream.clone(), listed.logged);
         witnessed.begun.insert(stream);
     }
+    witnessed
+        .lists
+        .extend(timeout(LEDGER_PATIENCE, operator.log_lists()).await.context("it is not answering")??);
     Ok(witnessed)
 }
 

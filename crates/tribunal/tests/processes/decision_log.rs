@@ -130,25 +130,34 @@ async fn a_store_that_has_lost_a_versions_heads_gets_them_back_from_a_coordinato
     eventually("they are back", async || control::models::load(&store, Version(1)).await.is_ok()).await;
 }
 
-/// L10, in the README's known issues.
 #[tokio::test]
-#[should_panic(expected = "only the store still knows")]
 async fn a_stream_is_known_outside_the_store_however_many_have_followed_it() {
-    let consortium = Consortium::without_standbys().await;
-    let (ledger, note) = (consortium.ledger(), streams::Note::default());
-    let enter = async |number: usize| {
-        let stream = format!("2020-01-02-{number}");
+    let mut consortium = serving(60_000).await;
+    consortium.kill(GATEWAY).await;
+    let (ledger, note, store) =
+        (consortium.ledger(), streams::Note::default(), consortium.cluster.store("bank"));
+    let (first, index) = ("2020-01-02-first", store.join("decision-streams"));
+    fs::create_dir_all(&index).unwrap();
+    let enter = async |stream: String| {
+        fs::write(index.join(&stream), "").unwrap();
         eventually("it is entered", async || streams::enter(&ledger, &stream, &note).await.is_ok()).await;
     };
-    enter(0).await;
-    futures::stream::iter(1..=4096).for_each_concurrent(16, enter).await;
-    eventually("the ledger is trimmed", async || streams::trim(&ledger).await.is_ok()).await;
-    eventually("the ledger is read", async || {
-        let Ok(listed) = streams::list(&ledger).await else { return false };
-        assert!(listed.iter().any(|it| it.stream == "2020-01-02-0"), "only the store still knows the first");
-        true
-    })
-    .await;
+    enter(first.into()).await;
+    futures::stream::iter(0..4096).map(|it| format!("2020-01-03-{it}")).for_each_concurrent(16, enter).await;
+    restart(&mut consortium).await;
+    let is_trimmed = async || matches!(ledger.get(&format!("log-streams/{first}")).await, Ok(None));
+    eventually("the ledger is trimmed", is_trimmed).await;
+    consortium.kill(GATEWAY).await;
+
+    let check = async |words: &str| {
+        let checked = consortium.command(&["decisions", "--check", "--day", "2020-01-02"]).await;
+        assert_fails_naming(checked, &[words, "not complete"]);
+    };
+    // A forger puts a stream of their own in its place, and then takes away the day's list too.
+    fs::rename(index.join(first), index.join("2020-01-02-forged")).unwrap();
+    check(&format!("gap in the stream {first}")).await;
+    fs::remove_dir_all(store.join("decision-days")).unwrap();
+    check("gap in the day 2020-01-02").await;
 }
 
 #[tokio::test]
