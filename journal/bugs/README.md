@@ -22,7 +22,6 @@ Testers read these leads from the code, and had no time to try them:
 - One unreadable cell withholds every row of its entry ([N24](N24-a-rollback-reads-a-lacking-column-as-null.md)), while `reasons` judges each row alone. `refresh --accept-data-change` may turn withheld rows into nulls.
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
 - The peaks that updates raised are lost if their entries are lost and the leader restarts too ([N10](N10-alerts-forgot-updates.md)).
-- A restored ledger whose record is two releases old may be refused by every coordinator.
 - A second bare `rollback` probably returns to the version that the first one left.
 
 ## Updates and restores
@@ -156,6 +155,7 @@ Testers read these leads from the code, and had no time to try them:
 - [V35](V35-a-dead-embedder-held-its-peers-turns.md). An embedder that died at the wrong moment kept a gateway from pinging the rest of its member's.
 - [V36](V36-a-dead-nodes-breaches-emptied-the-console.md). The console said that the ledger was not answering while a node with old breaches was down.
 - [V37](V37-a-gateway-answers-before-it-has-read-the-pulse.md). A gateway can answer from an older version before it has read the leader's pulse.
+- [V42](V42-a-record-from-an-old-release.md). A restored record from two releases before was refused by everyone.
 
 ## The decision log
 - [L1](L1-a-lost-disk-lost-answers.md). A gateway's lost disk lost answers that clients held.

@@ -17,7 +17,7 @@ pub fn number() -> &'static str {
     black_box(STAMP).trim_start_matches("tribunal release ")
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Release {
     major: u16,
     minor: u16,
@@ -30,6 +30,10 @@ pub struct Incompatible(pub(crate) Release);
 
 impl Incompatible {
     pub const FIX: &str = "upgrade whichever is older, by one minor release at a time";
+
+    pub fn is_older(&self) -> bool {
+        self.0 < Release::ours()
+    }
 }
 
 impl Release {

@@ -129,7 +129,8 @@ async fn lead(hub: &Arc<Hub>, seat: Revision) {
             leader.update(|_| ()).await;
         }
         // Otherwise a record could outlast a whole release, and the next would refuse it.
-        if leader.record().release.as_ref().is_some_and(|release| release != cluster::release::number()) {
+        let (release, was_restored) = (leader.record().release.clone(), leader.record().was_restored);
+        if release.map_or(was_restored, |release| release != cluster::release::number()) {
             leader.update(|_| ()).await;
         }
         let gateways = rollout::Gateways::new(hub.charter());

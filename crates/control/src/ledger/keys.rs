@@ -135,7 +135,11 @@ pub enum ReadError {
     Ledger(#[from] LedgerError),
     #[error("the ledger's `{0}` is not what this release wrote: {1}")]
     Malformed(&'static str, serde_json::Error),
-    #[error("the leading coordinator has written the ledger, and {0}; {fix}", fix = Incompatible::FIX)]
+    #[error(
+        "the leading coordinator has written the ledger, and {0}; {fix}. If no node runs that release any longer, run \
+         `tribunal repair restore-ledger`",
+        fix = Incompatible::FIX
+    )]
     OtherRelease(Incompatible),
 }
 

@@ -5,7 +5,7 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use anyhow::{Context, ensure};
 use charter::{LabelPrivacy, Version};
-use cluster::wire;
+use cluster::{release::Release, wire};
 use commit::Record;
 use tokio::time::timeout;
 
@@ -27,12 +27,27 @@ impl Operator {
         self.lacks_copy.load(Relaxed)
     }
 
-    /// Brings a ledger that was restored from an old backup, or lost, up to the bank's own copy.
+    /// Brings a ledger that was restored from an old backup, or lost, up to the bank's own copy. It also frees a record
+    /// of the mark of a release that is too old, which every node would refuse.
     pub async fn restore_ledger(&self) -> anyhow::Result<Option<Version>> {
         let copy = mirror::newest(&self.store).await?;
-        let (record, revision) = keys::record(&self.ledger).await?;
-        ensure!(record.is_behind(&copy), "the ledger is not behind the bank's store, so it was left alone");
-        let mut restored = copy.restored();
+        let (record, revision) = match keys::record(&self.ledger).await {
+            Err(ReadError::OtherRelease(release)) if release.is_older() => {
+                let (record, revision) = keys::read::<Record>(&self.ledger, RECORD).await?;
+                (record.unwrap_or_default(), revision)
+            }
+            read => read?,
+        };
+        let is_behind = record.is_behind(&copy);
+        ensure!(
+            is_behind || is_outdated(&record)?,
+            "the ledger is not behind the bank's store, so it was left alone"
+        );
+        let mut restored = if is_behind { copy } else { record.clone() }.restored();
+        // The next leader puts its own release there, which need not be this command's.
+        if is_outdated(&restored)? {
+            restored.release = None;
+        }
         restored.sequence = restored.sequence.max(record.sequence + 1);
         if let Some(run) = restored.active_run() {
             self.ledger.put(COPIED, wire::json(&(run.id, run.committed_step())), &[]).await?;
@@ -66,5 +81,15 @@ impl Operator {
         };
         *self.newest.lock().await = Some(newest.clone());
         Ok((newest, stale))
+    }
+}
+
+/// Whether the release that wrote it is too old to run beside ours. It fails if that is too new, since we would drop
+/// whatever it has added to the record.
+fn is_outdated(record: &Record) -> Result<bool, ReadError> {
+    match record.release.as_ref().and_then(|it| it.parse().ok()).map_or(Ok(()), Release::check) {
+        Ok(()) => Ok(false),
+        Err(release) if release.is_older() => Ok(true),
+        Err(release) => Err(ReadError::OtherRelease(release)),
     }
 }

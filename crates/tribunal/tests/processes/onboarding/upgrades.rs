@@ -4,7 +4,8 @@
 use std::process::Command;
 
 use client::Status;
-use control::ledger::keys::RECORD;
+use cluster::store::{Store, StoreConfig};
+use control::ledger::{keys::RECORD, mirror};
 use doctor::{Report, Severity};
 
 use super::rotation::restart;
@@ -88,4 +89,39 @@ async fn a_record_from_a_release_that_is_too_far_away_is_refused() {
     let record = commit::Record { release: Some(release.clone()), ..operator.record().await.unwrap() };
     consortium.ledger().put(RECORD, cluster::wire::json(&record), &[]).await.unwrap();
     assert_fails_naming(consortium.command(&["status"]).await, &[&release, "may not run beside this one"]);
+}
+
+#[tokio::test]
+async fn a_ledger_or_a_store_from_several_releases_ago_can_be_restored() {
+    let mut consortium = Consortium::without_standbys().await;
+    let (operator, ledger) = (consortium.operator(), consortium.ledger());
+    let store = Store::open(&StoreConfig::folder(&consortium.cluster.store("bank"))).unwrap();
+    let stamped = |release: &str, record| commit::Record { release: Some(release.into()), ..record };
+    consortium.train().await;
+    let backup = operator.record().await.unwrap();
+    for (is_ledger_empty, is_store_old) in [(false, false), (true, true), (false, true)] {
+        success(consortium.command(&["refresh"]).await);
+        consortium.kill("coordinator").await;
+        let mut old = stamped("0.1.0", backup.clone());
+        if is_store_old {
+            old = stamped("0.1.0", operator.record().await.unwrap());
+            old.sequence += 1;
+            mirror::write(&store, &old).await.unwrap();
+        }
+        match is_ledger_empty {
+            true => _ = ledger.delete(RECORD, &[]).await.unwrap(),
+            false => _ = ledger.put(RECORD, cluster::wire::json(&old), &[]).await.unwrap(),
+        }
+        success(consortium.command(&["repair", "restore-ledger"]).await);
+        operator.record().await.unwrap();
+        consortium.start("coordinator");
+    }
+    assert_eq!(consortium.train().await.version.0, 5);
+
+    // An old command would drop what a later release has added to the record.
+    consortium.kill("coordinator").await;
+    let mut newer = stamped("99.0.0", operator.record().await.unwrap());
+    newer.sequence += 1;
+    mirror::write(&store, &newer).await.unwrap();
+    assert_fails_naming(consortium.command(&["repair", "restore-ledger"]).await, &["99.0.0"]);
 }
