@@ -6,6 +6,7 @@
 
 mod patch;
 mod snapshot;
+mod tags;
 mod whole;
 
 use std::{
