@@ -22,7 +22,9 @@ Testers read these leads from the code, and had no time to try them:
 - One unreadable cell withholds every row of its entry ([N24](N24-a-rollback-reads-a-lacking-column-as-null.md)), while `reasons` judges each row alone. `refresh --accept-data-change` may turn withheld rows into nulls.
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
 - The peaks that updates raised are lost if their entries are lost and the leader restarts too ([N10](N10-alerts-forgot-updates.md)).
-- A second bare `rollback` probably returns to the version that the first one left.
+
+A second `rollback` without `--to` does return to the version that the first one left. That is no bug: the command goes to the version that was served before this one, as `helm rollback` does, and that is how a mistaken rollback is undone.
+The help and the runbook now say so, and `a_second_rollback_that_names_no_version_undoes_the_first` holds it.
 
 ## Updates and restores
 - [U1](U1-forked-log.md). After a store was put back, the log forked, and a repair was silently lost.

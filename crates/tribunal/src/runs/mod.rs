@@ -45,7 +45,7 @@ pub enum Command {
     Rollback {
         #[command(flatten)]
         target: Reporting,
-        /// The version to return to [default: the one before the served one]
+        /// The version to return to [default: the one before the served one, so a second rollback undoes the first]
         #[arg(long, value_name = "VERSION")]
         to: Option<Version>,
     },

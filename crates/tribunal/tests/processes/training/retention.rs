@@ -39,6 +39,15 @@ async fn members_keep_signatures_only_for_the_versions_that_are_kept() {
 }
 
 #[tokio::test]
+async fn a_second_rollback_that_names_no_version_undoes_the_first() {
+    let (consortium, mut digests) = (trained().await, Vec::new());
+    for job in [&["train", "--epochs", "5"][..], &["rollback"], &["rollback"]] {
+        digests.push(consortium.json::<control::operator::Published>(job).await.model_digest);
+    }
+    assert!(digests[1] != digests[0] && digests[2] == digests[0]);
+}
+
+#[tokio::test]
 async fn a_void_report_that_cannot_be_deleted_never_becomes_valid() {
     let consortium = trained().await;
     let (file, reports) = (consortium.file("bank"), consortium.cluster.store("bank").join("reports"));
