@@ -20,13 +20,9 @@ Testers read these leads from the code, and had no time to try them:
 - One unreadable cell withholds every row of its entry ([N24](N24-a-rollback-reads-a-lacking-column-as-null.md)), while `reasons` judges each row alone. `refresh --accept-data-change` may turn withheld rows into nulls.
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
 - The peaks that updates raised are lost if their entries are lost and the leader restarts too ([N10](N10-alerts-forgot-updates.md)).
-- Both clients let a later batch that is wholly refused replace an earlier one that was mostly answered.
-- A late put in S3 could overwrite the list of the tables that were read, or a version's outline.
-- A forged file of decisions that names a later day may silence the warning of `explain` about itself.
-- A long backup may tear the decision log, as it did the log of updates ([U27](U27-a-backup-that-a-sweep-overtook.md)).
-- After an upgrade, the joining of old days may push recent files out of what the mirrors keep.
-- A restored ledger whose record is two releases old may be refused by every coordinator.
-- A second bare `rollback` probably returns to the version that the first one left.
+
+A second `rollback` without `--to` does return to the version that the first one left. That is no bug: the command goes to the version that was served before this one, as `helm rollback` does, and that is how a mistaken rollback is undone.
+The help and the runbook now say so, and `a_second_rollback_that_names_no_version_undoes_the_first` holds it.
 
 ## Updates and restores
 - [U1](U1-forked-log.md). After a store was put back, the log forked, and a repair was silently lost.
@@ -164,6 +160,7 @@ Testers read these leads from the code, and had no time to try them:
 - [V35](V35-a-dead-embedder-held-its-peers-turns.md). An embedder that died at the wrong moment kept a gateway from pinging the rest of its member's.
 - [V36](V36-a-dead-nodes-breaches-emptied-the-console.md). The console said that the ledger was not answering while a node with old breaches was down.
 - [V37](V37-a-gateway-answers-before-it-has-read-the-pulse.md). A gateway can answer from an older version before it has read the leader's pulse.
+- [V42](V42-a-record-from-an-old-release.md). A restored record from two releases before was refused by everyone.
 
 ## The decision log
 - [L1](L1-a-lost-disk-lost-answers.md). A gateway's lost disk lost answers that clients held.
@@ -175,13 +172,16 @@ Testers read these leads from the code, and had no time to try them:
 - [L7](L7-a-damaged-file-was-deleted.md). One bad bit made the gateway delete a whole file from its outbox.
 - [L8](L8-a-stream-could-be-rewritten.md). Whoever could write to the bank's store could rewrite a stream.
 - [L9](L9-explain-passed-over-a-later-answer.md). `explain` gave an earlier decision as the latest while the store took no writes.
-- [L10](L10-an-old-stream-can-vanish.md). An old stream can be taken out of the store unnoticed.
+- [L10](L10-an-old-stream-can-vanish.md). An old stream could be taken out of the store unnoticed.
 - [L11](L11-a-leap-of-the-date-emptied-sent.md). A leap of the date deleted the copies that a restored store needs.
 - [L12](L12-an-application-id-hid-decisions.md). A client's application ID could take others' decisions out of the log.
 - [L13](L13-a-restored-store-lost-a-versions-heads.md). After a restore, a lost version's decisions came back and could never be explained.
 - [L14](L14-explain-trusted-the-clocks.md). `explain` chose the latest decision by the gateways' clocks.
 - [L15](L15-a-child-process-held-a-segments-lock.md). A finished segment could look unfinished while a child process started.
 - [L16](L16-a-stop-cut-a-round-of-sending-short.md). A stop could leave a damaged file uncounted.
+- [L17](L17-a-long-backup-tore-the-decision-log.md). A long backup could lack decisions from before it began.
+- [L18](L18-a-forged-file-silenced-explain.md). A forged file could silence the warning of `explain` about itself.
+- [L19](L19-old-days-pushed-recent-files-out.md). Old days that were joined late pushed recent files out of what a mirror keeps.
 
 ## One dishonest member
 - [M1 and M10](M1-one-reply-header.md). One reply header panicked its caller.
@@ -218,6 +218,8 @@ Testers read these leads from the code, and had no time to try them:
 - [G14](G14-batches-too-large.md). The clients sent batches that were too large for a gateway.
 - [G15](G15-the-python-client-hung-after-a-fork.md). The Python client hung for ever in a forked worker.
 - [G16](G16-an-early-refusal-closed-the-connection.md). A refusal that came before a request's body closed the connection without saying so.
+- [G17](G17-a-refused-batch-replaced-an-answered-one.md). Both clients let a refused batch replace one that was mostly answered.
+- [G18](G18-one-refusal-sent-calls-to-a-dead-gateway.md). One customer's refusal made the Rust client send others to a dead gateway.
 - [G30](G30-a-wrong-date-hid-breaches.md). A node whose date was wrong hid its breaches from `status`.
 
 ## Data, labels and commands
@@ -251,10 +253,12 @@ Testers read these leads from the code, and had no time to try them:
 - [D28](D28-no-alerts-with-a-history.md). With a history, the report counted no referrals for alerts.
 - [D29](D29-counts-that-a-restart-lost.md). `review members` did not say that a restart had lost some of its counts.
 - [D30](D30-three-limits-of-the-data.md). Three things that were listed as faults of reading or fitting, and have no fix.
-- [D33](D33-a-stranger-was-given-anothers-reasons.md). `reasons` explains a stranger by another customer's row, if their keys begin alike.
+- [D33](D33-a-stranger-was-given-anothers-reasons.md). `reasons` explained a stranger by another customer's row, if their keys began alike.
 - [D35](D35-dates-in-milliseconds.md). Dates that arrow-rs wrote as Date64 were read as bare milliseconds.
 - [D36](D36-quoted-cells-and-the-decimal-mark.md). A quoted 1.250 slipped past the check of the decimal mark.
 - [D39](D39-an-interrupted-amend-could-not-be-finished.md). An interrupted `amend` could not always be finished.
+- [D40](D40-bare-ticks-were-read-as-seconds.md). Durations that had lost their type were read as seconds.
+- [D41](D41-reasons-passed-over-a-lost-update.md). `reasons` passed over a lost update, and cited a row that was not scored.
 
 ## etcd and S3
 - [S1](S1-two-puts-of-one-name.md). Two puts took one name.
@@ -263,3 +267,5 @@ Testers read these leads from the code, and had no time to try them:
 - [S4](S4-the-repair-only-simulated.md). The repair for a store's lost disk only simulated.
 - [S5](S5-a-server-started-from-an-old-folder.md). A SeaweedFS server that started from an old folder never caught up, and said nothing.
 - [S6](S6-a-name-without-its-bytes.md). An object whose name has outlived its bytes is waited for.
+- [S7](S7-a-late-put-set-the-list-of-tables-back.md). A late put could set back the list of the tables that were read.
+- [S8](S8-a-late-put-hid-a-loss-of-entries.md). A late put could hide the second of two losses from a version's outline.

@@ -37,6 +37,8 @@ pub const NODES: &str = "nodes/";
 pub const HEARTBEATS: &str = "heartbeats/";
 /// Followed by the name of a stream of the decision log: the name of the gateway that writes it.
 pub const LOG_STREAMS: &str = "log-streams/";
+/// Followed by a day, some of whose streams have left those: the digest of the list of its streams in the bank's store.
+pub const LOG_DAYS: &str = "log-days/";
 
 /// The leader's sign of life, with what it is waiting for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -133,7 +135,11 @@ pub enum ReadError {
     Ledger(#[from] LedgerError),
     #[error("the ledger's `{0}` is not what this release wrote: {1}")]
     Malformed(&'static str, serde_json::Error),
-    #[error("the leading coordinator has written the ledger, and {0}; {fix}", fix = Incompatible::FIX)]
+    #[error(
+        "the leading coordinator has written the ledger, and {0}; {fix}. If no node runs that release any longer, run \
+         `tribunal repair restore-ledger`",
+        fix = Incompatible::FIX
+    )]
     OtherRelease(Incompatible),
 }
 
