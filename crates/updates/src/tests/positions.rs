@@ -236,3 +236,22 @@ async fn a_table_contains_the_customers_of_a_repair_that_stands_beyond_it() {
         position::contained(&member.store, Reach { position: table, stated: table }).await.unwrap();
     assert!(customers.contains(&key(1)), "the table's row is not kept");
 }
+
+/// S3 may apply a put again long after it was acknowledged.
+#[tokio::test]
+async fn a_late_put_does_not_make_a_member_forget_that_its_exports_have_gone_back() {
+    let member = Member::new();
+    append(&member.embedder().await, member.rows("a", &[(1, 7)])).await;
+    assert_eq!(member.position("1,7 2,2", 0).await, Some(1));
+    let mut late = Vec::new();
+    for name in member.store.list("").await.unwrap() {
+        late.push((member.store.get(&name).await.unwrap().unwrap(), name));
+    }
+    for rows in ["1,1 2,2", "1,1 2,3", "1,1 2,4"] {
+        member.export(rows, "contains_updates = 0", 1).await.unwrap();
+    }
+    for (bytes, name) in late {
+        member.store.put(&name, bytes).await.unwrap();
+    }
+    assert_eq!(member.position("1,1 2,5", 1).await, None, "a table without the update was taken to have it");
+}
