@@ -151,7 +151,9 @@ async fn a_stream_is_known_outside_the_store_however_many_have_followed_it() {
 
     let check = async |words: &str| {
         let checked = consortium.command(&["decisions", "--check", "--day", "2020-01-02"]).await;
-        assert_fails_naming(checked, &[words, "not complete"]);
+        let warnings = String::from_utf8_lossy(&checked.stderr);
+        assert!(warnings.contains(words), "{warnings}");
+        assert_fails_naming(checked, &["not complete"]);
     };
     // A forger puts a stream of their own in its place, and then takes away the day's list too.
     fs::rename(index.join(first), index.join("2020-01-02-forged")).unwrap();
