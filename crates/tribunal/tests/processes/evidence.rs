@@ -17,6 +17,17 @@ async fn until_the_page_has(consortium: &Consortium, pointer: &str, holds: impl 
     eventually(pointer, has_it).await;
 }
 
+#[tokio::test]
+async fn answers_whose_counts_are_lost_are_stated_from_the_decision_log() {
+    let consortium = Consortium::without_standbys().await;
+    consortium.train().await;
+    consortium.client().score_all(&consortium.customers()[..500], false).await.unwrap();
+    until_the_page_has(&consortium, "/answers", |it| it.as_u64() >= Some(500)).await;
+    until_the_page_has(&consortium, "/uncounted_answers", |it| *it == 0).await;
+    fs::remove_dir_all(consortium.cluster.store("bank").join("conduct")).unwrap();
+    until_the_page_has(&consortium, "/uncounted_answers", |it| it.as_u64() >= Some(500)).await;
+}
+
 /// Each member but the bank commits an offence of its own.
 async fn misbehave(consortium: &mut Consortium) {
     let file = fs::read(consortium.file("insurer")).unwrap();

@@ -395,3 +395,31 @@ async fn an_added_customer_whose_row_was_left_to_the_table_is_not_scored_on_null
     let held = consortium.held_from("payroll").await;
     assert_eq!(held[&added.key()], held[&risky.key()]);
 }
+
+#[tokio::test]
+async fn an_erasure_that_a_late_journal_puts_back_below_the_table_is_served() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 2).await;
+    consortium.train().await;
+    let [erased, other] = consortium.customers().as_chunks().0[0];
+    consortium.update_with("bank", other, other).await;
+    consortium.kill("bank-embedder-1").await;
+    let updates = consortium.cluster.store("bank").join("updates");
+    disk::snapshot(&updates).unwrap();
+    success(consortium.command(&["erase", erased.as_str()]).await);
+
+    // The only journal that has the erasure is away until a version has been made without it.
+    consortium.kill("bank-embedder-0").await;
+    Damage::Old.befall(&updates).unwrap();
+    consortium.start("bank-embedder-1");
+    let intake = consortium.intake("bank");
+    eventually("the loss is noticed", async || intake.lost().await.is_ok_and(|it| it.is_some())).await;
+    let repair = ["repair", "lost-updates", "--member", "bank", "--give-up", "--in-table"];
+    success(consortium.command(&repair).await);
+    consortium.state_position("bank", 3);
+    success(consortium.command(&["refresh"]).await);
+    consortium.update_with("bank", other, other).await;
+    assert!(!consortium.is_unknown(erased).await, "the table has the customer");
+
+    consortium.start("bank-embedder-0");
+    eventually("the erasure is served", async || consortium.is_unknown(erased).await).await;
+}

@@ -273,6 +273,25 @@ async fn a_draw_expires_by_the_members_clocks_and_not_by_the_coordinators_alone(
 }
 
 #[tokio::test]
+async fn the_slower_clock_of_only_two_members_does_not_date_a_draw() {
+    let mut consortium = Consortium::under(small_world(), &["privacy.redraw_days = 30"]).await;
+    let file = consortium.cluster.dir.join("labels.parquet");
+    consortium.kill("trainer").await;
+    consortium.go_to_day(40);
+    consortium.restart_with_a_movable_clock("coordinator").await;
+    consortium.restart_with_a_movable_clock("bank-trainer").await;
+    consortium.start("payroll-trainer");
+    consortium.ready("bank-trainer").await;
+    consortium.ready("payroll-trainer").await;
+    success(consortium.command(&["export", "labels", "--out", text(&file)]).await);
+
+    consortium.restart_with_a_movable_clock("trainer").await;
+    consortium.ready("trainer").await;
+    consortium.train().await;
+    assert_eq!(consortium.status().await.label_privacy.unwrap().draws, 1);
+}
+
+#[tokio::test]
 async fn a_lost_draw_is_replaced_only_when_the_operator_says_so() {
     let bank = Bank::up().await;
     let (consortium, draws) = (&bank.consortium, bank.consortium.cluster.store("bank").join("draws"));
