@@ -9,4 +9,4 @@ A new row took the erasure's position, the customer was certified, and no loss w
 
 **Tests.** The story `the_members_have_had_their_say_once_every_embedder_has_replied_or_has_had_time_to`, and `a_site_that_has_reached_no_other_member_names_no_version_and_takes_no_position`, in `serving/floors.rs`.
 
-**Cost.** After the bank's gateways and embedders have all restarted, the bank takes no updates until one other member is reached.
+**Cost.** After the bank's gateways and embedders have all restarted, the bank takes no updates until one other member is reached. Since [R19](R19-the-first-reply-opened-the-intake.md), that takes all members but one.

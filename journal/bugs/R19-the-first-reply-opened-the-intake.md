@@ -1,17 +1,22 @@
 # R19. After a restore, the first reply from outside the bank ended the wait for the others
 
-Found by an independent tester of the fix of [R15](R15-the-banks-own-embedders-were-word-enough.md). **It is only partly fixed.**
+Found by an independent tester of the fix of [R15](R15-the-banks-own-embedders-were-word-enough.md).
 
 **How it showed.** One of payroll's embedders was down during an erasure. The bank's site was put back, and was up 8 s before its line. That embedder was reached first, a new row took the erasure's position, and the customer was certified.
 No loss was reported. With the whole line back at once, it happened in one run of four.
 
-**Cause.** A gateway counted its wait for the members from the first reply, which the bank's own embedders had given long before.
+**Cause.** A gateway stopped waiting for the members after 5 s, and an embedder that had been down spoke for its member without knowing what its peer had been told.
 
-**Fix.** It counts from the moment at which a second member is heard.
+**What failed.** The first fix counted the 5 s from the second member's reply. A line that stayed down for longer still lost the erasure.
 
-**Test.** The story `the_first_reply_over_a_late_line_does_not_end_the_wait_for_the_others`.
+**Fix.** A gateway names no version to any embedder until all of the active version's members but one have replied, however long that takes. Nothing could be scored before then anyway.
+Those replies might all come from stale embedders. So an embedder also writes the bank's declaration to its member's store, under `declared/`, whenever the bank's log has come further. Its peers read that as they start, and every 3 s.
 
-**What is left.** If only stale embedders can be reached for over 5 s, the erasure is still lost. `one_member_beside_the_bank_is_never_word_enough` shows that, and is expected to fail.
-The fix to try is to keep the intake shut until all members but one have replied, since nothing can be scored before that.
+**Tests.** The stories `one_member_beside_the_bank_is_never_word_enough` and `the_wait_for_the_last_member_begins_with_the_reply_before_it_and_is_not_for_a_newcomer`. In `serving/floors.rs`,
+`a_site_that_has_reached_no_other_member_names_no_version_and_takes_no_position` and `embedders_that_were_down_during_an_erasure_learn_of_it_from_their_members_stores`.
 
-**Cost.** After such a start, the bank's intake opens up to 5 s later while members are away.
+**The limit.** Suppose that the erasure reached only the member that is now away, or that the other members' stores had not passed it on and the embedders that heard of it are away too. Every node that can be reached then holds what it would
+if there had been no erasure. To wait would let any one member stop all updates after a restart.
+
+**Cost.** If the gateways restart while two members are away, an embedder that restarts too takes no updates until one of those is back, and refusals name no version.
+Each embedder reads one more small object every 3 s, and writes it at most once a second while the bank sends updates.

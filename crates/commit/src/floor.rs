@@ -77,6 +77,12 @@ impl Floor {
         self.declaration.as_ref().map(Declaration::rank).unwrap_or_default()
     }
 
+    /// Takes in a declaration that another embedder has stored, and returns whether it was news.
+    pub fn take_if_later(&mut self, declaration: Option<Declaration>) -> bool {
+        let later = declaration.filter(|it| it.rank() > self.last_declared());
+        later.map(|it| self.declaration = Some(it)).is_some()
+    }
+
     pub fn signed_version(&self) -> Option<SignedVersion> {
         self.proof.clone().map(|(manifest, signature)| SignedVersion {
             version: self.version,

@@ -28,8 +28,6 @@ pub const LONGEST_ISOLATION: Duration = Duration::from_hours(1);
 
 /// A gateway that has started waits this long for the last embedders to say what they remember.
 const PATIENCE_FOR_EMBEDDERS: Duration = Duration::from_secs(1);
-/// And this long, if those are all the embedders of two members.
-const PATIENCE_FOR_MEMBERS: Duration = Duration::from_secs(5);
 
 /// Every time in the protocol. All but the last two follow from the charter's `serving.presence_ms`, and
 /// the figures here are for its default.
@@ -119,8 +117,10 @@ pub struct Presence {
     dropped: BTreeMap<Version, Vec<Standing>>,
     ledger: LedgerRead,
     doubt: Doubt,
-    /// The first may be the bank, long before its line to the others is up.
-    second_member_heard: Option<Moment>,
+    /// By member, when its first reply came, and when the latest ping that it has answered was sent.
+    heard: Vec<Option<(Moment, Moment)>>,
+    /// The members of the active version, or all while there is none.
+    seated: MemberSet,
     /// The members whose next listing may come from a ledger that has forgotten some of their embedders.
     relisted: MemberSet,
 }
@@ -151,7 +151,8 @@ impl Presence {
             dropped: BTreeMap::new(),
             ledger: LedgerRead::default(),
             doubt: Doubt::new(members, timers),
-            second_member_heard: None,
+            heard: vec![None; members],
+            seated: MemberSet::all(members),
             relisted: MemberSet::EMPTY,
         }
     }
@@ -171,11 +172,15 @@ impl Presence {
         }
     }
 
+    /// Takes in the members of the active version. One that has been admitted since may have no embedder yet.
+    pub fn on_seated(&mut self, seated: MemberSet) {
+        self.seated = seated;
+    }
+
     pub fn on_reply(&mut self, member: MemberId, address: &str, reply: &Reply, now: Moment) {
         let took = now.since(reply.sent);
-        if self.embedders.iter().enumerate().any(|(at, it)| at != member.index() && !it.is_empty()) {
-            self.second_member_heard.get_or_insert(now);
-        }
+        let (_, latest) = self.heard[member.index()].get_or_insert((now, reply.sent));
+        *latest = reply.sent.max(*latest);
         let first = || Embedder {
             latest: Reply::default(),
             last_reply: now,
@@ -327,22 +332,24 @@ impl Presence {
     }
 
     /// Whether the members have had their say on what was served, in replies to pings that were sent after `since`.
+    ///
+    /// That takes all of them but one, however long they are away, since nothing can be scored with fewer. It also takes
+    /// two, since one may be the bank, whose embedders were restored together with this gateway.
     pub fn has_heard_since(&self, since: Moment, now: Moment) -> bool {
-        let has_replied = |it: &Embedder| it.latest.sent >= since;
-        let unheard = self.embedders.iter().filter(|it| !it.values().any(has_replied)).count();
-        let has_all = self.pinged.iter().zip(&self.embedders).all(|(pinged, embedders)| {
-            pinged
-                .iter()
-                .all(|(address, left)| left.is_some() || embedders.get(address).is_some_and(has_replied))
+        let heard = |member: MemberId| self.heard[member.index()].filter(|&(_, latest)| latest >= since);
+        let has_all = self.members().all(|member| {
+            let embedders = &self.embedders[member.index()];
+            let has_replied = |address| embedders.get(address).is_some_and(|it| it.latest.sent >= since);
+            let mut pinged = self.pinged[member.index()].iter();
+            heard(member).is_some() && pinged.all(|(address, left)| left.is_some() || has_replied(address))
         });
-        let patience = match unheard {
-            0 if has_all => return true,
-            // The one may be the bank, whose embedders were restored together with this gateway.
-            _ if unheard + 1 >= self.embedders.len() => return false,
-            0 | 1 => PATIENCE_FOR_EMBEDDERS,
-            _ => PATIENCE_FOR_MEMBERS,
+        let has_had = |among: MemberSet, enough: usize| {
+            let firsts = among.iter().filter_map(heard).map(|(first, _)| first.max(since));
+            firsts.filter(|&first| now.since(first) > PATIENCE_FOR_EMBEDDERS).count() >= enough
         };
-        self.second_member_heard.is_some_and(|heard| now.since(heard.max(since)) > patience)
+        has_all
+            || has_had(self.seated, self.seated.len().saturating_sub(1))
+                && has_had(MemberSet::all(self.heard.len()), 2)
     }
 
     pub fn replied_within(&self, member: MemberId, address: &str, span: Duration, now: Moment) -> bool {

@@ -104,7 +104,7 @@ fn the_members_have_had_their_say_once_every_embedder_has_replied_or_has_had_tim
     assert_eq!(has_heard([2, 2, 2, 2], 0), [true; 3]);
     assert_eq!(has_heard([2, 2, 2, 1], 0), [false, true, true]);
     assert_eq!(has_heard([2, 2, 2, 0], 0), [false, true, true]);
-    assert_eq!(has_heard([2, 2, 0, 0], 0), [false, false, true]);
+    assert_eq!(has_heard([2, 2, 0, 0], 0), [false; 3]);
     assert_eq!(has_heard([2, 0, 0, 0], 0), [false; 3], "that may be the bank, restored as a whole");
     assert_eq!(has_heard([2, 2, 2, 2], 15), [false; 3], "those replies are from before it was away");
 }
@@ -126,11 +126,21 @@ fn the_first_reply_over_a_late_line_does_not_end_the_wait_for_the_others() {
     assert!(!has_heard_after_a_late_line(4000));
 }
 
-/// R19, a known issue. That one embedder may have been down during an erasure which all the others remember.
+/// That one embedder may have been down during an erasure which all the others remember.
 #[test]
-#[should_panic(expected = "one member's word is taken")]
 fn one_member_beside_the_bank_is_never_word_enough() {
     assert!(!has_heard_after_a_late_line(6000), "one member's word is taken");
+}
+
+#[test]
+fn the_wait_for_the_last_member_begins_with_the_reply_before_it_and_is_not_for_a_newcomer() {
+    let mut presence = Presence::new(6, Timers::new(&ServingTerms::default()));
+    for (member, sent) in [(0, 10), (1, 10), (2, 10), (3, 60_000)] {
+        presence.on_reply(MemberId(member), "first", &Reply { sent: at(sent), ..Reply::default() }, at(sent));
+    }
+    assert!(!presence.has_heard_since(at(0), at(99_000)));
+    presence.on_seated(MemberSet::all(5));
+    assert_eq!([60_500, 61_500].map(|ms| presence.has_heard_since(at(0), at(ms))), [false, true]);
 }
 
 /// A gateway starts at 100 s, and finds one embedder listed. At 200 s that one says when it last read its store.

@@ -274,7 +274,11 @@ impl Members {
                 log.lost_through.store(0, SeqCst);
             }
         }
-        self.machine.send_modify(|machine| machine.on_ledger(&wanted, record.chain.clone(), read_at));
+        let active = record.serving.version().and_then(|version| versions.get(&version));
+        self.machine.send_modify(|machine| {
+            machine.on_seated(active.map_or(self.node.charter.everyone(), |it| it.needed));
+            machine.on_ledger(&wanted, record.chain.clone(), read_at);
+        });
         versions.clone()
     }
 

@@ -9,10 +9,10 @@ use cluster::{
     store::{Store, StoreError},
     wire,
 };
-use commit::{Floor, presence::LONGEST_ISOLATION};
+use commit::{Declaration, Floor, presence::LONGEST_ISOLATION};
 use tokio::{
     sync::watch,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 /// However often the floor rises, the bank can make this node's disk take no more writes than this allows.
@@ -21,6 +21,14 @@ const FLOOR_WRITE_SPACING: Duration = Duration::from_millis(200);
 const STORE_WRITE_SPACING: Duration = Duration::from_secs(1);
 /// A series of floors in the member's store, numbered by version. It outlasts the loss of every disk.
 const SERVED: &str = "served";
+/// A series of the bank's declarations in the member's store, numbered by the position in the bank's log. Through it an
+/// embedder that was down or cut off learns of the erasures that its peers were told of.
+const DECLARED: &str = "declared";
+
+pub async fn stored_declaration(store: &Store) -> Result<Option<Declaration>, StoreError> {
+    let json = store.series(DECLARED).newest().await?;
+    Ok(json.and_then(|json| wire::document(&json).ok()))
+}
 
 /// The floor with which this member's embedders first heard of the newest version.
 pub async fn stored_floor(store: &Store) -> Result<Floor, StoreError> {
@@ -131,6 +139,37 @@ impl Gateways {
             }
         }
     }
+
+    /// Writes the declaration to the member's store whenever the bank's log has come further, and takes in a peer's.
+    pub fn share_declarations(&self, store: &Store, bank: &str) -> impl Future<Output = Infallible> + use<> {
+        let (floor, store, bank) = (self.floor.clone(), store.clone(), bank.to_owned());
+        async move {
+            let position = |it: &Option<Declaration>| {
+                it.as_ref().and_then(|it| it.positions.get(&bank).copied()).unwrap_or(0)
+            };
+            let (mut floors, series) = (floor.subscribe(), store.series(DECLARED));
+            loop {
+                let share = async {
+                    let declaration = stored_declaration(&store).await?;
+                    let stored = position(&declaration);
+                    floor.send_if_modified(|floor| floor.take_if_later(declaration));
+                    let own = floor.borrow().declaration.clone();
+                    if position(&own) > stored {
+                        series.save(position(&own), wire::json(&own)).await?;
+                        series.delete_below(position(&own)).await?;
+                    }
+                    Ok::<_, StoreError>(position(&own))
+                };
+                let shared =
+                    share.await.inspect_err(|error| tracing::debug!("cannot share the floor: {error}"));
+                sleep(STORE_WRITE_SPACING).await;
+                if let Ok(shared) = shared {
+                    let news = floors.wait_for(|it| position(&it.declaration) > shared);
+                    timeout(super::RECALL_EVERY - STORE_WRITE_SPACING, news).await.ok();
+                }
+            }
+        }
+    }
 }
 
 #[cfg(test)]
@@ -150,6 +189,24 @@ mod tests {
             sleep(silence).await;
             assert_eq!(gateways.is_isolated(), is_isolated);
         }
+    }
+
+    #[tokio::test]
+    async fn an_embedder_that_is_cut_off_from_the_bank_learns_of_a_declaration_from_its_peer() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(&cluster::store::StoreConfig::folder(folder.path())).unwrap();
+        let (mut peer, cut_off) = (Gateways::default(), Gateways::default());
+        for it in [&peer, &cut_off] {
+            tokio::spawn(it.share_declarations(&store, "bank"));
+        }
+        let (positions, signature) = ([("bank".into(), 3)].into(), charter::Signature([0; 64]));
+        let declaration =
+            Some(Declaration { version: Version(1), revision: Revision(9), positions, signature });
+        peer.hear(&Floor { declaration: declaration.clone(), ..floor(1, 9, 0) }, "payroll");
+        let mut floors = cut_off.floor.subscribe();
+        let learnt =
+            timeout(Duration::from_mins(2), floors.wait_for(|it| it.declaration == declaration)).await;
+        assert!(learnt.is_ok());
     }
 
     #[test]

@@ -28,7 +28,7 @@ use cluster::{
     store::Store,
     wire::{self, PresenceReply, PresenceRequest, embedder_server},
 };
-use commit::{Floor, Link};
+use commit::{Declaration, Floor, Link};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::{net::TcpListener, sync::watch, time::sleep};
@@ -53,7 +53,8 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     let (enlistment, cache) = (Enlistment::new(&node, &config.enlist)?, node.cache(&config.store)?);
     let secret = config::read_secret(&config.secret)?;
     let opening = async { tokio::join!(recall(cache.store().clone()), open_log(&node, cache.store())) };
-    let Some(((head, stored, _recalling), log)) = node.stopping.run_until_cancelled(opening).await else {
+    let Some(((head, stored, declared, _recalling), log)) = node.stopping.run_until_cancelled(opening).await
+    else {
         return Ok(());
     };
     let member = node.identity.peer().member;
@@ -63,7 +64,11 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     if stored.version > floor.version {
         floor.remember(&stored);
     }
+    floor.take_if_later(declared);
     let gateways = Gateways::new(floor);
+    let _sharing = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
+        gateways.share_declarations(cache.store(), &node.charter.label_holder),
+    )));
     let _storing = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
         gateways.keep_version(cache.store(), stored.version),
     )));
@@ -135,10 +140,14 @@ async fn open_log(node: &Node, store: &Store) -> Log {
 
 /// Follows the member's memory of the ledger. It returns once it has read that and the stored floor, since an embedder that
 /// remembered nothing would stand by any old version. A store that goes down later does not make the member absent.
-async fn recall(store: Store) -> (watch::Receiver<Link>, Floor, AbortOnDropHandle<()>) {
-    let (first, floor) = loop {
-        match tokio::try_join!(witness::remembered(&store), gateways::stored_floor(&store)) {
-            Ok(both) => break both,
+async fn recall(store: Store) -> (watch::Receiver<Link>, Floor, Option<Declaration>, AbortOnDropHandle<()>) {
+    let (first, floor, declared) = loop {
+        match tokio::try_join!(
+            witness::remembered(&store),
+            gateways::stored_floor(&store),
+            gateways::stored_declaration(&store)
+        ) {
+            Ok(all) => break all,
             Err(error) => tracing::warn!("not answering until the member's store does: {error}"),
         }
         sleep(RECALL_EVERY / 3).await;
@@ -152,7 +161,7 @@ async fn recall(store: Store) -> (watch::Receiver<Link>, Floor, AbortOnDropHandl
             }
         }
     }));
-    (head, floor, AbortOnDropHandle::new(recalling))
+    (head, floor, declared, AbortOnDropHandle::new(recalling))
 }
 
 /// What all of an embedder's parts share.

@@ -508,11 +508,54 @@ async fn a_site_that_has_reached_no_other_member_names_no_version_and_takes_no_p
         assert_eq!(scene.ask(gateway, customer).await.and_then(|it| it.version), None);
     }
     let (intake, erased) = (local::intake_in(&scene.cluster.dir, "bank").unwrap(), [customer]);
-    let taken = tokio::time::timeout(Duration::from_secs(2), intake.erase("early", &erased)).await;
-    assert!(!matches!(taken, Ok(Ok(_))), "only the others know which positions are spent");
+    let is_taken = async || {
+        matches!(
+            tokio::time::timeout(Duration::from_secs(2), intake.erase("early", &erased)).await,
+            Ok(Ok(_))
+        )
+    };
+    assert!(!is_taken().await, "only the others know which positions are spent");
 
-    scene.start("payroll-embedder");
-    eventually("it is taken", async || intake.erase("early", &erased).await.is_ok()).await;
+    for member in &MEMBERS[1..3] {
+        scene.start(&format!("{member}-embedder"));
+        scene.ready(&format!("{member}-embedder")).await;
+    }
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    assert!(!is_taken().await, "the two that are away may be the only ones to know");
+
+    scene.start(&format!("{}-embedder", MEMBERS[3]));
+    eventually("it is taken with one member away", async || intake.erase("early", &erased).await.is_ok())
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn embedders_that_were_down_during_an_erasure_learn_of_it_from_their_members_stores() {
+    let mut scene = Scene::with_short_leases().await;
+    let (erased, ledger) = (scene.world.customer(1), scene.back_up_the_bank());
+    let stale = Vec::from_iter(MEMBERS[1..].iter().map(|member| format!("{member}-embedder-0")));
+    for embedder in &stale {
+        scene.kill(embedder).await;
+    }
+    success(scene.command(&["erase", erased.as_str()]).await);
+    for member in &MEMBERS[1..] {
+        let stored =
+            Store::open(&StoreConfig::folder(&scene.cluster.store(member))).unwrap().series("declared");
+        eventually("the peer has stored it", async || !stored.list().await.unwrap().is_empty()).await;
+    }
+
+    scene.kill("").await;
+    scene.wipe("bank-");
+    scene.put_the_bank_back(ledger);
+    stale.iter().for_each(|embedder| scene.start(embedder));
+    scene.start("bank-");
+    let intake = local::intake_in(&scene.cluster.dir, "bank").unwrap();
+    eventually("the loss is noticed", async || {
+        for &gateway in BOTH {
+            scene.ask(gateway, erased).await.inspect(|it| assert_eq!(it.status, Status::Refused));
+        }
+        intake.lost().await.is_ok_and(|lost| lost.is_some())
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
