@@ -160,7 +160,7 @@ Testers read these leads from the code, and had no time to try them:
 - [V31](V31-the-tutorials-export-waited-for-ever.md). The tutorial's export of labels waited for ever.
 - [V35](V35-a-dead-embedder-held-its-peers-turns.md). An embedder that died at the wrong moment kept a gateway from pinging the rest of its member's.
 - [V36](V36-a-dead-nodes-breaches-emptied-the-console.md). The console said that the ledger was not answering while a node with old breaches was down.
-- [V37](V37-a-gateway-answers-before-it-has-read-the-pulse.md). A gateway can answer from an older version before it has read the leader's pulse.
+- [V37](V37-a-gateway-answers-before-it-has-read-the-pulse.md). A gateway could answer from an older version before it had read the leader's pulse.
 
 ## The decision log
 - [L1](L1-a-lost-disk-lost-answers.md). A gateway's lost disk lost answers that clients held.

@@ -22,4 +22,4 @@ The test is the story `a_number_that_only_the_members_remember_goes_to_no_roll_o
 A gateway's disk has one more file, which is written again for each revision.
 If the gateways' disks are lost too, `train` may have to be run twice.
 
-If only the coordinators remember, a gateway can answer before it has heard from them, which is [V37](V37-a-gateway-answers-before-it-has-read-the-pulse.md).
+If only the coordinators remember, a gateway could answer before it had heard from them, which was [V37](V37-a-gateway-answers-before-it-has-read-the-pulse.md).

@@ -8,12 +8,15 @@
 //! A floor stops answers and nothing else. A gateway that is below its floor still renews its lease and loads what is
 //! announced, so the next version or revision brings it back.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use charter::{Charter, Digest, MemberId, Publication, Revision, Secret, Signature, SignedVersion, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Serving, overlay::Head};
+use crate::{Moment, Serving, overlay::Head};
+
+/// It is long enough for a standby to take over from a leader that a restored ledger names.
+pub const PATIENCE_FOR_A_LEADER: Duration = Duration::from_secs(5);
 
 /// The least that may still be served. The default admits everything.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -262,7 +265,7 @@ impl Floors {
         }
     }
 
-    /// The leader remembers that this version was served.
+    /// A coordinator remembers that this version was served.
     pub fn on_pulse(&mut self, version: Version) {
         if self.has_read {
             self.raise(&Floor { version, ..Floor::default() });
@@ -301,6 +304,42 @@ impl Floors {
     fn raise(&mut self, served: &Floor) {
         self.own.merge(served);
         self.shared.merge(served);
+    }
+}
+
+/// The coordinators' disks may be the only ones left that remember a version. So a gateway that has started, or has been
+/// away, answers nothing until it has seen the leader write a pulse. Scoring must outlast the coordinators, so it does
+/// not wait for ever.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LeaderWait {
+    first: Option<FirstLook>,
+    is_over: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct FirstLook {
+    began: Moment,
+    unbroken_since: Moment,
+    pulse: Option<i64>,
+}
+
+impl LeaderWait {
+    pub fn is_over(&self) -> bool {
+        self.is_over
+    }
+
+    /// Takes in the revision of the pulse, from a read that `began` then. The floors must have taken in what it found.
+    pub fn on_look(&mut self, pulse: Option<i64>, began: Moment, unbroken_since: Moment) {
+        // Another connection may lead to a restored ledger, whose pulse is new only to this gateway.
+        match self.first.filter(|first| first.unbroken_since == unbroken_since) {
+            Some(first) => {
+                self.is_over |= pulse.is_some() && pulse != first.pulse
+                    || began.since(first.began) > PATIENCE_FOR_A_LEADER;
+            }
+            None => {
+                self.first = (unbroken_since <= began).then_some(FirstLook { began, unbroken_since, pulse })
+            }
+        }
     }
 }
 

@@ -212,10 +212,14 @@ fn declared(leader: &Leader, head: Head) -> Bytes {
     wire::json(&Served { head, declaration })
 }
 
-/// A standby follows the floors too, so that it can speak for gateways that are down by the time it leads.
+/// A standby follows the floors too, so that it can speak for gateways that are down by the time it leads. What it
+/// remembers goes back to the ledger, since its disk may be the only one left.
 pub async fn follow_floors(hub: &Hub) -> Infallible {
     let mut watch = Watch::new(hub.ledger.clone());
     loop {
+        if let Ok(floor) = keys::remember(&hub.ledger, hub.highest_floor.get()).await {
+            hub.highest_floor.raise_to(floor);
+        }
         let began = clock::now();
         if let Ok(floor) = watch.look().await {
             hub.highest_floor.raise_to(floor);

@@ -111,6 +111,8 @@ pub const LEDGER_READ_FRESH_FOR: Duration = Duration::from_millis(750);
 /// A gateway with no lease whose last read began this long ago checks the ledger against the bank's store. It is longer
 /// than a read may take, so that a slow ledger does not make a switch need the store.
 pub const AWAY_AFTER: Duration = Duration::from_secs(4);
+/// Between reads of the leader's pulse, while requests are refused for want of a new one.
+pub const PULSE_POLL: Duration = Duration::from_millis(25);
 
 // Loading a version.
 

@@ -153,3 +153,19 @@ fn members_are_not_told_an_expelled_members_position_under_a_version_that_came_b
     floors.on_record(&Serving { active: Some(publication(2, &["bank"])), ..Serving::default() }, "bank");
     assert_eq!(floors.shared().position("payroll"), 0);
 }
+
+#[test]
+fn a_gateway_waits_for_a_pulse_that_is_written_as_it_watches_but_not_for_ever() {
+    let is_over = |looks: &[(Option<i64>, u64, u64)]| {
+        let (mut wait, at) =
+            (commit::LeaderWait::default(), |s| commit::Moment(std::time::Duration::from_secs(s)));
+        looks.iter().for_each(|&(pulse, began, connected)| wait.on_look(pulse, at(began), at(connected)));
+        wait.is_over()
+    };
+    assert!(is_over(&[(Some(7), 10, 0), (Some(8), 11, 0)]));
+    assert!(is_over(&[(None, 10, 0), (Some(8), 11, 0)]));
+    assert!(!is_over(&[(Some(7), 10, 0), (Some(7), 14, 0)]), "that is the backup's pulse");
+    assert!(!is_over(&[(Some(7), 10, 0), (None, 11, 0)]), "the repair has deleted it");
+    assert!(!is_over(&[(Some(7), 10, 0), (Some(3), 20, 19)]), "the ledger has been put back meanwhile");
+    assert!(is_over(&[(Some(7), 10, 0), (Some(7), 16, 0)]));
+}

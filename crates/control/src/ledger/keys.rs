@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub const LEADER: &str = "leader";
 /// The leader's [`Pulse`].
 pub const PULSE: &str = "pulse";
+/// The highest [`Version`] that any coordinator remembers to have been served.
+pub const REMEMBERED: &str = "remembered";
 /// The [`commit::Record`].
 pub const RECORD: &str = "record";
 /// The run and the step of the newest commit that the bank's store has a copy of.
@@ -179,6 +181,16 @@ pub async fn served(ledger: &Ledger) -> Result<(Served, Revision), ReadError> {
 /// The floors that the gateways have registered.
 pub async fn floors(ledger: &Ledger) -> Result<Vec<Floor>, LedgerError> {
     Ok(ledger.list(GATEWAYS).await?.iter().map(|entry| GatewayStatus::of(entry).floor).collect())
+}
+
+/// One try at raising [`REMEMBERED`] to this version. Returns the higher of the two.
+pub async fn remember(ledger: &Ledger, version: Version) -> Result<Version, ReadError> {
+    let (found, revision) = read::<Version>(ledger, REMEMBERED).await?;
+    let found = found.unwrap_or_default();
+    if version > found {
+        ledger.put(REMEMBERED, cluster::wire::json(&version), &[(REMEMBERED, revision)]).await?;
+    }
+    Ok(version.max(found))
 }
 
 /// Asks the leader to read the entries of updates afresh, and to make them again if it cannot.

@@ -14,10 +14,16 @@ use std::{
 use bundle::Snapshot;
 use charter::{Digest, MemberSet, Revision, Version};
 use cluster::{
-    Node, cache::Cache, config::Limits, ledger::Ledger, metrics::Reading, store::StoreError, wire,
+    Node,
+    cache::Cache,
+    config::Limits,
+    ledger::{Ledger, LedgerError},
+    metrics::Reading,
+    store::StoreError,
+    wire,
 };
 use commit::{
-    Floors, Job, Moment, Record,
+    Floors, Job, LeaderWait, Moment, Record,
     overlay::Head,
     rollout::{self, Attendance, Disbelief, Lease, RENEWAL, StoredCopy},
 };
@@ -96,6 +102,8 @@ struct Known {
     returned: Moment,
     /// The members have had their say in the floors since then.
     has_heard: bool,
+    /// The same for the coordinators.
+    leader_wait: LeaderWait,
 }
 
 impl Known {
@@ -119,6 +127,7 @@ impl Known {
             overdue: Revision(0),
             returned: clock::now(),
             has_heard: false,
+            leader_wait: LeaderWait::default(),
         })
     }
 
@@ -127,7 +136,8 @@ impl Known {
             return Err(Refusal::CatchingUp);
         }
         self.lease.version().ok_or(Refusal::NoVersion)?;
-        self.active().filter(|it| self.behind(it).is_some()).cloned().ok_or(Refusal::CatchingUp)
+        let active = self.active().filter(|it| self.leader_wait.is_over() && self.behind(it).is_some());
+        active.cloned().ok_or(Refusal::CatchingUp)
     }
 
     /// The members whose acknowledged updates this lacks, or `None` if it must not be answered from at all. The bank's
@@ -198,7 +208,7 @@ impl Known {
             lacking: newest.map(|newest| newest.presence.awaited(clock::now())).unwrap_or_default(),
             charter: self.charter,
             loading: !self.loading.is_empty(),
-            has_heard: self.has_heard && !self.has_been_away(clock::now()),
+            has_heard: self.has_heard && self.leader_wait.is_over() && !self.has_been_away(clock::now()),
         }
     }
 }
@@ -343,14 +353,34 @@ impl Versions {
         }
     }
 
-    /// The coordinators' disks may be the only ones left that remember a version.
+    /// Raises the floor to what the coordinators remember, and drives the [`LeaderWait`].
     async fn keep_heeding_the_leader(&self) -> Infallible {
+        let mut known = self.known.subscribe();
         loop {
-            if let Ok((Some(pulse), _)) = keys::read::<keys::Pulse>(&self.ledger, keys::PULSE).await {
-                self.members.raise_floors(|floors| floors.on_pulse(pulse.remembered));
-            }
-            sleep(RENEWAL).await;
+            self.heed_the_leader().await.ok();
+            sleep(limits::PULSE_POLL).await;
+            let is_waiting = |known: &Known| known.read.is_some() && !known.leader_wait.is_over();
+            timeout(RENEWAL - limits::PULSE_POLL, known.wait_for(is_waiting)).await.ok();
         }
+    }
+
+    async fn heed_the_leader(&self) -> Result<(), LedgerError> {
+        let began = clock::now();
+        let (pulse, word) =
+            tokio::try_join!(self.ledger.get(keys::PULSE), self.ledger.get(keys::REMEMBERED))?;
+        let leaders = pulse.as_ref().and_then(|it| wire::document::<keys::Pulse>(&it.value).ok());
+        let anyones = word.and_then(|it| wire::document(&it.value).ok());
+        let remembered = leaders.map(|it| it.remembered).max(anyones).unwrap_or_default();
+        self.known.send_if_modified(|known| {
+            self.members.raise_floors(|floors| floors.on_pulse(remembered));
+            // The floors take in nothing until a record has been accepted.
+            let counts = known.read.is_some() && began >= known.returned && !known.leader_wait.is_over();
+            if counts {
+                known.leader_wait.on_look(pulse.map(|it| it.revision.0), began, self.ledger.unbroken_since());
+            }
+            counts && known.leader_wait.is_over()
+        });
+        Ok(())
     }
 
     async fn keep_reading(self: &Arc<Self>) -> Infallible {
@@ -427,6 +457,7 @@ impl Versions {
             });
             if let Some(returned) = returned {
                 (known.returned, known.has_heard) = (returned, false);
+                known.leader_wait = LeaderWait::default();
             }
             (known.lease, known.attendance, known.read) = (lease, attendance, Some(read.began));
             known.is_below_floor = floor.is_above(&record.serving);

@@ -1,11 +1,6 @@
 //! Gateways and members remember what was served, so the bank's backups take nothing back.
 
-use std::{
-    fs,
-    panic::{AssertUnwindSafe, resume_unwind},
-    path::Path,
-    time::Duration,
-};
+use std::{fs, path::Path, time::Duration};
 
 use charter::{CustomerId, Version};
 use client::{Answer, Status};
@@ -22,7 +17,6 @@ use control::{
     },
     operator::State,
 };
-use futures::FutureExt;
 use lab::campaign::disk::{self, Damage, StoreOutage};
 use local::{LocalNode, Records};
 use rustix::process::Signal;
@@ -398,8 +392,9 @@ enum Survivor {
     InsurersDisks,
     InsurersStore,
     CoordinatorsDisks,
-    /// The same, but no gateway is asked until it has read the leader's pulse.
-    CoordinatorsDisksOnceHeard,
+    /// The same, but they stop again before the ledger is repaired.
+    StoppedCoordinators,
+    StandbysDisk,
 }
 
 async fn a_version_is_remembered_by(survivor: Survivor) {
@@ -410,9 +405,8 @@ async fn a_version_is_remembered_by(survivor: Survivor) {
     let is_kept = |node: &LocalNode| match survivor {
         Survivor::InsurersDisks => node.member == "insurer",
         Survivor::InsurersStore => false,
-        Survivor::CoordinatorsDisks | Survivor::CoordinatorsDisksOnceHeard => {
-            node.name.contains("coordinator")
-        }
+        Survivor::CoordinatorsDisks | Survivor::StoppedCoordinators => node.name.contains("coordinator"),
+        Survivor::StandbysDisk => node.name.contains("coordinator-1"),
     };
     let has_it = |node: &LocalNode| {
         fs::read_to_string(node.data_dir.join("last-version.json")).is_ok_and(|it| it.contains(r#""2""#))
@@ -421,9 +415,7 @@ async fn a_version_is_remembered_by(survivor: Survivor) {
     eventually("it is written down", async || match survivor {
         Survivor::InsurersDisks => true,
         Survivor::InsurersStore => stored.list().await.unwrap().iter().any(|&(version, _)| version == 2),
-        Survivor::CoordinatorsDisks | Survivor::CoordinatorsDisksOnceHeard => {
-            scene.nodes("coordinator").iter().all(has_it)
-        }
+        _ => scene.nodes("coordinator").iter().all(has_it),
     })
     .await;
 
@@ -433,11 +425,20 @@ async fn a_version_is_remembered_by(survivor: Survivor) {
         Damage::Old.befall(&scene.cluster.store(member)).unwrap();
     }
     fs::remove_file(scene.cluster.store("ledger.redb")).unwrap();
-    scene.start("");
-    eventually("it is repaired", async || scene.operator.restore_ledger().await.is_ok()).await;
-    if survivor == Survivor::CoordinatorsDisksOnceHeard {
-        scene.until_remembered("gateway", |it| it.version == Version(2)).await;
+    let ledger = scene.ledger();
+    let is_in_the_ledger = async |key| ledger.get(key).await.is_ok_and(|it| it.is_some());
+    if survivor == Survivor::StandbysDisk {
+        ["ledger", "coordinator-0"].into_iter().for_each(|part| scene.start(part));
+        eventually("the other leads", async || is_in_the_ledger(PULSE).await).await;
     }
+    scene.nodes("").iter().filter(|it| it.running().is_none()).for_each(|it| scene.start(&it.name));
+    if matches!(survivor, Survivor::StoppedCoordinators | Survivor::StandbysDisk) {
+        eventually("a coordinator has spoken", async || is_in_the_ledger(keys::REMEMBERED).await).await;
+    }
+    if survivor == Survivor::StoppedCoordinators {
+        scene.kill("coordinator").await;
+    }
+    eventually("it is repaired", async || scene.operator.restore_ledger().await.is_ok()).await;
     scene.assert_refuses_below(2).await;
     scene.until_remembered("gateway", |it| it.version == Version(2)).await;
     assert_eq!(scene.status().await.training.state, State::Halted);
@@ -453,20 +454,30 @@ async fn the_store_of_one_member_keeps_a_version_from_going_back() {
     a_version_is_remembered_by(Survivor::InsurersStore).await;
 }
 
-/// V37, a known issue. It is a race, so this is expected to fail in one way, and may also pass.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_disks_of_the_coordinators_keep_a_version_from_going_back() {
-    let story = AssertUnwindSafe(a_version_is_remembered_by(Survivor::CoordinatorsDisks));
-    if let Err(panic) = story.catch_unwind().await
-        && panic.downcast_ref::<String>().is_none_or(|it| it != "version Some(1) came after 2")
-    {
-        resume_unwind(panic);
-    }
+    a_version_is_remembered_by(Survivor::CoordinatorsDisks).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn gateways_take_the_version_that_only_the_coordinators_remember_from_the_pulse() {
-    a_version_is_remembered_by(Survivor::CoordinatorsDisksOnceHeard).await;
+async fn the_word_of_the_coordinators_outlasts_them_and_the_repair_of_the_ledger() {
+    a_version_is_remembered_by(Survivor::StoppedCoordinators).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_disk_of_a_standby_coordinator_keeps_a_version_from_going_back() {
+    a_version_is_remembered_by(Survivor::StandbysDisk).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_that_starts_while_no_coordinator_runs_waits_for_one_and_then_serves() {
+    let mut scene = Scene::with_short_leases().await;
+    scene.kill("coordinator").await;
+    scene.stop("gateway-0").await;
+    let began = std::time::Instant::now();
+    scene.start("gateway-0");
+    scene.settle(&[0]).await;
+    assert!(began.elapsed() > commit::PATIENCE_FOR_A_LEADER, "a standby had no time to take over");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
