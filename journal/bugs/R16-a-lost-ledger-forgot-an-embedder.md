@@ -4,7 +4,7 @@
 
 **Cause.** Gateways took an address that the directory lacked for that of an embedder which had taken its leave.
 
-**Fix.** One that vanishes as the gateway reconnects to the ledger keeps its say for 70 minutes, by when it takes no more updates. A gateway that starts afterwards has never heard of it, which is [R18](R18-a-new-gateway-knows-no-forgotten-embedder.md).
+**Fix.** One that vanishes as the gateway reconnects to the ledger keeps its say for 70 minutes, by when it takes no more updates. A gateway that started afterwards had never heard of it, which was [R18](R18-a-new-gateway-knows-no-forgotten-embedder.md).
 
 **Tests.** The story `an_embedder_that_a_lost_ledger_has_forgotten_keeps_its_say`, and `an_embedder_that_a_lost_ledger_has_forgotten_may_still_be_taking_updates`, in `serving/floors.rs`.
 

@@ -94,7 +94,7 @@ Testers read these leads from the code, and had no time to try them:
 - [R15](R15-the-banks-own-embedders-were-word-enough.md). A restored site that could not yet reach the members forgot an erasure for good.
 - [R16](R16-a-lost-ledger-forgot-an-embedder.md). A lost ledger forgot an embedder that was cut off, which then lost its say.
 - [R17](R17-a-readmitted-member-was-held-to-its-old-log.md). A member that was admitted again with a new store was held to its old log.
-- [R18](R18-a-new-gateway-knows-no-forgotten-embedder.md). A gateway that has just started does not allow for an embedder that the ledger has forgotten.
+- [R18](R18-a-new-gateway-knows-no-forgotten-embedder.md). A gateway that had just started did not allow for an embedder that the ledger had forgotten.
 - [R19](R19-the-first-reply-opened-the-intake.md). After a restore, the first reply from outside the bank ended the wait for the others.
 - [R20](R20-an-old-registration-could-not-be-read.md). After an upgrade, the first roll-out waited ten minutes.
 

@@ -29,7 +29,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Request, Response, Status};
 
-use super::hearsay::Hearsay;
+use super::{copyist::Copyist, hearsay::Hearsay};
 
 /// A node that has not called for this long is taken to be down.
 const ABSENCE: Duration = Duration::from_millis(3500);
@@ -56,7 +56,7 @@ struct WriterHandle {
 }
 
 impl Registry {
-    pub fn start(node: &Node, directory: Directory, hearsay: Arc<Hearsay>) -> Self {
+    pub fn start(node: &Node, directory: Directory, hearsay: Arc<Hearsay>, copyist: &Arc<Copyist>) -> Self {
         let start = |peer: Peer| {
             let ((calls, queue), (hear, heard)) = (mpsc::channel(MAX_BATCH), watch::channel(Heard::new()));
             let account = node.identity.accounts().of(peer.member).clone();
@@ -66,6 +66,7 @@ impl Registry {
                 account,
                 heard: hear,
                 struck_off: StruckOff::default(),
+                copyist: copyist.clone(),
             };
             (
                 peer,
@@ -127,6 +128,7 @@ struct Writer {
     account: Arc<Account>,
     heard: watch::Sender<Heard>,
     struck_off: StruckOff,
+    copyist: Arc<Copyist>,
 }
 
 /// When this coordinator first saw that each address had been struck off.
@@ -176,12 +178,17 @@ impl Writer {
             let mut edit = Edit { nodes, heard, account: &self.account, changes: 0 };
             let outcomes: Vec<_> = calls.iter().map(|(request, _)| edit.apply(request)).collect();
             edit.heard.retain(|address, _| edit.nodes.contains_key(address));
-            (outcomes, edit.heard, edit.changes)
+            (outcomes, edit.heard, edit.changes, nodes.clone())
         };
-        let Ok((outcomes, heard, changes)) = self.directory.update(self.peer, edit).await else { return };
+        let Ok((outcomes, heard, changes, listed)) = self.directory.update(self.peer, edit).await else {
+            return;
+        };
         self.account.charge_address_changes(changes);
         self.heard.send_replace(heard);
-        for ((_, reply), outcome) in calls.into_iter().zip(outcomes) {
+        for ((request, reply), outcome) in calls.into_iter().zip(outcomes) {
+            if outcome.is_ok() && self.peer.role == Role::Embedder {
+                self.copyist.note(self.peer.member, &request, &listed);
+            }
             reply.send(outcome.map_err(Status::from)).ok();
         }
     }

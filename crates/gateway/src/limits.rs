@@ -135,6 +135,8 @@ pub const FLOOR_RETRY: Duration = Duration::from_millis(200);
 // Pings. How often they are sent follows from the charter, in `commit::presence`.
 
 pub const DIRECTORY_REFRESH: Duration = Duration::from_millis(250);
+/// Between reads of its copy in the bank's store.
+pub const DIRECTORY_COPY_REFRESH: Duration = Duration::from_secs(1);
 /// An embedder that has left the directory is still pinged, since it may return while no coordinator can enlist it.
 pub const EMBEDDER_REMEMBERED_FOR: Duration = Duration::from_hours(2);
 /// If more of a member's embedders than this have answered, those that have left the directory are

@@ -22,6 +22,7 @@ pub struct Enlistment {
     address: String,
     coordinators: Vec<DirectoryClient<Channel>>,
     last_run: Option<Arc<LastRun>>,
+    unseen: Box<dyn Fn() -> Duration + Send + Sync>,
 }
 
 impl Enlistment {
@@ -38,12 +39,18 @@ impl Enlistment {
             address: config.advertise.clone(),
             coordinators: coordinators.collect::<Result<_, _>>()?,
             last_run: None,
+            unseen: Box::new(Duration::default),
         })
     }
 
     /// A trainer also says which run it began last.
     pub fn telling(self, last_run: Arc<LastRun>) -> Self {
         Self { last_run: Some(last_run), ..self }
+    }
+
+    /// An embedder also says how long ago it last read its log in the store.
+    pub fn following(self, unseen: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
+        Self { unseen: Box::new(unseen), ..self }
     }
 
     /// Keeps this node in the directory until it is told to stop, and then takes it out. It first waits for
@@ -80,6 +87,7 @@ impl Enlistment {
                 name: self.name.clone(),
                 last_run: self.last_run.as_ref().map_or(0, |it| it.get().0),
                 unix_ms: clock::unix_ms(),
+                unseen_ms: (self.unseen)().as_millis() as u64,
             };
             Box::pin(async move { coordinator.enlist(request).await })
         });

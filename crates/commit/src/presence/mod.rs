@@ -123,6 +123,8 @@ pub struct Presence {
     seated: MemberSet,
     /// The members whose next listing may come from a ledger that has forgotten some of their embedders.
     relisted: MemberSet,
+    /// By member, whether it may have an embedder that the directory lacks.
+    has_unlisted: Vec<bool>,
 }
 
 #[derive(Default)]
@@ -154,6 +156,7 @@ impl Presence {
             heard: vec![None; members],
             seated: MemberSet::all(members),
             relisted: MemberSet::EMPTY,
+            has_unlisted: vec![false; members],
         }
     }
 
@@ -216,6 +219,9 @@ impl Presence {
     ///
     /// If all stand by this version, this gives when the oldest of those pings was sent, and any backlog that they need.
     fn common_word(&self, member: MemberId, version: Version) -> Option<(Moment, Option<u64>)> {
+        if self.has_unlisted[member.index()] {
+            return None;
+        }
         let (embedders, silence) = (&self.embedders[member.index()], self.timers.silence);
         let store_read = embedders.values().map(|it| it.latest.sent.0.saturating_sub(it.latest.unseen)).max();
         let (mut sent, mut listed, mut reached) = (None::<Moment>, None, 0);
@@ -270,6 +276,11 @@ impl Presence {
         if position > retired.0 {
             *retired = (position, now);
         }
+    }
+
+    /// Takes in whether the ledger may have lost or dropped one of this member's embedders, which never took its leave.
+    pub fn on_unlisted(&mut self, member: MemberId, has_unlisted: bool) {
+        self.has_unlisted[member.index()] = has_unlisted;
     }
 
     /// Takes in the addresses at which a member is pinged, and those of them that the directory still has.

@@ -144,11 +144,12 @@ fn the_wait_for_the_last_member_begins_with_the_reply_before_it_and_is_not_for_a
 }
 
 /// A gateway starts at 100 s, and finds one embedder listed. At 200 s that one says when it last read its store.
-fn is_present_at_a_new_gateway(retired_at: u64, position: u64, read_ms: u64) -> bool {
+fn is_present_at_a_new_gateway(has_unlisted: bool, retired_at: u64, position: u64, read_ms: u64) -> bool {
     let (member, mut presence) = (MemberId(0), Presence::new(1, Timers::new(&ServingTerms::default())));
     let (listed, began, now) = (["first".to_owned()], at(100_000), at(200_000));
     presence.on_ledger(&[VERSION], Chain::default(), began);
     presence.on_retired(member, retired_at, began);
+    presence.on_unlisted(member, has_unlisted);
     presence.on_directory(member, &listed, &listed, began);
     let unseen = now.since(at(read_ms));
     let reply = Reply { sent: now, stands_by: vec![VERSION], unseen, position, ..Reply::default() };
@@ -158,17 +159,16 @@ fn is_present_at_a_new_gateway(retired_at: u64, position: u64, read_ms: u64) -> 
 
 #[test]
 fn a_new_gateway_allows_for_an_embedder_that_retired_after_its_peer_lost_the_store() {
-    assert!(!is_present_at_a_new_gateway(8, 7, 5000), "the replaced row is served");
-    assert!(is_present_at_a_new_gateway(8, 8, 5000), "the peer has seen all that it accepted");
-    assert!(is_present_at_a_new_gateway(8, 7, 102_000), "the store has since shown a new log");
+    assert!(!is_present_at_a_new_gateway(false, 8, 7, 5000), "the replaced row is served");
+    assert!(is_present_at_a_new_gateway(false, 8, 8, 5000), "the peer has seen all that it accepted");
+    assert!(is_present_at_a_new_gateway(false, 8, 7, 102_000), "the store has since shown a new log");
 }
 
-/// R18, a known issue. A second embedder is cut off from the bank and accepts position 8, and a lost ledger has
-/// forgotten its address. The fix has to tell the gateway of that loss.
+/// A second embedder is cut off from the bank and accepts position 8, and only the bank's store still has its address.
 #[test]
-#[should_panic(expected = "the replaced row is served")]
 fn a_new_gateway_allows_for_an_embedder_that_a_lost_ledger_has_forgotten() {
-    assert!(!is_present_at_a_new_gateway(0, 7, 5000), "the replaced row is served");
+    assert!(!is_present_at_a_new_gateway(true, 0, 7, 5000), "the replaced row is served");
+    assert!(is_present_at_a_new_gateway(true, 0, 7, 200_000), "the store shows all that any has accepted");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! What coordinators, gateways and operators tell each other through the ledger. [`keys`] lists it all.
 
 pub mod directory;
+pub mod directory_copy;
 pub mod heartbeat;
 pub mod keys;
 pub mod mirror;

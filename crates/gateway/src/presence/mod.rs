@@ -19,14 +19,17 @@ use std::{
 
 use bundle::Snapshot;
 use charter::{Digest, MAX_MEMBERS, MemberId, MemberSet, Publication, Role, SignedVersion, Version};
-use cluster::{FloorFile, Node, wire};
+use cluster::{FloorFile, Node, store::Store, wire};
 use commit::{
     Floor, Floors, Moment, Record,
     presence::{self, Absence, Backlog, Reply, Timers},
 };
 use control::{
     clock,
-    ledger::directory::{Directory, Nodes, STRUCK_OFF},
+    ledger::{
+        directory::{Directory, Nodes, STRUCK_OFF},
+        directory_copy::DirectoryCopy,
+    },
 };
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::timeout};
@@ -199,6 +202,8 @@ struct Pool {
     pinging: Mutex<BTreeMap<String, AbortOnDropHandle<()>>>,
     /// As the directory last had them.
     listed: Mutex<Nodes>,
+    /// As the bank's store last had them, once that has been read.
+    copy: Mutex<Option<DirectoryCopy>>,
     allowance: Allowance,
 }
 
@@ -210,6 +215,7 @@ impl Members {
             pinging: Mutex::default(),
             allowance: Allowance::new(timers),
             listed: Mutex::default(),
+            copy: Mutex::default(),
         };
         Self {
             machine: watch::Sender::new(presence::Presence::new(node.charter.members.len(), timers)),
@@ -317,10 +323,25 @@ impl Members {
                 listing = Box::pin(list());
             }
             for (member, (nodes, retired)) in (0..).map(MemberId).zip(&listed) {
-                self.machine.send_modify(|machine| machine.on_retired(member, *retired, clock::now()));
+                let copy = self.pools[member.index()].copy.lock().clone();
+                let retired = copy.as_ref().map_or(0, DirectoryCopy::retired).max(*retired);
+                self.machine.send_modify(|machine| {
+                    machine.on_retired(member, retired, clock::now());
+                    machine.on_unlisted(member, copy.is_none_or(|it| !it.beyond(nodes).is_empty()));
+                });
                 self.pools[member.index()].listed.lock().clone_from(nodes);
                 self.discover(member, &Vec::from_iter(nodes.keys().cloned()));
             }
+        }
+    }
+
+    /// While the bank's store is away, what was last seen there is kept.
+    pub async fn keep_reading_the_copy(&self, store: &Store) -> Infallible {
+        let mut ticks = ticks(limits::DIRECTORY_COPY_REFRESH);
+        loop {
+            ticks.tick().await;
+            let copies = DirectoryCopy::read(store, &self.node.charter).await.unwrap_or_default();
+            self.pools.iter().zip(copies).for_each(|(pool, copy)| *pool.copy.lock() = Some(copy));
         }
     }
 

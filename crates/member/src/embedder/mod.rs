@@ -108,7 +108,8 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     let admit = move |peer| callers.contains(&peer);
     let serve =
         async { Ok(net::serve(listener, &node.identity, admit, routes, node.stopping.clone()).await?) };
-    let enlisted = home.clone();
+    let (enlisted, following) = (home.clone(), home.clone());
+    let enlistment = enlistment.following(move || following.log.unfollowed_for());
     let enlist = async {
         let last_position = async {
             enlisted.closed.cancelled().await;

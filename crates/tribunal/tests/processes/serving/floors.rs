@@ -569,8 +569,7 @@ async fn embedders_that_were_down_during_an_erasure_learn_of_it_from_their_membe
     .await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_embedder_that_a_lost_ledger_has_forgotten_may_still_be_taking_updates() {
+async fn the_ledger_forgets_an_embedder(restarts_the_gateway: bool) {
     let mut scene = Scene::with_short_leases().await;
     let customer = scene.world.customer(0);
     // No gateway can tell this from one that is cut off.
@@ -579,6 +578,10 @@ async fn an_embedder_that_a_lost_ledger_has_forgotten_may_still_be_taking_update
     fs::remove_file(scene.cluster.store("ledger.redb")).unwrap();
     scene.start("ledger");
     eventually("it is repaired", async || scene.operator.restore_ledger().await.is_ok()).await;
+    if restarts_the_gateway {
+        scene.stop("gateway-0").await;
+        scene.start("gateway-0");
+    }
     let lacks = async |missing: &[&str]| {
         scene.ask(0, customer).await.is_some_and(|it| it.risk.is_some() && it.missing == missing)
     };
@@ -590,4 +593,14 @@ async fn an_embedder_that_a_lost_ledger_has_forgotten_may_still_be_taking_update
     eventually("one embedder's word is not enough", async || lacks(&["payroll"]).await).await;
     outage.end().unwrap();
     eventually("payroll is back", async || lacks(&[]).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_embedder_that_a_lost_ledger_has_forgotten_may_still_be_taking_updates() {
+    the_ledger_forgets_an_embedder(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_gateway_learns_from_the_banks_store_that_the_ledger_has_forgotten_an_embedder() {
+    the_ledger_forgets_an_embedder(true).await;
 }
