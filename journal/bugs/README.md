@@ -156,7 +156,7 @@ Testers read these leads from the code, and had no time to try them:
 - [V27](V27-a-late-put-in-the-overlay.md). A late put in the overlay could give a receipt another entry's head.
 - [V28](V28-a-run-number-is-given-out-again.md). A run's number was given out again after a restore.
 - [V29](V29-a-liar-dated-a-draw.md). A liar could date a draw, and so have it made again.
-- [V30](V30-a-note-that-is-heard-late.md). A forgotten draw is not counted if its note is heard late.
+- [V30](V30-a-note-that-is-heard-late.md). A forgotten draw was not counted if its note was heard late.
 - [V31](V31-the-tutorials-export-waited-for-ever.md). The tutorial's export of labels waited for ever.
 - [V35](V35-a-dead-embedder-held-its-peers-turns.md). An embedder that died at the wrong moment kept a gateway from pinging the rest of its member's.
 - [V36](V36-a-dead-nodes-breaches-emptied-the-console.md). The console said that the ledger was not answering while a node with old breaches was down.

@@ -7,7 +7,7 @@ The case is `forgotten_label_draws_are_not_counted.py`.
 
 **Fix.** Before the first version, an export opens a term with every member whose trainer answers, hears their notes, and leaves its own. It waits for two of the members that have enlisted a trainer, and says so.
 A trainer needs no table for that.
-Every coordinator keeps the newest note on its own disk too, so a draw is forgotten only with every copy of its note, or as in [V30](V30-a-note-that-is-heard-late.md).
+Every coordinator keeps the newest note on its own disk too, so a draw is forgotten only with every copy of its note. One that is heard late was [V30](V30-a-note-that-is-heard-late.md).
 
 **Tests.** `training::labels::so_is_one_that_was_exported_before_the_first_training`, and `a_coordinators_disk_is_enough_to_count_a_forgotten_draw`.
 

@@ -1,12 +1,13 @@
-# V30. A forgotten draw is not counted if its note is heard late
-
-This bug is open.
+# V30. A forgotten draw was not counted if its note was heard late
 
 **How it showed.** Found by a developer while reading the fix of [V14](V14-a-first-export-left-no-note.md). The bank exports labels before its first version, and then loses its ledger, its store and its coordinators' disks.
-The members that hold the note are away from the next two exports, and the labelled customers change between those. When the members return, `status` still counts one draw.
+The members that hold the note are away from the next two exports, and the labelled customers change between those. When the members return, `status` still counted one draw.
 
-**Cause.** A note counts as forgotten only if its serial is no lower than the record's, and the record's has passed it by then.
+**Cause.** A note counted as forgotten only if its serial was no lower than the record's, and the record's had passed it by then.
 
-**What a fix would take.** Each note would have to name the first draw of its history, and the record would have to list the foreign histories that it has counted. That has not been tried.
+**Fix.** From the first term that lacks a member until one hears them all, the record lists the notes that it has had and the draws that have been in use. Any other note from that time is a forgotten one, whatever its serial.
+It is counted with those draws on top. That also covers a backup from before the first version, which naming each history by its first draw would not have.
 
-**Test.** `record::draws::tests::a_forgotten_draw_is_counted_even_if_its_note_is_heard_late` in `commit` is expected to fail.
+**Tests.** `a_forgotten_draw_is_counted_even_if_its_note_is_heard_late` and the two after it, in `commit/src/record/draws.rs`.
+
+**Cost.** The record lists up to 64 notes while a member is away. If the backup itself was made during that absence and after a new draw, the count can be too high, which is the safe side.

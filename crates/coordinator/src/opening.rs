@@ -163,6 +163,7 @@ impl Attempt<'_> {
 
 /// Learns from the members and this node's disk which label draws and version numbers are spent, in case the bank has lost its record.
 pub async fn recall(leader: &Arc<Leader>, memories: Vec<Memory>) {
+    let has_heard_everyone = memories.len() == leader.hub.charter().members.len();
     let (mut signed, notes): (Vec<_>, Vec<_>) =
         memories.into_iter().map(|it| (it.signed, it.draw_note)).unzip();
     // Take the second highest number, since one lying member could otherwise use up every number.
@@ -173,7 +174,7 @@ pub async fn recall(leader: &Arc<Leader>, memories: Vec<Memory>) {
     );
     notes.extend(leader.hub.spent.get().note);
     let recall = move |record: &mut Record| {
-        record.reconcile_draws(&notes);
+        record.reconcile_draws(&notes, has_heard_everyone);
         record.numbered = record.numbered.max(spent);
     };
     let before = leader.record();

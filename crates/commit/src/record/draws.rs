@@ -4,13 +4,15 @@
 //! has made since, but the members do not forget the gradients. So before a member is sent any, it
 //! stores a [`DrawNote`] for the bank, and it hands the newest one back at the start of every term.
 
-use charter::{Digest, LabelPrivacy, RunId};
+use charter::{Digest, Epsilon, LabelPrivacy, RunId};
 use serde::{Deserialize, Serialize};
 
 use super::{Publication, Record, push_bounded};
 
 /// No backup is older than so many stale draws.
 const KEPT_VERDICTS: usize = 64;
+/// No version is made without every member, so none stays away from so many new notes.
+const KEPT_NOTES: usize = 64;
 
 /// The noisy labels in force.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -88,6 +90,17 @@ pub struct DrawNote {
     pub privacy: LabelPrivacy,
 }
 
+/// What it takes to count a note that is handed back late, by a member that was away.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Absences {
+    /// The serial and digest of each note that the record has had since it last heard every member, oldest first.
+    notes: Vec<(u64, Digest)>,
+    /// Notes with lower serials are older than all of those, and have been counted.
+    counted_below: u64,
+    /// The ε of each draw that has been in use since then.
+    draws: Vec<Epsilon>,
+}
+
 impl Record {
     pub fn label_privacy(&self) -> Option<LabelPrivacy> {
         self.draw.as_ref().map(|draw| draw.privacy)
@@ -117,21 +130,40 @@ impl Record {
     /// Takes in the notes that the members hold, and brings [`Self::draw_note`] up to date.
     ///
     /// A note that this record has not written comes from a forgotten history, in which customers got
-    /// noisy labels that are now lost. They will get new ones, so that is one draw more than the note says.
-    pub fn reconcile_draws(&mut self, held: &[DrawNote]) {
+    /// noisy labels that are now lost. They will get new ones, so that is one draw more than the note says. If its holder
+    /// was away, they may have had new ones already, from each draw that has been in use meanwhile.
+    pub fn reconcile_draws(&mut self, held: &[DrawNote], has_heard_everyone: bool) {
         let (Some(draw), own) = (&mut self.draw, self.draw_note.as_ref()) else { return };
         let mut serial = own.map_or(0, |own| own.serial);
-        let forgotten: Vec<_> =
-            held.iter().filter(|&note| note.serial >= serial && Some(note) != own).collect();
-        for note in &forgotten {
-            draw.privacy = draw.privacy.at_least(note.privacy.and_draw(draw.privacy.epsilon));
+        let mut absences = self.absences.take().unwrap_or_else(|| Absences {
+            notes: Vec::from_iter(own.map(|own| (own.serial, Digest::of_json(own)))),
+            counted_below: serial,
+            draws: Vec::new(),
+        });
+        if absences.draws.is_empty() || own.is_some_and(|own| own.privacy != draw.privacy) {
+            push_bounded(&mut absences.draws, draw.privacy.epsilon, KEPT_NOTES);
+        }
+        let is_forgotten = |note: &&DrawNote| {
+            note.serial >= absences.counted_below
+                && !absences.notes.contains(&(note.serial, Digest::of_json(note)))
+        };
+        let mut is_outranked = false;
+        for note in held.iter().filter(is_forgotten) {
+            let since = absences.draws.iter().fold(note.privacy, |sum, &epsilon| sum.and_draw(epsilon));
+            draw.privacy = draw.privacy.at_least(since);
+            is_outranked |= note.serial >= serial;
             serial = serial.max(note.serial);
         }
         let is_current = own.is_some_and(|own| (own.labels, own.privacy) == (draw.digest, draw.privacy));
-        if !is_current || !forgotten.is_empty() {
-            self.draw_note =
-                Some(DrawNote { serial: serial + 1, labels: draw.digest, privacy: draw.privacy });
+        if !is_current || is_outranked {
+            let note = DrawNote { serial: serial + 1, labels: draw.digest, privacy: draw.privacy };
+            absences.notes.push((note.serial, Digest::of_json(&note)));
+            self.draw_note = Some(note);
         }
+        if absences.notes.len() > KEPT_NOTES {
+            absences.counted_below = absences.notes.remove(0).0 + 1;
+        }
+        self.absences = (!has_heard_everyone).then_some(absences);
     }
 }
 
@@ -141,12 +173,25 @@ fn towers_of(publication: &Publication) -> Digest {
 
 #[cfg(test)]
 mod tests {
-    use charter::Epsilon;
-
     use super::*;
 
     /// Gives the record other noisy labels, and begins a term with members who hold `held`.
     fn train(record: &mut Record, labels: u8, redraw: Option<f64>, held: &[DrawNote]) -> Vec<DrawNote> {
+        begin(record, labels, redraw, held, true)
+    }
+
+    /// The same, while some members are away.
+    fn export(record: &mut Record, labels: u8, redraw: Option<f64>, held: &[DrawNote]) -> Vec<DrawNote> {
+        begin(record, labels, redraw, held, false)
+    }
+
+    fn begin(
+        record: &mut Record,
+        labels: u8,
+        redraw: Option<f64>,
+        held: &[DrawNote],
+        is_everyone: bool,
+    ) -> Vec<DrawNote> {
         let privacy = record.label_privacy().unwrap_or(LabelPrivacy::first_draw(Epsilon::Of(1.0)));
         let privacy = redraw.map_or(privacy, |epsilon| privacy.and_draw(Epsilon::Of(epsilon)));
         record.draw = Some(Draw {
@@ -159,7 +204,7 @@ mod tests {
             is_reversed: false,
             as_drawn: Default::default(),
         });
-        record.reconcile_draws(held);
+        record.reconcile_draws(held, is_everyone);
         vec![record.draw_note.clone().unwrap(); 3]
     }
 
@@ -197,16 +242,42 @@ mod tests {
         }
     }
 
-    /// V30, a known issue. The member that holds the note was away from two exports before the first version.
+    /// The member that holds the note was away from two exports before the first version.
     #[test]
-    #[should_panic(expected = "the draw is not counted")]
     fn a_forgotten_draw_is_counted_even_if_its_note_is_heard_late() {
         let held = train(&mut Record::default(), 1, None, &[]);
         let mut restored = Record::default();
         for labels in [2, 3] {
-            train(&mut restored, labels, None, &[]);
+            export(&mut restored, labels, None, &[]);
         }
         train(&mut restored, 3, None, &held);
         assert_eq!(spent(&restored).0, 2, "the draw is not counted");
+    }
+
+    #[test]
+    fn a_late_note_is_counted_once_and_on_top_of_the_draws_that_were_made_meanwhile() {
+        let mut record = Record::default();
+        let first = export(&mut record, 1, None, &[]);
+        let mut restored = record.clone();
+        let lost = export(&mut record, 2, None, &first);
+        export(&mut restored, 3, None, &first);
+        let own = export(&mut restored, 4, Some(4.0), &first);
+        assert_eq!(spent(&restored), (2, Epsilon::Of(5.0)), "its own older notes are no news");
+        let held = [&first[..], &lost, &own].concat();
+        for (labels, is_everyone) in [(5, false), (6, false), (7, true), (8, false), (9, true)] {
+            begin(&mut restored, labels, None, &held, is_everyone);
+            assert_eq!(spent(&restored), (3, Epsilon::Of(6.0)));
+        }
+    }
+
+    #[test]
+    fn a_note_of_its_own_is_never_taken_for_a_forgotten_one_however_old() {
+        let (mut record, mut held) = (Record::default(), Vec::new());
+        for labels in 0..200 {
+            let notes = begin(&mut record, labels, None, &held, labels == 100);
+            held.extend(notes);
+        }
+        assert_eq!(spent(&record).0, 1);
+        assert!(record.absences.unwrap().notes.len() <= KEPT_NOTES);
     }
 }

@@ -11,7 +11,7 @@ use charter::{
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    draws::{Draw, DrawNote, Spent},
+    draws::{Absences, Draw, DrawNote, Spent},
     nights::{Nights, Tonight},
     reports::ReportEntry,
     stage_clock::StageClock,
@@ -39,6 +39,9 @@ pub struct Record {
     pub draw: Option<Draw>,
     /// What the members are asked to remember about the draws.
     pub draw_note: Option<DrawNote>,
+    /// It is there if some members were away when the notes were last heard.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub absences: Option<Absences>,
     /// The digests of the towers of every version that was kept when a draw was last found to say the opposite of
     /// the true labels.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
