@@ -97,6 +97,7 @@ Testers read these leads from the code, and had no time to try them:
 - [R18](R18-a-new-gateway-knows-no-forgotten-embedder.md). A gateway that had just started did not allow for an embedder that the ledger had forgotten.
 - [R19](R19-the-first-reply-opened-the-intake.md). After a restore, the first reply from outside the bank ended the wait for the others.
 - [R20](R20-an-old-registration-could-not-be-read.md). After an upgrade, the first roll-out waited ten minutes.
+- [R21](R21-a-slow-clock-revived-overdue-rows.md). An embedder that restarted with a slow clock made overdue updates look fresh.
 
 ## Tables, updates and clocks
 - [N1](N1-a-date-taken-as-proof.md). A table's date was taken as proof that it contained an update.

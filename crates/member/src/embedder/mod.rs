@@ -78,6 +78,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         is_bank: member == node.charter.bank(),
         head,
         verified: Mutex::default(),
+        found_at_start: log.head(),
         log,
         versions: Versions::new(cache, node.identity.name()),
         gateways: gateways.into(),
@@ -175,6 +176,8 @@ struct Home {
     head: watch::Receiver<Link>,
     verified: Mutex<VecDeque<SignedVersion>>,
     log: Log,
+    /// The head of the log when it was opened. Only wall clocks say how long the updates up to there have waited.
+    found_at_start: u64,
     versions: Versions,
     gateways: Mutex<Gateways>,
     /// Held while a question is answered, so that the bank can have only one worked on at a time.
@@ -224,10 +227,12 @@ impl Home {
         *highest = position.max(*highest);
     }
 
-    /// For how long the updates after this position have waited. One whose age a restore has hidden counts as overdue.
+    /// For how long the updates after this position have waited. One whose age a restore or a restart has hidden
+    /// counts as overdue.
     fn waited_ms(&self, position: u64) -> u64 {
         let overdue = self.node.charter.serving.staleness().as_millis() as u64 + 1;
-        self.log.waited_ms(position).max(if self.log.has_undated_after(position) { overdue } else { 0 })
+        let is_undated = position < self.found_at_start || self.log.has_undated_after(position);
+        self.log.waited_ms(position).max(if is_undated { overdue } else { 0 })
     }
 
     fn served_version(&self) -> Option<SignedVersion> {

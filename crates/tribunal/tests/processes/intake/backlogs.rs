@@ -145,6 +145,28 @@ async fn an_overdue_update_that_a_journal_puts_back_is_still_overdue() {
     assert!(!consortium.lacks(changed, &[], true).await, "the replaced row is served in full");
 }
 
+/// To an embedder that starts with its clock behind, an overdue update looks just like this new one.
+#[tokio::test]
+async fn an_embedder_that_starts_does_not_take_the_date_of_a_waiting_update_for_its_age() {
+    let mut consortium = Consortium::up_with(world(), |settings| {
+        settings.replicas = 1;
+        settings.amendments.push("serving.lease_seconds = 60".into());
+    })
+    .await;
+    consortium.train().await;
+    let [changed, other] = consortium.customers().as_chunks().0[0];
+    consortium.update_with("payroll", other, other).await;
+    consortium.kill("coordinator").await;
+    let rows = consortium.lent("payroll", &[(changed, other)]);
+    consortium.intake("payroll").update("waiting", rows).await.unwrap();
+
+    consortium.kill("payroll-embedder").await;
+    eventually("payroll is away", async || consortium.lacks(other, &["payroll"], true).await).await;
+    consortium.start("payroll-embedder");
+    eventually("payroll is back", async || consortium.lacks(other, &[], true).await).await;
+    assert!(!consortium.lacks(changed, &[], true).await, "the replaced row is served in full");
+}
+
 #[tokio::test]
 async fn an_embedder_that_was_struck_off_may_still_be_taking_updates_that_its_peer_cannot_see() {
     let mut consortium = Consortium::up_with(world(), |_| ()).await;
