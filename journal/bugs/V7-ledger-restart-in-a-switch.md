@@ -20,6 +20,9 @@ was written, served and lost. Tribunal puts the order of versions before availab
 has seen the new version, and gateways could go on with the old one while the leader waits. But an outage of the store that began in that same moment would then stop the scoring for as long as it lasted, which is worse.
 Avoiding both takes a third record of the activation, such as the members' stores, and a quorum of the three. That has not been built. `scoring_goes_on_if_the_ledger_and_the_leader_restart_just_after_the_decision` shows the wait, and is expected to fail.
 
+Another way has not been tried either. A gateway scores only while all members but one answer its pings, and those replies carry the floor. So a leader that had put the new version in the floor of every embedder of two members
+would have stopped any forgotten gateway, and could activate at once. It would still wait if one of those embedders were away, and it must rule out embedders that the ledger has forgotten too.
+
 **The test** is `only_the_leader_that_saw_every_yield_and_wrote_the_decision_activates_straight_after_a_restart`, in `crates/commit/tests/stories/rollout.rs`.
 
 **Attacked.** An independent review killed the ledger at the decision on real processes: alone, twice, with a gateway paused, with a gateway killed, and with the coordinators killed. None of 14,494 answers went back a version.
