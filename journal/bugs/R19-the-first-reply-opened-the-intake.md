@@ -18,5 +18,5 @@ Those replies might all come from stale embedders. So an embedder also writes th
 **The limit.** Suppose that the erasure reached only the member that is now away, or that the other members' stores had not passed it on and the embedders that heard of it are away too. Every node that can be reached then holds what it would
 if there had been no erasure. To wait would let any one member stop all updates after a restart.
 
-**Cost.** If the gateways restart while two members are away, an embedder that restarts too takes no updates until one of those is back, and refusals name no version.
+**Cost.** If the gateways restart while two members are away, an embedder that restarts too takes no updates until one of those is back. Refusals then name no version, and those gateways do not vouch for the one in `status`.
 Each embedder reads one more small object every 3 s, and writes it at most once a second while the bank sends updates.
