@@ -95,9 +95,10 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [R15](R15-the-banks-own-embedders-were-word-enough.md). A restored site that could not yet reach the members forgot an erasure for good.
 - [R16](R16-a-lost-ledger-forgot-an-embedder.md). A lost ledger forgot an embedder that was cut off, which then lost its say.
 - [R17](R17-a-readmitted-member-was-held-to-its-old-log.md). A member that was admitted again with a new store was held to its old log.
-- [R18](R18-a-new-gateway-knows-no-forgotten-embedder.md). A gateway that has just started does not allow for an embedder that the ledger has forgotten.
+- [R18](R18-a-new-gateway-knows-no-forgotten-embedder.md). A gateway that had just started did not allow for an embedder that the ledger had forgotten.
 - [R19](R19-the-first-reply-opened-the-intake.md). After a restore, the first reply from outside the bank ended the wait for the others.
 - [R20](R20-an-old-registration-could-not-be-read.md). After an upgrade, the first roll-out waited ten minutes.
+- [R21](R21-a-slow-clock-revived-overdue-rows.md). An embedder that restarted with a slow clock made overdue updates look fresh.
 
 ## Tables, updates and clocks
 - [N1](N1-a-date-taken-as-proof.md). A table's date was taken as proof that it contained an update.
@@ -157,12 +158,12 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [V27](V27-a-late-put-in-the-overlay.md). A late put in the overlay could give a receipt another entry's head.
 - [V28](V28-a-run-number-is-given-out-again.md). A run's number was given out again after a restore.
 - [V29](V29-a-liar-dated-a-draw.md). A liar could date a draw, and so have it made again.
-- [V30](V30-a-note-that-is-heard-late.md). A forgotten draw is not counted if its note is heard late.
+- [V30](V30-a-note-that-is-heard-late.md). A forgotten draw was not counted if its note was heard late.
 - [V31](V31-the-tutorials-export-waited-for-ever.md). The tutorial's export of labels waited for ever.
 - [V35](V35-a-dead-embedder-held-its-peers-turns.md). An embedder that died at the wrong moment kept a gateway from pinging the rest of its member's.
 - [V36](V36-a-dead-nodes-breaches-emptied-the-console.md). The console said that the ledger was not answering while a node with old breaches was down.
-- [V37](V37-a-gateway-answers-before-it-has-read-the-pulse.md). A gateway can answer from an older version before it has read the leader's pulse.
 - [V42](V42-a-record-from-an-old-release.md). A restored record from two releases before was refused by everyone.
+- [V37](V37-a-gateway-answers-before-it-has-read-the-pulse.md). A gateway could answer from an older version before it had read the leader's pulse.
 
 ## The decision log
 - [L1](L1-a-lost-disk-lost-answers.md). A gateway's lost disk lost answers that clients held.

@@ -111,6 +111,8 @@ pub const LEDGER_READ_FRESH_FOR: Duration = Duration::from_millis(750);
 /// A gateway with no lease whose last read began this long ago checks the ledger against the bank's store. It is longer
 /// than a read may take, so that a slow ledger does not make a switch need the store.
 pub const AWAY_AFTER: Duration = Duration::from_secs(4);
+/// Between reads of the leader's pulse, while requests are refused for want of a new one.
+pub const PULSE_POLL: Duration = Duration::from_millis(25);
 
 // Loading a version.
 
@@ -133,6 +135,8 @@ pub const FLOOR_RETRY: Duration = Duration::from_millis(200);
 // Pings. How often they are sent follows from the charter, in `commit::presence`.
 
 pub const DIRECTORY_REFRESH: Duration = Duration::from_millis(250);
+/// Between reads of its copy in the bank's store.
+pub const DIRECTORY_COPY_REFRESH: Duration = Duration::from_secs(1);
 /// An embedder that has left the directory is still pinged, since it may return while no coordinator can enlist it.
 pub const EMBEDDER_REMEMBERED_FOR: Duration = Duration::from_hours(2);
 /// If more of a member's embedders than this have answered, those that have left the directory are

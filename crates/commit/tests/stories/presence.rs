@@ -104,7 +104,7 @@ fn the_members_have_had_their_say_once_every_embedder_has_replied_or_has_had_tim
     assert_eq!(has_heard([2, 2, 2, 2], 0), [true; 3]);
     assert_eq!(has_heard([2, 2, 2, 1], 0), [false, true, true]);
     assert_eq!(has_heard([2, 2, 2, 0], 0), [false, true, true]);
-    assert_eq!(has_heard([2, 2, 0, 0], 0), [false, false, true]);
+    assert_eq!(has_heard([2, 2, 0, 0], 0), [false; 3]);
     assert_eq!(has_heard([2, 0, 0, 0], 0), [false; 3], "that may be the bank, restored as a whole");
     assert_eq!(has_heard([2, 2, 2, 2], 15), [false; 3], "those replies are from before it was away");
 }
@@ -126,19 +126,30 @@ fn the_first_reply_over_a_late_line_does_not_end_the_wait_for_the_others() {
     assert!(!has_heard_after_a_late_line(4000));
 }
 
-/// R19, a known issue. That one embedder may have been down during an erasure which all the others remember.
+/// That one embedder may have been down during an erasure which all the others remember.
 #[test]
-#[should_panic(expected = "one member's word is taken")]
 fn one_member_beside_the_bank_is_never_word_enough() {
     assert!(!has_heard_after_a_late_line(6000), "one member's word is taken");
 }
 
+#[test]
+fn the_wait_for_the_last_member_begins_with_the_reply_before_it_and_is_not_for_a_newcomer() {
+    let mut presence = Presence::new(6, Timers::new(&ServingTerms::default()));
+    for (member, sent) in [(0, 10), (1, 10), (2, 10), (3, 60_000)] {
+        presence.on_reply(MemberId(member), "first", &Reply { sent: at(sent), ..Reply::default() }, at(sent));
+    }
+    assert!(!presence.has_heard_since(at(0), at(99_000)));
+    presence.on_seated(MemberSet::all(5));
+    assert_eq!([60_500, 61_500].map(|ms| presence.has_heard_since(at(0), at(ms))), [false, true]);
+}
+
 /// A gateway starts at 100 s, and finds one embedder listed. At 200 s that one says when it last read its store.
-fn is_present_at_a_new_gateway(retired_at: u64, position: u64, read_ms: u64) -> bool {
+fn is_present_at_a_new_gateway(has_unlisted: bool, retired_at: u64, position: u64, read_ms: u64) -> bool {
     let (member, mut presence) = (MemberId(0), Presence::new(1, Timers::new(&ServingTerms::default())));
     let (listed, began, now) = (["first".to_owned()], at(100_000), at(200_000));
     presence.on_ledger(&[VERSION], Chain::default(), began);
     presence.on_retired(member, retired_at, began);
+    presence.on_unlisted(member, has_unlisted);
     presence.on_directory(member, &listed, &listed, began);
     let unseen = now.since(at(read_ms));
     let reply = Reply { sent: now, stands_by: vec![VERSION], unseen, position, ..Reply::default() };
@@ -148,17 +159,16 @@ fn is_present_at_a_new_gateway(retired_at: u64, position: u64, read_ms: u64) -> 
 
 #[test]
 fn a_new_gateway_allows_for_an_embedder_that_retired_after_its_peer_lost_the_store() {
-    assert!(!is_present_at_a_new_gateway(8, 7, 5000), "the replaced row is served");
-    assert!(is_present_at_a_new_gateway(8, 8, 5000), "the peer has seen all that it accepted");
-    assert!(is_present_at_a_new_gateway(8, 7, 102_000), "the store has since shown a new log");
+    assert!(!is_present_at_a_new_gateway(false, 8, 7, 5000), "the replaced row is served");
+    assert!(is_present_at_a_new_gateway(false, 8, 8, 5000), "the peer has seen all that it accepted");
+    assert!(is_present_at_a_new_gateway(false, 8, 7, 102_000), "the store has since shown a new log");
 }
 
-/// R18, a known issue. A second embedder is cut off from the bank and accepts position 8, and a lost ledger has
-/// forgotten its address. The fix has to tell the gateway of that loss.
+/// A second embedder is cut off from the bank and accepts position 8, and only the bank's store still has its address.
 #[test]
-#[should_panic(expected = "the replaced row is served")]
 fn a_new_gateway_allows_for_an_embedder_that_a_lost_ledger_has_forgotten() {
-    assert!(!is_present_at_a_new_gateway(0, 7, 5000), "the replaced row is served");
+    assert!(!is_present_at_a_new_gateway(true, 0, 7, 5000), "the replaced row is served");
+    assert!(is_present_at_a_new_gateway(true, 0, 7, 200_000), "the store shows all that any has accepted");
 }
 
 #[test]

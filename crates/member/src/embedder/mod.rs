@@ -28,7 +28,7 @@ use cluster::{
     store::Store,
     wire::{self, PresenceReply, PresenceRequest, embedder_server},
 };
-use commit::{Floor, Link};
+use commit::{Declaration, Floor, Link};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::{net::TcpListener, sync::watch, time::sleep};
@@ -53,7 +53,8 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     let (enlistment, cache) = (Enlistment::new(&node, &config.enlist)?, node.cache(&config.store)?);
     let secret = config::read_secret(&config.secret)?;
     let opening = async { tokio::join!(recall(cache.store().clone()), open_log(&node, cache.store())) };
-    let Some(((head, stored, _recalling), log)) = node.stopping.run_until_cancelled(opening).await else {
+    let Some(((head, stored, declared, _recalling), log)) = node.stopping.run_until_cancelled(opening).await
+    else {
         return Ok(());
     };
     let member = node.identity.peer().member;
@@ -63,7 +64,11 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     if stored.version > floor.version {
         floor.remember(&stored);
     }
+    floor.take_if_later(declared);
     let gateways = Gateways::new(floor);
+    let _sharing = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
+        gateways.share_declarations(cache.store(), &node.charter.label_holder),
+    )));
     let _storing = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
         gateways.keep_version(cache.store(), stored.version),
     )));
@@ -73,6 +78,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         is_bank: member == node.charter.bank(),
         head,
         verified: Mutex::default(),
+        found_at_start: log.head(),
         log,
         versions: Versions::new(cache, node.identity.name()),
         gateways: gateways.into(),
@@ -103,7 +109,8 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     let admit = move |peer| callers.contains(&peer);
     let serve =
         async { Ok(net::serve(listener, &node.identity, admit, routes, node.stopping.clone()).await?) };
-    let enlisted = home.clone();
+    let (enlisted, following) = (home.clone(), home.clone());
+    let enlistment = enlistment.following(move || following.log.unfollowed_for());
     let enlist = async {
         let last_position = async {
             enlisted.closed.cancelled().await;
@@ -135,10 +142,14 @@ async fn open_log(node: &Node, store: &Store) -> Log {
 
 /// Follows the member's memory of the ledger. It returns once it has read that and the stored floor, since an embedder that
 /// remembered nothing would stand by any old version. A store that goes down later does not make the member absent.
-async fn recall(store: Store) -> (watch::Receiver<Link>, Floor, AbortOnDropHandle<()>) {
-    let (first, floor) = loop {
-        match tokio::try_join!(witness::remembered(&store), gateways::stored_floor(&store)) {
-            Ok(both) => break both,
+async fn recall(store: Store) -> (watch::Receiver<Link>, Floor, Option<Declaration>, AbortOnDropHandle<()>) {
+    let (first, floor, declared) = loop {
+        match tokio::try_join!(
+            witness::remembered(&store),
+            gateways::stored_floor(&store),
+            gateways::stored_declaration(&store)
+        ) {
+            Ok(all) => break all,
             Err(error) => tracing::warn!("not answering until the member's store does: {error}"),
         }
         sleep(RECALL_EVERY / 3).await;
@@ -152,7 +163,7 @@ async fn recall(store: Store) -> (watch::Receiver<Link>, Floor, AbortOnDropHandl
             }
         }
     }));
-    (head, floor, AbortOnDropHandle::new(recalling))
+    (head, floor, declared, AbortOnDropHandle::new(recalling))
 }
 
 /// What all of an embedder's parts share.
@@ -165,6 +176,8 @@ struct Home {
     head: watch::Receiver<Link>,
     verified: Mutex<VecDeque<SignedVersion>>,
     log: Log,
+    /// The head of the log when it was opened. Only wall clocks say how long the updates up to there have waited.
+    found_at_start: u64,
     versions: Versions,
     gateways: Mutex<Gateways>,
     /// Held while a question is answered, so that the bank can have only one worked on at a time.
@@ -214,10 +227,12 @@ impl Home {
         *highest = position.max(*highest);
     }
 
-    /// For how long the updates after this position have waited. One whose age a restore has hidden counts as overdue.
+    /// For how long the updates after this position have waited. One whose age a restore or a restart has hidden
+    /// counts as overdue.
     fn waited_ms(&self, position: u64) -> u64 {
         let overdue = self.node.charter.serving.staleness().as_millis() as u64 + 1;
-        self.log.waited_ms(position).max(if self.log.has_undated_after(position) { overdue } else { 0 })
+        let is_undated = position < self.found_at_start || self.log.has_undated_after(position);
+        self.log.waited_ms(position).max(if is_undated { overdue } else { 0 })
     }
 
     fn served_version(&self) -> Option<SignedVersion> {

@@ -1,11 +1,6 @@
 //! Gateways and members remember what was served, so the bank's backups take nothing back.
 
-use std::{
-    fs,
-    panic::{AssertUnwindSafe, resume_unwind},
-    path::Path,
-    time::Duration,
-};
+use std::{fs, path::Path, time::Duration};
 
 use charter::{CustomerId, Version};
 use client::{Answer, Status};
@@ -22,7 +17,6 @@ use control::{
     },
     operator::State,
 };
-use futures::FutureExt;
 use lab::campaign::disk::{self, Damage, StoreOutage};
 use local::{LocalNode, Records};
 use rustix::process::Signal;
@@ -398,8 +392,9 @@ enum Survivor {
     InsurersDisks,
     InsurersStore,
     CoordinatorsDisks,
-    /// The same, but no gateway is asked until it has read the leader's pulse.
-    CoordinatorsDisksOnceHeard,
+    /// The same, but they stop again before the ledger is repaired.
+    StoppedCoordinators,
+    StandbysDisk,
 }
 
 async fn a_version_is_remembered_by(survivor: Survivor) {
@@ -410,9 +405,8 @@ async fn a_version_is_remembered_by(survivor: Survivor) {
     let is_kept = |node: &LocalNode| match survivor {
         Survivor::InsurersDisks => node.member == "insurer",
         Survivor::InsurersStore => false,
-        Survivor::CoordinatorsDisks | Survivor::CoordinatorsDisksOnceHeard => {
-            node.name.contains("coordinator")
-        }
+        Survivor::CoordinatorsDisks | Survivor::StoppedCoordinators => node.name.contains("coordinator"),
+        Survivor::StandbysDisk => node.name.contains("coordinator-1"),
     };
     let has_it = |node: &LocalNode| {
         fs::read_to_string(node.data_dir.join("last-version.json")).is_ok_and(|it| it.contains(r#""2""#))
@@ -421,9 +415,7 @@ async fn a_version_is_remembered_by(survivor: Survivor) {
     eventually("it is written down", async || match survivor {
         Survivor::InsurersDisks => true,
         Survivor::InsurersStore => stored.list().await.unwrap().iter().any(|&(version, _)| version == 2),
-        Survivor::CoordinatorsDisks | Survivor::CoordinatorsDisksOnceHeard => {
-            scene.nodes("coordinator").iter().all(has_it)
-        }
+        _ => scene.nodes("coordinator").iter().all(has_it),
     })
     .await;
 
@@ -433,11 +425,20 @@ async fn a_version_is_remembered_by(survivor: Survivor) {
         Damage::Old.befall(&scene.cluster.store(member)).unwrap();
     }
     fs::remove_file(scene.cluster.store("ledger.redb")).unwrap();
-    scene.start("");
-    eventually("it is repaired", async || scene.operator.restore_ledger().await.is_ok()).await;
-    if survivor == Survivor::CoordinatorsDisksOnceHeard {
-        scene.until_remembered("gateway", |it| it.version == Version(2)).await;
+    let ledger = scene.ledger();
+    let is_in_the_ledger = async |key| ledger.get(key).await.is_ok_and(|it| it.is_some());
+    if survivor == Survivor::StandbysDisk {
+        ["ledger", "coordinator-0"].into_iter().for_each(|part| scene.start(part));
+        eventually("the other leads", async || is_in_the_ledger(PULSE).await).await;
     }
+    scene.nodes("").iter().filter(|it| it.running().is_none()).for_each(|it| scene.start(&it.name));
+    if matches!(survivor, Survivor::StoppedCoordinators | Survivor::StandbysDisk) {
+        eventually("a coordinator has spoken", async || is_in_the_ledger(keys::REMEMBERED).await).await;
+    }
+    if survivor == Survivor::StoppedCoordinators {
+        scene.kill("coordinator").await;
+    }
+    eventually("it is repaired", async || scene.operator.restore_ledger().await.is_ok()).await;
     scene.assert_refuses_below(2).await;
     scene.until_remembered("gateway", |it| it.version == Version(2)).await;
     assert_eq!(scene.status().await.training.state, State::Halted);
@@ -453,20 +454,30 @@ async fn the_store_of_one_member_keeps_a_version_from_going_back() {
     a_version_is_remembered_by(Survivor::InsurersStore).await;
 }
 
-/// V37, a known issue. It is a race, so this is expected to fail in one way, and may also pass.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_disks_of_the_coordinators_keep_a_version_from_going_back() {
-    let story = AssertUnwindSafe(a_version_is_remembered_by(Survivor::CoordinatorsDisks));
-    if let Err(panic) = story.catch_unwind().await
-        && panic.downcast_ref::<String>().is_none_or(|it| it != "version Some(1) came after 2")
-    {
-        resume_unwind(panic);
-    }
+    a_version_is_remembered_by(Survivor::CoordinatorsDisks).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn gateways_take_the_version_that_only_the_coordinators_remember_from_the_pulse() {
-    a_version_is_remembered_by(Survivor::CoordinatorsDisksOnceHeard).await;
+async fn the_word_of_the_coordinators_outlasts_them_and_the_repair_of_the_ledger() {
+    a_version_is_remembered_by(Survivor::StoppedCoordinators).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_disk_of_a_standby_coordinator_keeps_a_version_from_going_back() {
+    a_version_is_remembered_by(Survivor::StandbysDisk).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_that_starts_while_no_coordinator_runs_waits_for_one_and_then_serves() {
+    let mut scene = Scene::with_short_leases().await;
+    scene.kill("coordinator").await;
+    scene.stop("gateway-0").await;
+    let began = std::time::Instant::now();
+    scene.start("gateway-0");
+    scene.settle(&[0]).await;
+    assert!(began.elapsed() > commit::PATIENCE_FOR_A_LEADER, "a standby had no time to take over");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -508,15 +519,57 @@ async fn a_site_that_has_reached_no_other_member_names_no_version_and_takes_no_p
         assert_eq!(scene.ask(gateway, customer).await.and_then(|it| it.version), None);
     }
     let (intake, erased) = (local::intake_in(&scene.cluster.dir, "bank").unwrap(), [customer]);
-    let taken = tokio::time::timeout(Duration::from_secs(2), intake.erase("early", &erased)).await;
-    assert!(!matches!(taken, Ok(Ok(_))), "only the others know which positions are spent");
+    let is_taken = async || {
+        matches!(
+            tokio::time::timeout(Duration::from_secs(2), intake.erase("early", &erased)).await,
+            Ok(Ok(_))
+        )
+    };
+    assert!(!is_taken().await, "only the others know which positions are spent");
 
-    scene.start("payroll-embedder");
-    eventually("it is taken", async || intake.erase("early", &erased).await.is_ok()).await;
+    for member in &MEMBERS[1..3] {
+        scene.start(&format!("{member}-embedder"));
+        scene.ready(&format!("{member}-embedder")).await;
+    }
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    assert!(!is_taken().await, "the two that are away may be the only ones to know");
+
+    scene.start(&format!("{}-embedder", MEMBERS[3]));
+    eventually("it is taken with one member away", async || intake.erase("early", &erased).await.is_ok())
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_embedder_that_a_lost_ledger_has_forgotten_may_still_be_taking_updates() {
+async fn embedders_that_were_down_during_an_erasure_learn_of_it_from_their_members_stores() {
+    let mut scene = Scene::with_short_leases().await;
+    let (erased, ledger) = (scene.world.customer(1), scene.back_up_the_bank());
+    let stale = Vec::from_iter(MEMBERS[1..].iter().map(|member| format!("{member}-embedder-0")));
+    for embedder in &stale {
+        scene.kill(embedder).await;
+    }
+    success(scene.command(&["erase", erased.as_str()]).await);
+    for member in &MEMBERS[1..] {
+        let stored =
+            Store::open(&StoreConfig::folder(&scene.cluster.store(member))).unwrap().series("declared");
+        eventually("the peer has stored it", async || !stored.list().await.unwrap().is_empty()).await;
+    }
+
+    scene.kill("").await;
+    scene.wipe("bank-");
+    scene.put_the_bank_back(ledger);
+    stale.iter().for_each(|embedder| scene.start(embedder));
+    scene.start("bank-");
+    let intake = local::intake_in(&scene.cluster.dir, "bank").unwrap();
+    eventually("the loss is noticed", async || {
+        for &gateway in BOTH {
+            scene.ask(gateway, erased).await.inspect(|it| assert_eq!(it.status, Status::Refused));
+        }
+        intake.lost().await.is_ok_and(|lost| lost.is_some())
+    })
+    .await;
+}
+
+async fn the_ledger_forgets_an_embedder(restarts_the_gateway: bool) {
     let mut scene = Scene::with_short_leases().await;
     let customer = scene.world.customer(0);
     // No gateway can tell this from one that is cut off.
@@ -525,6 +578,10 @@ async fn an_embedder_that_a_lost_ledger_has_forgotten_may_still_be_taking_update
     fs::remove_file(scene.cluster.store("ledger.redb")).unwrap();
     scene.start("ledger");
     eventually("it is repaired", async || scene.operator.restore_ledger().await.is_ok()).await;
+    if restarts_the_gateway {
+        scene.stop("gateway-0").await;
+        scene.start("gateway-0");
+    }
     let lacks = async |missing: &[&str]| {
         scene.ask(0, customer).await.is_some_and(|it| it.risk.is_some() && it.missing == missing)
     };
@@ -536,4 +593,14 @@ async fn an_embedder_that_a_lost_ledger_has_forgotten_may_still_be_taking_update
     eventually("one embedder's word is not enough", async || lacks(&["payroll"]).await).await;
     outage.end().unwrap();
     eventually("payroll is back", async || lacks(&[]).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_embedder_that_a_lost_ledger_has_forgotten_may_still_be_taking_updates() {
+    the_ledger_forgets_an_embedder(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_gateway_learns_from_the_banks_store_that_the_ledger_has_forgotten_an_embedder() {
+    the_ledger_forgets_an_embedder(true).await;
 }
