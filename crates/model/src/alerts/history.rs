@@ -22,7 +22,7 @@ pub struct History {
 pub(super) struct MemberHistory {
     /// For each row, the riskiest view that the member has held, less what has faded since.
     pub peaks: Vec<Steps>,
-    /// The peak that the seals alone have set, for the rows where an update has set a higher one.
+    /// The peaks as they would be if no member had ever sent an update, for the rows where that differs.
     pub sealed_peaks: BTreeMap<Row, Steps>,
     /// Like `peaks`, the safest view, for the first rows only.
     pub troughs: Vec<Steps>,
@@ -35,6 +35,8 @@ pub(super) struct MemberHistory {
     pub withdrawn: Records,
     /// Its `replay` and `anomaly` alerts.
     pub ages: BTreeMap<Row, Age>,
+    /// The same, as they would be if no member had ever sent an update.
+    pub sealed_ages: BTreeMap<Row, Age>,
     /// The rows that it has updated under the served version. They last only until the next is examined.
     pub updated: BTreeMap<Row, Updated>,
 }
@@ -65,8 +67,20 @@ impl MemberHistory {
         self.ages.get(&row)?.still_accepts(view, self.threshold).then_some(view)
     }
 
-    pub fn sealed_peak(&self, row: usize) -> Steps {
-        self.sealed_peaks.get(&Row(row as u32)).copied().unwrap_or(self.peaks[row])
+    /// The peaks and alerts that the history would have if no member had ever sent an update.
+    pub fn of_seals_alone(&self) -> Self {
+        let mut sealed = self.clone();
+        self.sealed_peaks.iter().for_each(|(row, &peak)| sealed.peaks[row.0 as usize] = peak);
+        sealed.ages.clone_from(&self.sealed_ages);
+        sealed.updated.clear();
+        sealed
+    }
+
+    /// Keeps what [`Self::of_seals_alone`] needs in order to give `sealed` back.
+    pub fn keep_beside(&mut self, sealed: Self) {
+        let peaks = (0..).map(Row).zip(sealed.peaks);
+        self.sealed_peaks = peaks.filter(|&(row, peak)| peak != self.peaks[row.0 as usize]).collect();
+        self.sealed_ages = sealed.ages;
     }
 
     pub fn is_alerted(&self, row: usize) -> bool {
@@ -79,7 +93,7 @@ impl History {
     pub fn empty(members: usize, rows: usize) -> Self {
         let (peaks, troughs) = (vec![Steps::MIN; rows], vec![Steps::MAX; rows.min(TROUGH_ROWS)]);
         let (records, withdrawn) = (Records::none(rows), Records::none(rows));
-        let (sealed_peaks, ages, updated) = Default::default();
+        let (sealed_peaks, ages, sealed_ages, updated) = Default::default();
         Self {
             members: vec![
                 MemberHistory {
@@ -91,6 +105,7 @@ impl History {
                     records,
                     withdrawn,
                     ages,
+                    sealed_ages,
                     updated
                 };
                 members
@@ -124,8 +139,12 @@ impl History {
 
     /// Ends the member's `replay` and `anomaly` alerts on the rows that are chosen, and returns those that had one.
     pub fn clear_alerts(&mut self, member: MemberId, is_chosen: impl Fn(Row) -> bool) -> Vec<Row> {
-        let MemberHistory { ages, peaks, .. } = &mut self.members[member.index()];
+        let MemberHistory { ages, peaks, sealed_ages, sealed_peaks, .. } = &mut self.members[member.index()];
+        for (&row, age) in sealed_ages.iter_mut().filter(|(row, _)| is_chosen(**row)) {
+            age.end(sealed_peaks.entry(row).or_insert(peaks[row.0 as usize]));
+        }
         let end = |(&row, age): (&Row, &mut Age)| {
+            sealed_peaks.entry(row).or_insert(peaks[row.0 as usize]);
             age.end(&mut peaks[row.0 as usize]);
             row
         };
@@ -172,20 +191,15 @@ impl History {
         }
         let reorder = |member: MemberHistory| MemberHistory {
             peaks: pick(&member.peaks, earlier, Steps::MIN),
-            sealed_peaks: (member.sealed_peaks.into_iter())
-                .filter_map(|(row, peak)| Some((later[row.0 as usize]?, peak)))
-                .collect(),
+            sealed_peaks: moved(member.sealed_peaks, &later),
             troughs: pick(&member.troughs, &earlier[..earlier.len().min(TROUGH_ROWS)], Steps::MAX),
             threshold: member.threshold,
             fade: member.fade,
             updated: BTreeMap::new(),
             records: pick_records(&member.records),
             withdrawn: pick_records(&member.withdrawn),
-            ages: member
-                .ages
-                .into_iter()
-                .filter_map(|(row, age)| Some((later[row.0 as usize]?, age)))
-                .collect(),
+            ages: moved(member.ages, &later),
+            sealed_ages: moved(member.sealed_ages, &later),
         };
         Self { members: self.members.into_iter().map(reorder).collect() }
     }
@@ -199,15 +213,18 @@ impl History {
             writer.vector(&format!("{index}.fade"), &[member.fade]);
             writer.vector(&format!("{index}.records"), &member.records.0);
             writer.vector(&format!("{index}.withdrawn"), &member.withdrawn.0);
-            let mut aged = Records::none(member.peaks.len());
-            member.ages.keys().for_each(|row| aged.set(row.0 as usize, true));
-            let ages: Vec<_> = member.ages.values().flat_map(|age| [age.versions, age.view]).collect();
-            writer.vector(&format!("{index}.aged"), &aged.0);
-            writer.vector(&format!("{index}.ages"), &ages);
+            let rows = member.peaks.len();
+            let mut write_ages = |prefix, ages: &BTreeMap<Row, Age>| {
+                let values = Vec::from_iter(ages.values().flat_map(|age| [age.versions, age.view]));
+                writer.vector(&format!("{index}.{prefix}aged"), &bitmap(ages.keys(), rows).0);
+                writer.vector(&format!("{index}.{prefix}ages"), &values);
+            };
+            write_ages("", &member.ages);
+            if member.sealed_ages != member.ages {
+                write_ages("sealed_", &member.sealed_ages);
+            }
             if !member.sealed_peaks.is_empty() {
-                let mut raised = Records::none(member.peaks.len());
-                member.sealed_peaks.keys().for_each(|row| raised.set(row.0 as usize, true));
-                writer.vector(&format!("{index}.raised"), &raised.0);
+                writer.vector(&format!("{index}.raised"), &bitmap(member.sealed_peaks.keys(), rows).0);
                 let peaks = Vec::from_iter(member.sealed_peaks.into_values());
                 writer.vector(&format!("{index}.sealed_peaks"), &peaks);
             }
@@ -228,13 +245,17 @@ impl History {
                 }
                 Err(_) => BTreeMap::new(),
             };
-            let aged = rows_in(records(format!("{index}.aged"))?);
-            let ages = reader.vector(&format!("{index}.ages"), 2 * aged.len())?;
-            let ages = ages.as_chunks().0.iter().map(|&[versions, view]| Age { versions, view });
+            let read_ages = |prefix| -> Result<BTreeMap<_, _>, WeightsError> {
+                let aged = rows_in(records(format!("{index}.{prefix}aged"))?);
+                let ages = reader.vector(&format!("{index}.{prefix}ages"), 2 * aged.len())?;
+                let ages = ages.as_chunks().0.iter().map(|&[versions, view]| Age { versions, view });
+                Ok(aged.into_iter().zip(ages).collect())
+            };
             Ok(MemberHistory {
                 updated: BTreeMap::new(),
                 sealed_peaks,
-                ages: aged.into_iter().zip(ages).collect(),
+                ages: read_ages("")?,
+                sealed_ages: read_ages("sealed_").or_else(|_| read_ages(""))?,
                 peaks: reader.vector(&format!("{index}.peaks"), rows)?,
                 troughs: reader.vector(&format!("{index}.troughs"), rows.min(TROUGH_ROWS))?,
                 threshold: reader.vector(&format!("{index}.threshold"), 1)?[0],
@@ -245,4 +266,15 @@ impl History {
         };
         Ok(Self { members: (0..members).map(read).collect::<Result<_, WeightsError>>()? })
     }
+}
+
+/// `later` gives each row's place on another roster, if it has one.
+fn moved<T>(by_row: BTreeMap<Row, T>, later: &[Option<Row>]) -> BTreeMap<Row, T> {
+    by_row.into_iter().filter_map(|(row, it)| Some((later[row.0 as usize]?, it))).collect()
+}
+
+fn bitmap<'a>(chosen: impl Iterator<Item = &'a Row>, rows: usize) -> Records {
+    let mut bitmap = Records::none(rows);
+    chosen.for_each(|row| bitmap.set(row.0 as usize, true));
+    bitmap
 }

@@ -92,10 +92,22 @@ pub struct Leaps {
     pub threshold: Steps,
     /// Present if its new towers have overhauled its views.
     pub warning: Option<Warning>,
+    crowds: Crowds,
+    /// In an overhaul, the first of the new leaps that is excused.
+    first_excused: Option<Rank>,
 }
 
-/// Brings the history up to date, and returns each member's leaps.
-pub fn find(members: &[Examined], terms: Terms, history: &mut [MemberHistory]) -> Vec<Leaps> {
+/// A new leap's place in an overhaul, where the largest and the most needed come first.
+type Rank = (Reverse<Steps>, usize);
+
+/// Brings the history up to date, and returns each member's leaps. If updates have had a part in that history, `sealed`
+/// is what the seals alone gave. Crowds and overhauls are taken from it, or updates for some customers would excuse others.
+pub fn find(
+    members: &[Examined],
+    terms: Terms,
+    history: &mut [MemberHistory],
+    sealed: Option<&[Leaps]>,
+) -> Vec<Leaps> {
     members.iter().zip(history.iter_mut()).for_each(|(member, past)| remember(&member.views, past));
     let rises: Vec<_> = members.iter().zip(&*history).map(|it| Rises::of(it, members.len())).collect();
     let of_member = |(at, member): (usize, &Examined)| {
@@ -104,15 +116,23 @@ pub fn find(members: &[Examined], terms: Terms, history: &mut [MemberHistory]) -
         // Rises that are taken back become falls, so the threshold fades no faster than the peaks that they set.
         let wanted = rises[at].rare.max(history[at].threshold - history[at].fade);
         let threshold = wanted.clamp(FLOOR.on(member.scale), ceiling);
-        let rows = leaps_of(members, history, at, threshold);
-        let rows = without_crowds(rows, members, (at, history), threshold, terms.cutoff);
-        let leaps = Leaps { rows, threshold, warning: None };
+        let (past, sealed) = (&history[at], sealed.map(|sealed| &sealed[at]));
+        let mut rows = leaps_of(members, history, at, threshold);
+        let crowds = sealed.map_or_else(|| Crowds::among(&mut rows, member, past), |it| it.crowds.clone());
+        rows.retain(|&row| past.is_alerted(row) || !crowds.excuse(row, members, (at, past), terms.cutoff));
+
         let moves_both_ways = rises[at].rare.min(rises[at].broad) > CEILING.on(member.scale);
-        if terms.new_towers && moves_both_ways {
-            in_overhaul(leaps, members, (at, &history[at]))
-        } else {
-            leaps
-        }
+        let first_excused = match sealed {
+            Some(sealed) => sealed.first_excused,
+            None if terms.new_towers && moves_both_ways => overhaul(&rows, members, (at, past)),
+            None => None,
+        };
+        let warning = first_excused.map(|first| {
+            let before = rows.len();
+            rows.retain(|&row| past.is_alerted(row) || rank(row, members, (at, past)) < first);
+            Warning::Overhaul { excused: before - rows.len() }
+        });
+        Leaps { rows, threshold, warning, crowds, first_excused }
     };
     let found: Vec<_> = members.iter().enumerate().map(of_member).collect();
     for ((leaps, member), past) in found.iter().zip(members).zip(history) {
@@ -135,10 +155,6 @@ fn remember(views: &[Steps], past: &mut MemberHistory) {
         .zip(views)
         .for_each(|(peak, &view)| *peak = peak.saturating_sub(fade).max(view));
     accepted.into_iter().for_each(|(row, peak)| past.peaks[row.0 as usize] = peak);
-    past.sealed_peaks.retain(|row, peak| {
-        *peak = peak.saturating_sub(fade).max(views[row.0 as usize]);
-        *peak < past.peaks[row.0 as usize]
-    });
     past.troughs
         .iter_mut()
         .zip(views)
@@ -179,38 +195,19 @@ fn leaps_of(members: &[Examined], history: &[MemberHistory], member: usize, thre
     (0..members[member].views.len()).into_par_iter().filter(leaps).collect()
 }
 
-/// The rows that would have leapt if no member had ever sent an update.
-fn sealed_leaps_of(
-    members: &[Examined],
-    history: &[MemberHistory],
-    member: usize,
-    threshold: Steps,
-) -> Vec<usize> {
-    let fall = |at: usize, row: usize| history[at].sealed_peak(row).saturating_sub(members[at].views[row]);
-    let borne_out = |row| ByMember::from_fn(members.len(), |at| fall(at, row)).middle_of_others(member)[1];
-    // No sealed peak is above the other, so the first test only saves looking every row up.
-    let leaps = |&row: &usize| {
-        history[member].peaks[row].saturating_sub(members[member].views[row]) > threshold
-            && is_leap(fall(member, row), borne_out(row), threshold)
-    };
-    (0..members[member].views.len()).into_par_iter().filter(leaps).collect()
-}
-
 /// A member that changes its grader or its columns gets new towers that move most of its views, both ways, and
 /// so a crowd of leaps. That is an *overhaul*, and most of those leaps are excused. A liar could imitate one,
 /// so the operator is told, and the largest and the most needed leaps are kept, as are the alerts already raised.
-fn in_overhaul(mut leaps: Leaps, members: &[Examined], (member, past): (usize, &MemberHistory)) -> Leaps {
-    let views = &members[member].views;
-    let (alerted, mut new): (Vec<_>, Vec<_>) = leaps.rows.iter().partition(|&&row| past.is_alerted(row));
-    let kept = (OVERHAUL_SHARE * views.len() as f64) as usize;
-    if new.len() > kept {
-        let fall = |row: usize| past.peaks[row].saturating_sub(views[row]);
-        let suspicion = |row| fall(row).saturating_add(others_view(members, member, row));
-        new.par_sort_by_cached_key(|&row| (Reverse(suspicion(row)), row));
-        leaps.rows = [&alerted, &new[..kept]].concat();
-        leaps.warning = Some(Warning::Overhaul { excused: new.len() - kept });
-    }
-    leaps
+fn overhaul(leaps: &[usize], members: &[Examined], (member, past): (usize, &MemberHistory)) -> Option<Rank> {
+    let new = leaps.par_iter().filter(|&&row| !past.is_alerted(row));
+    let mut new: Vec<_> = new.map(|&row| rank(row, members, (member, past))).collect();
+    let kept = (OVERHAUL_SHARE * past.peaks.len() as f64) as usize;
+    (new.len() > kept).then(|| *new.select_nth_unstable(kept).1)
+}
+
+fn rank(row: usize, members: &[Examined], (member, past): (usize, &MemberHistory)) -> Rank {
+    let fall = past.peaks[row].saturating_sub(members[member].views[row]);
+    (Reverse(fall.saturating_add(others_view(members, member, row))), row)
 }
 
 /// Forgets what the member thought before an overhaul, except of the customers who have leapt.
@@ -224,46 +221,50 @@ fn start_afresh(views: &[Steps], leaps: &[usize], past: &mut MemberHistory) {
 /// Customers with much the same columns, such as all whom a member does not know, move together when the
 /// weights change, and no rise mirrors them. A liar could imitate such a crowd, so only those in it who
 /// have little to gain from a lie are excused, and no alert that has been raised ends in this way.
-fn without_crowds(
-    mut leaps: Vec<usize>,
-    members: &[Examined],
-    (member, history): (usize, &[MemberHistory]),
-    threshold: Steps,
-    cutoff: f64,
-) -> Vec<usize> {
-    let (past, views, peaks) = (&history[member], &members[member].views, &history[member].peaks);
-    let are_many = |rows: &[usize]| rows.len() as f64 > CROWD_SHARE * views.len() as f64;
-    // Even without the leap, these customers would be safer than average, and that is enough for approval.
-    let average_is_approved = members[member].base_log_odds < log_odds(cutoff);
-    let is_safe_anyway = |row: usize| {
-        let others = (0..members.len()).filter(|&at| at != member);
-        let mut others: Vec<_> =
-            others.map(|at| members[at].scale.log_odds(members[at].views[row])).collect();
-        // Each of the others counts as their median, which a liar cannot move beyond the honest opinions.
-        others.sort_unstable_by(f32::total_cmp);
-        let median = others[(others.len() - 1) / 2].midpoint(others[others.len() / 2]);
-        average_is_approved && members[member].scale.log_odds(peaks[row]) + others.len() as f32 * median < 0.0
-    };
-    // Only the seals make a crowd, or updates for some customers would excuse others.
-    let mut sealed = sealed_leaps_of(members, history, member, threshold);
-    let many_leap = are_many(&sealed);
+#[derive(Clone)]
+struct Crowds {
+    many_leap: bool,
+    /// The view and the peak of each crowd of identical customers.
+    identical: HashSet<(Steps, Steps)>,
+}
 
-    sealed.par_sort_unstable_by_key(|&row| (views[row], past.sealed_peak(row)));
-    let mut identical = HashSet::new();
-    for arrivals in sealed.chunk_by(|&a, &b| views[a] == views[b]) {
-        for group in arrivals.chunk_by(|&a, &b| past.sealed_peak(a) == past.sealed_peak(b)) {
-            // Identical customers start from one peak, where the victims of a replay start from many.
-            if are_many(group) && 2 * group.len() > arrivals.len() {
-                identical.insert((views[group[0]], past.sealed_peak(group[0])));
+impl Crowds {
+    fn among(leaps: &mut [usize], member: &Examined, past: &MemberHistory) -> Self {
+        let (views, peaks) = (&member.views, &past.peaks);
+        let are_many = |rows: &[usize]| rows.len() as f64 > CROWD_SHARE * views.len() as f64;
+        leaps.par_sort_unstable_by_key(|&row| (views[row], peaks[row]));
+        let mut identical = HashSet::new();
+        for arrivals in leaps.chunk_by(|&a, &b| views[a] == views[b]) {
+            for group in arrivals.chunk_by(|&a, &b| peaks[a] == peaks[b]) {
+                // Identical customers start from one peak, where the victims of a replay start from many.
+                if are_many(group) && 2 * group.len() > arrivals.len() {
+                    identical.insert((views[group[0]], peaks[group[0]]));
+                }
             }
         }
+        Self { many_leap: are_many(leaps), identical }
     }
-    let is_excused = |row: usize| {
-        many_leap && is_safe_anyway(row)
-            || identical.contains(&(views[row], peaks[row]))
+
+    fn excuse(
+        &self,
+        row: usize,
+        members: &[Examined],
+        (member, past): (usize, &MemberHistory),
+        cutoff: f64,
+    ) -> bool {
+        let (Examined { views, scale, base_log_odds, .. }, peak) = (&members[member], past.peaks[row]);
+        // Even without the leap, this customer would be safer than average, and that is enough for approval.
+        let is_safe_anyway = || {
+            let others = (0..members.len()).filter(|&at| at != member);
+            let mut others: Vec<_> =
+                others.map(|at| members[at].scale.log_odds(members[at].views[row])).collect();
+            // Each of the others counts as their median, which a liar cannot move beyond the honest opinions.
+            others.sort_unstable_by(f32::total_cmp);
+            let median = others[(others.len() - 1) / 2].midpoint(others[others.len() / 2]);
+            *base_log_odds < log_odds(cutoff) && scale.log_odds(peak) + others.len() as f32 * median < 0.0
+        };
+        self.many_leap && is_safe_anyway()
+            || self.identical.contains(&(views[row], peak))
                 && others_view(members, member, row) <= RISKY_IN_A_CROWD
-    };
-    leaps.par_sort_unstable_by_key(|&row| (views[row], peaks[row], row));
-    leaps.retain(|&row| past.is_alerted(row) || !is_excused(row));
-    leaps
+    }
 }

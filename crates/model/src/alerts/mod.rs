@@ -36,7 +36,7 @@ pub use self::{
     own_head::Steps,
     watch::Watch,
 };
-use self::{lifetime::Age, own_head::Scale, spread::Boundary};
+use self::{history::MemberHistory, leaps::Leaps, lifetime::Age, own_head::Scale, spread::Boundary};
 use crate::Layout;
 
 /// Why one customer's application must be referred, whatever the panels say.
@@ -160,36 +160,53 @@ pub enum Warning {
 /// served version, and goes out as that of the new one.
 pub fn raise(members: &[Examined], terms: Terms, history: &mut History) -> Raised {
     let Raised { mut alerts, mut warnings } = records::compare(members, history);
-    let leaps = leaps::find(members, terms, &mut history.members);
-    for ((member, leaps), past) in (0..).map(MemberId).zip(leaps).zip(&mut history.members) {
-        let Examined { views, outliers, .. } = &members[member.index()];
-        let mut found = BTreeMap::<Row, Found>::new();
-        leaps.rows.iter().for_each(|&row| found.entry(Row(row as u32)).or_default().replay = true);
-        for &row in favourites::disputed(members, member.index()).iter().chain(outliers) {
-            found.entry(row).or_default().anomaly = true;
+    // Some tests look at all customers together. They are first run as if no member had ever sent an update.
+    let mut sealed = Vec::from_iter(history.members.iter().map(MemberHistory::of_seals_alone));
+    let sealed_leaps = leaps::find(members, terms, &mut sealed, None);
+    let leaps = leaps::find(members, terms, &mut history.members, Some(&sealed_leaps));
+    for (index, (past, mut sealed)) in history.members.iter_mut().zip(sealed).enumerate() {
+        let (member, Examined { views, outliers, .. }) = (MemberId(index as u8), &members[index]);
+        let anomalies = [&favourites::disputed(members, index)[..], outliers].concat();
+        count_version(&mut sealed, views, (&sealed_leaps[index], &anomalies), terms);
+        for (row, Found { replay, anomaly }) in count_version(past, views, (&leaps[index], &anomalies), terms)
+        {
+            let alerts = &mut alerts[row.0 as usize];
+            let add = |named: MemberSet, is_found| if is_found { named.with(member) } else { named };
+            (alerts.replay, alerts.anomaly) = (add(alerts.replay, replay), add(alerts.anomaly, anomaly));
         }
-        let before = past.ages.clone();
-        let stays = |&(&row, age): &(&Row, &Age)| {
-            age.still_accepts(views[row.0 as usize], leaps.threshold) || past.accepted_update(row).is_some()
-        };
-        past.ages = before.iter().filter(stays).map(|(&row, &age)| (row, age)).collect();
-        for (row, Found { replay, anomaly }) in found {
-            let at = row.0 as usize;
-            let mut age = Age::next(before.get(&row).copied(), views[at], replay, leaps.threshold);
-            let add = |named: MemberSet, is_found| {
-                if is_found && !age.has_ended() { named.with(member) } else { named }
-            };
-            (alerts[at].replay, alerts[at].anomaly) =
-                (add(alerts[at].replay, replay), add(alerts[at].anomaly, anomaly));
-            if age.versions as u16 >= terms.lifetime {
-                age.end(&mut past.peaks[at]);
-            }
-            past.ages.insert(row, age);
-        }
-        warnings.extend(leaps.warning.map(|warning| (member, warning)));
+        warnings.extend(leaps[index].warning.map(|warning| (member, warning)));
         past.updated.clear();
+        past.keep_beside(sealed);
     }
     Raised { alerts, warnings }
+}
+
+/// Ages one member's alerts by a version, and returns those that are raised in it.
+fn count_version(
+    past: &mut MemberHistory,
+    views: &[Steps],
+    (leaps, anomalies): (&Leaps, &[Row]),
+    terms: Terms,
+) -> BTreeMap<Row, Found> {
+    let mut found = BTreeMap::<Row, Found>::new();
+    leaps.rows.iter().for_each(|&row| found.entry(Row(row as u32)).or_default().replay = true);
+    anomalies.iter().for_each(|&row| found.entry(row).or_default().anomaly = true);
+    let before = past.ages.clone();
+    let stays = |&(&row, age): &(&Row, &Age)| {
+        age.still_accepts(views[row.0 as usize], leaps.threshold) || past.accepted_update(row).is_some()
+    };
+    past.ages = before.iter().filter(stays).map(|(&row, &age)| (row, age)).collect();
+    found.retain(|&row, found| {
+        let at = row.0 as usize;
+        let mut age = Age::next(before.get(&row).copied(), views[at], found.replay, leaps.threshold);
+        let is_raised = !age.has_ended();
+        if age.versions as u16 >= terms.lifetime {
+            age.end(&mut past.peaks[at]);
+        }
+        past.ages.insert(row, age);
+        is_raised
+    });
+    found
 }
 
 /// What the tests have found against one member for one customer.

@@ -794,3 +794,66 @@ fn an_added_customers_peak_is_carried_before_the_row_has_fallen() {
     watch.update(LIAR, &[added], &world.embeddings()[LIAR.index()][..width], |_| true);
     assert!(watch.leapt_from(LIAR, added).is_some());
 }
+
+/// New towers move so many of the liar's views both ways that its sealed leaps are just short of an overhaul, or beyond it.
+#[test]
+fn updates_neither_make_an_overhaul_nor_take_the_places_that_it_keeps() {
+    for leapers in [30, 60] {
+        let [without, with] = [false, true].map(|is_updated| {
+            let mut world = World::published().next().unwrap();
+            let (mut watch, table, victims) = (world.watch(), world.opinions.clone(), victims(leapers));
+            let others = everyone_but(&victims);
+            let (updated, untouched) = others.split_at(300);
+            if is_updated {
+                world.set(LIAR, updated, |_| 3.5);
+                world.send(&mut watch, LIAR, updated, true);
+                world.opinions = table.clone();
+            }
+            world.take_in(&watch);
+            world.set(LIAR, &untouched[..1000], |row| table[LIAR.index()][row] + 3.0);
+            world.set(LIAR, &victims, |_| -2.0);
+            let alerts = world.publish_with_new_towers();
+            assert!(!is_updated || replayed(&alerts, updated) > 0.0);
+            (Vec::from_iter(victims.iter().map(|&row| alerts[row].replay)), world.warnings.len())
+        });
+        assert_eq!(without.1, usize::from(leapers == 60));
+        assert_eq!(without, with);
+    }
+}
+
+/// Tables, towers and the bank's clearings change at random, and so do the updates, which only one world gets.
+#[test]
+fn customers_whom_no_update_touches_have_the_alerts_of_a_world_without_updates() {
+    let (updated, mut overhauls) = (Vec::from_iter(0..600), 0);
+    for seed in 0..4 {
+        let mut twin = World::published().next().unwrap();
+        twin.terms.lifetime = 4;
+        let mut world = twin.clone();
+        for night in 0..10 {
+            let draw = |what| noise(seed, 200 + night, what);
+            let mut watch = world.watch();
+            let alerts = twin.publish();
+            let differs = |&row: &usize| watch.alerts(Row(row as u32)) != alerts[row];
+            assert_eq!((updated.len()..ROWS).find(differs), None, "seed {seed}, night {night}");
+            overhauls += twin.warnings.len();
+            let stored = History::from_bytes(&world.history.into_bytes(), MEMBERS, ROWS).unwrap();
+            world.history = stored.reordered(&Vec::from_iter((0..ROWS as u32).map(|row| Some(Row(row)))));
+
+            for (member, turn) in [(LIAR, 0), (HONEST, 1), (MemberId(0), 2), (LIAR, 3)] {
+                world.set(member, &updated, |row| 1.5 * noise(row, 300 + night, turn));
+                world.send(&mut watch, member, &updated, true);
+            }
+            world.take_in(&watch);
+            if draw(0) > 0.0 {
+                twin.change_grader(0.5);
+            }
+            twin.pass_a_night();
+            twin.terms.new_towers = draw(1) > -0.3;
+            (world.opinions, world.terms) = (twin.opinions.clone(), twin.terms);
+            for history in [&mut world.history, &mut twin.history] {
+                history.clear_alerts(LIAR, |row| draw(2) > 0.5 && row.0 % 2 == 0);
+            }
+        }
+    }
+    assert!(overhauls > 0);
+}
