@@ -27,6 +27,11 @@ within_patience() { timeout 300 bash -c "$(declare -f await "$1"); await $*"; }
 more_orders_than() { [ "$(cat record/orders.jsonl 2>/dev/null | wc -l)" -gt "$1" ]; }
 next_order() { within_patience more_orders_than "$(cat record/orders.jsonl 2>/dev/null | wc -l)"; }
 is_training() { tribunal status --dir trial | grep -q ': training. Step [1-9]'; }
+# It asks only for the run's stage, and not whether the run was paused. The last poll may be half written.
+last_fault_met_a_training() {
+  head -n -1 record/polls.jsonl | jq -se --argjson fault "$(tail -n 1 faults.jsonl)" 'any(.status.training.stage == "training"
+    and .sent_us > $fault.from_us + 5e6 and .received_us < $fault.to_us)' >/dev/null
+}
 is_up() { tribunal status --dir trial &>/dev/null; }
 is_resting() { [ -e record/resting ]; }
 rest() { : >night && within_patience is_resting; }
@@ -81,9 +86,13 @@ mover=$!
 trap 'kill $recorder $mover 2>/dev/null; tribunal down --dir trial' EXIT
 
 next_order
-within_patience is_training
 member=${members[seed % 5]}
-strike pause 10 "$member-trainer" "$member-embedder"
+# A training lasts a second or two, so a pause may come too late, and another then follows. The check judges them all.
+for _ in {1..5}; do
+  within_patience is_training
+  strike pause 10 "$member-trainer" "$member-embedder"
+  if last_fault_met_a_training; then break; fi
+done
 # A whole round of orders, since the faults to come let few through.
 within_patience more_orders_than 14
 rest
