@@ -8,7 +8,7 @@
 
 **What failed.** The first fix knew the seals' own peak only on the night that took the update in. From the next night on the rows made a crowd again, and the audit with seed 2028 still found 977 answers without their twin's `replay`.
 The history now keeps that peak for as long as an update's is higher. Seed 2029 failed on the first night too, since a row also counted if its sealed fall was one that the other members bore out.
-So crowds are now found among the leaps that the seals alone give.
+So crowds are now found among the leaps that the seals alone give. Overhauls had the same fault, which is [N35](N35-untouched-customers-still-lose-a-replay.md).
 
 **Tests.** `updates_that_a_table_lacks_excuse_no_other_customers_leap` and the two that follow it, in `model`.
 
