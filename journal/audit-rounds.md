@@ -273,3 +273,9 @@ An earlier pass, on `c6b8d9d`, found one lesser thing. `rollback` without `--to`
   started from an old disk, which [the documents forbid](../docs/etcd-and-s3.md).
 - **The schedule** on separate machines or through clock jumps; gates other than `min_auc`; the checks for broken data; banned columns; and reports.
 - **Receipts, reasons, the console, metrics, gRPC, the clients, tokens' permissions, the signed charter and the rotation of keys.**
+
+## The pause that missed its training
+
+`audit/local.sh` sometimes failed only because no silent member had paused a training. The script waited for `status` to show a training, and then paused a member. That training lasts about a second, and so do those two commands.
+In one record the last step was committed before the pause held, so the run waited in `sealing`, which the check rightly ignores. The script now reads the polls afterwards, and pauses the member in the next training if it missed,
+up to five times. It looks only at the run's stage, and not at whether the promise held. Every pause is logged and judged, no limit has changed, and a promise that is never put to the test still fails the audit.

@@ -123,9 +123,9 @@ Testers read these leads from the code, and had no time to try them:
 - [N30](N30-a-later-loss-spoiled-an-outline.md). A loss of entries under one version spoiled the reasons of the version before.
 - [N31](N31-updates-excused-other-customers.md). Updates for some customers ended the alerts of others.
 - [N32](N32-an-added-customer-leapt-through-the-file.md). An added customer's leap from an update to the next file raised no alert.
-- [N33](N33-a-second-alert-ends-at-a-switch.md). A new `replay` on a customer who was once cleared is ended by the next switch.
-- [N34](N34-new-towers-flag-added-customers.md). New towers give honest added customers a `replay`.
-- [N35](N35-untouched-customers-still-lose-a-replay.md). In a long run with updates, some untouched customers still lack their twin's `replay`.
+- [N33](N33-a-second-alert-ends-at-a-switch.md). A new `replay` on a customer who was once cleared was ended by the next switch.
+- [N34](N34-new-towers-flag-added-customers.md). New towers gave honest added customers a `replay`.
+- [N35](N35-untouched-customers-still-lose-a-replay.md). In a long run with updates, some untouched customers lacked their twin's `replay`.
 
 ## Versions, training and the ledger
 - [V1](V1-a-lost-ledger-passed-for-a-new-one.md). A lost ledger passed for a new one.

@@ -24,7 +24,7 @@ use data::Roster;
 use futures::future::try_join_all;
 use model::{
     Layout,
-    alerts::{Alerts, Steps},
+    alerts::{Alerts, Inherited},
 };
 use rayon::prelude::*;
 
@@ -57,7 +57,7 @@ pub struct Entry {
 }
 
 /// The view that a member has leapt from, in one of the rows that it has changed.
-pub type Peak = (MemberId, Row, Steps);
+pub type Peak = (MemberId, Row, Inherited);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReadError {
@@ -308,9 +308,13 @@ fn check(
             if let Some(member) = member {
                 *cursors.get_mut(member.index()).filter(|it| **it == changes.changes.since)? =
                     changes.changes.until;
-                for wire::InheritedPeak { row, peak } in part.peaks {
+                for wire::InheritedPeak { row, peak, outlasts_ending } in part.peaks {
                     changes.changes.rows.binary_search(&Row(row)).ok()?;
-                    peaks.push((member, Row(row), peak.try_into().ok()?));
+                    peaks.push((
+                        member,
+                        Row(row),
+                        Inherited { peak: peak.try_into().ok()?, outlasts_ending },
+                    ));
                 }
             }
             let known = added.len();

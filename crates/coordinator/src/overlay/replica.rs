@@ -17,16 +17,16 @@ use bundle::{
     entries::{Base, Bases, Peak, ReadError, Reader, Stored},
 };
 use charter::{
-    Charter, CustomerKey, Fingerprint, MemberId, Publication, Revision, RosterChange, Row, Secret,
+    Charter, CustomerKey, Digest, Fingerprint, MemberId, Publication, Revision, RosterChange, Row, Secret,
     SignedVersion, Version,
 };
 use cluster::{blocking, cache::Cache, wire};
 use commit::{
-    Record,
+    Job, Record,
     overlay::{Draft, Head},
 };
 use futures::{FutureExt, TryFutureExt};
-use model::alerts::{Trace, Watch};
+use model::alerts::{Inherited, Switch, Trace, Watch};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::time::sleep;
@@ -50,6 +50,8 @@ pub struct Replica {
     lost: BTreeMap<Version, Arc<Track>>,
     /// What each of those versions is. A restore may give its number to another.
     manifests: BTreeMap<Version, charter::Manifest>,
+    /// Whether the version that is rolling out is a rollback.
+    is_rollback: bool,
 }
 
 struct Following {
@@ -67,6 +69,7 @@ pub struct Track {
     pub customers: u64,
     /// Each member's signature on the version. It is `None` if the charter has since replaced that member's key.
     pub signed: Vec<Option<SignedVersion>>,
+    towers: Vec<Digest>,
     tally: RwLock<Tally>,
     watch: Mutex<Watch>,
 }
@@ -96,7 +99,7 @@ impl Tally {
 impl Replica {
     pub fn new(cache: Cache, charter: Arc<Charter>) -> Self {
         let (loading, loaded, lost, manifests) = Default::default();
-        Self { cache, charter, loading, loaded, lost, manifests }
+        Self { cache, charter, loading, loaded, lost, manifests, is_rollback: false }
     }
 
     /// Oldest first. The next version takes alerts over from the active one, so it waits unless that cannot be loaded.
@@ -112,6 +115,7 @@ impl Replica {
 
     /// Brings the versions that are loaded up to the head, and loads the others in the background.
     pub async fn follow(&mut self, record: &Record, head: &Head) -> Result<(), ReadError> {
+        self.is_rollback = record.active_run().is_some_and(|run| matches!(run.job, Job::Rollback { .. }));
         self.manifests.retain(|&version, manifest| {
             record.serving.wanted().any(|it| it.version == version && it.manifest == *manifest)
         });
@@ -191,10 +195,11 @@ impl Replica {
             }
             earlier.push(following.track.clone());
         }
+        let is_rollback = self.is_rollback;
         blocking(move || {
-            let parts = batches
-                .iter()
-                .flat_map(|(track, changes, earlier)| track.examine(revision, changes, earlier, &secret));
+            let parts = batches.iter().flat_map(|(track, changes, earlier)| {
+                track.examine(revision, changes, (earlier, is_rollback), &secret)
+            });
             Stored::sign((revision, previous), summary, parts.collect(), &secret)
         })
         .await
@@ -237,6 +242,7 @@ impl Track {
             base: Base::of(&bundle).into(),
             customers: publication.manifest.customers.into(),
             signed: signed.map(|(place, signed)| place.map(|_| signed)).collect(),
+            towers: publication.manifest.contents.towers.clone(),
             tally: RwLock::default(),
             watch: blocking(move || bundle.watch(history.as_deref())).await.into(),
         })
@@ -296,17 +302,26 @@ impl Track {
 
     /// The peaks that these changed rows have fallen from under the earlier version. Two rosters share only
     /// their stable keys. Two customers who have the same one can thus share a peak, which can only refer one more.
-    fn inheritance(&self, changes: &[(MemberId, VerifiedChanges)], earlier: &Self) -> Vec<Peak> {
-        let (watch, theirs, ours) = (earlier.watch.lock(), earlier.tally(), self.tally());
-        let added =
-            Vec::from_iter(changes.iter().flat_map(|(_, it)| self.base.additions(&it.roster_changes)));
-        let (customers, mut peaks) = (self.base.customers([&ours.added, &added]), Vec::new());
+    fn inheritance(
+        &self,
+        changes: &[(MemberId, VerifiedChanges)],
+        earlier: &Self,
+        is_rollback: bool,
+    ) -> Vec<Peak> {
+        let (their_watch, watch) = (earlier.watch.lock(), self.watch.lock());
+        let (theirs, ours) = (earlier.tally(), self.tally());
+        let (customers, mut peaks) = (self.base.customers([&ours.added, &[]]), Vec::new());
+        let is_successor = !is_rollback && earlier.base.origin.version < self.base.origin.version;
         for (member, changes) in changes {
             let name = &self.base.origin.members[member.index()];
             let Some(place) = earlier.base.origin.place(name) else { continue };
+            let other_towers = self.towers[member.index()] != earlier.towers[place.index()];
+            let switch = Switch { is_successor, other_towers };
             peaks.extend(changes.rows.iter().filter_map(|&row| {
                 let rows = earlier.places(&theirs, customers(row)?.stable()).into_values();
-                Some((*member, row, rows.filter_map(|row| watch.leapt_from(place, row)).max()?))
+                let from =
+                    |their_row| watch.inheritance((*member, row), (&their_watch, place, their_row), switch);
+                Some((*member, row, rows.filter_map(from).max()?))
             }));
         }
         peaks
@@ -362,11 +377,15 @@ impl Track {
         &self,
         revision: Revision,
         changes: &[(MemberId, VerifiedChanges)],
-        earlier: &[Arc<Self>],
+        (earlier, is_rollback): (&[Arc<Self>], bool),
         secret: &Secret,
     ) -> Vec<wire::EntryPart> {
-        let peaks = Vec::from_iter(earlier.iter().flat_map(|earlier| self.inheritance(changes, earlier)));
-        let mut touched = self.apply(changes, &peaks);
+        let mut touched = self.apply(changes, &[]);
+        // A track that has been set aside as lost stays loaded until the next `follow`.
+        let earlier = earlier.iter().filter(|earlier| !std::ptr::eq(Arc::as_ptr(earlier), self));
+        let peaks =
+            Vec::from_iter(earlier.flat_map(|earlier| self.inheritance(changes, earlier, is_rollback)));
+        self.apply(&[], &peaks);
         touched.sort_unstable();
         touched.dedup();
         let (watch, tally) = (self.watch.lock(), self.tally());
@@ -378,7 +397,11 @@ impl Track {
             member: Some(member.0.into()),
             changes: Some(changes.signed().into()),
             peaks: (peaks.iter().filter(|(of, ..)| of == member))
-                .map(|&(_, row, peak)| wire::InheritedPeak { row: row.0, peak: peak.into() })
+                .map(|&(_, row, Inherited { peak, outlasts_ending })| wire::InheritedPeak {
+                    row: row.0,
+                    peak: peak.into(),
+                    outlasts_ending,
+                })
                 .collect(),
         };
         changes.iter().map(part).chain(alerts.expect("only verified rows are touched")).collect()

@@ -1,6 +1,6 @@
 //! What the bank remembers from one version to the next, in order to find leaps and withdrawn records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use charter::{MemberId, Row};
 use rayon::prelude::*;
@@ -37,6 +37,10 @@ pub(super) struct MemberHistory {
     pub ages: BTreeMap<Row, Age>,
     /// The same, as they would be if no member had ever sent an update.
     pub sealed_ages: BTreeMap<Row, Age>,
+    /// The rows whose alerts were ended by the run that made this version.
+    pub just_ended: BTreeSet<Row>,
+    /// Those whose alerts the bank has cleared since, which become the next version's `just_ended`.
+    pub cleared: BTreeSet<Row>,
     /// The rows that it has updated under the served version. They last only until the next is examined.
     pub updated: BTreeMap<Row, Updated>,
 }
@@ -93,7 +97,7 @@ impl History {
     pub fn empty(members: usize, rows: usize) -> Self {
         let (peaks, troughs) = (vec![Steps::MIN; rows], vec![Steps::MAX; rows.min(TROUGH_ROWS)]);
         let (records, withdrawn) = (Records::none(rows), Records::none(rows));
-        let (sealed_peaks, ages, sealed_ages, updated) = Default::default();
+        let (sealed_peaks, ages, sealed_ages, just_ended, cleared, updated) = Default::default();
         Self {
             members: vec![
                 MemberHistory {
@@ -106,6 +110,8 @@ impl History {
                     withdrawn,
                     ages,
                     sealed_ages,
+                    just_ended,
+                    cleared,
                     updated
                 };
                 members
@@ -139,13 +145,15 @@ impl History {
 
     /// Ends the member's `replay` and `anomaly` alerts on the rows that are chosen, and returns those that had one.
     pub fn clear_alerts(&mut self, member: MemberId, is_chosen: impl Fn(Row) -> bool) -> Vec<Row> {
-        let MemberHistory { ages, peaks, sealed_ages, sealed_peaks, .. } = &mut self.members[member.index()];
+        let MemberHistory { ages, peaks, sealed_ages, sealed_peaks, cleared, .. } =
+            &mut self.members[member.index()];
         for (&row, age) in sealed_ages.iter_mut().filter(|(row, _)| is_chosen(**row)) {
             age.end(sealed_peaks.entry(row).or_insert(peaks[row.0 as usize]));
         }
         let end = |(&row, age): (&Row, &mut Age)| {
             sealed_peaks.entry(row).or_insert(peaks[row.0 as usize]);
             age.end(&mut peaks[row.0 as usize]);
+            cleared.insert(row);
             row
         };
         ages.iter_mut().filter(|(row, age)| is_chosen(**row) && !age.has_ended()).map(end).collect()
@@ -200,6 +208,8 @@ impl History {
             withdrawn: pick_records(&member.withdrawn),
             ages: moved(member.ages, &later),
             sealed_ages: moved(member.sealed_ages, &later),
+            just_ended: member.just_ended.iter().filter_map(|row| later[row.0 as usize]).collect(),
+            cleared: member.cleared.iter().filter_map(|row| later[row.0 as usize]).collect(),
         };
         Self { members: self.members.into_iter().map(reorder).collect() }
     }
@@ -222,6 +232,9 @@ impl History {
             write_ages("", &member.ages);
             if member.sealed_ages != member.ages {
                 write_ages("sealed_", &member.sealed_ages);
+            }
+            if !member.just_ended.is_empty() {
+                writer.vector(&format!("{index}.just_ended"), &bitmap(member.just_ended.iter(), rows).0);
             }
             if !member.sealed_peaks.is_empty() {
                 writer.vector(&format!("{index}.raised"), &bitmap(member.sealed_peaks.keys(), rows).0);
@@ -255,6 +268,8 @@ impl History {
                 updated: BTreeMap::new(),
                 sealed_peaks,
                 ages: read_ages("")?,
+                just_ended: records(format!("{index}.just_ended")).into_iter().flat_map(rows_in).collect(),
+                cleared: BTreeSet::new(),
                 sealed_ages: read_ages("sealed_").or_else(|_| read_ages(""))?,
                 peaks: reader.vector(&format!("{index}.peaks"), rows)?,
                 troughs: reader.vector(&format!("{index}.troughs"), rows.min(TROUGH_ROWS))?,

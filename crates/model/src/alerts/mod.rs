@@ -34,7 +34,7 @@ pub use self::{
     bitmap::Records,
     history::{History, Trace},
     own_head::Steps,
-    watch::Watch,
+    watch::{Inherited, Switch, Watch},
 };
 use self::{history::MemberHistory, leaps::Leaps, lifetime::Age, own_head::Scale, spread::Boundary};
 use crate::Layout;
@@ -192,6 +192,7 @@ fn count_version(
     leaps.rows.iter().for_each(|&row| found.entry(Row(row as u32)).or_default().replay = true);
     anomalies.iter().for_each(|&row| found.entry(row).or_default().anomaly = true);
     let before = past.ages.clone();
+    past.just_ended = std::mem::take(&mut past.cleared);
     let stays = |&(&row, age): &(&Row, &Age)| {
         age.still_accepts(views[row.0 as usize], leaps.threshold) || past.accepted_update(row).is_some()
     };
@@ -202,6 +203,7 @@ fn count_version(
         let is_raised = !age.has_ended();
         if age.versions as u16 >= terms.lifetime {
             age.end(&mut past.peaks[at]);
+            past.just_ended.insert(row);
         }
         past.ages.insert(row, age);
         is_raised

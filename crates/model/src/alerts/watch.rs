@@ -3,7 +3,7 @@
 //! A member's alerts on a customer are the sealed ones until it changes that customer's row. From then on they
 //! follow from the nightly tests, and are worked out again whenever any member changes the row.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use charter::{MemberId, MemberSet, Row};
 
@@ -27,12 +27,31 @@ pub struct Watch {
     pasts: Vec<Past>,
 }
 
+/// How a version differs from the one whose peaks it takes over.
+#[derive(Clone, Copy)]
+pub struct Switch {
+    /// Its history was made from that one's, which is not so after a rollback or a loss of entries.
+    pub is_successor: bool,
+    /// The member's towers are not the same in the two.
+    pub other_towers: bool,
+}
+
+/// A peak that a row takes over. A member sends a new version only its latest rows, and not those that it leapt from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Inherited {
+    pub peak: Steps,
+    /// If this version's history has ended an alert on the row, that was an earlier alert.
+    pub outlasts_ending: bool,
+}
+
 struct Past {
     peaks: Vec<Steps>,
     /// The records that the member has ever held.
     held: Records,
     /// The alerts that have ended, with the views that were accepted.
     ended: BTreeMap<Row, Age>,
+    /// Those of them that this version's own run ended.
+    just_ended: BTreeSet<Row>,
     changed: Records,
     /// The rows in which an update has set a peak, which the next history may never hear of.
     peaked: Records,
@@ -56,13 +75,14 @@ impl Watch {
             history
         });
         let past = |(member, history): (&mut Examined, MemberHistory)| {
-            let MemberHistory { peaks, threshold, records, withdrawn, ages, .. } = history;
+            let MemberHistory { peaks, threshold, records, withdrawn, ages, just_ended, .. } = history;
             let held = Records::from_fn(rows, |row| records.holds(row) || withdrawn.holds(row));
             member.records = records;
             Past {
                 peaks,
                 held,
                 ended: ages.into_iter().filter(|(_, age)| age.has_ended()).collect(),
+                just_ended,
                 changed: Records::none(rows),
                 peaked: Records::none(rows),
                 outlying: Records::none(rows),
@@ -123,22 +143,48 @@ impl Watch {
         }
     }
 
+    fn is_added(&self, row: Row) -> bool {
+        row.0 as usize >= self.sealed.len() / Alerts::BYTES
+    }
+
     /// The peak that the member has fallen from, if the row has a `replay`, or may get one from an update's peak.
     pub fn leapt_from(&self, id: MemberId, row: Row) -> Option<Steps> {
         let (past, at) = (&self.pasts[id.index()], row.0 as usize);
         // No history has a customer who is on no roster, and the next version may be sent a table's row in its place.
-        let is_added = at >= self.sealed.len() / Alerts::BYTES;
-        let may_leap =
-            past.peaked.holds(at) && (is_added || past.peaks[at] > self.members[id.index()].views[at]);
+        let may_leap = past.peaked.holds(at)
+            && (self.is_added(row) || past.peaks[at] > self.members[id.index()].views[at]);
         (may_leap || self.alerts(row).replay.contains(id)).then_some(past.peaks[at])
     }
 
-    /// Takes over what [`Self::leapt_from`] gave under the version before, unless that alert has ended in this one.
-    /// A member sends a new version only its latest rows, and not those that it leapt from.
-    pub fn inherit(&mut self, id: MemberId, row: Row, peak: Steps) {
+    /// What a row that has just been updated takes over from the same member and customer under an earlier version.
+    pub fn inheritance(
+        &self,
+        (id, row): (MemberId, Row),
+        (earlier, their_id, their_row): (&Self, MemberId, Row),
+        switch: Switch,
+    ) -> Option<Inherited> {
+        let (ours, theirs) = (&self.pasts[id.index()], &earlier.pasts[their_id.index()]);
+        let mut peak = earlier.leapt_from(their_id, their_row)?;
+        // Other towers see an unchanged row differently, and no seal shows that of an added customer. The bank cannot
+        // tell whether the row is unchanged, so the peak follows the view only as far as honest views are known to move.
+        let is_alerted = || earlier.alerts(their_row).replay.contains(their_id);
+        if switch.other_towers && earlier.is_added(their_row) && !is_alerted() {
+            let before = earlier.members[their_id.index()].views[their_row.0 as usize];
+            let drift = before.saturating_sub(self.members[id.index()].views[row.0 as usize]);
+            peak = peak.saturating_sub(drift.clamp(0, ours.threshold.sealed.max(theirs.threshold.sealed)));
+        }
+        // The earlier version began with every other ending, so a peak that it has must have come after that.
+        let outlasts_ending = !(switch.is_successor && ours.just_ended.contains(&row));
+        Some(Inherited { peak, outlasts_ending })
+    }
+
+    /// Takes over what [`Self::inheritance`] gave, unless that alert has ended in this version.
+    pub fn inherit(&mut self, id: MemberId, row: Row, Inherited { peak, outlasts_ending }: Inherited) {
         let (past, at) = (&mut self.pasts[id.index()], row.0 as usize);
         let view = self.members[id.index()].views[at];
-        if !past.ended.get(&row).is_some_and(|age| age.still_accepts(view, past.threshold.sealed)) {
+        let is_accepted =
+            past.ended.get(&row).is_some_and(|age| age.still_accepts(view, past.threshold.sealed));
+        if outlasts_ending || !is_accepted {
             past.peaks[at] = peak.max(past.peaks[at]);
         }
     }

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use charter::{MemberId, MemberSet, Row};
 use model::{
     Heads, Layout,
-    alerts::{Alerts, History, Records, Terms, Warning, Watch, raise},
+    alerts::{Alerts, History, Records, Switch, Terms, Warning, Watch, raise},
     verdict::{Rule, Standing},
 };
 use proptest::prelude::*;
@@ -604,6 +604,17 @@ impl World<'_> {
     }
 }
 
+const REFRESH: Switch = Switch { is_successor: true, other_towers: false };
+const TRAINING: Switch = Switch { is_successor: true, other_towers: true };
+const ROLLBACK: Switch = Switch { is_successor: false, other_towers: false };
+
+/// The liar's rows, which `next` has just been sent, take their peaks over from `active`.
+fn hand_over(active: &Watch, next: &mut Watch, rows: &[usize], switch: Switch) {
+    for row in rows.iter().map(|&row| Row(row as u32)) {
+        next.inheritance((LIAR, row), (active, LIAR, row), switch).inspect(|&it| next.inherit(LIAR, row, it));
+    }
+}
+
 #[test]
 fn tables_that_lack_riskier_updates_excuse_no_leap() {
     for mut world in World::published() {
@@ -630,15 +641,12 @@ fn a_leap_between_two_updates_is_alerted_in_thirty_versions() {
     world.send(&mut watch, LIAR, &safe, true);
     world.opinions = table;
     for version in 1..=33 {
-        let earlier = Vec::from_iter(safe.iter().map(|&row| watch.leapt_from(LIAR, Row(row as u32))));
-        if version > 1 {
+        let earlier = (version > 1).then(|| {
             world.take_in(&watch);
-            watch = world.watch();
-        }
+            std::mem::replace(&mut watch, world.watch())
+        });
         world.send(&mut watch, LIAR, &safe, true);
-        for (&row, peak) in safe.iter().zip(earlier) {
-            peak.inspect(|&peak| watch.inherit(LIAR, Row(row as u32), peak));
-        }
+        earlier.inspect(|earlier| hand_over(earlier, &mut watch, &safe, REFRESH));
         // The thirtieth accepts the view, and so does any update that brings it again.
         assert_eq!(replayed(&watched(&watch), &safe), f64::from(version < 30), "version {version}");
     }
@@ -665,9 +673,8 @@ fn a_cleared_alert_on_an_update_stays_cleared_while_the_file_lags_and_once_it_ha
     }
 }
 
-/// N33 is open. The next version's history is from after the clearing, and never hears of the second leap.
+/// The next version's history is from after the clearing, and never hears of the second leap.
 #[test]
-#[should_panic(expected = "the switch has ended the new alert")]
 fn a_new_alert_on_a_customer_who_was_once_cleared_outlasts_a_switch() {
     let mut world = World::published().next().unwrap();
     let safe = Vec::from_iter(
@@ -685,15 +692,50 @@ fn a_new_alert_on_a_customer_who_was_once_cleared_outlasts_a_switch() {
     leap(&mut world, &mut first);
     world.take_in(&first);
     world.history.clear_alerts(LIAR, |_| true);
-    let (mut active, mut next) = (world.watch(), world.watch());
+    let (mut active, mut rolled_back) = (world.clone().watch(), world.watch());
+    world.send(&mut active, LIAR, &safe, true);
+    hand_over(&first, &mut active, &safe, REFRESH);
     assert_eq!(replayed(&watched(&active), &safe), 0.0);
+    let mut waiting = world.clone().watch();
 
     leap(&mut world, &mut active);
-    world.send(&mut next, LIAR, &safe, true);
-    for row in safe.iter().map(|&row| Row(row as u32)) {
-        next.inherit(LIAR, row, active.leapt_from(LIAR, row).unwrap());
+    for (next, switch) in [(&mut waiting, REFRESH), (&mut rolled_back, ROLLBACK)] {
+        world.send(next, LIAR, &safe, true);
+        hand_over(&active, next, &safe, switch);
+        assert_eq!(replayed(&watched(next), &safe), 1.0, "the switch has ended the new alert");
     }
-    assert_eq!(replayed(&watched(&next), &safe), 1.0, "the switch has ended the new alert");
+
+    world.take_in(&active);
+    world.history.clear_alerts(LIAR, |_| true);
+    let mut cleared = world.watch();
+    world.send(&mut cleared, LIAR, &safe, true);
+    hand_over(&active, &mut cleared, &safe, REFRESH);
+    assert_eq!(replayed(&watched(&cleared), &safe), 0.0, "the switch has undone the second clearing");
+}
+
+/// The liar's view of an added customer falls at a switch, by a little more than its threshold or by far more.
+#[test]
+fn other_towers_excuse_an_added_customers_small_fall_but_no_leap_and_end_no_alert() {
+    let mut world = World::published().next().unwrap();
+    let mut is_alerted = |before: &[f32], after: f32, switch| {
+        let (mut active, mut next) = (world.watch(), world.watch());
+        for (watch, opinions) in [(&mut active, before), (&mut next, &[after])] {
+            watch.add_row();
+            for &opinion in opinions {
+                let mut sender = world.clone();
+                sender.set(LIAR, &[0], |_| opinion);
+                let width = world.heads.layout().embedding_bytes(LIAR);
+                watch
+                    .update(LIAR, &[Row(ROWS as u32)], &sender.embeddings()[LIAR.index()][..width], |_| true);
+            }
+        }
+        hand_over(&active, &mut next, &[ROWS], switch);
+        next.alerts(Row(ROWS as u32)).replay.contains(LIAR)
+    };
+    assert!(is_alerted(&[1.0], 0.1, REFRESH));
+    assert!(!is_alerted(&[1.0], 0.1, TRAINING));
+    assert!(is_alerted(&[1.0], -0.5, TRAINING));
+    assert!(is_alerted(&[1.0, 0.1], 0.1, TRAINING));
 }
 
 /// The history never hears of these updates, as if they had come after the candidate was examined.
@@ -710,9 +752,7 @@ fn small_steps_between_updates_add_up_across_a_switch() {
     }
     assert_eq!(replayed(&watched(&active), &safe), 0.0);
     world.send(&mut next, LIAR, &safe, true);
-    for row in safe.iter().map(|&row| Row(row as u32)) {
-        active.leapt_from(LIAR, row).inspect(|&peak| next.inherit(LIAR, row, peak));
-    }
+    hand_over(&active, &mut next, &safe, REFRESH);
     let alerted = [&mut active, &mut next].map(|watch| {
         let steps = (0..30).map(|step| 0.7 - 0.05 * step as f32).filter(|&opinion| {
             world.set(LIAR, &safe, |_| opinion);

@@ -40,8 +40,6 @@ macro_rules! expected_to_fail {
 }
 
 expected_to_fail! {
-    #[ignore = "it could hold by chance"]
-    n34_new_towers_give_added_customers_a_replay,
     #[ignore = "it rests on fixed waits"]
     u46_two_late_journals_leave_a_customer_erased,
 }
@@ -51,4 +49,11 @@ expected_to_fail! {
 #[ignore = "it needs 6 GB of memory"]
 async fn n25_two_embedders_together_take_too_many_new_customers() {
     check("n25_two_embedders_together_take_too_many_new_customers").await;
+}
+
+/// This bug is fixed too, and `model` has a smaller test of it.
+#[tokio::test]
+#[ignore = "the script's waits are too short for a slow machine"]
+async fn n34_new_towers_give_added_customers_a_replay() {
+    check("n34_new_towers_give_added_customers_a_replay").await;
 }

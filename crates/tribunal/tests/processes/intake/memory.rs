@@ -110,6 +110,29 @@ async fn an_alert_that_updates_raised_lasts_until_it_is_cleared() {
 }
 
 #[tokio::test]
+async fn a_second_alert_outlasts_a_rollback_to_the_version_that_cleared_the_first() {
+    let consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
+    consortium.train().await;
+    let ([customer, ..], risky) = consortium.safe_and_risky().await;
+    let clear = ["repair", "clear-alerts", "--member", "payroll", customer.as_str()];
+    let leap = async || {
+        consortium.update_with("payroll", customer, risky).await;
+        consortium.update_with("payroll", customer, customer).await;
+        assert!(consortium.has_a_replay(customer).await);
+    };
+    leap().await;
+    for command in [&clear[..], &["refresh"]] {
+        success(consortium.command(command).await);
+        assert!(!consortium.has_a_replay(customer).await);
+    }
+    leap().await;
+    success(consortium.command(&["rollback", "--to", "2"]).await);
+    assert!(consortium.has_a_replay(customer).await);
+    success(consortium.command(&clear).await);
+    assert!(!consortium.has_a_replay(customer).await);
+}
+
+#[tokio::test]
 async fn withdrawals_by_update_draw_a_warning() {
     let consortium = Consortium::under(world(), &[]).await;
     consortium.train().await;
