@@ -42,8 +42,6 @@ macro_rules! expected_to_fail {
 expected_to_fail! {
     #[ignore = "it needs root and nft"]
     v48_an_idle_leader_that_is_cut_off_stays,
-    #[ignore = "it could hold by chance"]
-    n34_new_towers_give_added_customers_a_replay,
 }
 
 /// This bug is fixed. Its script stays, since no smaller test shows it on real processes.
@@ -59,3 +57,7 @@ async fn n25_two_embedders_together_take_too_many_new_customers() {
 async fn u46_two_late_journals_leave_a_customer_erased() {
     check("u46_two_late_journals_leave_a_customer_erased").await;
 }
+/// This bug is fixed too, and `model` has a smaller test of it.
+#[ignore = "the script's waits are too short for a slow machine"]
+async fn n34_new_towers_give_added_customers_a_replay() {
+    check("n34_new_towers_give_added_customers_a_replay").await;
