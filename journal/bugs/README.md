@@ -128,6 +128,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [N33](N33-a-second-alert-ends-at-a-switch.md). A new `replay` on a customer who was once cleared was ended by the next switch.
 - [N34](N34-new-towers-flag-added-customers.md). New towers gave honest added customers a `replay`.
 - [N35](N35-untouched-customers-still-lose-a-replay.md). In a long run with updates, some untouched customers lacked their twin's `replay`.
+- [N43](N43-a-run-mixed-two-of-the-banks-tables.md). A run could mix two of the bank's tables.
 
 ## Versions, training and the ledger
 - [V1](V1-a-lost-ledger-passed-for-a-new-one.md). A lost ledger passed for a new one.
@@ -164,6 +165,9 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [V36](V36-a-dead-nodes-breaches-emptied-the-console.md). The console said that the ledger was not answering while a node with old breaches was down.
 - [V42](V42-a-record-from-an-old-release.md). A restored record from two releases before was refused by everyone.
 - [V37](V37-a-gateway-answers-before-it-has-read-the-pulse.md). A gateway could answer from an older version before it had read the leader's pulse.
+- [V46](V46-a-roll-out-waited-for-a-lost-version.md). A roll-out waited for a version that a member's store had lost.
+- [V47](V47-a-rollback-without-a-member.md). A rollback to a version that a member's store has lost does without that member.
+- [V48](V48-an-idle-leader-that-is-cut-off.md). Between runs, a leader that is cut off from a member is not replaced.
 
 ## The decision log
 - [L1](L1-a-lost-disk-lost-answers.md). A gateway's lost disk lost answers that clients held.
