@@ -12,7 +12,8 @@ The second pass applies its rulings to the real history. A customer whom no upda
 **What would not have been enough.** N31's sealed peaks alone cannot decide an overhaul, since it counts only the leaps that have no alert yet, and updates raise and end alerts too. So the history keeps the seals' own alerts as well.
 
 **Tests.** `updates_neither_make_an_overhaul_nor_take_the_places_that_it_keeps` and `customers_whom_no_update_touches_have_the_alerts_of_a_world_without_updates`, in `model`, were both seen to fail without the fix.
-The second compares two worlds through forty nights of new graders, clearings and alerts that run out.
+The second compares two worlds through forty nights of new graders, clearings and alerts that run out. With the fix, the audit with seed 2029 found that all 5 million such answers were the twin's.
+That run still failed, on [N36](N36-an-order-failed-while-the-store-was-away.md).
 
 **Cost.** While it raises alerts, a run holds a second copy of the history, which is 475 MB for 40 million customers. Once updates have changed a member's alerts, its stored history has one more bit for each customer,
 and four bytes for each alert. In an overhaul, updated rows can be alerted on top of the 0.4%.

@@ -126,6 +126,7 @@ Testers read these leads from the code, and had no time to try them:
 - [N33](N33-a-second-alert-ends-at-a-switch.md). A new `replay` on a customer who was once cleared was ended by the next switch.
 - [N34](N34-new-towers-flag-added-customers.md). New towers gave honest added customers a `replay`.
 - [N35](N35-untouched-customers-still-lose-a-replay.md). In a long run with updates, some untouched customers lacked their twin's `replay`.
+- [N36](N36-an-order-failed-while-the-store-was-away.md). An order failed at once if the bank's store was a folder that was out of reach.
 
 ## Versions, training and the ledger
 - [V1](V1-a-lost-ledger-passed-for-a-new-one.md). A lost ledger passed for a new one.

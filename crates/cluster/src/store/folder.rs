@@ -46,6 +46,14 @@ impl Folder {
         Ok(folder)
     }
 
+    /// A path that holds no folder is still refused, since all its objects would pass for absent.
+    pub fn open_even_if_away(root: &Path, durability: Durability) -> io::Result<Self> {
+        Self::open(root, durability).or_else(|error| match unless_absent(fs::metadata(root)) {
+            Ok(found) if found.as_ref().is_none_or(|found| !found.is_dir()) => Err(error),
+            _ => Ok(Self { root: std::path::absolute(root)?.into(), durability }),
+        })
+    }
+
     #[must_use]
     pub fn paced(&self) -> Self {
         Self { durability: Durability::Paced, ..self.clone() }

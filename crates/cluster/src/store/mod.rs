@@ -116,13 +116,22 @@ enum Place {
 impl Store {
     /// Makes a folder that is absent. A bucket must exist, but is not contacted yet.
     pub fn open(config: &StoreConfig) -> Result<Self, StoreError> {
-        Self::open_with(config, bucket::PERSISTENCE)
+        Self::open_with(config, bucket::PERSISTENCE, Folder::open)
+    }
+
+    /// For a command that may have no need of the store. A folder that is out of reach fails only when it is used.
+    pub fn open_even_if_away(config: &StoreConfig) -> Result<Self, StoreError> {
+        Self::open_with(config, bucket::PERSISTENCE, Folder::open_even_if_away)
     }
 
     /// The store as each of its servers alone offers it, with no retries to hide a fault. It is for diagnosis.
     pub fn open_each_server(config: &StoreConfig) -> Result<Vec<Self>, StoreError> {
         let alone = |endpoints: &[String]| {
-            Self::open_with(&StoreConfig { endpoints: endpoints.into(), ..config.clone() }, Duration::ZERO)
+            Self::open_with(
+                &StoreConfig { endpoints: endpoints.into(), ..config.clone() },
+                Duration::ZERO,
+                Folder::open,
+            )
         };
         if config.endpoints.is_empty() {
             Ok(vec![alone(&[])?])
@@ -131,9 +140,9 @@ impl Store {
         }
     }
 
-    fn open_with(config: &StoreConfig, persistence: Duration) -> Result<Self, StoreError> {
+    fn open_with(config: &StoreConfig, persistence: Duration, open: OpenFolder) -> Result<Self, StoreError> {
         let url = &config.url;
-        let place = Place::open(config, persistence)
+        let place = Place::open(config, persistence, open)
             .map_err(|reason| StoreError::Config { store: url.clone(), reason: crate::explain(&*reason) })?;
         Ok(Self { url: url.as_str().into(), place, quota: None, packing: None })
     }
@@ -329,13 +338,15 @@ fn without_body(failure: &str) -> String {
     format!("{}{}", context.split("<?xml").next().unwrap_or_default(), code.unwrap_or_default())
 }
 
+type OpenFolder = fn(&Path, Durability) -> std::io::Result<Folder>;
+
 impl Place {
-    fn open(config: &StoreConfig, persistence: Duration) -> Result<Self, Failure> {
+    fn open(config: &StoreConfig, persistence: Duration, open: OpenFolder) -> Result<Self, Failure> {
         let url_alone = StoreConfig { url: config.url.clone(), ..StoreConfig::default() };
         match config.url.split_once("://") {
             Some(("file", _)) if *config != url_alone => Err("a folder takes no setting but `url`".into()),
             Some(("file", path)) if path.starts_with('/') => {
-                Ok(Self::Folder(Folder::open(Path::new(path), Durability::Synced)?))
+                Ok(Self::Folder(open(Path::new(path), Durability::Synced)?))
             }
             Some(("s3", location)) => {
                 Ok(Self::Bucket(Arc::new(Bucket::open(location, config, persistence)?)))

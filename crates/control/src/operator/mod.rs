@@ -52,7 +52,7 @@ impl Operator {
     pub fn new(config: &OperatorConfig) -> anyhow::Result<Self> {
         let (charter, identity) = config.identity.load()?;
         let ledger = Ledger::connect(&config.ledger, &identity)?.patient(LEDGER_PATIENCE);
-        Ok(Self::over(charter, ledger, Store::open(&config.store)?))
+        Ok(Self::over(charter, ledger, Store::open_even_if_away(&config.store)?))
     }
 
     pub fn over(charter: Arc<Charter>, ledger: Ledger, store: Store) -> Self {

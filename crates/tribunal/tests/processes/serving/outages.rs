@@ -38,6 +38,20 @@ async fn scoring_rides_out_the_loss_of_coordinators_trainers_and_stores() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_order_that_is_given_while_the_banks_store_is_away_waits_for_it() {
+    let consortium = Consortium::under(crate::support::small_world(), &[]).await;
+    let first = consortium.train().await.version;
+    let operator = consortium.operator();
+    let outage = StoreOutage::begin(&consortium.cluster.store("bank")).unwrap();
+    let order = tokio::spawn(consortium.command(&["refresh"]));
+    // The leader may wait for the store before it takes the order up, so the ledger need show nothing of it yet.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    outage.end().unwrap();
+    success(order.await.unwrap());
+    assert!(operator.record().await.unwrap().serving.version() > Some(first));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn scoring_outlives_the_ledger_by_a_lease_and_returns_with_it() {
     let mut scene = Scene::up().await;
     let watch = scene.watch(BOTH);
