@@ -129,6 +129,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [N34](N34-new-towers-flag-added-customers.md). New towers gave honest added customers a `replay`.
 - [N35](N35-untouched-customers-still-lose-a-replay.md). In a long run with updates, some untouched customers lacked their twin's `replay`.
 - [N43](N43-a-run-mixed-two-of-the-banks-tables.md). A run could mix two of the bank's tables.
+- [N36](N36-an-order-failed-while-the-store-was-away.md). An order failed at once if the bank's store was a folder that was out of reach.
 
 ## Versions, training and the ledger
 - [V1](V1-a-lost-ledger-passed-for-a-new-one.md). A lost ledger passed for a new one.
