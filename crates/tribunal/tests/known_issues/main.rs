@@ -57,7 +57,10 @@ async fn n25_two_embedders_together_take_too_many_new_customers() {
 async fn u46_two_late_journals_leave_a_customer_erased() {
     check("u46_two_late_journals_leave_a_customer_erased").await;
 }
+
 /// This bug is fixed too, and `model` has a smaller test of it.
+#[tokio::test]
 #[ignore = "the script's waits are too short for a slow machine"]
 async fn n34_new_towers_give_added_customers_a_replay() {
     check("n34_new_towers_give_added_customers_a_replay").await;
+}
