@@ -83,6 +83,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         reach: watch::Sender::default(),
         table: TableHealth::default(),
         last_run: LastRun::of(&node),
+        last_revision: Remembered::in_file(&node, "last-revision.json"),
         spent: Remembered::in_file(&node, "spent.json"),
         hearsay: Arc::new(Hearsay::new(node.charter.members.len())),
         founded: OnceLock::new(),
@@ -108,6 +109,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         never = copy_models(&hub) => match never {},
         never = follow_runs(&hub) => match never {},
         never = hub.last_run.keep() => match never {},
+        never = hub.last_revision.keep() => match never {},
         never = hub.highest_floor.keep() => match never {},
         never = rollout::follow_floors(&hub) => match never {},
         never = hub.spent.keep() => match never {},
@@ -165,6 +167,8 @@ struct Hub {
     reach: watch::Sender<Option<Reach>>,
     table: TableHealth,
     last_run: LastRun,
+    /// The highest revision of the updates that this coordinator has written, or seen announced.
+    last_revision: Remembered<charter::Revision>,
     spent: Remembered<Spent>,
     hearsay: Arc<Hearsay>,
     /// A moment at which no version had ever been served, if this process was there to see it.

@@ -52,6 +52,9 @@ use super::{
 const ENTRIES: Rate = Rate::per_second(2).with_burst(60);
 /// How often the ledger is read for what others have written there.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// How far a leader goes beyond the last revision that it remembers, if the store and the ledger have lost that one.
+/// It may have missed later ones, as a standby or before it had written the number down.
+const LEAP: u64 = 1000;
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Overlay {
@@ -172,6 +175,7 @@ pub async fn follow(hub: &Hub) -> Infallible {
         else {
             continue;
         };
+        hub.last_revision.raise_to(head.revision);
         // Do not wait for the lock. The leader holds it, and the head just read would be stale by its release.
         let Ok(mut replica) = hub.overlay.replica.try_lock() else { continue };
         match replica.follow(&record, &head).await {
@@ -188,7 +192,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
     // Remember the latest head, so that no revision is reused even if the store and the ledger both lose it.
     let mut known = Head::default();
     loop {
-        let floors = keys::floors(&hub.ledger).await;
+        let (remembered, floors) = (hub.last_revision.get(), keys::floors(&hub.ledger).await);
         let (Ok(floors), Ok((announced, _))) = (floors, keys::overlay(&hub.ledger).await) else {
             sleep(BEAT).await;
             continue;
@@ -206,8 +210,11 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
             sleep(LOOK_EVERY).await;
             continue;
         };
-        // The ledger and the store may both have gone back, and then only the gateways know how far they had come.
+        // The ledger and the store may both have gone back. The gateways know how far they had come, but may register late.
         if let Some(active) = &leader.record().serving.active {
+            if remembered > head.revision {
+                (head.revision.0, is_lost) = (remembered.0.saturating_add(LEAP), true);
+            }
             for floor in floors {
                 if let Some(lifted) = floor.lift(&head, active) {
                     (head, is_lost) = (lifted, true);
@@ -347,6 +354,7 @@ impl Stint {
             sleep(LOOK_EVERY).await;
         }
         replica.on_written();
+        hub.last_revision.raise_to(entry.head.revision);
         hub.metrics.revision.set(entry.head.revision.0 as i64);
         self.state.send_modify(|state| state.sequencer.on_written(entry.head.digest));
         Ok(Some(rows))

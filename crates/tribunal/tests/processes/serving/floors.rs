@@ -294,6 +294,53 @@ async fn an_erasure_that_two_members_remember_holds_while_one_of_them_is_down() 
     }
 }
 
+/// The ledger and the bank's store go back four updates, and the coordinators start before the gateways.
+async fn restore_before_the_gateways_start(wipes_the_coordinators: bool) {
+    let mut scene = Scene::with_short_leases().await;
+    let (customer, rows) = (scene.world.customer(0), scene.cluster.dir.join("rows.parquet"));
+    let records = Records::read(&scene.file("payroll")).unwrap();
+    records.borrowed(std::iter::once((customer, customer))).unwrap().write(&rows).unwrap();
+    let (ledger, mut served) = (scene.back_up_the_bank(), 0);
+    for _ in 0..4 {
+        served = scene.update(&rows).await;
+    }
+    for node in scene.nodes("coordinator") {
+        let file = node.data_dir.join("last-revision.json");
+        eventually("it has written a revision down", async || file.exists()).await;
+    }
+    for role in ["gateway", "ledger", "coordinator"] {
+        scene.kill(role).await;
+    }
+    scene.put_the_bank_back(ledger);
+    if wipes_the_coordinators {
+        scene.wipe("coordinator");
+    }
+    ["ledger", "coordinator"].into_iter().for_each(|role| scene.start(role));
+    let (ledger, mut revision) = (scene.ledger(), 0);
+    eventually("the updates are announced again", async || {
+        let head = control::ledger::keys::overlay(&ledger).await.map(|(head, _)| head).unwrap_or_default();
+        revision = head.revision.0;
+        head.summary.floor("payroll") == 4
+    })
+    .await;
+    assert!(revision > served, "revision {revision} has been given out twice");
+    scene.start("gateway");
+    assert!(scene.update(&rows).await > revision);
+    scene.settle(BOTH).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_that_starts_before_the_gateways_gives_out_no_revision_twice() {
+    restore_before_the_gateways_start(false).await;
+}
+
+/// What is left of R25, a known issue.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "has been given out twice")]
+async fn a_leader_on_an_empty_disk_that_starts_before_the_gateways_gives_out_no_revision_twice() {
+    restore_before_the_gateways_start(true).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn gateways_that_outlive_the_banks_restore_take_later_revisions_and_versions_by_themselves() {
     let mut scene = Scene::with_short_leases().await;
