@@ -131,7 +131,8 @@ async fn no_row_is_given_for_a_position_at_which_a_lost_update_may_have_stood() 
     let log = member.embedder().await;
     append(&log, member.rows("a", &[(1, 1)])).await;
     let as_of = async |customer, until| {
-        let row = compact::row_as_of(&member.store, (Version(1), <_>::default()), key(customer), 0, until).await;
+        let row =
+            compact::row_as_of(&member.store, (Version(1), <_>::default()), key(customer), 0, until).await;
         row.map(|row| row.map(|(position, _)| position)).ok()
     };
     assert_eq!(as_of(1, 2).await, None, "nobody has marked the loss yet");
