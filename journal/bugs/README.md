@@ -261,6 +261,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [D39](D39-an-interrupted-amend-could-not-be-finished.md). An interrupted `amend` could not always be finished.
 - [D40](D40-bare-ticks-were-read-as-seconds.md). Durations that had lost their type were read as seconds.
 - [D41](D41-reasons-passed-over-a-lost-update.md). `reasons` passed over a lost update, and cited a row that was not scored.
+- [D46](D46-a-lost-outline-gave-an-erased-rows-reasons.md). Once a version's outline was lost, reasons and notices cited an erased row.
 
 ## etcd and S3
 - [S1](S1-two-puts-of-one-name.md). Two puts took one name.

@@ -11,6 +11,8 @@ use cluster::{
     wire,
 };
 
+use crate::outline::{self, Outline};
+
 /// The digests of a version's charter and heads, and whom it has done without.
 type Entry = ([Digest; 2], Option<CarriedOver>);
 
@@ -45,7 +47,8 @@ pub async fn reconcile(store: &Store, disk: &Store) -> Result<(), StoreError> {
     let number = |name: &String| name.strip_prefix(VERSIONS)?.strip_prefix('/')?.parse().ok().map(Version);
     let versions = BTreeSet::from_iter(stored.union(&unwanted).filter_map(number));
     let on_disk = unwanted.clone();
-    for name in versions.into_iter().rev().take(COPIED_VERSIONS).map(name) {
+    for version in versions.into_iter().rev().take(COPIED_VERSIONS) {
+        let name = name(version);
         let (in_store, copy): (Option<Entry>, Option<Entry>) =
             (store.get_json(&name).await?, disk.get_json(&name).await?);
         let Some(entry) = in_store.or(copy) else { continue };
@@ -66,6 +69,16 @@ pub async fn reconcile(store: &Store, disk: &Store) -> Result<(), StoreError> {
             }
         }
         unwanted.remove(&name);
+        let outline = outline::name(version);
+        for (has_it, to, from) in [(&stored, store, disk), (&on_disk, disk, store)] {
+            if !has_it.contains(&outline)
+                && let Some(json) = unless_lost(from.get(&outline).await)?.flatten()
+                && wire::document::<Outline>(&json).is_ok()
+            {
+                to.put(&outline, json).await?;
+            }
+        }
+        unwanted.remove(&outline);
     }
     for name in unwanted {
         disk.delete(&name).await?;

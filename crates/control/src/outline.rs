@@ -30,6 +30,12 @@ pub struct Outline {
     known_from: Revision,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the bank's store has lost the outline of version {0}'s updates, so nobody can tell which row was scored"
+)]
+pub struct Lost(pub Version);
+
 #[derive(Serialize, Deserialize)]
 struct Added {
     key: Digest,
@@ -133,7 +139,7 @@ async fn last_restart(store: &Store) -> Result<Option<Revision>, StoreError> {
     Ok(noted.max(store.get_json(FORMER_RESTART).await?))
 }
 
-fn name(version: Version) -> String {
+pub(crate) fn name(version: Version) -> String {
     format!("models/outlines/{version}")
 }
 

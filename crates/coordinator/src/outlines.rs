@@ -28,11 +28,11 @@ pub async fn file(leader: &Leader, publication: &Publication) -> Result<(), Stor
     let (hub, version) = (&leader.hub, publication.version);
     let head = overlay::announced_head(hub).await;
     match Outline::read(hub.store(), hub.charter(), publication, &head).await {
-        Ok(outline) => outline.file(hub.store(), version).await,
+        Ok(outline) => outline.file(hub.store(), version).await.inspect(|()| hub.model_kept.notify_one()),
         Err(error) => match error.downcast::<ReadError>().map_err(anyhow::Error::downcast::<StoreError>) {
             Ok(ReadError::Store(error)) | Err(Ok(error)) if !error.is_lost() => Err(error),
             _ => {
-                tracing::warn!(%version, "its updates are lost, so its reasons will be for the sealed rows");
+                tracing::warn!(%version, "its updates are lost, so their outline cannot be filed");
                 Ok(())
             }
         },

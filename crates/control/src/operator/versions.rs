@@ -9,15 +9,19 @@ use bundle::{
     entries::{Base, Reader, Shelf, bank_keys},
 };
 use charter::{
-    Charter, Contents, CustomerId, CustomerKey, MemberId, Publication, Revision, RosterChange, Row, Slopes,
-    Version,
+    Charter, Contents, Cursor, CustomerId, CustomerKey, MemberId, Publication, Revision, RosterChange, Row,
+    Slopes, Version,
 };
 use commit::overlay::Head;
 use data::{CustomerList, Roster};
 use model::{Heads, Layout};
 
 use super::Operator;
-use crate::{ledger::keys, models, outline::Outline};
+use crate::{
+    ledger::keys,
+    models,
+    outline::{Lost, Outline},
+};
 
 const NO_VERSION: &str = "no version is served yet; run `tribunal train`";
 
@@ -171,14 +175,15 @@ impl Operator {
     /// What a member needs to give its reasons under a published version, by default the served one.
     /// It covers all of that version's updates so far.
     pub async fn slopes(&self, version: Option<Version>, member: &str) -> anyhow::Result<Slopes> {
-        self.slopes_at(version, None, member).await
+        self.slopes_at(version, (None, None), member).await
     }
 
-    /// The same, but whoever was erased and added again after `revision` still has their place from before.
+    /// The same, but for the member's rows at `position`. Whoever was erased and added again after `revision` still
+    /// has their place from before.
     pub async fn slopes_at(
         &self,
         version: Option<Version>,
-        revision: Option<Revision>,
+        (position, revision): (Option<u64>, Option<Revision>),
         member: &str,
     ) -> anyhow::Result<Slopes> {
         let version = self.or_served(version).await?;
@@ -188,9 +193,19 @@ impl Operator {
         let (slopes, typical) = (heads.slopes(id).to_vec(), heads.typical(id).to_vec());
         let signed_as = models::signed_as(&self.store, version, id).await?;
         let outline = self.outline(version).await?;
+        // The outline is needed to say where the updates ended, and who had returned by a revision.
+        let is_needless = position.is_some() && revision.unwrap_or_default() == Revision::default();
+        let outline = outline.or_else(|| is_needless.then(Outline::default)).with_context(|| {
+            format!(
+                "{}; for a customer whom that version did not add, or add again, export slopes with the decision's \
+                 `--position` and no `--revision`",
+                Lost(version)
+            )
+        })?;
+        let cursor = outline.cursor(id);
         revision.map(|revision| outline.require_returns(revision, |_| true)).transpose()?;
         Ok(Slopes {
-            cursor: outline.cursor(id),
+            cursor: Cursor { position: position.unwrap_or(cursor.position), ..cursor },
             added: outline.additions(id, revision).collect(),
             member: member.into(),
             version,
@@ -201,18 +216,18 @@ impl Operator {
         })
     }
 
-    /// If the bank's store has lost it, the version is taken to have had no updates.
-    pub async fn outline(&self, version: Version) -> anyhow::Result<Outline> {
+    /// `None` if the bank's store has lost it, and the version is no longer kept.
+    pub async fn outline(&self, version: Version) -> anyhow::Result<Option<Outline>> {
         let (head, serving) = (self.head().await?, self.record().await?.serving);
         if serving.wanted().all(|it| it.version != version)
             && let Some(outline) = Outline::filed(&self.store, version).await?
         {
-            return Ok(outline);
+            return Ok(Some(outline));
         }
         let Some(kept) = serving.kept().chain(&serving.departed).find(|it| it.version == version) else {
-            return Ok(Outline::default());
+            return Ok(None);
         };
-        Outline::read(&self.store, &self.charter, kept, &head).await
+        Outline::read(&self.store, &self.charter, kept, &head).await.map(Some)
     }
 
     /// Whether [`Self::outline`] knows nothing. This does not read a kept version's entries.

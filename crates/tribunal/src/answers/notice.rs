@@ -159,7 +159,11 @@ impl Writing {
     ) -> anyhow::Result<()> {
         let Some(first) = releases.first() else { return Ok(()) };
         let (key, revision) = (Digest(first.customer_id.key().0), answer.revision.unwrap_or_default());
-        let outline = self.target.cluster.operator()?.outline(first.version).await?;
+        let operator = self.target.cluster.operator()?;
+        // Only an update of the bank's own brings a customer back.
+        let has_no_returns = positions.get(&operator.charter.label_holder) == Some(&0);
+        let outline = operator.outline(first.version).await?.or_else(|| has_no_returns.then(<_>::default));
+        let outline = outline.ok_or(control::outline::Lost(first.version))?;
         outline.require_returns(Revision(revision), |it| it == key)?;
         let additions = outline.additions(MemberId(0), Some(Revision(revision)));
         let returned = additions.filter(|it| it.key == key).last().and_then(|it| it.returned);

@@ -39,15 +39,14 @@ pub struct Slopes {
 impl Slopes {
     pub async fn run(self) -> anyhow::Result<()> {
         let (operator, revision) = (self.cluster.operator()?, self.revision.map(Revision));
-        let mut slopes = operator.slopes_at(self.version, revision, &self.member).await?;
+        let slopes = operator.slopes_at(self.version, (self.position, revision), &self.member).await?;
         if operator.is_outline_lost(slopes.version).await? {
             eprintln!(
-                "warning: the bank's store has lost the outline of version {}'s updates, so these slopes know of no \
-                 customer whom it added, and of no update without `--position`",
+                "warning: the bank's store has lost the outline of version {}'s updates, so these slopes are not for a \
+                 customer whom it added, or added again",
                 slopes.version
             );
         }
-        slopes.cursor.position = self.position.unwrap_or(slopes.cursor.position);
         write_file(&self.out, serde_json::to_vec(&slopes)?)
     }
 }

@@ -253,3 +253,52 @@ async fn a_replaced_versions_reasons_outlast_a_later_loss_of_entries() {
     fs::remove_dir_all(store.join("overlay/entries")).unwrap();
     assert_eq!(consortium.payrolls_reasons(added, &["--version", "1"]).await["no_record"], true);
 }
+
+#[tokio::test]
+async fn an_outline_that_the_store_loses_is_put_back_and_none_is_made_up() {
+    let mut consortium =
+        Consortium::up_with(world(), |it| it.amendments.push("keep_versions = 0".into())).await;
+    consortium.train().await;
+    let (returner, dir) = (consortium.customers()[0], consortium.cluster.dir.clone());
+    success(consortium.command(&["erase", returner.as_str()]).await);
+    let returned = consortium.update_with("bank", returner, returner).await.to_string();
+    eventually("payroll has answered", async || consortium.ask_each(returner).await[0].missing.is_empty())
+        .await;
+    let explain = ["explain", "--logged", returner.as_str()];
+    eventually("it is logged", async || consortium.command(&explain).await.status.success()).await;
+    success(consortium.command(&["refresh"]).await);
+    let (operator, filed) =
+        (consortium.operator(), consortium.cluster.store("bank").join("models/outlines/1"));
+    eventually("it has left", async || operator.record().await.unwrap().serving.departed.is_none()).await;
+    let copies =
+        consortium.nodes("coordinator").into_iter().map(|it| it.data_dir.join("kept/models/outlines/1"));
+    let copies = Vec::from_iter(copies);
+    eventually("the outline is copied", async || copies.iter().any(|it| it.exists())).await;
+    let then = ["--version", "1", "--position", "0", "--revision", &returned];
+
+    consortium.kill("coordinator").await;
+    fs::remove_file(&filed).unwrap();
+    let (slopes, codes, release) =
+        (dir.join("slopes.json"), dir.join("codes.toml"), dir.join("release.json"));
+    let export = ["export", "slopes", "--member", "payroll", "--out", text(&slopes)];
+    for options in [&then[..], &then[..2]] {
+        assert_fails_naming(consortium.command(&[&export, options].concat()).await, &["lost the outline"]);
+    }
+    let reasons = consortium.command(&["reasons", "--version", "1", returner.as_str()]).await;
+    assert_fails_naming(reasons, &["lost the outline"]);
+    // With no revision, the slopes are for the rows from before any return. Those make no notice.
+    let erased = consortium.payrolls_reasons(returner, &then[..4]).await;
+    assert_eq!(erased["no_record"], false);
+    fs::write(&codes, "[[reason]]\ncode = 'P'\ntext = 'Pay'\ncolumns = ['*']").unwrap();
+    let config = consortium.nodes("payroll-trainer")[0].config.clone();
+    let ask =
+        ["notice", "release", "--config", text(&config), "--slopes", text(&slopes), "--codes", text(&codes)];
+    fs::write(&release, success(tribunal(&[&ask[..], &[returner.as_str()]].concat()).await)).unwrap();
+    let notice =
+        consortium.command(&["notice", "write", "--logged", returner.as_str(), text(&release)]).await;
+    assert_fails_naming(notice, &["lost the outline"]);
+
+    consortium.start("coordinator");
+    eventually("the outline is put back", async || filed.exists()).await;
+    assert_eq!(consortium.payrolls_reasons(returner, &then).await["no_record"], true);
+}

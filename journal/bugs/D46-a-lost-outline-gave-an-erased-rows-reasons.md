@@ -1,0 +1,17 @@
+# D46. Once a version's outline was lost, reasons and notices cited an erased row
+
+**How it showed.** Found by an independent tester. Under version 1 a customer was erased, added again, and scored with no record at the telecom. After a refresh, the bank's store was put back to its backup of version 1.
+While that version was kept, `export slopes --revision` refused. Afterwards it only warned, and `reasons` and `notice write` cited the erased row.
+
+**Cause.** The store had the only copy of the outline, and a version without one was taken to have had no updates.
+
+**Fix.** The coordinators copy outlines to their disks, as they do charters and heads, and put back any that the store lacks. So that decision is explained as before.
+If there is no outline even so, nothing is assumed in its place. `export slopes` refuses unless it is given a `--position` and no revision above 0, and `reasons --dir` refuses.
+`notice write` refuses unless the bank had sent no update by the time of the decision, since only then can nobody have returned.
+
+Slopes for a position alone are still given, with a warning, since they are right for every customer whom the version did not add, and a member could otherwise give no reasons at all. They describe the rows from before any return.
+
+**Test.** `intake::memory::an_outline_that_the_store_loses_is_put_back_and_none_is_made_up`, seen to fail before.
+
+**Cost.** A coordinator's disk holds up to 64 outlines, with the hashes of the added customers' IDs. If every copy of an outline is lost, or an earlier release dropped the version without filing one,
+`notice write` refuses that version's decisions for all customers, unless the bank had sent no update.
