@@ -158,6 +158,9 @@ pub async fn holds(
         let towers =
             *contents.towers.get(place.index()).context("the version has no towers of this member")?;
         all_there(&store, &folders::sealed(contents.run, "towers"), vec![towers], began).await?;
+        // A rollback has an earlier run's towers, so only this shows that the store is not from before it.
+        let signed = served.signed_versions().nth(place.index()).context("this member has not signed it")?;
+        member::signed_manifest(&store, &signed).await?;
         Ok(store)
     };
     match timeout(PATIENCE, look).await {

@@ -17,4 +17,5 @@ mod weights;
 mod witness;
 
 pub use archive::check_patches;
+pub use signed::exactly as signed_manifest;
 pub use weights::Weights;

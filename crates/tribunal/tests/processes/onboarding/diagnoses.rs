@@ -157,3 +157,23 @@ async fn train_points_to_doctor(consortium: &Consortium) {
     }
     assert!(train.try_wait().unwrap().is_none(), "it gave up");
 }
+
+#[tokio::test]
+async fn doctor_finds_a_store_that_is_older_than_a_rollback() {
+    let consortium = Consortium::up().await;
+    consortium.train().await;
+    for command in ["refresh", "rollback"] {
+        success(consortium.command(&[command]).await);
+    }
+    let whole = || doctor(consortium.command(&["doctor", "--json"]));
+    let report = whole().await;
+    assert!(report.healthy, "{report}");
+    // A rollback adds only its signed manifest to a member's store.
+    let signed = fs::read_dir(consortium.cluster.store("telecom").join("signed")).unwrap();
+    fs::remove_file(signed.map(|it| it.unwrap().path()).max().unwrap()).unwrap();
+    assert_finds(
+        &whole().await,
+        Severity::Failed,
+        &[(Check::Store, "telecom", "version 3 cannot be loaded")],
+    );
+}
