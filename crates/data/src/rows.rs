@@ -41,10 +41,10 @@ impl Source {
         self.scan_distinct(&names, |batch| {
             let column = |(name, cells): (&&str, &Cells)| match cells {
                 Cells::Typed(cells) => (Field::new(*name, cells.data_type().clone(), true), cells.clone()),
-                Cells::Text(cells, mark) => {
-                    let mark = if *mark == DecimalMark::Comma { "," } else { "." };
+                Cells::Text(text, _) | Cells::Folder(text) => {
+                    let mark = if cells.mark() == DecimalMark::Comma { "," } else { "." };
                     let field = Field::new(*name, arrow_schema::DataType::Binary, true);
-                    (field.with_metadata([(DECIMAL_MARK, mark)]), Arc::new(cells.clone()) as ArrayRef)
+                    (field.with_metadata([(DECIMAL_MARK, mark)]), Arc::new(text.clone()) as ArrayRef)
                 }
             };
             let customers = Cells::Typed(Arc::new(batch.ids.text.clone()));

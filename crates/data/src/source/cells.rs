@@ -15,6 +15,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// How CSV writers spell null.
 const NULLS: [&[u8]; 9] = [b"", b"NA", b"N/A", b"#N/A", b"NULL", b"null", b"NaN", b"nan", b"\\N"];
+/// How writers of Parquet spell null in a folder's name, if not as Hive does.
+const NULL_FOLDERS: [&[u8]; 6] = [b"", b"NULL", b"null", b"NaN", b"nan", b"\\N"];
 /// These too stand for a null among numbers, in upper or lower case. Among categories they are names
 /// like any other, since "none" may well mean something else than an empty cell does.
 const NO_NUMBER: [&str; 16] = [
@@ -46,6 +48,8 @@ pub(crate) enum Cells {
     Typed(ArrayRef),
     /// From CSV, where only the cells can say.
     Text(BinaryArray, DecimalMark),
+    /// From a folder's name in a Parquet table. It has no type, but as a category it is taken as it is written.
+    Folder(BinaryArray),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
@@ -65,7 +69,7 @@ impl Cells {
 
     pub fn len(&self) -> usize {
         match self {
-            Self::Text(cells, _) => cells.len(),
+            Self::Text(cells, _) | Self::Folder(cells) => cells.len(),
             Self::Typed(cells) => cells.len(),
         }
     }
@@ -73,6 +77,7 @@ impl Cells {
     pub(super) fn is_null(&self, at: usize) -> bool {
         match self {
             Self::Text(cells, _) => unless_null(cells.value(at)).is_none(),
+            Self::Folder(cells) => NULL_FOLDERS.contains(&cells.value(at).trim_ascii()),
             Self::Typed(cells) => cells.is_null(at) || matches!(self.value(at).trim(), "" | "NaN"),
         }
     }
@@ -86,14 +91,14 @@ impl Cells {
         matches!(self, Self::Typed(cells) if cells.data_type().is_temporal())
     }
 
-    pub(super) fn mark(&self) -> DecimalMark {
+    pub fn mark(&self) -> DecimalMark {
         if let Self::Text(_, mark) = self { *mark } else { DecimalMark::Point }
     }
 
     /// Nulls are NaN, booleans are 0 and 1, and times are seconds, whatever unit the file uses.
     pub fn numbers(&self) -> Result<Vec<f64>, Misfit> {
         match self {
-            Self::Text(cells, mark) => parse_numbers(cells, *mark),
+            Self::Text(cells, _) | Self::Folder(cells) => parse_numbers(cells, self.mark()),
             Self::Typed(cells) => match strings(cells) {
                 None => cast_numbers(cells).ok_or(Misfit(0)),
                 Some(strings) => match strings.iter().position(|cell| !cell.unwrap_or_default().is_empty()) {
@@ -108,6 +113,9 @@ impl Cells {
     pub fn categories(&self, at: impl Iterator<Item = usize>) -> Result<Vec<Option<Category>>, Misfit> {
         match self {
             Self::Text(cells, _) => Ok(at.map(|at| Category::tidied(cells.value(at))).collect()),
+            Self::Folder(cells) => {
+                Ok(at.map(|at| (!self.is_null(at)).then(|| Category::named(cells.value(at)))).collect())
+            }
             Self::Typed(cells) => match strings(cells) {
                 Some(cells) => {
                     let name =
@@ -134,7 +142,9 @@ impl Cells {
     /// One cell, as people write it.
     pub fn value(&self, at: usize) -> String {
         match self {
-            Self::Text(cells, _) => String::from_utf8_lossy(cells.value(at).trim_ascii()).into(),
+            Self::Text(cells, _) | Self::Folder(cells) => {
+                String::from_utf8_lossy(cells.value(at).trim_ascii()).into()
+            }
             Self::Typed(cells) => match strings(&cells.slice(at, 1)) {
                 Some(string) => String::from_utf8_lossy(string.value(0)).into(),
                 // A time in a named zone cannot be printed, but its seconds since 1970 can.
@@ -158,7 +168,7 @@ impl Cells {
 
     pub fn text(&self) -> Option<BinaryArray> {
         match self {
-            Self::Text(cells, _) => Some(cells.clone()),
+            Self::Text(cells, _) | Self::Folder(cells) => Some(cells.clone()),
             Self::Typed(cells) => strings(cells),
         }
     }
@@ -228,6 +238,10 @@ impl DecimalMark {
             return Some(number);
         }
         // A spreadsheet writes a number as it shows it.
+        let (sign, text) = match text.split_at_checked(1) {
+            Some((sign @ ("-" | "+"), rest)) if rest.starts_with(['$', '€', '£']) => (sign, rest),
+            _ => ("", text),
+        };
         let text = text.trim_matches(['$', '€', '£', '%', ' ', '\u{a0}']);
         let (whole, fraction) = text.split_once(mark).unwrap_or((text, ""));
         let (separators, digits) =
@@ -237,7 +251,7 @@ impl DecimalMark {
             groups.next().is_some_and(|first| (1..=3).contains(&first.len()) && !first.starts_with('0'));
         let is_grouped = leads && groups.all(|group| group.len() == 3);
         (is_grouped || !digits.contains(separators))
-            .then(|| format!("{}.{fraction}", whole.replace(separators, "")).parse().ok())?
+            .then(|| format!("{sign}{}.{fraction}", whole.replace(separators, "")).parse().ok())?
     }
 }
 

@@ -55,7 +55,7 @@ impl Ids {
 /// Integers are written in decimal. Floats are refused, because they may already have lost digits.
 fn as_text(column: &str, cells: &Cells) -> Result<BinaryArray, Problem> {
     let cells = match cells {
-        Cells::Text(text, _) => return Ok(text.clone()),
+        Cells::Text(text, _) | Cells::Folder(text) => return Ok(text.clone()),
         Cells::Typed(typed) => match cells.text() {
             Some(text) => return Ok(text),
             None => typed,

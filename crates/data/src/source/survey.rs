@@ -127,7 +127,7 @@ impl Sampled {
         let number = parse_number(text.as_bytes(), mark);
         let is_date = match cells {
             Cells::Typed(typed) => typed.data_type().is_temporal(),
-            Cells::Text(..) => {
+            Cells::Text(..) | Cells::Folder(_) => {
                 number.is_some() && mark.parse(&text).is_none() && text.starts_with(char::is_numeric)
             }
         };

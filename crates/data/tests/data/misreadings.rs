@@ -308,3 +308,44 @@ fn rows_in_json_are_not_taken_for_a_manifest() {
     assert_refused(with("branch=31337/part-00001-91bc.c000.json"), &["branch=*/part-00001-91bc.c000.json"]);
     assert!(["manifest.json", "export-Manifest.json", "schema.json"].map(with).iter().all(Result::is_ok));
 }
+
+#[test]
+fn a_sign_may_come_before_a_currency() {
+    let rows: String = (0..900).map(|id| format!("{id},{}\n", id * 10 - 4500)).collect();
+    let table = Export::csv(format!("customer_id,balance\n{rows}"));
+    let cells = |amount| updated(&table, format!("customer_id,balance\n7,\"{amount}\"\n"));
+    for amount in ["-$1,209.50", "$-1209.50", "-€ 1209.50", "-£1209.50"] {
+        assert_eq!(cells(amount), cells("-1209.5"), "{amount}");
+    }
+    assert_eq!(cells("+$1,209.50"), cells("1209.5"));
+    for word in ["-$-9", "-$", "- 9"] {
+        let fitted = Export::csv(format!("customer_id,balance\n1,{word}\n2,3\n")).fit().unwrap();
+        assert!(fitted.kinds().eq([Kind::Categories]), "{word}");
+    }
+}
+
+#[test]
+fn a_parquet_tables_folder_may_name_a_category_na() {
+    let table = |values: [&str; 2]| {
+        let names = values.map(|value| format!("region={value}/part-0.parquet"));
+        let [first, second] = [0..200, 200..400].map(|rows| parquet_bytes(vec![ids(rows)], 64));
+        folder(&[(&names[0], &first), (&names[1], &second)])
+    };
+    let is_missing = |values: [&str; 2]| {
+        updated(&table(values), format!("customer_id,region\n7,{}\n", values[0])) == [data::MISSING]
+    };
+    assert!(!is_missing(["NA", "EU"]));
+    // DuckDB and Dask name the folder of nulls in these ways, and among numbers `NA` is no name.
+    assert!([["NULL", "EU"], ["nan", "EU"], ["NA", "7"]].into_iter().all(is_missing));
+}
+
+#[test]
+fn an_empty_parquet_part_is_passed_over_as_other_empty_files_are() {
+    let rows = parquet_bytes(vec![ids(0..30)], 64);
+    let export = folder(&[("part-0.parquet", &rows), ("part-9.parquet", b"")]);
+    let source = export.source().unwrap();
+    assert_eq!(source.customers().unwrap().len(), 30);
+    // It may have been empty only because its writer had just begun.
+    fs::write(export.0.path().join("out/part-9.parquet"), parquet_bytes(vec![ids(30..40)], 64)).unwrap();
+    assert!(source.customers().is_err());
+}
