@@ -7,7 +7,7 @@
 //! another submission is appended again.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     mem,
     path::Path,
     time::Duration,
@@ -23,6 +23,7 @@ use super::{Log, Submission, Submissions, rivals::Rivals, steady_ms};
 use crate::{
     compact,
     journal::{Journal, Lacking, Unwritable},
+    losses::Losses,
     order::Past,
     segment::{self, Entry, Index, Loss, Mark, Origin, Segment, Stamp, Stamps},
     shelf::{self, KeepsChanging, LOOSE, Object, Pack},
@@ -36,6 +37,8 @@ const SLOW_LOOK: Duration = if cfg!(test) { Duration::MAX } else { Duration::fro
 const LOOK_REST: u32 = 50;
 /// The log remembers for at least this long when each entry arrived.
 const NEWS_MS: u64 = 3_600_000;
+/// A store that is being copied back changes many times, so this many of its former heads are remembered.
+const FORMER_HEADS: usize = 64;
 
 /// What an embedder has yet to do before it can trust its memory. It outlasts a call that fails or is cut short.
 #[derive(Default)]
@@ -50,9 +53,23 @@ pub(super) struct Doubts {
     lossy_packs: Vec<Pack>,
     /// What the last inspection found.
     strays: Vec<Stray>,
+    /// The position of the latest repair at the last inspection.
+    repaired: u64,
+    /// What stood at the head when this embedder last found the log changed, and at the times before that.
+    former_heads: Vec<(u64, Stamp)>,
     /// A pack that was found to have the known entry at a position.
     confirmed: Option<(Pack, u64)>,
     next_look: Option<Instant>,
+}
+
+/// The strays that can be read, and what they have at lost positions.
+#[derive(Default)]
+struct Copies {
+    strays: Vec<Stray>,
+    /// These were once part of the log.
+    proven: Vec<Segment>,
+    /// These may never have been, and the operator has since given up waiting for their positions.
+    unproven: Vec<Segment>,
 }
 
 impl Doubts {
@@ -114,6 +131,7 @@ impl Log {
             let objects = self.objects.lock().await;
             (objects.places.clone(), objects.holes.clone())
         };
+        let lost = self.customers().await.losses.impassable_within(0, u64::MAX);
         // In this order, an object that is being packed is found in one list or the other.
         let loose = shelf::numbers(&self.store, LOOSE).await?;
         let (packed, all) = (shelf::packed_through(&self.store).await?, shelf::all_packs(&self.store).await?);
@@ -128,20 +146,32 @@ impl Log {
             };
             is_listed != holes.contains(&Loss { first, last })
         };
-        let (is_whole, lossy) = (places.keys().all(is_as_known), lossy(packs));
+        // Another embedder may have put entries back, and have stopped before it could mark that.
+        let is_mended = |loss: &Loss| {
+            packs
+                .iter()
+                .any(|it| it.lost == 0 && it.last <= packed && loss.within(it.first, it.last).is_some())
+        };
+        let is_whole = places.keys().all(is_as_known) && !lost.iter().any(is_mended);
+        let lossy = lossy(packs);
         let mut known = self.submissions.lock().await;
         // Another embedder may have put entries back, or have packed over those that this one put back.
         known.doubts.is_stale |= !is_whole || known.doubts.lossy_packs != lossy;
         known.doubts.is_uncompared |= strays.iter().any(|it| !known.doubts.strays.contains(it));
-        known.doubts.strays = strays;
+        // A stray that could not end a loss has waited for the repair.
+        let repaired = self.customers().await.losses.repaired;
+        known.doubts.is_uncompared |= !strays.is_empty() && known.doubts.repaired != repaired;
+        (known.doubts.strays, known.doubts.repaired) = (strays, repaired);
         self.settle(&mut known, None).await
     }
 
-    /// Checks the head of a log in which nothing is new, unless that was both slow and recent.
+    /// Checks the head of a log in which nothing is new, and its open loss, unless that was both slow and recent.
     pub(super) async fn look_at_head(&self, known: &mut Submissions) -> Result<()> {
         let began = Instant::now();
         if known.doubts.next_look.is_none_or(|next| next <= began) {
-            self.confirm(known, self.head()).await?;
+            for position in [self.head()].into_iter().chain(self.open_loss().map(|loss| loss.first)) {
+                self.confirm(known, position).await?;
+            }
             let took = began.elapsed();
             known.doubts.next_look = (took > SLOW_LOOK).then(|| began + took * LOOK_REST);
         }
@@ -231,6 +261,9 @@ impl Log {
         }
         found.doubts.is_uncompared = known.doubts.is_uncompared || changed.is_some();
         found.doubts.recovered = known.doubts.recovered;
+        let head = changed.and(known.stamps.at(self.head())).map(|stamp| (self.head(), stamp));
+        let heads = head.into_iter().chain(known.doubts.former_heads.iter().copied());
+        found.doubts.former_heads = heads.take(FORMER_HEADS).collect();
         found.knowledge.merge(&known.knowledge);
         // Every lock is taken first, so that a call that is cut short swaps all or nothing.
         let (mut customers, mut objects) = (self.customers.write().await, self.objects.lock().await);
@@ -256,15 +289,21 @@ impl Log {
     async fn recover(&self, known: &mut Submissions) -> Result<()> {
         if let Some(journal) = &self.journal {
             let losses = self.customers().await.losses.clone();
-            let (strays, copies) = self.load_strays(known).await?;
-            let mut lacking = journal.lacking(known.stamps.clone(), losses.clone(), copies).await;
+            let Copies { strays, proven, unproven } = self.load_strays(known, &losses).await?;
+            let mut lacking = journal.lacking(known.stamps.clone(), losses.clone(), proven).await;
+            if lacking.entries.is_empty() && lacking.covered.is_empty() && !unproven.is_empty() {
+                lacking = journal.lacking(known.stamps.clone(), losses.clone(), unproven).await;
+                (lacking.covered, lacking.is_unproven) = (Vec::new(), !lacking.entries.is_empty());
+            }
             let positions = Vec::from_iter(lacking.entries.keys().map(|&(position, _)| position));
             // Entries go back to their places only if they can all go back, or they would change their order.
             let is_displaced = |&position: &u64| losses.impassable_within(position, position).is_empty();
             let is_shared = |pair: &[u64]| pair[0] == pair[1];
-            let rivals = Rivals::find(&self.store, &mut lacking, &known.stamps).await?;
+            let rivals = Rivals::find(&self.store, &mut lacking, &known.stamps, &losses).await?;
             let is_out_of_order = |(entry, _): &(Entry, _)| !rivals.leave_room_for(entry);
-            if positions.iter().any(is_displaced)
+            if lacking.is_unproven
+                || self.has_return_below_a_table(&lacking).await
+                || positions.iter().any(is_displaced)
                 || positions.windows(2).any(is_shared)
                 || lacking.entries.values().any(is_out_of_order)
                 || rivals.have_retries()
@@ -285,33 +324,78 @@ impl Log {
                     is_mended || shelf::packed_through(&self.store).await? < span.last;
                 return Ok(());
             }
-            // A repaired loss keeps its mark, so nothing else would show that these have been appended again.
+            // A loss that is given up keeps its mark, so nothing else would show that these have been appended again.
             let packs = shelf::packs(&self.store).await?;
             for Stray { object, has } in strays {
                 let is_read = matches!(object, Object::Pack(pack) if packs.contains(&pack));
-                if !is_read && has.into_iter().all(|it| losses.is_repaired(it)) {
+                if !is_read && has.iter().all(|it| losses.open_within(it.first, it.last).is_empty()) {
                     self.store.delete(&object.name()).await?;
                 }
             }
         }
-        if let Some(span) = known.doubts.recovered {
-            let id = Digest::of_json(&("recovered", span, self.head()));
-            if !self.append_own(known, &[Submission::of_mark(id, Mark::Recovered(span))]).await? {
-                return Ok(());
-            }
-        }
-        (known.doubts.is_uncompared, known.doubts.recovered) = (false, None);
+        known.doubts.is_uncompared = false;
         Ok(())
     }
 
-    /// The strays that can be read, and what they have at lost positions.
-    async fn load_strays(&self, known: &mut Submissions) -> Result<(Vec<Stray>, Vec<Segment>)> {
-        let (mut loaded, mut copies) = (Vec::new(), Vec::new());
+    /// Whether this embedder has put entries back, and has yet to say so in the log. The next [`Self::append`] does.
+    pub fn has_unmarked_recovery(&self) -> bool {
+        self.submissions.try_lock().is_ok_and(|known| known.doubts.recovered.is_some())
+    }
+
+    /// What the journals have put back since the latest repair, if anything.
+    pub async fn recovered(&self) -> Option<Loss> {
+        let unmarked = self.submissions.lock().await.doubts.recovered;
+        unmarked.or(self.customers().await.losses.recovered)
+    }
+
+    /// Marks what has been put back. The log must have reached every position that the bank has seen, or the mark would
+    /// take a lost one's place, and hide that loss. Returns false if the caller must settle any doubts, and try again.
+    pub(super) async fn mark_recovery(&self, known: &mut Submissions) -> Result<bool> {
+        let Some(span) = known.doubts.recovered else { return Ok(true) };
+        let id = Digest::of_json(&("recovered", span, self.head()));
+        let is_marked = self.append_own(known, &[Submission::of_mark(id, Mark::Recovered(span))]).await?;
+        known.doubts.recovered.take_if(|_| is_marked);
+        Ok(is_marked)
+    }
+
+    /// A version that starts beyond a return never reads it, but does make the erasure before it.
+    async fn has_return_below_a_table(&self, lacking: &Lacking) -> bool {
+        let customers = self.customers().await;
+        lacking.entries.values().any(|(entry, _)| {
+            entry.has_rows()
+                && customers.losses.is_left_to_table(entry.place())
+                && (!entry.returns.is_empty() || entry.keys().any(|key| customers.stands_erased(&key)))
+        })
+    }
+
+    async fn load_strays(&self, known: &mut Submissions, losses: &Losses) -> Result<Copies> {
+        let (mut loaded, mut copies) = (Vec::new(), Copies::default());
+        let mut witnessed = BTreeSet::from_iter(known.doubts.former_heads.iter().copied());
+        let predecessor = |entry: &Entry| Some((entry.position - 1, entry.follows?));
         for stray in strays::find(&self.store).await?.into_iter().filter(|it| !it.has.is_empty()) {
-            let Ok(Some(Segment { index, cells })) = stray.object.load(&self.store).await else {
+            let Ok(Some(segment)) = stray.object.load(&self.store).await else {
                 // The next inspection tries again.
                 known.doubts.strays.retain(|it| it.object != stray.object);
                 continue;
+            };
+            witnessed.extend(segment.entries().iter().filter_map(predecessor));
+            if known.stamps.at(segment.last() + 1).is_some_and(|stamp| stamp != Stamp::LOST)
+                && let Some(next) = self.segment(segment.last() + 1).await?
+            {
+                let successor = next.entries().iter().find(|it| it.position == segment.last() + 1);
+                witnessed.extend(successor.and_then(predecessor));
+            }
+            loaded.push((stray, segment));
+        }
+        for (stray, Segment { index, cells }) in loaded {
+            // Only what has been read as the log is ever packed.
+            let is_proven = matches!(stray.object, Object::Pack(_))
+                || index.entries.last().is_some_and(|it| witnessed.contains(&(it.position, it.stamp())));
+            let is_awaited = stray.has.iter().any(|it| !losses.open_within(it.first, it.last).is_empty());
+            let parts = match is_proven {
+                true => &mut copies.proven,
+                false if is_awaited => continue,
+                false => &mut copies.unproven,
             };
             let mut entries = index.entries.into_iter().zip(cells).peekable();
             for &Loss { first, last } in &stray.has {
@@ -322,11 +406,11 @@ impl Log {
                         part.push(entry, cells);
                     }
                 }
-                copies.push(part);
+                parts.push(part);
             }
-            loaded.push(stray);
+            copies.strays.push(stray);
         }
-        Ok((loaded, copies))
+        Ok(copies)
     }
 
     /// Appends what a recovery needs, and returns whether the store has it. Nobody waits for this to be acknowledged,
@@ -376,8 +460,9 @@ impl Log {
         let moved = Vec::from_iter(lacking.entries.keys().copied());
         let (first, last) = (moved[0].0, moved[moved.len() - 1].0);
         let is_taken = |position| known.stamps.at(position).is_some_and(|stamp| stamp != Stamp::LOST);
+        let is_lost = |position| known.stamps.at(position) == Some(Stamp::LOST);
         let taken = Vec::from_iter(moved.iter().map(|it| it.0).filter(|&it| is_taken(it)));
-        let free = lacking.entries.values().filter(|(entry, _)| !is_taken(entry.position));
+        let free = lacking.entries.values().filter(|(it, _)| !lacking.is_unproven && !is_taken(it.position));
         let emptied = BTreeMap::from_iter(free.map(|(entry, _)| (entry.position, entry.accepted_ms)));
         let again = |entry: &Entry, cells: Bytes, (id, body), after| {
             let Entry { position, accepted_ms, .. } = *entry;
@@ -403,20 +488,25 @@ impl Log {
         let (mut ids, mut group, mut in_tables_from) = (HashSet::new(), Vec::new(), rivals.first_newer);
         // No table ends an erasure, so a return is needed even if every table has its row.
         let customers = self.customers().await;
-        let stands_erased =
-            |key: &&CustomerKey| customers.is_erased_after(key, customers.row(key).unwrap_or(0));
-        let erased: HashSet<_> = newest.keys().filter(stands_erased).copied().collect();
+        let erased: HashSet<_> = newest.keys().filter(|key| customers.stands_erased(key)).copied().collect();
+        let losses = customers.losses.clone();
         drop(customers);
+        let returned: HashSet<_> = entries.iter().flat_map(|(entry, _)| entry.returns()).collect();
         for (at, (entry, cells)) in entries.iter().enumerate().rev() {
-            let is_newest = |key: &CustomerKey| {
-                newest[key] == at
-                    && !rivals.outrank(entry, key)
-                    && (entry.erases || entry.position > rivals.in_tables || erased.contains(key))
+            let is_newest = |key: &CustomerKey| newest[key] == at && !rivals.outrank(entry, key);
+            let is_needed = |key: &CustomerKey| {
+                is_newest(key) && (entry.erases || entry.position > rivals.in_tables || erased.contains(key))
             };
-            let (mut newest, cells) = segment::retain(entry, cells, is_newest)?;
+            let (mut newest, cells) = segment::retain(entry, cells, is_needed)?;
+            // Another journal may yet bring the erasure, so a return must show even if its row is left out.
+            newest.set_returns(
+                entry.customers().filter(|key| !entry.erases && returned.contains(key) && is_newest(key)),
+            );
             // A table that has these very rows, or later ones, was exported after this entry and all before it.
             in_tables_from = in_tables_from.into_iter().chain(rivals.repeat_of(entry)).min();
-            newest.in_tables_from = entry.in_tables_from.or(in_tables_from);
+            let left_to_table = losses.is_left_to_table(entry.place()).then_some(entry.position);
+            newest.in_tables_from = entry.in_tables_from.or(left_to_table).or(in_tables_from);
+            newest.lost_at = entry.lost_at.or(is_lost(entry.position).then_some(entry.position));
             // Of two copies of one submission, the second that is appended would be left out as a repeat.
             let name = entry.submission.filter(|(id, _)| ids.insert(*id)).unwrap_or_else(|| unnamed(entry));
             // Otherwise the retry would pass for the newer one after another restore.
@@ -482,7 +572,9 @@ impl Lacking {
             let mut rest = vec![loss];
             for range in self.covered.iter().filter_map(|range| range.within(loss.first, loss.last)) {
                 let kept = self.entries.range((range.first, Stamp::LOST)..(range.last + 1, Stamp::LOST));
-                filled.extend(kept.map(|(_, kept)| kept.clone()));
+                filled.extend(
+                    kept.map(|(_, (it, cells))| (Entry { is_put_back: true, ..it.clone() }, cells.clone())),
+                );
                 range.take_from(&mut rest);
                 is_filled = true;
             }

@@ -280,3 +280,118 @@ async fn a_version_whose_rows_a_sweep_has_dropped_does_without_the_member() {
     success(consortium.command(&["rollback", "--to", "1"]).await);
     assert!(consortium.ask_each(customer).await.iter().all(|it| it.missing == ["payroll"]));
 }
+
+impl Consortium {
+    async fn is_scored_in_full(&self, customer: CustomerId) -> bool {
+        self.ask_each(customer).await.iter().all(|it| it.status != Status::Refused && it.missing.is_empty())
+    }
+
+    /// Payroll's store loses its only update, and the journal that has it is set aside. Returns that journal's place.
+    async fn lose_payrolls_update(&mut self, customer: CustomerId, donor: CustomerId) -> PathBuf {
+        self.update_with("payroll", customer, donor).await;
+        self.kill("payroll-embedder").await;
+        let journal = self.nodes("payroll-embedder").remove(0).data_dir.join("updates");
+        fs::rename(&journal, journal.with_extension("away")).unwrap();
+        fs::remove_dir_all(self.cluster.store("payroll").join("updates")).unwrap();
+        self.start("payroll-embedder");
+        let intake = self.intake("payroll");
+        eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
+        journal
+    }
+}
+
+#[tokio::test]
+async fn a_journal_that_comes_back_after_a_repair_does_not_outrank_a_table_that_states_a_later_position() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let changed = consortium.customers().into_iter().find(|it| ![safe, risky].contains(it)).unwrap();
+    let journal = consortium.lose_payrolls_update(changed, safe).await;
+    let other = consortium.lend("payroll", &[(safe, safe)]);
+    success(
+        consortium
+            .command(&["repair", "lost-updates", "--member", "payroll", "--give-up", text(&other)])
+            .await,
+    );
+    consortium.export("payroll", &[(changed, risky)]);
+    consortium.state_position("payroll", 3);
+    success(consortium.command(&["refresh"]).await);
+
+    consortium.kill("payroll-embedder").await;
+    consortium.lose_journals("payroll");
+    fs::rename(journal.with_extension("away"), &journal).unwrap();
+    consortium.start("payroll-embedder");
+    consortium.ready("payroll-embedder").await;
+    consortium.update_with("payroll", safe, safe).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&changed.key()], held[&risky.key()]);
+    // The version before has no other way to get the lost row.
+    success(consortium.command(&["rollback"]).await);
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&changed.key()], held[&safe.key()]);
+}
+
+#[tokio::test]
+async fn a_late_repair_does_not_outrank_the_table_for_a_customer_whom_the_bank_adds() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let [early, late, unlisted] = ["early", "late", "unlisted"].map(|it| it.parse::<CustomerId>().unwrap());
+    consortium.lose_payrolls_update(early, safe).await;
+    consortium.export("payroll", &[(early, risky), (late, risky)]);
+    consortium.state_position("payroll", 1);
+    success(consortium.command(&["refresh"]).await);
+
+    consortium.update_with("bank", early, safe).await;
+    let monday = consortium.lend("payroll", &[(early, safe), (late, safe), (unlisted, safe)]);
+    success(
+        consortium
+            .command(&["repair", "lost-updates", "--member", "payroll", "--give-up", text(&monday)])
+            .await,
+    );
+    for customer in [late, unlisted] {
+        consortium.update_with("bank", customer, safe).await;
+    }
+    eventually("every member has answered", async || consortium.is_scored_in_full(unlisted).await).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&unlisted.key()], held[&safe.key()], "the table has no newer row");
+    for customer in [early, late] {
+        assert!(consortium.ask_each(customer).await.iter().all(|it| it.missing == ["payroll"]), "{customer}");
+    }
+
+    success(consortium.command(&["refresh"]).await);
+    eventually("payroll has answered", async || {
+        consortium.is_scored_in_full(early).await && consortium.is_scored_in_full(late).await
+    })
+    .await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!([&held[&early.key()], &held[&late.key()]], [&held[&risky.key()]; 2]);
+}
+
+#[tokio::test]
+async fn an_added_customer_whose_row_was_left_to_the_table_is_not_scored_on_nulls() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let [added, unlisted] = ["added", "unlisted"].map(|it| it.parse::<CustomerId>().unwrap());
+    for customer in [added, unlisted] {
+        consortium.update_with("bank", customer, safe).await;
+    }
+    consortium.lose_payrolls_update(added, risky).await;
+    success(consortium.command(&["repair", "lost-updates", "--member", "payroll"]).await);
+    consortium.export("payroll", &[(added, risky)]);
+    consortium.state_position("payroll", 1);
+    success(consortium.command(&["refresh"]).await);
+
+    eventually("every member has answered for one whom no table has", async || {
+        consortium.is_scored_in_full(unlisted).await
+    })
+    .await;
+    assert!(consortium.ask_each(added).await.iter().all(|it| it.missing == ["payroll"]));
+
+    let listed = success(consortium.command(&["export", "new-customers", "--member", "payroll"]).await);
+    assert!(listed.lines().any(|it| it == added.as_str()), "{listed}");
+    consortium.update_with("payroll", added, risky).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&added.key()], held[&risky.key()]);
+}
