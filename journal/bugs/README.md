@@ -185,6 +185,7 @@ Testers read these leads from the code, and had no time to try them:
 - [L14](L14-explain-trusted-the-clocks.md). `explain` chose the latest decision by the gateways' clocks.
 - [L15](L15-a-child-process-held-a-segments-lock.md). A finished segment could look unfinished while a child process started.
 - [L16](L16-a-stop-cut-a-round-of-sending-short.md). A stop could leave a damaged file uncounted.
+- [L23](L23-a-silent-mirror-was-dialled-late.md). A gateway with no mirror waited up to 4 s before it dialled one again.
 
 ## One dishonest member
 - [M1 and M10](M1-one-reply-header.md). One reply header panicked its caller.

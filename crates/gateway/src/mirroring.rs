@@ -1,7 +1,7 @@
 //! Keeps a call open to each of the bank's embedders, which hold the second copy of the decision log.
 //! It has a connection of its own, so that no ping waits behind decisions.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use charter::Role;
 use cluster::{Node, net, wire::mirror::mirror_client::MirrorClient};
@@ -55,7 +55,7 @@ async fn keep_calling(node: Arc<Node>, address: String, mirrors: Mirrors) {
                     "an embedder is not mirroring the log: {}",
                     cluster::explain(&failure)
                 );
-                sleep(pause).await;
+                rest(pause, &failure, || mirrors.count()).await;
                 pause = limits::MIRROR_LONGEST_RETRY.min(pause * 2);
             }
             _ => sleep_until(began + limits::REDIAL_AFTER).await,
@@ -63,8 +63,38 @@ async fn keep_calling(node: Arc<Node>, address: String, mirrors: Mirrors) {
     }
 }
 
+/// A gateway with no mirror refuses everything, so it does not wait out the pause for one that only fell silent.
+/// That one cannot be dialled too often, since each silence takes a while.
+async fn rest(pause: Duration, failure: &Status, mirrors: impl Fn() -> usize) {
+    let end = Instant::now() + pause;
+    sleep(limits::REDIAL_AFTER).await;
+    while Instant::now() < end && (failure.code() != Code::DeadlineExceeded || mirrors() > 0) {
+        sleep(limits::MIRRORS_REFRESH).await;
+    }
+}
+
 /// As opposed to the connection's.
 fn is_the_mirrors_fault(failure: &Status) -> bool {
     use Code::{DeadlineExceeded, FailedPrecondition, ResourceExhausted, Unimplemented};
     matches!(failure.code(), DeadlineExceeded | FailedPrecondition | ResourceExhausted | Unimplemented)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_mirror_that_fell_silent_is_dialled_again_as_soon_as_there_is_no_other() {
+        let (pause, second) = (limits::MIRROR_LONGEST_RETRY, Duration::from_secs(1));
+        for (code, other_lasts, rests) in [
+            (Code::DeadlineExceeded, Duration::ZERO, limits::REDIAL_AFTER),
+            (Code::DeadlineExceeded, second, second),
+            (Code::DeadlineExceeded, Duration::MAX, pause),
+            (Code::ResourceExhausted, Duration::ZERO, pause),
+        ] {
+            let began = Instant::now();
+            rest(pause, &Status::new(code, ""), || usize::from(began.elapsed() < other_lasts)).await;
+            assert!(began.elapsed().abs_diff(rests) <= limits::MIRRORS_REFRESH, "{code} {other_lasts:?}");
+        }
+    }
 }
