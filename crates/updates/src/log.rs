@@ -380,10 +380,13 @@ impl Log {
         self.settle(&mut known, None).await
     }
 
-    /// A cheaper [`Self::catch_up`]: one call to the store if nothing is new. It misses news that is already packed.
+    /// A cheaper [`Self::catch_up`]: two calls to the store if nothing is new.
     pub async fn poll(&self) -> Result<()> {
-        let began = steady_ms();
-        if self.store.get(&Object::Loose { first: self.head() + 1 }.name()).await?.is_some() {
+        let (began, head) = (steady_ms(), self.head());
+        // In this order, an object that is being packed is found by one call or the other.
+        if self.store.get(&Object::Loose { first: head + 1 }.name()).await?.is_some()
+            || shelf::packed_through(&self.store).await? > head
+        {
             return self.catch_up().await;
         }
         self.note_followed(began);

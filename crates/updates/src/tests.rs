@@ -358,3 +358,15 @@ async fn an_entry_has_waited_since_its_append_began_however_long_that_was_held_u
     }
     assert!(log.waited_ms(0) >= 299);
 }
+
+#[tokio::test]
+async fn an_entry_that_is_packed_between_two_polls_is_not_dated_from_a_later_one() {
+    let member = Member::new();
+    let (log, peer) = (member.embedder().await, member.embedder().await);
+    append(&peer, erasure("erasure", 1)).await;
+    compact::pack(&member.store, 1).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    log.poll().await.unwrap();
+    log.catch_up().await.unwrap();
+    assert!(log.waited_ms(0) >= 299);
+}
