@@ -87,6 +87,7 @@ Testers read these leads from the code, and had no time to try them:
 - [U56](U56-an-append-that-was-held-up-made-an-update-fresh.md). An append that was held up made an overdue update fresh again.
 - [U57](U57-a-repair-outranks-a-table-inside-the-loss.md). A repair outranks a table whose position is inside the loss.
 - [U60](U60-a-poll-missed-a-packed-update.md). An update that was packed between two polls was dated too late.
+- [U61](U61-an-embedder-on-an-empty-folder-forked-the-log.md). An embedder whose store was not mounted ran a log of its own.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.

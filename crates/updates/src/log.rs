@@ -437,6 +437,20 @@ impl Log {
     /// position that the bank has seen. That is beyond the head only if the store was restored from an older copy,
     /// and the positions in between are then marked as lost. The caller decides how far to trust the bank.
     pub async fn append(&self, group: &[Submission], served: u64) -> Result<Vec<Appended>> {
+        self.append_and_mark(group, served, true).await
+    }
+
+    /// Marks as lost the positions from the head to `served`. Unlike an empty [`Self::append`], it takes no new one.
+    pub async fn skip_to(&self, served: u64) -> Result<()> {
+        self.append_and_mark(&[], served, false).await.map(drop)
+    }
+
+    async fn append_and_mark(
+        &self,
+        group: &[Submission],
+        served: u64,
+        marks_recovery: bool,
+    ) -> Result<Vec<Appended>> {
         let mut known = self.submissions.lock().await;
         let served = if served <= FURTHEST_SKIP { served } else { served.min(self.head() + LONGEST_SKIP) };
         loop {
@@ -444,7 +458,7 @@ impl Log {
             // What a journal has appended unasked may stand in the place of an entry that the bank has seen.
             let lost = known.stamps.last_lost().unwrap_or(0).max(known.last_moved.min(served));
             known.knowledge.note_lost(lost);
-            if served <= self.head() && !self.mark_recovery(&mut known).await? {
+            if marks_recovery && served <= self.head() && !self.mark_recovery(&mut known).await? {
                 continue;
             }
             if let Some(appended) = self.try_append(&mut known, group, served).await? {

@@ -144,6 +144,7 @@ impl Home {
             let (changes, problem) = match found {
                 // Another embedder may have accepted updates that this one cannot see, so "no changes" could be false.
                 Ok(None) if !self.log.is_followed() => (None, "it cannot read the member's log".into()),
+                Ok(None) if self.lack.lasted().is_some() => (None, super::lack::LACKS_THE_VERSION.into()),
                 Ok(changes) => (changes, String::new()),
                 Err(error) => (None, cluster::quote(format!("{error:#}"))),
             };

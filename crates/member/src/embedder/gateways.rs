@@ -82,6 +82,11 @@ impl Gateways {
         });
     }
 
+    /// The number of the active version, or until a ping has named that, of the last one that is remembered.
+    pub fn latest_version(&self) -> Version {
+        self.version.as_ref().map_or_else(|| self.floor.borrow().version, |it| it.version)
+    }
+
     /// This embedder has enlisted, or a gateway has named the served version to it.
     pub fn note_listed(&mut self) {
         self.listed_at = Some(Instant::now());

@@ -39,6 +39,7 @@ use updates::{Appended, ENTRY_ROWS, Entry, Loss, Submission};
 use super::{
     Home,
     headroom::{Headroom, NoRoom},
+    lack::LACKS_THE_VERSION,
 };
 use crate::signed;
 
@@ -214,7 +215,10 @@ impl Intake {
         if version.is_none() && (kind == Kind::Rows || !is_repair) {
             return Err(self.no_version(is_repair).await);
         }
-        // Only rows need the version, which a store that is an old copy may lack.
+        if after.is_none() && kind != Kind::Repair {
+            self.check_store().await?;
+        }
+        // In a repair only rows need the version, which a store that is an old copy may lack.
         let advice = if is_repair { format!("; {EXPORT_AFRESH}") } else { String::new() };
         let sealed = match version.as_ref().filter(|_| kind == Kind::Rows) {
             Some(version) => Some(
@@ -277,6 +281,11 @@ impl Intake {
             reply["unknown"] = json!(blocking(unknown).await?);
         }
         Ok(reply)
+    }
+
+    async fn check_store(&self) -> Result<(), Refusal> {
+        let lacks = self.home.store_lacks_version().await.map_err(unavailable)?;
+        if lacks { Err(unavailable(LACKS_THE_VERSION)) } else { Ok(()) }
     }
 
     /// How far the gateways have come in each member's log. The members drop an erased customer's rows only up to there,
@@ -429,8 +438,10 @@ impl Intake {
         // An append also marks what was put back, which takes a position, and so must wait for a gateway's word.
         let is_told = self.home.served_version().is_some();
         let seen = self.home.gateways().highest_position;
-        if is_told || seen > log.head() {
+        if is_told && !self.home.store_lacks_version().await.map_err(unavailable)? {
             log.append(&[], seen).await.map_err(unavailable)?;
+        } else if seen > log.head() {
+            log.skip_to(seen).await.map_err(unavailable)?;
         }
         let recovered = log.recovered().await;
         Ok(json!({ "lost": log.open_loss(), "recovered": recovered, "has_erasures": self.home.is_bank }))
@@ -443,6 +454,9 @@ impl Intake {
             let advice = "the member's log does not have that submission, as after a restore of its store; \
                           send it again under the same ID";
             let found = self.home.log.position_of(id).await.map_err(unavailable)?;
+            if found.is_none() {
+                self.check_store().await?;
+            }
             found.ok_or_else(|| Refusal(StatusCode::GONE, advice.into()))
         };
         let position = find().await?.max(position);

@@ -11,6 +11,7 @@ mod changes;
 mod gateways;
 mod headroom;
 mod intake;
+mod lack;
 mod mirror;
 mod roster_changes;
 mod sealed;
@@ -25,7 +26,7 @@ use cluster::{
     identity::Peer,
     net, on_own_thread,
     quota::Resource,
-    store::Store,
+    store::{Store, StoreError},
     wire::{self, PresenceReply, PresenceRequest, embedder_server},
 };
 use commit::{Declaration, Floor, Link};
@@ -36,7 +37,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tonic::{Request, Response, Status, service::Routes};
 use updates::Log;
 
-use self::{changes::Told, gateways::Gateways, sealed::Versions};
+use self::{changes::Told, gateways::Gateways, lack::Lack, sealed::Versions};
 use crate::{enlist::Enlistment, witness};
 
 /// How often the member's memory of the ledger is read from its store. It is longer than a gateway
@@ -65,6 +66,13 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         floor.remember(&stored);
     }
     floor.take_if_later(declared);
+    let lack = Lack::default();
+    while let Err(error) = lack.look(cache.store(), floor.version).await {
+        tracing::warn!("not answering until the member's store does: {error}");
+        if node.stopping.run_until_cancelled(sleep(RECALL_EVERY / 3)).await.is_none() {
+            return Ok(());
+        }
+    }
     let gateways = Gateways::new(floor);
     let _sharing = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
         gateways.share_declarations(cache.store(), &node.charter.label_holder),
@@ -80,6 +88,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         verified: Mutex::default(),
         found_at_start: log.head(),
         log,
+        lack,
         versions: Versions::new(cache, node.identity.name()),
         gateways: gateways.into(),
         told: Arc::default(),
@@ -110,7 +119,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     let serve =
         async { Ok(net::serve(listener, &node.identity, admit, routes, node.stopping.clone()).await?) };
     let (enlisted, following) = (home.clone(), home.clone());
-    let enlistment = enlistment.following(move || following.log.unfollowed_for());
+    let enlistment = enlistment.following(move || following.log_unseen_for());
     let enlist = async {
         let last_position = async {
             enlisted.closed.cancelled().await;
@@ -178,6 +187,7 @@ struct Home {
     log: Log,
     /// The head of the log when it was opened. Only wall clocks say how long the updates up to there have waited.
     found_at_start: u64,
+    lack: Lack,
     versions: Versions,
     gateways: Mutex<Gateways>,
     /// Held while a question is answered, so that the bank can have only one worked on at a time.
@@ -235,6 +245,17 @@ impl Home {
         self.log.waited_ms(position).max(if is_undated { overdue } else { 0 })
     }
 
+    /// For how long another embedder's appends may have gone unseen. With the wrong store, any of them may be overdue.
+    fn log_unseen_for(&self) -> Duration {
+        let overdue = self.node.charter.serving.staleness() + Duration::from_millis(1);
+        self.log.unfollowed_for().max(self.lack.lasted().map_or(Duration::ZERO, |lasted| lasted + overdue))
+    }
+
+    async fn store_lacks_version(&self) -> Result<bool, StoreError> {
+        let served = self.gateways().latest_version();
+        self.lack.look(self.log.store(), served).await
+    }
+
     fn served_version(&self) -> Option<SignedVersion> {
         self.gateways().version.clone()
     }
@@ -280,7 +301,7 @@ impl embedder_server::Embedder for Embedder {
             head_json: wire::json(&*home.head.borrow()),
             head: home.log.head(),
             lost_through: home.gateways().lost_through,
-            unseen_ms: home.log.unfollowed_for().as_millis() as u64,
+            unseen_ms: home.log_unseen_for().as_millis() as u64,
             ..PresenceReply::default()
         };
         // A gateway that can load no version may still be the only node to remember a position.

@@ -38,10 +38,8 @@ impl Home {
             let followed = match turn {
                 0 if self.log.is_moving() => self.log.inspect().await,
                 _ if self.log.is_moving() => Ok(()),
-                // A poll would miss what was packed while this embedder was out of touch.
-                1.. if !failing && self.unseen_ms() == 0 && !self.can_mark_recovery() => {
-                    self.log.poll().await
-                }
+                // A poll would miss a restore that came while this embedder was out of touch.
+                1.. if !failing && self.unseen_ms() == 0 && !self.can_mark_recovery() => self.poll().await,
                 _ => self.catch_up().await,
             };
             if let Err(error) = followed.as_ref().map(|()| failing = false)
@@ -114,7 +112,14 @@ impl Home {
 
     /// The mark takes a position, so it waits until a gateway has said which positions have been given out.
     fn can_mark_recovery(&self) -> bool {
-        self.served_version().is_some() && self.log.has_unmarked_recovery()
+        self.served_version().is_some() && self.lack.lasted().is_none() && self.log.has_unmarked_recovery()
+    }
+
+    async fn poll(&self) -> Result<()> {
+        if self.lack.lasted().is_some() {
+            self.store_lacks_version().await?;
+        }
+        self.log.poll().await
     }
 
     /// Reads the log to its end, then marks as lost any further positions that the bank has seen.
@@ -122,6 +127,7 @@ impl Home {
         let served = self.gateways().highest_position;
         self.log.catch_up().await?;
         self.log.inspect().await?;
+        self.store_lacks_version().await?;
         if self.can_mark_recovery() {
             let served = self.gateways().highest_position;
             self.log.append(&[], served).await?;
@@ -129,7 +135,7 @@ impl Home {
         // A loss that is marked already needs a repair, and every append skips by itself, the repair's too. So the
         // bank can make the store take only one object for each repair.
         if served > self.log.head() && self.log.customers().await.losses.open.is_none() {
-            self.log.append(&[], served).await?;
+            self.log.skip_to(served).await?;
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ use super::*;
 
 impl Consortium {
     /// Who is missing for this customer, and whether the answer has a risk. Every gateway must say the same.
-    async fn lacks(&self, customer: CustomerId, missing: &[&str], is_scored: bool) -> bool {
+    pub(super) async fn lacks(&self, customer: CustomerId, missing: &[&str], is_scored: bool) -> bool {
         self.ask_each(customer).await.iter().all(|it| it.missing == missing && it.risk.is_some() == is_scored)
     }
 }

@@ -13,6 +13,7 @@ mod stories;
 mod sweeps;
 mod unanswered;
 mod unheard;
+mod unmounted;
 mod waking;
 mod worst_moments;
 

@@ -1,0 +1,77 @@
+//! One embedder restarts where its store's folder is empty, as after a failed mount, while its peer has the store.
+
+use std::path::Path;
+
+use cluster::{
+    config::{self, RoleConfig, ServersConfig, Tokens},
+    store::StoreConfig,
+};
+
+use super::*;
+
+impl Consortium {
+    /// Restarts the member's second embedder on this folder, and waits until it has been told the served version.
+    async fn restart_on(&mut self, member: &str, folder: &Path) {
+        let node = self.nodes(&format!("{member}-embedder-1")).remove(0);
+        self.kill(&node.name).await;
+        edit_config(&node, |config| {
+            let RoleConfig::Embedder(embedder) = &mut config.role else { unreachable!() };
+            embedder.store = StoreConfig::folder(folder);
+        });
+        self.start(&node.name);
+        let intake = self.second_intake(member);
+        eventually("it knows the version", async || intake.position().await.is_ok()).await;
+    }
+
+    fn second_intake(&self, member: &str) -> Intake {
+        let mut intakes: HashMap<String, ServersConfig> =
+            config::read(&self.cluster.dir.join("updates.toml")).unwrap();
+        let ServersConfig { mut urls, tokens, .. } = intakes.remove(member).unwrap();
+        let token = Tokens::read(&self.cluster.dir.join(tokens)).unwrap().remove(0).token;
+        Intake::new(urls.split_off(1), token, None).unwrap()
+    }
+}
+
+#[tokio::test]
+async fn an_embedder_on_an_empty_folder_gives_out_no_position() {
+    let mut consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let [erased, other] = consortium.customers().as_chunks().0[0];
+    let second = consortium.second_intake("bank");
+    let head = second.update("before", consortium.lent("bank", &[(other, other)])).await.unwrap().position;
+    second.served(head).await.unwrap();
+    consortium.restart_on("bank", &consortium.cluster.dir.join("unmounted")).await;
+
+    // This call, like the embedder's own upkeep, would mark what the journal has put back.
+    second.losses().await.unwrap();
+    assert_eq!(second.position().await.unwrap(), head, "a mark has taken a position");
+    // The client keeps trying for a minute.
+    let taken = tokio::time::timeout(LEASE, second.erase("erasure", &[erased])).await;
+    assert!(taken.is_err(), "it runs a log of its own");
+    success(consortium.command(&["erase", erased.as_str()]).await);
+    assert!(consortium.ask_each(erased).await.iter().all(|it| it.risk.is_none()));
+
+    consortium.restart_on("bank", &consortium.cluster.store("bank")).await;
+    let position = second.erase("after", &[other]).await.unwrap().position;
+    second.served_as("after", position).await.unwrap();
+    assert!(second.lost().await.unwrap().is_none());
+}
+
+#[tokio::test]
+async fn an_embedder_on_an_empty_folder_does_not_vouch_that_no_update_is_waiting() {
+    let mut consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let [changed, other] = consortium.customers().as_chunks().0[0];
+    consortium.restart_on("payroll", &consortium.cluster.dir.join("unmounted")).await;
+    // Once it has marked one position as lost, it marks no more.
+    consortium.update_with("payroll", other, other).await;
+    let second = consortium.second_intake("payroll");
+    eventually("it has marked a loss", async || second.lost().await.unwrap().is_some()).await;
+    consortium.kill("coordinator").await;
+    let rows = consortium.lent("payroll", &[(changed, other)]);
+    consortium.intake("payroll").update("waiting", rows).await.unwrap();
+
+    tokio::time::sleep(consortium.operator().charter.serving.staleness() + 2 * PRESENCE).await;
+    eventually("the others are scored in full", async || consortium.lacks(other, &[], true).await).await;
+    assert!(!consortium.lacks(changed, &[], true).await, "the replaced row is served in full");
+}
