@@ -13,7 +13,7 @@ In some runs the sound embedder marked the false log's position as lost, and the
 
 This does not tell apart two separate stores that both have the served version, and it does not stop an operator from repairing the empty folder. A member's nodes must be given one store.
 
-**Tests.** The two in `intake/unmounted.rs`.
+**Tests.** The two in `intake/unmounted.rs`. The test of [U2](U2-sweep-of-an-emptied-store.md) now hands in its row as a repair, since a plain update is refused there.
 
 **Cost.** Each submission makes one more call to the store. After a store has really lost the served version, the bank's new erasures wait for the next version, as rows already did, and the member is present only while all of its embedders answer.
 An embedder on an empty folder still reports its peer's new positions as lost, so the member can be missing until a gateway has applied them.

@@ -49,8 +49,9 @@ async fn a_store_that_lists_no_version_is_not_swept() {
     let roster = consortium.nodes("payroll-embedder")[0].data_dir.join("cache/sealed/1/roster");
     eventually("the embedder has loaded the version", async || roster.exists()).await;
     fs::remove_dir_all(consortium.cluster.store("payroll").join("signed")).unwrap();
-    // The first sweep comes within two seconds of the first update.
-    consortium.update_with("payroll", customer, donor).await;
+    // The first sweep comes within two seconds of the first update. Such a store takes only a repair's rows.
+    let (intake, rows) = (consortium.intake("payroll"), consortium.lent("payroll", &[(customer, donor)]));
+    intake.served(intake.update_again("rows", rows, 0).await.unwrap().position).await.unwrap();
     tokio::time::sleep(Duration::from_secs(6)).await;
     assert!(consortium.has_in_its_log("payroll", customer).await);
 }
