@@ -82,6 +82,8 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [U55](U55-a-second-row-passed-for-a-return.md). A second row for a returning customer passed for a return that an older table contains.
 - [U56](U56-an-append-that-was-held-up-made-an-update-fresh.md). An append that was held up made an overdue update fresh again.
 - [U57](U57-a-repair-outranks-a-table-inside-the-loss.md). A repair outranks a table whose position is inside the loss.
+- [U60](U60-a-poll-missed-a-packed-update.md). An update that was packed between two polls was dated too late.
+- [U61](U61-an-embedder-on-an-empty-folder-forked-the-log.md). An embedder whose store was not mounted ran a log of its own.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.
@@ -191,6 +193,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [L17](L17-a-long-backup-tore-the-decision-log.md). A long backup could lack decisions from before it began.
 - [L18](L18-a-forged-file-silenced-explain.md). A forged file could silence the warning of `explain` about itself.
 - [L19](L19-old-days-pushed-recent-files-out.md). Old days that were joined late pushed recent files out of what a mirror keeps.
+- [L23](L23-a-silent-mirror-was-dialled-late.md). A gateway with no mirror waited up to 4 s before it dialled one again.
 
 ## One dishonest member
 - [M1 and M10](M1-one-reply-header.md). One reply header panicked its caller.
