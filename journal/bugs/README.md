@@ -18,6 +18,13 @@ Testers read these leads from the code, and had no time to try them:
 - For about 2 s after a failover, a standby embedder may answer an addition from a swept row that `reasons` no longer finds.
 - A customer whom the bank's table drops and an update adds again gets a member's row or its nulls, by whether a sweep has run. A tester's own checker saw that twice.
 - One unreadable cell withholds every row of its entry ([N24](N24-a-rollback-reads-a-lacking-column-as-null.md)), while `reasons` judges each row alone. `refresh --accept-data-change` may turn withheld rows into nulls.
+- In a refresh, nothing compares the digest that a member gives for its towers with the served one. A liar could claim the allowance for new towers every night ([N34](N34-new-towers-flag-added-customers.md)).
+- The digest of the bank's table leaves out its `.toml` file, and the bank's own baseline reads the table a third time ([N43](N43-a-run-mixed-two-of-the-banks-tables.md)).
+- Reasons that are taken within seconds of a restore of the ledger may differ from later ones.
+- After an upgrade, `reasons` may not know the added customers of versions that 2.0.0 had dropped.
+- A member that has just been admitted may send nulls for added customers whom its table has.
+- A proxy's plain 404 may count as an absent object in S3, and an error in listing S3 may show the bank a partition's value.
+- The label codes `"01"` and `"1"` may match each other.
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
 - The peaks that updates raised are lost if their entries are lost and the leader restarts too ([N10](N10-alerts-forgot-updates.md)).
 

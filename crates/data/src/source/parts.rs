@@ -51,14 +51,12 @@ pub(super) fn list(storage: &dyn Storage) -> Result<Vec<Entry>, Problem> {
     }
     let is_hidden = |name: &str| name.starts_with('.') || (name.starts_with('_') && !name.contains('='));
     files.retain(|file| !file.name.split('/').any(is_hidden));
-    // An empty file has no rows. In S3 it may stand for a folder.
-    files.retain(|file| file.len > 0);
-    // Hive and Athena give their files no extension.
+    // Hive and Athena give their files no extension. An empty one stands for a folder in S3.
     let is_parquet = |file: &Entry| match extension(&file.name) {
         Some(extension) => PARQUET_EXTENSIONS.contains(&extension.as_str()),
-        None => file.name.contains(|c: char| c.is_ascii_digit()),
+        None => file.len > 0 && file.name.contains(|c: char| c.is_ascii_digit()),
     };
-    let is_csv = |file: &Entry| extension(&file.name).is_some_and(|it| it == "csv");
+    let is_csv = |file: &Entry| extension(&file.name).is_some_and(|it| it == "csv") && file.len > 0;
     match (files.iter().any(is_parquet), files.iter().any(is_csv)) {
         (true, true) => return Err(Problem::Foreign("a mixture of Parquet and CSV", "keep only one kind")),
         (false, false) => return Err(Problem::NoParts),
@@ -66,7 +64,7 @@ pub(super) fn list(storage: &dyn Storage) -> Result<Vec<Entry>, Problem> {
     }
     let (parts, others): (Vec<_>, Vec<_>) = files.into_iter().partition(|it| is_parquet(it) || is_csv(it));
     // Any other file may hold rows, whose customers would be taken to have no record.
-    match others.iter().find(|file| !is_companion(&file.name)) {
+    match others.iter().find(|file| file.len > 0 && !is_companion(&file.name)) {
         Some(file) => Err(Problem::StrangeFile(discreet_name(file))),
         None => Ok(parts),
     }
@@ -189,13 +187,10 @@ impl Part {
     pub fn complete(&self, names: &[&str], stored: Vec<Cells>, rows: usize) -> Result<Vec<Cells>, Problem> {
         let mut stored = stored.into_iter();
         let column = |&name: &&str| match self.partition.iter().find(|(column, _)| column == name) {
-            Some((_, value)) => {
-                let cells = BinaryArray::from_iter_values(iter::repeat_n(value, rows));
-                Ok(match self.format {
-                    Format::Parquet(_) => Cells::Folder(cells),
-                    _ => Cells::Text(cells, DecimalMark::Point),
-                })
-            }
+            Some((_, value)) => Ok(Cells::Text(
+                BinaryArray::from_iter_values(iter::repeat_n(value, rows)),
+                DecimalMark::Point,
+            )),
             None => stored.next().ok_or(Problem::Changed),
         };
         names.iter().map(column).collect()

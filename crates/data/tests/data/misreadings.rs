@@ -340,12 +340,8 @@ fn a_parquet_tables_folder_may_name_a_category_na() {
 }
 
 #[test]
-fn an_empty_parquet_part_is_passed_over_as_other_empty_files_are() {
+fn a_parquet_part_that_an_export_left_empty_is_refused() {
     let rows = parquet_bytes(vec![ids(0..30)], 64);
     let export = folder(&[("part-0.parquet", &rows), ("part-9.parquet", b"")]);
-    let source = export.source().unwrap();
-    assert_eq!(source.customers().unwrap().len(), 30);
-    // It may have been empty only because its writer had just begun.
-    fs::write(export.0.path().join("out/part-9.parquet"), parquet_bytes(vec![ids(30..40)], 64)).unwrap();
-    assert!(source.customers().is_err());
+    assert!(export.source().is_err());
 }
