@@ -272,7 +272,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [D28](D28-no-alerts-with-a-history.md). With a history, the report counted no referrals for alerts.
 - [D29](D29-counts-that-a-restart-lost.md). `review members` did not say that a restart had lost some of its counts.
 - [D30](D30-three-limits-of-the-data.md). Three things that were listed as faults of reading or fitting, and have no fix.
-- [D33](D33-a-stranger-was-given-anothers-reasons.md). `reasons` explained a stranger by another customer's row, if their keys began alike.
+- [D33](D33-a-stranger-was-given-anothers-reasons.md). `reasons` explains a stranger by another customer's row, if their keys begin alike.
 - [D35](D35-dates-in-milliseconds.md). Dates that arrow-rs wrote as Date64 were read as bare milliseconds.
 - [D36](D36-quoted-cells-and-the-decimal-mark.md). A quoted 1.250 slipped past the check of the decimal mark.
 - [D39](D39-an-interrupted-amend-could-not-be-finished.md). An interrupted `amend` could not always be finished.

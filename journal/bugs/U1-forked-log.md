@@ -17,3 +17,5 @@ The test is `an_embedder_whose_head_lies_within_a_loss_does_not_write_where_nobo
 **Attacked.** An independent review ran random histories of two embedders with journals, under updates, erasures, retries, packs, restarts and repeated restores, and the witness with seed 7341 on `bank-store,member-store`, which was clean. No append went where nobody reads. What it found in the journals is under [R7](R7-restore-loses-updates.md).
 
 **Cost.** Each append reads the object before it, which is one more call to the store. So does each thorough look at an idle log, every 2 s, or less often if that object is slow to read.
+
+**The case.** It waits for a line in one embedder's log, though either may write it, and so it often tests nothing. An independent check made a copy that accepts either log. That fails on release 1.0.0, and held in three runs of three with the fix.

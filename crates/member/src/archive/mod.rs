@@ -6,7 +6,6 @@
 
 mod patch;
 mod snapshot;
-mod tags;
 mod whole;
 
 use std::{

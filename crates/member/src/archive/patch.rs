@@ -13,10 +13,7 @@ use data::{SHARD_ROWS, Tensor};
 use safetensors::Dtype;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    tags::Tags,
-    whole::{TableId, Twins, Whole},
-};
+use super::whole::{TableId, Twins, Whole};
 
 const KEYS: Tensor = Tensor { name: "patch's keys", dtype: Dtype::U64 };
 const DIFFERENCES: Tensor = Tensor { name: "patch", dtype: Dtype::U8 };
@@ -29,10 +26,6 @@ pub struct Patch {
     pub peers: Vec<u64>,
     #[serde(default)]
     pub twins: Twins,
-    /// Whether the later table has the very same roster. If not, there are `tags`, unless an earlier build made the patch.
-    #[serde(default)]
-    pub has_same_roster: bool,
-    pub tags: Option<Tags>,
     /// For each byte of an entry, where the later table's entries have the same column.
     sources: Vec<Option<usize>>,
     /// The pieces of the patch, by their first keys. Each is a safetensors file, compressed with Zstandard.
@@ -57,11 +50,7 @@ impl Patch {
         let source = |column| later.preprocessing.columns().position(|it| it == column).map(|at| at + 1);
         let sources = [Some(0)].into_iter().chain(earlier.preprocessing.columns().map(source)).collect();
         let (peers, twins) = (earlier.peers(), earlier.twins().await?);
-        let has_same_roster = earlier.roster.salt() == later.roster.salt()
-            && earlier.roster.fingerprints() == later.roster.fingerprints();
-        let tags =
-            if has_same_roster { None } else { Some(Tags::save(store, table, &earlier.roster).await?) };
-        let mut patch = Self { next, peers, twins, has_same_roster, tags, sources, pieces: BTreeMap::new() };
+        let mut patch = Self { next, peers, twins, sources, pieces: BTreeMap::new() };
         let has_same_columns = earlier.preprocessing.columns().eq(later.preprocessing.columns());
 
         let (mut keys, mut differences, mut old, mut new) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());

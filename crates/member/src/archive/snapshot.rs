@@ -13,7 +13,6 @@ use updates::{Reach, compact::row_as_of};
 use super::{
     is_lost,
     patch::Patch,
-    tags::Tags,
     whole::{TableId, Twins, Whole},
 };
 use crate::{
@@ -37,14 +36,8 @@ pub struct Sample {
     entries: BTreeMap<u64, Vec<u8>>,
     peers: Vec<u64>,
     twins: Twins,
-    roster: Enrolled,
-}
-
-/// What is left of a version's roster.
-enum Enrolled {
-    Whole(Roster),
-    Tags(Tags<bytes::Bytes>),
-    Unknown,
+    /// A table that has become a patch no longer has one.
+    roster: Option<Roster>,
 }
 
 /// A customer's row as it stood at some position in the member's log.
@@ -183,13 +176,7 @@ impl Snapshot {
         for (table, patch) in patches.iter().rev() {
             patch.apply(&self.store, *table, &mut entries).await?;
         }
-        let roster = match patches.iter().find(|(_, patch)| !patch.has_same_roster) {
-            None => Enrolled::Whole(whole.roster),
-            Some((table, Patch { tags: Some(tags), .. })) => {
-                Enrolled::Tags(tags.load(&self.store, *table, keys).await?)
-            }
-            Some(_) => Enrolled::Unknown,
-        };
+        let roster = patches.is_empty().then_some(whole.roster);
         Ok(Sample { version: self.version, entries, peers, twins, roster })
     }
 }
@@ -206,12 +193,8 @@ impl Sample {
     }
 
     pub fn cells_of(&self, customer: CustomerId) -> Result<&[u8]> {
-        let cells = self.cells(customer.key().prefix()).filter(|_| match &self.roster {
-            Enrolled::Whole(roster) => roster.row(customer).is_some(),
-            Enrolled::Tags(tags) => tags.has(customer),
-            Enrolled::Unknown => true,
-        });
-        let cells = cells.or_else(|| self.twins.cells_of(customer));
+        let cells = self.cells(customer.key().prefix()).or_else(|| self.twins.cells_of(customer));
+        let cells = cells.filter(|_| self.roster.as_ref().is_none_or(|it| it.row(customer).is_some()));
         cells.with_context(|| format!("customer {customer} is not on version {}'s roster", self.version))
     }
 
