@@ -63,16 +63,15 @@ impl Waiting {
         Ok(cells)
     }
 
-    /// Whether the table may have this customer, and the roster lack them.
-    pub fn may_have(&self, customer: &CustomerKey) -> bool {
-        self.strangers.as_ref().is_none_or(|it| it.binary_search(&hint(customer)).is_ok())
+    /// Whether the table may have this added customer. One who was erased and added again can be on the roster.
+    pub fn may_have(&self, customer: &CustomerKey, is_on_roster: bool) -> bool {
+        is_on_roster || self.strangers.as_ref().is_none_or(|it| it.binary_search(&hint(customer)).is_ok())
     }
 
-    /// A customer who was erased and added again can be on the roster.
     pub fn instead(&self, customer: &CustomerKey, is_on_roster: bool) -> Instead<'_> {
         match self.kept.get(customer) {
             Some(cells) => Instead::Cells(cells),
-            None if is_on_roster || self.may_have(customer) => Instead::Unknown,
+            None if self.may_have(customer, is_on_roster) => Instead::Unknown,
             None => Instead::Nothing,
         }
     }

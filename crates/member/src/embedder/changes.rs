@@ -521,6 +521,7 @@ impl<'a> Draft<'a> {
         for (key, position) in keys.into_iter().zip(positions.context("it is far behind its log")?) {
             let row = self.row(&key).context("an added customer has no row")?;
             if !self.rows.contains_key(&row) {
+                let is_on_roster = self.roster.row_of_key(&key).is_some();
                 self.rows.insert(row, Some(vec![MISSING; self.columns()]));
                 // A table that contains the update has the newer row, if it has the customer at all.
                 if let Some(position) = position.filter(|&position| position <= self.sealed.start)
@@ -530,7 +531,9 @@ impl<'a> Draft<'a> {
                     self.rows.insert(row, Some(cells.clone()));
                 } else if let Some(position) = position {
                     waiting.entry(position).or_default().insert(key, row);
-                } else if is_left_to_table && self.home.versions.waiting(self.sealed).await?.may_have(&key) {
+                } else if is_left_to_table
+                    && self.home.versions.waiting(self.sealed).await?.may_have(&key, is_on_roster)
+                {
                     // Their update may be among the lost, and nulls would pass for it.
                     self.withhold(row);
                 }

@@ -397,6 +397,35 @@ async fn an_added_customer_whose_row_was_left_to_the_table_is_not_scored_on_null
 }
 
 #[tokio::test]
+async fn a_returned_customer_whose_row_was_left_to_the_table_is_not_scored_on_nulls() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [returned, risky] = consortium.opposites().await;
+    let unlisted = "unlisted".parse::<CustomerId>().unwrap();
+    success(consortium.command(&["erase", returned.as_str()]).await);
+    for customer in [returned, unlisted] {
+        consortium.update_with("bank", customer, returned).await;
+    }
+    consortium.lose_payrolls_update(returned, risky).await;
+    success(consortium.command(&["repair", "lost-updates", "--member", "payroll"]).await);
+    consortium.export("payroll", &[(returned, risky)]);
+    consortium.state_position("payroll", 1);
+    success(consortium.command(&["refresh"]).await);
+
+    eventually("every member has answered for one whom no table has", async || {
+        consortium.is_scored_in_full(unlisted).await
+    })
+    .await;
+    assert!(consortium.ask_each(returned).await.iter().all(|it| it.missing == ["payroll"]));
+
+    let listed = success(consortium.command(&["export", "new-customers", "--member", "payroll"]).await);
+    assert!(listed.lines().any(|it| it == returned.as_str()), "{listed}");
+    consortium.update_with("payroll", returned, risky).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&returned.key()], held[&risky.key()]);
+}
+
+#[tokio::test]
 async fn an_erasure_that_a_late_journal_puts_back_below_the_table_is_served() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 2).await;
     consortium.train().await;
