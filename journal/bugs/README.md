@@ -9,6 +9,7 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 
 | bug | what is left |
 |---|---|
+| U29 | A journal that returns after a repair can outrank the newer row of a table that states no position. |
 | U40 | A journal that returns after the archive of swept rows has expired erases a returned customer, if the repair left that erasure out. |
 
 Testers read these leads from the code, and had no time to try them:

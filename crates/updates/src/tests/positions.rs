@@ -9,7 +9,7 @@ const HOUR: Duration = Duration::from_hours(1);
 
 impl Member {
     /// Writes the table, with this line in its description, and finds its position.
-    async fn export(&self, rows: &str, line: &str, signed: u64) -> Result<Found, PositionError> {
+    pub(super) async fn export(&self, rows: &str, line: &str, signed: u64) -> Result<Found, PositionError> {
         self.export_as(false, SystemTime::now(), rows, line, signed).await
     }
 
@@ -191,6 +191,8 @@ async fn a_sweep_keeps_what_shows_whether_a_table_contains_a_customers_return() 
     assert_eq!([is_erased(1).await, is_erased(2).await], [true, false]);
 }
 
+/// The table that states nothing stands for one that was exported before the lost update, and so needs its row.
+/// If it was exported afterwards, the same result is wrong, which `known_issues` shows (U29).
 #[tokio::test]
 async fn a_journal_that_comes_back_to_an_idle_log_outranks_only_a_table_that_states_no_later_position() {
     for (line, is_taken) in [("contains_updates = 1", false), ("contains_updates = 2", false), ("", true)] {
