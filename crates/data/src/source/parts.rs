@@ -64,7 +64,7 @@ pub(super) fn list(storage: &dyn Storage) -> Result<Vec<Entry>, Problem> {
     }
     let (parts, others): (Vec<_>, Vec<_>) = files.into_iter().partition(|it| is_parquet(it) || is_csv(it));
     // Any other file may hold rows, whose customers would be taken to have no record.
-    match others.iter().find(|file| !is_companion(&file.name)) {
+    match others.iter().find(|file| file.len > 0 && !is_companion(&file.name)) {
         Some(file) => Err(Problem::StrangeFile(discreet_name(file))),
         None => Ok(parts),
     }
