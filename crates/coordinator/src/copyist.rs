@@ -33,7 +33,7 @@ pub struct Copyist {
 /// What this coordinator knows of one member's embedders.
 #[derive(Default)]
 struct Embedders {
-    /// Those that have taken their leave, and may still be in the copy.
+    /// Those that have taken their leave, have not been seen listed since, and may still be in the copy.
     left: BTreeSet<Digest>,
     /// When each that is listed last read its member's store.
     store_read: BTreeMap<String, Instant>,
@@ -70,7 +70,9 @@ impl Copyist {
         let copies = DirectoryCopy::read(store, &directory.charter).await?;
         let lists = directory.nodes(Role::Embedder).await?;
         for (at, member) in directory.charter.members.iter().enumerate() {
-            let gone = self.members[at].lock().gone(&copies[at], &lists[at].0, &left[at], Instant::now());
+            // One may have come back while the store was slow to answer.
+            let still_left = &left[at] & &self.members[at].lock().left;
+            let gone = self.members[at].lock().gone(&copies[at], &lists[at].0, &still_left, Instant::now());
             copies[at].update(store, &member.name, &lists[at], &gone).await?;
             self.members[at].lock().left.retain(|it| !left[at].contains(it));
         }
@@ -82,6 +84,10 @@ impl Embedders {
     /// Returns whether the copy may have to change.
     fn note(&mut self, call: &EnlistRequest, listed: &Nodes, now: Instant) -> bool {
         self.store_read.retain(|address, _| listed.contains_key(address));
+        // If the ledger loses one that has come back, its old leave must not explain that.
+        for address in listed.keys() {
+            self.left.remove(&digest_of(address));
+        }
         if call.leaving {
             return self.left.len() < MAX_LEAVES && self.left.insert(digest_of(&call.address));
         }
@@ -163,6 +169,24 @@ mod tests {
             embedders.gone(&copy, &listed, &BTreeSet::new(), now).len()
         });
         assert_eq!(gone, [0, 0, 0, 1]);
+    }
+
+    /// The bank's store is down until the ledger has been lost, so nothing is compared before then.
+    #[test]
+    fn a_leave_does_not_count_once_its_embedder_has_been_listed_again() {
+        let mut copy = DirectoryCopy::default();
+        copy.addresses = ["a:1", "b:1", "c:1"].map(digest_of).into();
+        let call =
+            |address: &str, leaving| EnlistRequest { address: address.into(), leaving, ..<_>::default() };
+        // If `b` comes back through another coordinator, this one sees that at its peer's next call.
+        for caller in ["b:1", "a:1"] {
+            let (mut embedders, now) = (Embedders::default(), Instant::now());
+            embedders.note(&call("b:1", true), &nodes(&["a:1", "c:1"]), now);
+            embedders.note(&call("c:1", true), &nodes(&["a:1"]), now);
+            embedders.note(&call(caller, false), &nodes(&["a:1", "b:1"]), now);
+            let left = embedders.left.clone();
+            assert_eq!(embedders.gone(&copy, &nodes(&["a:1"]), &left, now), [digest_of("c:1")].into());
+        }
     }
 
     #[test]

@@ -1,0 +1,16 @@
+# R22. An old leave took a live embedder out of the bank's copy of the directory
+
+Found by an independent tester, who attacked the fix of [R18](R18-a-new-gateway-knows-no-forgotten-embedder.md).
+
+**How it showed.** One of payroll's embedders was restarted in good order during an outage of the bank's store. It was then cut off from the bank, and the ledger was lost. When the store returned, a coordinator deleted that embedder's address from the copy.
+The embedder acknowledged an update, its peer lost payroll's store, and gateways that had just started certified the replaced row.
+
+**Cause.** A coordinator remembered a leave until it had next compared the copy, even if the embedder had come back. The old leave then seemed to explain why the ledger lacked the address.
+
+**Fix.** At each call from any of a member's embedders, the coordinator forgets the leave of every address that the ledger lists. It also looks at the leaves again after it has read the store, which may have been slow.
+
+**Test.** `a_leave_does_not_count_once_its_embedder_has_been_listed_again`, in `coordinator/src/copyist.rs`.
+
+**A lead.** A coordinator would still keep the old leave if none of that member's embedders reached it between the return and the loss of the ledger, while the bank's store was down throughout. Nobody has tried that. The fix that is proposed for [R23](R23-a-retired-embedder-stays-in-the-copy.md) would cover it.
+
+**Cost.** One digest for each listed embedder at each call.
