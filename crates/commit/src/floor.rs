@@ -17,6 +17,8 @@ use crate::{Moment, Serving, overlay::Head};
 
 /// It is long enough for a standby to take over from a leader that a restored ledger names.
 pub const PATIENCE_FOR_A_LEADER: Duration = Duration::from_secs(5);
+/// That patience begins again with each connection to the ledger. This bounds the time watched over all of them.
+const PATIENCE_IN_ALL: Duration = Duration::from_secs(10);
 
 /// The least that may still be served. The default admits everything.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -313,6 +315,10 @@ impl Floors {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LeaderWait {
     first: Option<FirstLook>,
+    /// How long the earlier connections were watched, from the first look over each to the last.
+    watched_before: Duration,
+    /// The same for this connection.
+    watched: Duration,
     is_over: bool,
 }
 
@@ -333,10 +339,13 @@ impl LeaderWait {
         // Another connection may lead to a restored ledger, whose pulse is new only to this gateway.
         match self.first.filter(|first| first.unbroken_since == unbroken_since) {
             Some(first) => {
+                self.watched = began.since(first.began);
                 self.is_over |= pulse.is_some() && pulse != first.pulse
-                    || began.since(first.began) > PATIENCE_FOR_A_LEADER;
+                    || self.watched > PATIENCE_FOR_A_LEADER
+                    || self.watched_before + self.watched > PATIENCE_IN_ALL;
             }
             None => {
+                self.watched_before += std::mem::take(&mut self.watched);
                 self.first = (unbroken_since <= began).then_some(FirstLook { began, unbroken_since, pulse })
             }
         }

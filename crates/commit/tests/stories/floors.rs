@@ -169,3 +169,18 @@ fn a_gateway_waits_for_a_pulse_that_is_written_as_it_watches_but_not_for_ever() 
     assert!(!is_over(&[(Some(7), 10, 0), (Some(3), 20, 19)]), "the ledger has been put back meanwhile");
     assert!(is_over(&[(Some(7), 10, 0), (Some(7), 16, 0)]));
 }
+
+#[test]
+fn a_gateways_wait_for_a_leader_ends_even_if_its_connection_to_the_ledger_keeps_breaking() {
+    let at = |s| commit::Moment(std::time::Duration::from_secs(s));
+    // Each connection lasts 3 s, and shows another old pulse. The time between them does not count.
+    for every in [4, 60] {
+        let mut wait = commit::LeaderWait::default();
+        let is_over = [1, 2, 3, 4].map(|turn| {
+            let connected = turn * every;
+            (0..=3).for_each(|s| wait.on_look(Some(turn as i64), at(connected + s), at(connected)));
+            wait.is_over()
+        });
+        assert_eq!(is_over, [false, false, false, true]);
+    }
+}
