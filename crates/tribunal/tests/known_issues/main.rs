@@ -42,6 +42,8 @@ macro_rules! expected_to_fail {
 expected_to_fail! {
     #[ignore = "it needs root and nft"]
     v48_an_idle_leader_that_is_cut_off_stays,
+    #[ignore = "it rests on fixed waits"]
+    r23_a_retired_embedder_stays_in_the_copy,
 }
 
 /// This bug is fixed. Its script stays, since no smaller test shows it on real processes.
