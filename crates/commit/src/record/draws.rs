@@ -270,6 +270,16 @@ mod tests {
         }
     }
 
+    /// V39, which is open. The bank was put back twice, and other members were up at each export.
+    #[test]
+    #[should_panic(expected = "two forgotten draws are counted as one")]
+    fn the_draws_of_two_forgotten_histories_are_both_counted() {
+        let held = [1, 2].map(|labels| export(&mut Record::default(), labels, None, &[])).concat();
+        let mut restored = Record::default();
+        train(&mut restored, 3, None, &held);
+        assert!(spent(&restored).0 >= 3, "two forgotten draws are counted as one");
+    }
+
     #[test]
     fn a_note_of_its_own_is_never_taken_for_a_forgotten_one_however_old() {
         let (mut record, mut held) = (Record::default(), Vec::new());
