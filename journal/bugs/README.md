@@ -111,6 +111,8 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [R19](R19-the-first-reply-opened-the-intake.md). After a restore, the first reply from outside the bank ended the wait for the others.
 - [R20](R20-an-old-registration-could-not-be-read.md). After an upgrade, the first roll-out waited ten minutes.
 - [R21](R21-a-slow-clock-revived-overdue-rows.md). An embedder that restarted with a slow clock made overdue updates look fresh.
+- [R22](R22-an-old-leave-deleted-a-live-embedder.md). An old leave took a live embedder out of the bank's copy of the directory.
+- [R23](R23-a-retired-embedder-stays-in-the-copy.md). An embedder that has retired can stay in the bank's copy of the directory.
 - [R25](R25-a-leader-outran-the-gateways-floors.md). After a restore, the leader gave out revisions again before the gateways had registered.
 
 ## Tables, updates and clocks
@@ -179,6 +181,8 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [V36](V36-a-dead-nodes-breaches-emptied-the-console.md). The console said that the ledger was not answering while a node with old breaches was down.
 - [V42](V42-a-record-from-an-old-release.md). A restored record from two releases before was refused by everyone.
 - [V37](V37-a-gateway-answers-before-it-has-read-the-pulse.md). A gateway could answer from an older version before it had read the leader's pulse.
+- [V38](V38-the-wait-for-a-leader-had-no-end.md). A gateway's wait for a leader had no end while its connection to the ledger kept breaking.
+- [V39](V39-two-forgotten-draws-count-as-one.md). The draws of two forgotten histories are counted as one.
 - [V46](V46-a-roll-out-waited-for-a-lost-version.md). A roll-out waited for a version that a member's store had lost.
 - [V47](V47-a-rollback-without-a-member.md). A rollback to a version that a member's store has lost does without that member.
 - [V48](V48-an-idle-leader-that-is-cut-off.md). Between runs, a leader that is cut off from a member is not replaced.
