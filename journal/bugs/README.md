@@ -82,6 +82,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [U55](U55-a-second-row-passed-for-a-return.md). A second row for a returning customer passed for a return that an older table contains.
 - [U56](U56-an-append-that-was-held-up-made-an-update-fresh.md). An append that was held up made an overdue update fresh again.
 - [U57](U57-a-repair-outranks-a-table-inside-the-loss.md). A repair outranks a table whose position is inside the loss.
+- [U58](U58-a-late-journal-blanked-the-banks-history.md). A late journal with a return blanked the bank's history.
 - [U60](U60-a-poll-missed-a-packed-update.md). An update that was packed between two polls was dated too late.
 - [U61](U61-an-embedder-on-an-empty-folder-forked-the-log.md). An embedder whose store was not mounted ran a log of its own.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.

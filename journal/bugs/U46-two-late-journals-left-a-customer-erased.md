@@ -6,9 +6,9 @@ Found by an independent tester of the fix of U42, which caused it.
 
 **Cause.** A version acts on an erasure that is put back below its start, but not on a return.
 
-**Fix.** If a repair has left a return's position to the table, the journal appends its entries again at the head, where every version reads them. They record that a table at their old positions has their rows, so nobody else's row changes.
+**Fix.** If a repair has left a return's position to the table, the journal also appends a copy of it at the head, where every version reads it. The copy records that a table at its old position has the row, so it outranks no such table.
 
-That way of putting entries back had a bug of its own, [U48](U48-a-late-journal-forgot-a-return.md).
+The first fix moved all the journal's entries to the head. That showed [U48](U48-a-late-journal-forgot-a-return.md), and caused [U58](U58-a-late-journal-blanked-the-banks-history.md).
 
 **Tests.** `returns::a_return_that_a_journal_brings_back_below_a_table_is_appended_where_its_version_reads_it`, in `updates`, and on real processes `u46_two_late_journals_leave_a_customer_erased`, in `known_issues`.
 

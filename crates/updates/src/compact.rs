@@ -300,11 +300,12 @@ pub async fn row_as_of(
         }
         anyhow::Ok(())
     };
-    let mut losses = crate::Losses::default();
+    let (mut losses, mut blanks) = (crate::Losses::default(), HashSet::new());
     while let Some((object, index)) = walk.next().await?.filter(|(_, index)| index.first <= until) {
         // A repair that came after `until` has its rows there too, and they need not be those that were scored.
         let counts = |entry: &&Entry| entry.position <= until || entry.loss().is_some();
         index.entries.iter().filter(counts).for_each(|entry| losses.note(entry));
+        blanks.extend(index.entries.iter().filter(|it| it.is_blank()).map(|it| it.position));
         if place(&index.entries, newest).is_some() {
             read(object.load(store).await?.context("the log is being compacted; try again")?, &mut newest)?;
         }
@@ -320,11 +321,28 @@ pub async fn row_as_of(
     }
     let unmarked = (walk.position < until && until < u64::MAX).then(|| (walk.position + 1, until));
     let marked = losses.open_within(newest + 1, until).first().map(|loss| (loss.first, loss.last));
-    if let Some((first, last)) = marked.or(unmarked.filter(|_| newest < until)) {
+    blanks.retain(|&position| newest < position && position <= until);
+    let moved = moved_beyond(store, &blanks, until).await?.map(|position| (position, position));
+    if let Some((first, last)) = marked.or(moved).or(unmarked.filter(|_| newest < until)) {
         anyhow::bail!(
             "the store has lost the updates at positions {first} to {last}, or never had them, so nobody can tell which \
              row was scored at position {until}"
         );
     }
     Ok(row.map(|row| (newest, row)))
+}
+
+/// One of these blank positions whose rows a journal has appended again beyond `until`. It has left out those that
+/// were superseded, so the log no longer shows whose rows stood there.
+async fn moved_beyond(store: &Store, blanks: &HashSet<u64>, until: u64) -> Result<Option<u64>> {
+    let mut walk = Walk::after(store, 0);
+    while !blanks.is_empty()
+        && let Some((_, index)) = walk.next().await?
+    {
+        let beyond = index.entries.iter().filter(|it| !it.erases && it.position > until);
+        if let Some(position) = beyond.filter_map(|it| it.lost_at).find(|it| blanks.contains(it)) {
+            return Ok(Some(position));
+        }
+    }
+    Ok(None)
 }

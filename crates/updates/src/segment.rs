@@ -199,6 +199,11 @@ impl Entry {
         Birth { position, accepted_ms, past: self.past.clone() }
     }
 
+    /// The ID under which a journal appends a copy of its returns, while the entry itself goes back to its place.
+    pub(crate) fn id_of_copy(&self) -> Digest {
+        Digest::of_json(&("copy", self.position, self.stamp()))
+    }
+
     pub(crate) fn stamp(&self) -> Stamp {
         let (id, _) = self.submission.unwrap_or_default();
         // Only a submission's last entry has its ID, and two forks can have the same time.

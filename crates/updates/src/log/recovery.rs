@@ -302,13 +302,17 @@ impl Log {
             let rivals = Rivals::find(&self.store, &mut lacking, &known.stamps, &losses).await?;
             let is_out_of_order = |(entry, _): &(Entry, _)| !rivals.leave_room_for(entry);
             if lacking.is_unproven
-                || self.has_return_below_a_table(&lacking).await
                 || positions.iter().any(is_displaced)
                 || positions.windows(2).any(is_shared)
                 || lacking.entries.values().any(is_out_of_order)
                 || rivals.have_retries()
             {
                 return self.append_again(known, journal, lacking, rivals).await;
+            }
+            // The copies come first, since nothing lacks any more once the entries are back.
+            let copies = self.returns_below_a_table(&lacking, &rivals).await?;
+            if !copies.is_empty() && !self.append_own(known, &copies).await? {
+                return Ok(());
             }
             if let Some(span) = Loss::spanning(&lacking.covered) {
                 tracing::warn!(
@@ -358,14 +362,34 @@ impl Log {
         Ok(is_marked)
     }
 
-    /// A version that starts beyond a return never reads it, but does make the erasure before it.
-    async fn has_return_below_a_table(&self, lacking: &Lacking) -> bool {
-        let customers = self.customers().await;
-        lacking.entries.values().any(|(entry, _)| {
-            entry.has_rows()
-                && customers.losses.is_left_to_table(entry.place())
-                && (!entry.returns.is_empty() || entry.keys().any(|key| customers.stands_erased(&key)))
-        })
+    /// A version that starts beyond a return never reads it, but does make the erasure before it. So the head gets a
+    /// copy of the latest row of each customer whose erasure the log has, or may get from another journal.
+    async fn returns_below_a_table(&self, lacking: &Lacking, rivals: &Rivals) -> Result<Vec<Submission>> {
+        let (mut latest, mut returned, mut erased) = (HashMap::new(), HashSet::new(), HashSet::new());
+        for (entry, _) in lacking.entries.values() {
+            latest.extend(entry.customers().map(|key| (key, entry.position)));
+            returned.extend(entry.returns().filter(|key| !erased.contains(key)));
+            erased.extend(entry.keys().filter(|_| entry.erases));
+        }
+        let (customers, mut copies) = (self.customers().await, Vec::new());
+        for (entry, cells) in lacking.entries.values() {
+            if !entry.has_rows() || !customers.losses.is_left_to_table(entry.place()) {
+                continue;
+            }
+            let Entry { position, accepted_ms, .. } = *entry;
+            let (mut copy, cells) = segment::retain(entry, cells, |key| {
+                (customers.stands_erased(key) || returned.contains(key) && position > rivals.in_tables)
+                    && latest[key] == position
+                    && !rivals.outrank(entry, key)
+            })?;
+            if copy.has_rows() {
+                copy.origin.get_or_insert(Origin::Journal { position, accepted_ms });
+                copy.in_tables_from.get_or_insert(position);
+                let copy = Submission::new(entry.id_of_copy(), Digest::default(), vec![(copy, cells)]);
+                copies.push(Submission { after: Some(self.head()), ..copy });
+            }
+        }
+        Ok(copies)
     }
 
     async fn load_strays(&self, known: &mut Submissions, losses: &Losses) -> Result<Copies> {

@@ -90,6 +90,7 @@ impl Rivals {
         let (mut logged, mut names) = (HashMap::new(), HashMap::new());
         let latest = lacking.entries.values().map(|(entry, _)| entry.birth()).max_by_key(|it| it.position);
         let (mut newer, mut repeated, mut restores) = (Vec::new(), HashMap::new(), Vec::new());
+        let copies: HashSet<_> = lacking.entries.values().map(|(entry, _)| entry.id_of_copy()).collect();
         while let Some((_, index)) = walk.next().await? {
             // Only the last entry of a submission names it.
             let mut named = None;
@@ -128,6 +129,10 @@ impl Rivals {
                         newer.push(entry.position);
                     }
                     _ => {}
+                }
+                // An entry's own copy does not keep it from its place.
+                if entry.submission.is_some_and(|(id, _)| copies.contains(&id)) {
+                    continue;
                 }
                 let rank = match entry.origin {
                     Some(Origin::Repair(end)) if entry.position >= first => {

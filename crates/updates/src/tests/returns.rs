@@ -248,3 +248,57 @@ async fn only_the_first_of_two_rows_in_one_group_is_the_return() {
     compact::sweep(&member.store, needs).await.unwrap();
     assert_eq!(erased_for(&member.store, table).await.unwrap(), [key(1)].into());
 }
+
+impl Member {
+    /// The store loses all up to this position, and a repair leaves that to the table.
+    async fn leave_to_table(&self, last: u64) {
+        self.restore();
+        let repair = Submission::of_repair_by_table(Digest::of(b"repair"), crate::Loss { first: 1, last });
+        self.embedder().await.append(&[repair], last).await.unwrap();
+    }
+
+    /// Where the row is that the first version scored for this customer at this position.
+    async fn scored(&self, customer: u64, until: u64) -> anyhow::Result<Option<u64>> {
+        let found = compact::row_as_of(&self.store, (Version(1), <_>::default()), key(customer), 0, until);
+        Ok(found.await?.map(|(position, _)| position))
+    }
+}
+
+#[tokio::test]
+async fn a_late_journal_with_a_return_below_a_table_leaves_older_versions_their_history() {
+    for disks in [["one", "one"], ["one", "other"], ["other", "one"]] {
+        let member = Member::new();
+        member.back_up();
+        let log = member.embedder_on("one").await;
+        append(&log, member.rows("update", &[(2, 1)])).await;
+        append(&log, erasure("erasure", 1)).await;
+        let returner = if disks[0] == disks[1] { log } else { member.embedder_on("other").await };
+        append(&returner, member.rows("return", &[(1, 1)])).await;
+        member.leave_to_table(3).await;
+        for disk in disks {
+            member.embedder_on(disk).await;
+        }
+        assert_eq!(member.scored(2, 1).await.unwrap(), Some(1), "{disks:?}");
+        assert_eq!(member.scored(1, 3).await.unwrap(), Some(3), "{disks:?}");
+        assert_eq!(erased_for(&member.store, 2).await.unwrap(), [key(1)].into(), "{disks:?}");
+        assert_eq!(erased(&member.store).await.unwrap(), [].into(), "{disks:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_row_that_a_journal_has_moved_beyond_a_decision_is_not_taken_for_no_row() {
+    let member = Member::new();
+    member.back_up();
+    append(&member.embedder_on("erasure").await, erasure("erasure", 1)).await;
+    append(&member.embedder_on("return").await, member.rows("return", &[(1, 1)])).await;
+    append(&member.embedder_on("update").await, member.rows("update", &[(1, 2), (2, 2)])).await;
+    member.leave_to_table(3).await;
+    for disk in ["erasure", "return", "update"] {
+        member.embedder_on(disk).await;
+    }
+    assert!(member.scored(2, 3).await.is_err(), "the row that was scored now stands at the head");
+    assert_eq!(member.scored(1, 2).await.unwrap(), Some(2));
+    let head = member.embedder().await.head();
+    assert!(member.scored(2, head).await.unwrap() > Some(3));
+    assert_eq!(member.standing().await, [(1, 2), (2, 2)].into());
+}
