@@ -85,6 +85,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [U58](U58-a-late-journal-blanked-the-banks-history.md). A late journal with a return blanked the bank's history.
 - [U60](U60-a-poll-missed-a-packed-update.md). An update that was packed between two polls was dated too late.
 - [U61](U61-an-embedder-on-an-empty-folder-forked-the-log.md). An embedder whose store was not mounted ran a log of its own.
+- [U66](U66-an-upgrade-could-not-read-the-rows-for-new-customers.md). After an upgrade, a rollback hung on the rows for new customers.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.

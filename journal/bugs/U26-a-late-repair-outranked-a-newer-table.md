@@ -19,6 +19,6 @@ Keeping every row of the table would have spared that wait, but would also have 
 and `positions::a_table_contains_the_customers_of_a_repair_that_stands_beyond_it` in `updates`.
 
 **Cost.** An entry has one more field. Those customers' answers are `degraded` until the next version. A member's ingest looks each of its customers up in the roster once more, and keeps 32 bits of the key of each who is not on it.
-The rows for new customers have a new format, so a version from an earlier build asks for a `refresh` when it needs them.
+The rows for new customers have a new format, and the earlier ones are still read ([U66](U66-an-upgrade-could-not-read-the-rows-for-new-customers.md)).
 
 The test at first ordered its refresh before the restarted embedder had marked the loss, and in one run of five the refresh rightly halted. It now waits for the mark.

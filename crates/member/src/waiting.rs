@@ -17,6 +17,8 @@ use data::{DataError, Roster, SortedFile};
 use serde::{Deserialize, Serialize};
 use updates::Loss;
 
+/// The format that is written. The earlier ones are still read, since a kept version may be from an earlier release.
+const FORMAT: u8 = 3;
 const KEY_BYTES: usize = size_of::<CustomerKey>();
 /// If a table has more customers than this who are not on the roster, it counts as having anyone.
 const LISTED_STRANGERS: usize = 1 << 20;
@@ -39,6 +41,11 @@ pub enum Instead<'a> {
     /// The table may have a newer row, which was not kept. The member counts as missing for the customer.
     Unknown,
 }
+
+/// Nothing stores these rows again once their version has been announced.
+#[derive(Debug, thiserror::Error)]
+#[error("its store lacks the table's rows for new customers; run `refresh`")]
+pub struct Absent;
 
 impl Waiting {
     /// `named` and `lost` are from [`updates::position::contained`]. It blocks.
@@ -87,30 +94,39 @@ impl Waiting {
             bytes.extend(rows.into_iter().flat_map(|(key, cells)| key.0.into_iter().chain(cells)));
             Bytes::from(zstd::bulk::compress(&bytes, 1).expect("memory takes any write"))
         };
-        store.save(&folder(run, listing), blocking(compress).await).await.map(drop)
+        store.save(&folder(run, listing, FORMAT), blocking(compress).await).await.map(drop)
     }
 
     /// Two trainers may each have saved one, before a sweep and after it. Either will do.
     pub async fn load(store: &Store, run: RunId, listing: Digest, columns: usize) -> Result<Self> {
-        let (folder, mut found) = (folder(run, listing), None);
-        for name in store.list(&folder).await? {
-            if found.is_none()
-                && let Some(Ok(digest)) = name.rsplit('/').next().map(str::parse)
-            {
-                found = unless_lost(store.load(&folder, digest).await)?;
+        for format in (1..=FORMAT).rev() {
+            let folder = folder(run, listing, format);
+            for name in store.list(&folder).await? {
+                if let Some(Ok(digest)) = name.rsplit('/').next().map(str::parse)
+                    && let Some(found) = unless_lost(store.load(&folder, digest).await)?
+                {
+                    let decoded = blocking(move || Self::decode(&found, format, columns)).await;
+                    return decoded.context("the table's rows for new customers are damaged; run `refresh`");
+                }
             }
         }
-        let found = found.context("its store lacks the table's rows for new customers; run `refresh`")?;
-        blocking(move || {
-            let bytes = zstd::decode_all(&found[..])?;
-            let mut parts = bytes.splitn(2, |&byte| byte == b'\n');
-            let rest = serde_json::from_slice(parts.next().unwrap_or_default())
-                .context("the table's rows for new customers are damaged; run `refresh`")?;
-            let rows = parts.next().unwrap_or_default().chunks_exact(KEY_BYTES + columns);
-            let rows = rows.filter_map(<[u8]>::split_first_chunk);
-            Ok(Self { kept: rows.map(|(key, cells)| (CustomerKey(*key), cells.to_vec())).collect(), ..rest })
-        })
-        .await
+        Err(Absent.into())
+    }
+
+    /// An earlier format lists no strangers, so its table counts as having anyone.
+    fn decode(object: &[u8], format: u8, columns: usize) -> Result<Self> {
+        let bytes = zstd::decode_all(object)?;
+        let mut parts = bytes.splitn(2, |&byte| byte == b'\n');
+        let (line, rows) = (parts.next().unwrap_or_default(), parts.next().unwrap_or_default());
+        let (rest, rows) = match format {
+            1 => (Self::default(), &bytes[..]),
+            2 => (Self { lost: serde_json::from_slice(line)?, ..Self::default() }, rows),
+            _ => (serde_json::from_slice(line)?, rows),
+        };
+        let rows = rows.chunks_exact(KEY_BYTES + columns);
+        ensure!(rows.remainder().is_empty(), "they end in part of a row");
+        let rows = rows.filter_map(<[u8]>::split_first_chunk);
+        Ok(Self { kept: rows.map(|(key, cells)| (CustomerKey(*key), cells.to_vec())).collect(), ..rest })
     }
 }
 
@@ -118,9 +134,10 @@ fn hint(customer: &CustomerKey) -> u32 {
     (customer.prefix() >> 32) as u32
 }
 
-/// The 3 is the format's number. A node that knows another format finds nothing, and says so.
-fn folder(run: RunId, listing: Digest) -> String {
-    format!("{}/3-{listing}", folders::sealed(run, "waiting"))
+/// Each format has a folder of its own, so a node that does not know it finds nothing, and says so.
+fn folder(run: RunId, listing: Digest, format: u8) -> String {
+    let number = if format == 1 { String::new() } else { format!("{format}-") };
+    format!("{}/{number}{listing}", folders::sealed(run, "waiting"))
 }
 
 #[cfg(test)]
@@ -140,5 +157,23 @@ mod tests {
         Waiting { kept: cells.clone(), ..Waiting::default() }.save(&store, run, listing).await.unwrap();
         assert!(store.list(&earlier).await.unwrap().is_empty(), "an earlier build would misread it");
         assert_eq!(Waiting::load(&store, run, listing, 1).await.unwrap().kept, cells);
+    }
+
+    #[tokio::test]
+    async fn the_rows_of_a_version_from_an_earlier_release_are_still_read() {
+        let (known, other) = (CustomerKey([b'\n'; KEY_BYTES]), CustomerKey([1; KEY_BYTES]));
+        for (number, line) in [("", ""), ("2-", "[{\"first\":4,\"last\":5}]\n")] {
+            let disk = tempfile::tempdir().unwrap();
+            let store = Store::open(&StoreConfig::folder(disk.path())).unwrap();
+            let (run, listing) = (RunId(1), Digest::of(b"table"));
+            let folder = format!("{}/{number}{listing}", folders::sealed(run, "waiting"));
+            let bytes = [line.as_bytes(), &known.0, &[7, 8]].concat();
+            store.save(&folder, zstd::bulk::compress(&bytes, 1).unwrap().into()).await.unwrap();
+            let waiting = Waiting::load(&store, run, listing, 2).await.unwrap();
+            assert_eq!(waiting.kept, [(known, vec![7, 8])].into());
+            assert!(waiting.may_have(&other), "it listed no strangers");
+            assert_eq!(waiting.cells(&other, 4).is_ok(), line.is_empty());
+            assert!(Waiting::load(&store, run, listing, 3).await.is_err(), "the rows have another length");
+        }
     }
 }

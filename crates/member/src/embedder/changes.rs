@@ -25,7 +25,7 @@ use super::{
     roster_changes::{MAX_ROSTER_CHANGES, RosterChanges},
     sealed::Sealed,
 };
-use crate::waiting::{Instead, Waiting};
+use crate::waiting::{Absent, Instead, Waiting};
 
 /// How long a question waits for news.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -143,7 +143,7 @@ impl Home {
             (followed.whole_at, followed.positions_before) = (0, Vec::new());
             let (held, found) = (followed.roster_changes.len(), self.find(followed, head).await);
             followed.offered = head;
-            let is_barred = found.as_ref().is_err_and(anyhow::Error::is::<Barred>);
+            let is_barred = found.as_ref().is_err_and(|it| it.is::<Barred>() || it.is::<Absent>());
             let (changes, problem) = match found {
                 // Another embedder may have accepted updates that this one cannot see, so "no changes" could be false.
                 Ok(None) if !self.log.is_followed() => (None, "it cannot read the member's log".into()),

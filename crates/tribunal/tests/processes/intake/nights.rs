@@ -160,6 +160,27 @@ async fn a_roll_out_halts_once_a_members_store_has_lost_the_version() {
 }
 
 #[tokio::test]
+async fn a_roll_out_halts_if_a_members_store_lacks_the_rows_for_an_added_customer() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let (newcomer, donor) = ("newcomer".parse().unwrap(), consortium.customers()[0]);
+    consortium.update_with("payroll", newcomer, donor).await;
+    consortium.export("payroll", &[(newcomer, donor)]);
+    consortium.state_position("payroll", 1);
+    consortium.update_with("bank", newcomer, donor).await;
+    consortium.kill("payroll-embedder").await;
+    let (refresh, operator) = (tokio::spawn(consortium.command(&["refresh"])), consortium.operator());
+    eventually("it is announced", async || operator.record().await.is_ok_and(|it| it.serving.next.is_some()))
+        .await;
+    fs::remove_dir_all(consortium.cluster.store("payroll").join("sealed/2/waiting")).unwrap();
+    consortium.start("payroll-embedder");
+
+    eventually("the run halts", async || refresh.is_finished()).await;
+    assert_fails_naming(refresh.await.unwrap(), &["payroll", "rows for new customers"]);
+    success(consortium.command(&["refresh"]).await);
+}
+
+#[tokio::test]
 async fn an_added_customer_gets_the_row_of_the_table_that_contains_their_update() {
     let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;
