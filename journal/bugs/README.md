@@ -9,6 +9,7 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 
 | bug | what is left |
 |---|---|
+| U29 | A journal that returns after a repair can outrank the newer row of a table that states no position. |
 | U40 | A journal that returns after the archive of swept rows has expired erases a returned customer, if the repair left that erasure out. |
 
 Testers read these leads from the code, and had no time to try them:
@@ -18,6 +19,13 @@ Testers read these leads from the code, and had no time to try them:
 - For about 2 s after a failover, a standby embedder may answer an addition from a swept row that `reasons` no longer finds.
 - A customer whom the bank's table drops and an update adds again gets a member's row or its nulls, by whether a sweep has run. A tester's own checker saw that twice.
 - One unreadable cell withholds every row of its entry ([N24](N24-a-rollback-reads-a-lacking-column-as-null.md)), while `reasons` judges each row alone. `refresh --accept-data-change` may turn withheld rows into nulls.
+- In a refresh, nothing compares the digest that a member gives for its towers with the served one. A liar could claim the allowance for new towers every night ([N34](N34-new-towers-flag-added-customers.md)).
+- The digest of the bank's table leaves out its `.toml` file, and the bank's own baseline reads the table a third time ([N43](N43-a-run-mixed-two-of-the-banks-tables.md)).
+- Reasons that are taken within seconds of a restore of the ledger may differ from later ones.
+- After an upgrade, `reasons` may not know the added customers of versions that 2.0.0 had dropped.
+- A member that has just been admitted may send nulls for added customers whom its table has.
+- A proxy's plain 404 may count as an absent object in S3, and an error in listing S3 may show the bank a partition's value.
+- The label codes `"01"` and `"1"` may match each other.
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
 - The peaks that updates raised are lost if their entries are lost and the leader restarts too ([N10](N10-alerts-forgot-updates.md)).
 
@@ -83,9 +91,11 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [U56](U56-an-append-that-was-held-up-made-an-update-fresh.md). An append that was held up made an overdue update fresh again.
 - [U57](U57-a-repair-outranks-a-table-inside-the-loss.md). A repair outranks a table whose position is inside the loss.
 - [U58](U58-a-late-journal-blanked-the-banks-history.md). A late journal with a return blanked the bank's history.
+- [U59](U59-returned-customers-lost-rows-that-were-left-to-a-table.md). After a repair by table, customers who were erased and added again were certified on a member's nulls.
 - [U60](U60-a-poll-missed-a-packed-update.md). An update that was packed between two polls was dated too late.
 - [U61](U61-an-embedder-on-an-empty-folder-forked-the-log.md). An embedder whose store was not mounted ran a log of its own.
 - [U66](U66-an-upgrade-could-not-read-the-rows-for-new-customers.md). After an upgrade, a rollback hung on the rows for new customers.
+- [U69](U69-a-repair-was-taken-for-a-new-row.md). A check took a repair for a new row, and so expected an erased row to return.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.
@@ -267,7 +277,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [D28](D28-no-alerts-with-a-history.md). With a history, the report counted no referrals for alerts.
 - [D29](D29-counts-that-a-restart-lost.md). `review members` did not say that a restart had lost some of its counts.
 - [D30](D30-three-limits-of-the-data.md). Three things that were listed as faults of reading or fitting, and have no fix.
-- [D33](D33-a-stranger-was-given-anothers-reasons.md). `reasons` explained a stranger by another customer's row, if their keys began alike.
+- [D33](D33-a-stranger-was-given-anothers-reasons.md). `reasons` explains a stranger by another customer's row, if their keys begin alike.
 - [D35](D35-dates-in-milliseconds.md). Dates that arrow-rs wrote as Date64 were read as bare milliseconds.
 - [D36](D36-quoted-cells-and-the-decimal-mark.md). A quoted 1.250 slipped past the check of the decimal mark.
 - [D39](D39-an-interrupted-amend-could-not-be-finished.md). An interrupted `amend` could not always be finished.

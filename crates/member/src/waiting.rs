@@ -70,16 +70,15 @@ impl Waiting {
         Ok(cells)
     }
 
-    /// Whether the table may have this customer, and the roster lack them.
-    pub fn may_have(&self, customer: &CustomerKey) -> bool {
-        self.strangers.as_ref().is_none_or(|it| it.binary_search(&hint(customer)).is_ok())
+    /// Whether the table may have this added customer. One who was erased and added again can be on the roster.
+    pub fn may_have(&self, customer: &CustomerKey, is_on_roster: bool) -> bool {
+        is_on_roster || self.strangers.as_ref().is_none_or(|it| it.binary_search(&hint(customer)).is_ok())
     }
 
-    /// A customer who was erased and added again can be on the roster.
     pub fn instead(&self, customer: &CustomerKey, is_on_roster: bool) -> Instead<'_> {
         match self.kept.get(customer) {
             Some(cells) => Instead::Cells(cells),
-            None if is_on_roster || self.may_have(customer) => Instead::Unknown,
+            None if self.may_have(customer, is_on_roster) => Instead::Unknown,
             None => Instead::Nothing,
         }
     }
@@ -171,7 +170,7 @@ mod tests {
             store.save(&folder, zstd::bulk::compress(&bytes, 1).unwrap().into()).await.unwrap();
             let waiting = Waiting::load(&store, run, listing, 2).await.unwrap();
             assert_eq!(waiting.kept, [(known, vec![7, 8])].into());
-            assert!(waiting.may_have(&other), "it listed no strangers");
+            assert!(waiting.may_have(&other, false), "it listed no strangers");
             assert_eq!(waiting.cells(&other, 4).is_ok(), line.is_empty());
             assert!(Waiting::load(&store, run, listing, 3).await.is_err(), "the rows have another length");
         }
