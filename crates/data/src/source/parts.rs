@@ -187,10 +187,13 @@ impl Part {
     pub fn complete(&self, names: &[&str], stored: Vec<Cells>, rows: usize) -> Result<Vec<Cells>, Problem> {
         let mut stored = stored.into_iter();
         let column = |&name: &&str| match self.partition.iter().find(|(column, _)| column == name) {
-            Some((_, value)) => Ok(Cells::Text(
-                BinaryArray::from_iter_values(iter::repeat_n(value, rows)),
-                DecimalMark::Point,
-            )),
+            Some((_, value)) => {
+                let cells = BinaryArray::from_iter_values(iter::repeat_n(value, rows));
+                Ok(match self.format {
+                    Format::Parquet(_) => Cells::Folder(cells),
+                    _ => Cells::Text(cells, DecimalMark::Point),
+                })
+            }
             None => stored.next().ok_or(Problem::Changed),
         };
         names.iter().map(column).collect()
