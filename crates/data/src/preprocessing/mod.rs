@@ -66,7 +66,7 @@ struct Column {
     /// Whether the bins were fitted to durations, and so are known to count seconds.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_durations: bool,
-    /// The same for dates and times that had a type of their own.
+    /// Whether they were fitted to dates, times or durations that had a type of their own. Release 2.0.0 never said so.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_times: bool,
 }
@@ -191,19 +191,20 @@ impl Column {
     }
 
     /// Writers that lose a duration's or a time's type leave its ticks, in any unit. Text can spell a time, but no duration.
-    fn would_guess_unit(&self, cells: &Cells) -> bool {
-        self.has_durations && !cells.are_durations()
+    /// Bins that were fitted to bare numbers could be in any unit too.
+    fn would_guess_unit(&self, cells: &Cells, is_logged: bool) -> bool {
+        // Release 2.0.0 acknowledged bare numbers as seconds, so its bins go on reading those in the log.
+        let took_seconds = is_logged && self.has_durations && !self.has_times;
+        self.has_durations != cells.are_durations() && !took_seconds
             || self.has_times && matches!(cells, Cells::Typed(_)) && !cells.are_temporal()
     }
 
     /// A byte for each cell. `index` is built on first use, and kept for this column's later cells.
-    fn bin(&self, cells: &Cells, index: &OnceLock<NumberIndex>) -> Result<Vec<u8>, Misfit> {
+    fn bin(&self, cells: &Cells, index: &OnceLock<NumberIndex>, is_logged: bool) -> Result<Vec<u8>, Misfit> {
         Ok(match &self.bins {
-            // Bins that were fitted to bare numbers could be in any unit.
-            Bins::Numbers(_) if cells.are_durations() && !self.has_durations => return Err(Misfit(0)),
             Bins::Numbers(bins) => {
                 let numbers = cells.numbers()?;
-                if self.would_guess_unit(cells)
+                if self.would_guess_unit(cells, is_logged)
                     && let Some(at) = numbers.iter().position(|number| !number.is_nan())
                 {
                     return Err(Misfit(at));

@@ -76,7 +76,7 @@ impl ColumnSample {
         // A writer gives a column of nulls whatever type it likes.
         if matches!(cells, Cells::Typed(typed) if typed.null_count() < typed.len()) {
             self.has_durations |= cells.are_durations();
-            self.has_times |= cells.are_temporal() && !cells.are_durations();
+            self.has_times |= cells.are_temporal();
         }
         self.numbers = self.numbers.take().and_then(|mut kept| {
             let numbers = cells.numbers().ok()?;

@@ -215,6 +215,40 @@ fn bare_numbers_are_refused_in_a_column_of_durations_or_times() {
     }
 }
 
+/// Release 2.0.0 took bare numbers for seconds, and its bins and updates outlive an upgrade.
+#[test]
+fn bins_of_an_earlier_release_still_read_the_seconds_that_it_acknowledged() {
+    let seconds = vec![1, 60, 3600];
+    let file = |cells| parquet_bytes(vec![ids(0..3), cells], 64);
+    let durations = file(column("x", arrow_array::DurationSecondArray::from(seconds.clone())));
+    let table = Export::of("bank.parquet", &durations);
+    let bare = Export::of("bank.parquet", file(column("x", arrow_array::Int64Array::from(seconds))));
+    let mut stored = serde_json::to_value(table.fit().unwrap()).unwrap();
+    stored["columns"][0].as_object_mut().unwrap().remove("has_times");
+    let earlier = RowBinner::new(serde_json::from_value(stored).unwrap());
+
+    let description = Description::find(table.0.path(), "bank").unwrap();
+    let update =
+        description.open_rows(Path::new("rows"), "customer_id,x\n0,1\n1,60\n2,3600\n".into()).unwrap();
+    let logged = &update.whole_rows(true, &RowBinner::new(bare.fit().unwrap()), 100).unwrap()[0];
+    assert_eq!(earlier.unreadable(logged), [""; 0]);
+    assert_eq!(earlier.bin(logged), updated(&table, durations));
+    // They take no more such rows, and new bins never guess.
+    assert_refused(update.whole_rows(true, &earlier, 100).map(drop), &["`x`", "durations"]);
+    assert_eq!(RowBinner::new(table.fit().unwrap()).unreadable(logged), ["x"]);
+}
+
+#[test]
+fn nulls_that_are_typed_as_durations_fit_a_column_of_numbers() {
+    let numbers =
+        parquet_bytes(vec![ids(0..3), column("x", arrow_array::Int64Array::from(vec![1, 2, 3]))], 64);
+    let nulls =
+        parquet_bytes(vec![ids(3..6), column("x", arrow_array::DurationSecondArray::new_null(3))], 64);
+    let table = folder(&[("part-0.parquet", &numbers), ("part-1.parquet", &nulls)]);
+    table.shards(&roster(6), &table.fit().unwrap()).unwrap();
+    assert_eq!(updated(&table, nulls), [data::MISSING; 3]);
+}
+
 #[test]
 fn a_date_in_milliseconds_and_a_dictionary_of_durations_keep_their_units() {
     let file = |cells| parquet_bytes(vec![ids(0..3), cells], 64);
