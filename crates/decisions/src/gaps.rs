@@ -35,8 +35,8 @@ pub enum Loss {
     Missing,
     /// The file does not match the digest in its own name, so its decisions are left out.
     Damaged,
-    /// The file is not signed by its stream's key, or is not the one that the next file or the closing record names.
-    /// Its decisions are kept.
+    /// The file is not signed by its stream's key, has another stream's rows, or is not the one that the next file or
+    /// the closing record names. Its decisions are kept.
     Unchained,
     Unclosed,
     /// The day's streams are not those that the ledger vouches for, and its list of them is lost.
@@ -143,7 +143,7 @@ impl fmt::Display for Gap {
             Loss::Unchained => write!(
                 f,
                 "decisions {from} to {last} may have been altered, since their file lacks its stream's \
-                 signature, or is not the one that the next names"
+                 signature, has another stream's rows, or is not the one that the next names"
             ),
             Loss::Unclosed => write!(
                 f,

@@ -251,12 +251,19 @@ impl Search {
             (APPLICATION_ID, self.application_id.clone()),
             ("token", self.token.clone()),
         ];
+        let own = ("stream", Name::parse(&part.name).map(|name| name.stream.to_string()));
         Ok(blocking(move || {
-            let is_forged = file.is_forged();
+            let mut is_forged = file.is_forged();
             let (previous, reader) = file.open().ok()?;
             (reader.metadata().file_metadata().num_rows() as u64 == rows).then_some(())?;
-            let tables = reader.build().ok()?.map(|table| wanted.iter().try_fold(table?, keep_equal));
-            Some(Found { previous, is_forged, tables: tables.collect::<Result<_>>().ok()? })
+            let mut tables = Vec::new();
+            for table in reader.build().ok()? {
+                let table = table.ok()?;
+                // Anyone can add a stream, but its rows must not pass for those of another.
+                is_forged |= keep_equal(table.clone(), &own).ok()?.num_rows() < table.num_rows();
+                tables.push(wanted.iter().try_fold(table, keep_equal).ok()?);
+            }
+            Some(Found { previous, is_forged, tables })
         })
         .await)
     }

@@ -374,7 +374,35 @@ async fn files_that_another_key_has_signed_pass_only_in_a_stream_from_before_sig
     let gaps = [(0, Some(2), Loss::Unchained), (2, Some(4), Loss::Unchained), (4, None, Loss::Unclosed)];
     assert_eq!(site.logged().await.1, gaps);
     fs::rename(folder(&another), folder(&older)).unwrap();
+    let (mut last, mut rewritten) = (String::new(), None);
+    for file in site.files("store", ".parquet") {
+        let (old, new) = rewrite_unsigned(&file, &older, rewritten);
+        (last, rewritten) = (old, Some(new));
+    }
+    forge(&site.files("store", "_closed")[0], last.as_bytes(), rewritten.unwrap().as_bytes());
     assert_eq!(site.logged().await, whole(0..4));
+}
+
+/// Writes a file again as release 1.0 would have for this stream. Returns its old digest and its new one.
+fn rewrite_unsigned(file: &Path, stream: &str, previous: Option<String>) -> (String, String) {
+    use arrow_array::{RecordBatch, StringArray};
+    use parquet::{
+        arrow::{ArrowWriter, arrow_reader::ParquetRecordBatchReader},
+        file::metadata::KeyValue,
+    };
+
+    let bytes = bytes::Bytes::from(fs::read(file).unwrap());
+    let table = ParquetRecordBatchReader::try_new(bytes.clone(), 1024).unwrap().next().unwrap().unwrap();
+    let (schema, mut columns, rows) = table.into_parts();
+    columns[schema.index_of("stream").unwrap()] = Arc::new(StringArray::new_repeated(stream, rows));
+    let mut writer = ArrowWriter::try_new(Vec::new(), schema.clone(), None).unwrap();
+    writer.write(&RecordBatch::try_new(schema, columns).unwrap()).unwrap();
+    writer.append_key_value_metadata(KeyValue::new("tribunal.previous".into(), previous));
+    let rewritten = writer.into_inner().unwrap();
+    let (old, new) = (Digest::of(&bytes).to_string(), Digest::of(&rewritten).to_string());
+    fs::remove_file(file).unwrap();
+    fs::write(file.to_str().unwrap().replace(&old, &new), rewritten).unwrap();
+    (old, new)
 }
 
 #[tokio::test]
@@ -613,4 +641,15 @@ async fn a_sample_of_recent_applicants_has_each_once_and_no_token_crowds_another
     let loan = recent::Application { customer: 11u64.into(), fields: vec![("amount".into(), 900.0)] };
     assert_eq!(few["broker"], [loan]);
     assert!(sample(7, 1000).await.is_empty());
+}
+
+#[tokio::test]
+async fn a_file_whose_rows_name_another_stream_is_forged_even_where_no_signature_is_due() {
+    let site = Site::new();
+    stop(site.start(&[0..2, 2..4]).await).await;
+    let file = &site.files("store", ".parquet")[0];
+    let folder = site.path("store/decisions/day=2020-01-02/2020-01-02-000000000-old-0000000000000000");
+    fs::create_dir_all(&folder).unwrap();
+    copy(file, &folder);
+    assert_eq!(site.logged().await.1, [(0, Some(2), Loss::Unchained), (2, None, Loss::Unclosed)]);
 }
