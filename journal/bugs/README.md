@@ -10,6 +10,7 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | bug | what is left |
 |---|---|
 | U40 | A journal that returns after the archive of swept rows has expired erases a returned customer, if the repair left that erasure out. |
+| L21 | After a restore that loses a day's list of streams, `--check` can go on calling that day `unlisted` although it is whole. |
 
 Testers read these leads from the code, and had no time to try them:
 
@@ -200,6 +201,8 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [L17](L17-a-long-backup-tore-the-decision-log.md). A long backup could lack decisions from before it began.
 - [L18](L18-a-forged-file-silenced-explain.md). A forged file could silence the warning of `explain` about itself.
 - [L19](L19-old-days-pushed-recent-files-out.md). Old days that were joined late pushed recent files out of what a mirror keeps.
+- [L20](L20-forged-rows-posed-as-a-signed-stream.md). Rows in an unsigned stream could pose as those of a signed one.
+- [L21](L21-a-restore-leaves-a-false-unlisted-day.md). After a restore, a day that is whole can stay an `unlisted` gap.
 - [L23](L23-a-silent-mirror-was-dialled-late.md). A gateway with no mirror waited up to 4 s before it dialled one again.
 
 ## One dishonest member
@@ -278,6 +281,8 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [D39](D39-an-interrupted-amend-could-not-be-finished.md). An interrupted `amend` could not always be finished.
 - [D40](D40-bare-ticks-were-read-as-seconds.md). Durations that had lost their type were read as seconds.
 - [D41](D41-reasons-passed-over-a-lost-update.md). `reasons` passed over a lost update, and cited a row that was not scored.
+- [D42](D42-an-upgrade-unread-acknowledged-seconds.md). After an upgrade, an acknowledged update with a duration in seconds could not be read.
+- [D43](D43-a-new-field-stopped-an-unreleased-build.md). A new field in the bins stopped the embedders of a build that was never released.
 - [D46](D46-a-lost-outline-gave-an-erased-rows-reasons.md). Once a version's outline was lost, reasons and notices cited an erased row.
 - [D47](D47-doctor-passed-a-store-that-lacked-a-rollback.md). `doctor` passed a store that was older than the served rollback.
 - [D48](D48-three-small-misreadings.md). A negative amount, a folder named `NA` and an empty part were not read as the documents say.

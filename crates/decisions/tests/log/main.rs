@@ -1,6 +1,7 @@
 //! The log from `record` to a search, with crashes, and with harm done to the disk and the store.
 
 mod joining;
+mod known_issues;
 mod mirrors;
 
 use std::{

@@ -1,0 +1,34 @@
+//! Open bugs, which the README lists. Each test is expected to fail.
+
+use decisions::index;
+
+use super::*;
+
+/// L21.
+#[tokio::test]
+#[should_panic(expected = "a whole log has a gap")]
+async fn a_restore_that_loses_only_a_days_list_leaves_no_gap() {
+    static NOW_US: AtomicI64 = AtomicI64::new(MIDNIGHT_US);
+    let mut site = Site::new();
+    site.settings.clock = || DateTime::from_timestamp_micros(NOW_US.load(SeqCst)).unwrap();
+    let run = async |groups: &[Range<u64>]| {
+        NOW_US.fetch_add(1_000_000, SeqCst);
+        let log = site.start(groups).await;
+        let stream = stream_of(&log);
+        stop(log).await;
+        index::add(&site.store, &[stream.clone()].into()).await.unwrap();
+        stream
+    };
+    let first = run(&[0..2, 2..4]).await;
+    let list = index::extend_list(&site.store, first.day, None, &[first.clone()].into()).await.unwrap();
+    run(&[4..6, 6..8]).await;
+    let witnessed = Witnessed { lists: [(first.day, list)].into(), ..Witnessed::default() };
+    let search = Search { witnessed, ..Search::default() };
+    assert_eq!(site.search(search.clone()).await.1, []);
+
+    // After a restore every file is sent again, but nobody has kept the list.
+    fs::remove_dir_all(site.path("store/decision-days")).unwrap();
+    let (rows, gaps) = site.search(search).await;
+    assert_eq!(rows.len(), 8);
+    assert_eq!(gaps, [], "a whole log has a gap");
+}
