@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     losses::Losses,
-    segment::{self, Entry, Loss, Segment, Stamp, Stamps},
+    segment::{self, Entry, Index, Loss, Segment, Stamp, Stamps},
 };
 
 /// Beyond this size, the oldest files go early.
@@ -96,20 +96,27 @@ pub(crate) struct Lacking {
 
 impl Journal {
     /// A journal that cannot be read counts as empty, like a new disk.
-    pub async fn open(folder: &Path, kept_for: Duration) -> Self {
+    /// It also returns its gaps, which are the positions that were marked as lost when it last copied them.
+    pub async fn open(folder: &Path, kept_for: Duration) -> (Self, Vec<Loss>) {
         let (reached, copied, filling) = Default::default();
         let uptime =
             Uptime { at_start: Duration::ZERO, started: Instant::now(), files: BTreeMap::new() }.into();
         let shared = Shared { folder: folder.into(), kept_for, reached, copied, filling, uptime };
         blocking(move || {
+            let mut gaps = Vec::new();
             shared.read(|path, record| {
                 let mut uptime = shared.uptime();
                 uptime.at_start = uptime.at_start.max(record.uptime);
                 uptime.files.insert(path.into(), record.uptime);
                 shared.reached.fetch_max(record.reached, Relaxed);
                 shared.copied.store(record.copied, Relaxed);
+                let Index { first, last, entries } = record.segment.index;
+                if first <= last {
+                    Loss { first, last }.take_from(&mut gaps);
+                }
+                entries.iter().filter_map(Entry::loss).for_each(|loss| loss.add_to(&mut gaps));
             });
-            Self(shared.into())
+            (Self(shared.into()), gaps)
         })
         .await
     }

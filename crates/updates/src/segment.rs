@@ -251,9 +251,13 @@ impl Stamps {
     /// The first position of this log at which a later reading has something else.
     pub fn first_difference(&self, later: &Self) -> Option<u64> {
         let entry = self.entries.iter().find(|&&(position, stamp)| !later.agree(position, Some(stamp)));
-        let mut found = self.lost.clone();
-        later.lost.iter().for_each(|loss| loss.take_from(&mut found));
-        entry.map(|it| it.0).into_iter().chain(found.first().map(|it| it.first)).min()
+        entry.map(|it| it.0).into_iter().chain(later.first_not_lost(self.lost.clone())).min()
+    }
+
+    /// The first position in these ranges that this log has not lost.
+    pub fn first_not_lost(&self, mut ranges: Vec<Loss>) -> Option<u64> {
+        self.lost.iter().for_each(|loss| loss.take_from(&mut ranges));
+        ranges.first().map(|range| range.first)
     }
 }
 

@@ -86,13 +86,17 @@ impl Log {
     /// Opens the log as an embedder does, with a journal in this folder. Whatever the store has lost is marked, and
     /// as far as possible put back, before this returns.
     pub async fn open_with_journal(store: Store, folder: &Path, kept_for: Duration) -> Result<Self> {
-        let journal = Journal::open(folder, kept_for).await;
+        let (journal, gaps) = Journal::open(folder, kept_for).await;
         let reached = journal.reached();
-        let log = Self::read(store, Some(journal)).await?;
+        let log = Self::read(store, Some(journal.clone())).await?;
         let mut known = log.submissions.lock().await;
         (known.doubts.is_stale, known.doubts.is_uncompared) =
             (known.doubts.is_stale || log.head() < reached, reached > 0);
         log.settle(&mut known, None).await?;
+        // The store may have gained, while this embedder was down, what the journal knows only as lost.
+        if let Some(position) = known.stamps.first_not_lost(gaps) {
+            journal.rewind_to(position.saturating_sub(1));
+        }
         drop(known);
         Ok(log)
     }

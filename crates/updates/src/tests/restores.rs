@@ -111,6 +111,36 @@ async fn a_submission_that_the_store_has_lost_is_stored_when_it_comes_again() {
 }
 
 #[tokio::test]
+async fn u71_a_journal_copies_what_it_had_marked_as_lost_once_a_restart_finds_it_in_the_store() {
+    // An embedder may also stop again before it has copied all of it.
+    for copied_at_first in 1..=3 {
+        let (member, unmounted) = (Member::new(), Member::new());
+        let (writer, disk) = (member.embedder().await, member.folder.path().join("reader"));
+        member.send(&writer, 1, 0).await;
+        member.embedder_on("reader").await.copy_through(1).await.unwrap();
+        member.back_up();
+        append(&writer, erasure("erasure", 1)).await;
+        member.send(&writer, 2, 0).await;
+
+        let astray = Log::open_with_journal(unmounted.store.clone(), &disk, WEEK).await.unwrap();
+        astray.skip_to(3).await.unwrap();
+        astray.copy_through(3).await.unwrap();
+        drop(astray);
+        for position in [copied_at_first, 3] {
+            member.embedder_on("reader").await.copy_through(position).await.unwrap();
+        }
+        let files = fs::read_dir(&disk).unwrap().count();
+        member.embedder_on("reader").await.copy_through(3).await.unwrap();
+        assert_eq!(fs::read_dir(&disk).unwrap().count(), files, "nothing is copied at every start");
+
+        member.restore();
+        member.embedder_on("reader").await;
+        assert_eq!(member.stored().await, (vec![(1, 0), (2, 0)], None));
+        assert_eq!(erased(&member.store).await.unwrap(), [key(1)].into());
+    }
+}
+
+#[tokio::test]
 async fn a_journal_puts_back_what_was_lost_at_the_same_positions_and_under_the_same_ids() {
     for (stays_up, is_packed, is_reader) in (0..8).map(|it| (it & 1 > 0, it & 2 > 0, it & 4 > 0)) {
         let member = Member::new();
