@@ -11,6 +11,7 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 |---|---|
 | U29 | A journal that returns after a repair can outrank the newer row of a table that states no position. |
 | U40 | A journal that returns after the archive of swept rows has expired erases a returned customer, if the repair left that erasure out. |
+| U72 | Since the fix of U61, a restart forgets a recovery while the store lacks the served version, and a repair then takes no erasures. |
 
 Testers read these leads from the code, and had no time to try them:
 
@@ -94,6 +95,8 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [U60](U60-a-poll-missed-a-packed-update.md). An update that was packed between two polls was dated too late.
 - [U61](U61-an-embedder-on-an-empty-folder-forked-the-log.md). An embedder whose store was not mounted ran a log of its own.
 - [U69](U69-a-repair-was-taken-for-a-new-row.md). A check took a repair for a new row, and so expected an erased row to return.
+- [U71](U71-a-journal-kept-a-gap-that-the-store-did-not-have.md). A journal kept a gap that the store did not have.
+- [U72](U72-a-restart-forgets-an-unmarked-recovery.md). A restart forgets a recovery that has no mark yet.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.

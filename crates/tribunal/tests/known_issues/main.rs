@@ -44,6 +44,8 @@ expected_to_fail! {
     v48_an_idle_leader_that_is_cut_off_stays,
     #[ignore = "it rests on fixed waits"]
     r23_a_retired_embedder_stays_in_the_copy,
+    #[ignore = "it rests on fixed waits"]
+    u72_a_restart_forgets_an_unmarked_recovery,
 }
 
 /// This bug is fixed. Its script stays, since no smaller test shows it on real processes.
