@@ -14,3 +14,5 @@ A fresh training is held to the same rule, so partitions that mix the two are re
 **Test.** `misreadings::bare_numbers_are_refused_in_a_column_of_durations_or_times`, in `data`, was seen to fail without the fix.
 
 **Cost.** A table with durations can be updated only in Parquet. A preprocessing has a new field, which is written only for a column of dates, times or durations ([D42](D42-an-upgrade-unread-acknowledged-seconds.md)).
+
+**Attacked.** An independent tester found D42 and D43. Sound times in other units and encodings still pass.

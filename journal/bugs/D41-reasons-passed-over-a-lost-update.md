@@ -11,3 +11,5 @@ Found by an independent tester of the operator's tools.
 **Test.** `no_row_is_given_for_a_position_at_which_a_lost_update_may_have_stood`, in `updates`, was seen to fail without the fix.
 
 **Cost.** The member gives no reasons for any decision that was made on the lost updates, unless it has a later row for that customer. It cannot know whom those updates were for.
+
+**Attacked.** An independent tester got past the refusal through a late journal, which is U58.

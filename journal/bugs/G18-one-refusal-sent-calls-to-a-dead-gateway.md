@@ -12,3 +12,5 @@ The Python client needs no change, since a gateway's next good answer ends its r
 **Test.** `one_customers_refusal_sends_no_other_customer_to_a_gateway_that_cannot_score`, in `load`, was seen to fail without the fix.
 
 **Cost.** None.
+
+**Attacked.** It held for an independent tester, under a freeze, a sick gateway and rolling restarts.

@@ -22,3 +22,5 @@ In both cases the index still shows an accident.
 **Test.** `decision_log::a_stream_is_known_outside_the_store_however_many_have_followed_it` used to look for the name in the ledger. It now has a real gateway retire the stream, and holds `--check` to it. It was seen to fail without the fix.
 
 **Cost.** About 100 bytes a day in the ledger, and a list a day in the store, from when there have been 4,096 streams. `--check` has a new kind of gap.
+
+**Attacked.** An independent tester saw it catch a removed stream, and found L21.

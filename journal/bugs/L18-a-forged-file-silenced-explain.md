@@ -11,3 +11,5 @@ Read from the code by an independent tester.
 **Test.** `decision_log::explain_warns_of_a_forged_file_whatever_day_its_rows_name` was seen to fail without the fix.
 
 **Cost.** An old forged file draws that warning until it is taken away, unless the search has `--day`.
+
+**Attacked.** An independent tester found L20, which is fixed.

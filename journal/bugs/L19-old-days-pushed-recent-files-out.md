@@ -9,3 +9,5 @@ Read from the code by an independent tester.
 **Test.** `a_joined_file_is_kept_as_one_that_is_as_old_as_its_decisions`, in `decisions`, was seen to fail without the fix.
 
 **Cost.** One more small read for each joined file. A mirror keeps one for only a day if it never had its decisions.
+
+**Attacked.** After real joining and a loss of the store's decisions, an independent tester got all 560 back.

@@ -13,3 +13,5 @@ so a peak that it has must be newer. In a rollback, and when lost entries are co
 **Tests.** `a_new_alert_on_a_customer_who_was_once_cleared_outlasts_a_switch`, in `model`, was expected to fail, and now passes. `a_second_alert_outlasts_a_rollback_to_the_version_that_cleared_the_first` shows it on real processes.
 
 **Cost.** An entry's peak has one more field, and the history of a run that ends alerts has one more bit for each customer. If the bank clears an update's alert, rolls back to before that, and then rolls forward again, it may have to clear the alert once more.
+
+**Attacked.** An independent tester's 150 random steps of leaps, clearings, rollbacks and kills lost no alert, where the earlier build lost five in 48.

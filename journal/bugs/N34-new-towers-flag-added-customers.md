@@ -14,3 +14,5 @@ A row that already has a `replay` keeps its whole peak. In a trial with 60,000 a
 
 **Cost.** At each change of towers, a liar can lower an added customer's view by one more threshold unnoticed, until the bank's table has them. Payroll gave 200 declined added customers the row of a donor at the 10th percentile, in its file for a training.
 178 were alerted, where 193 had been, and none was a certified approval in either case. The allowance is a bound and no proof, so towers that move a view by more than twice the threshold still raise a `replay`.
+
+**Attacked.** An independent tester added 8,000 honest customers, and saw no false alert through a refit, a training, a rollback and an expulsion. The earlier build gave up to 354.

@@ -17,3 +17,5 @@ That run still failed, on [N36](N36-an-order-failed-while-the-store-was-away.md)
 
 **Cost.** While it raises alerts, a run holds a second copy of the history, which is 475 MB for 40 million customers. Once updates have changed a member's alerts, its stored history has one more bit for each customer,
 and four bytes for each alert. In an overhaul, updated rows can be alerted on top of the 0.4%.
+
+**Attacked.** An independent tester compared twins over 11 nights with overhauls, and found no difference. The audit has since passed with seeds 2028 and 2029.

@@ -14,3 +14,5 @@ N7's check stays, since it also compares the two readings of the log of erasures
 
 **Cost.** The coordinator reads all of the bank's table and history once, and the trainer reads the history once more. That was not timed at 40 million customers. Both nodes need copies with the same bytes, and any rename
 between their readings now halts the run. The run's inputs and the order to ingest each have a new, optional field.
+
+**Attacked.** An independent tester tried every documented kind of source. Each trained, halted on a swap, and recovered.

@@ -19,3 +19,5 @@ Only the gateways that were running then allow for it, as in R16.
 
 **Cost.** After the ledger has lost or dropped a dead embedder's entry, an outage of that member's store makes the member missing, for two hours. The same holds if an embedder has left while the bank's store was down, until that is back, or for two hours if the coordinators have forgotten the leave ([R23](R23-a-retired-embedder-stays-in-the-copy.md)).
 Each gateway lists one folder of the bank's store every second, and each coordinator every 3 s. `EnlistRequest` has a new field.
+
+**Attacked.** An independent tester found R22, which is fixed, and R23, which is open.

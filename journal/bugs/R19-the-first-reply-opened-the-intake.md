@@ -20,3 +20,5 @@ if there had been no erasure. To wait would let any one member stop all updates 
 
 **Cost.** If the gateways restart while two members are away, an embedder that restarts too takes no updates until one of those is back. Refusals then name no version, and those gateways do not vouch for the one in `status`.
 Each embedder reads one more small object every 3 s, and writes it at most once a second while the bank sends updates.
+
+**Attacked.** An independent tester repeated the late line with stale embedders. The erased customer was never scored, where the earlier build scored them 218 times.

@@ -10,3 +10,5 @@ For another lease, the replaced row and the erased customer were both certified.
 **Test.** `an_embedder_that_starts_does_not_take_the_date_of_a_waiting_update_for_its_age`, in `intake/backlogs.rs`.
 
 **Cost.** If all of a member's embedders have restarted since an update that is still waiting, the member is missing until the gateway has applied or listed it, even if it is only seconds old.
+
+**Attacked.** It held against an independent tester's slow clocks, frozen embedders and rolling restarts under a feed.

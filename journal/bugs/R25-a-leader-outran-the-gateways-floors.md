@@ -15,3 +15,5 @@ named version 21 and revision 608, and differed from the earlier ones that did. 
 The fix to try is for the embedders, which keep the bank's signed declaration, to return it with their changes, so that the leader has it before it writes an entry.
 
 **Cost.** Each coordinator writes a small file after each revision, in the background. Revisions jump by 1,000 after such a restore.
+
+**Attacked.** An independent tester ran the witness on `all-stores` with another seed, and it was clean.

@@ -28,6 +28,9 @@ Testers read these leads from the code, and had no time to try them:
 - A member that has just been admitted may send nulls for added customers whom its table has.
 - A proxy's plain 404 may count as an absent object in S3, and an error in listing S3 may show the bank a partition's value.
 - The label codes `"01"` and `"1"` may match each other.
+- A trainer on a folder that is not mounted could sign a version there, and so get past the guard of U61.
+- A damaged copy of an outline on a coordinator's disk is never replaced (D46).
+- `decisions --check` has failed soon after a restore of the bank's store. The mirrors had probably yet to send their copies, but nobody confirmed that each time.
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
 - The peaks that updates raised are lost if their entries are lost and the leader restarts too ([N10](N10-alerts-forgot-updates.md)).
 

@@ -22,3 +22,5 @@ and `positions::a_table_contains_the_customers_of_a_repair_that_stands_beyond_it
 The rows for new customers have a new format, and the earlier ones are still read ([U66](U66-an-upgrade-could-not-read-the-rows-for-new-customers.md)).
 
 The test at first ordered its refresh before the restarted embedder had marked the loss, and in one run of five the refresh rightly halted. It now waits for the mark.
+
+**Attacked.** An independent tester found that its new format had caused U66, which is fixed.

@@ -23,3 +23,5 @@ A stray without proof is kept, and its positions stay lost. After the repair it 
 
 **Cost.** Tidying makes one more listing, and an append with no ID two more calls. An embedder holds all the strays in memory while it puts them back, and writes them as one pack.
 An entry has one more field. If embedders start on new disks before a backup has been copied in, its last group commit may be reported as lost, and then needs a repair by hand.
+
+**Attacked.** It held in an independent tester's four runs, of which one reached the new path.

@@ -13,3 +13,5 @@ The first fix moved all the journal's entries to the head. That showed [U48](U48
 **Tests.** `returns::a_return_that_a_journal_brings_back_below_a_table_is_appended_where_its_version_reads_it`, in `updates`, and on real processes `u46_two_late_journals_leave_a_customer_erased`, in `known_issues`.
 
 **Cost.** As after [U45](U45-a-late-journal-dropped-a-return.md), a customer whom the version had erased is scored like anyone whom the bank adds, on the journal's row, until the next table or update.
+
+**Attacked.** An independent tester found that the fix had caused U58, which is fixed.

@@ -16,3 +16,5 @@ Keeping every row of such a table would have given full answers. But a member ca
 
 **Cost.** Nobody knows whose updates were lost, so from such a repair on, the member is missing for every added customer who is in its table and for whom it has sent no row. It used to give nulls for those.
 If its table has over a million customers who are not on the roster, that holds for every added customer for whom it has sent no row.
+
+**Attacked.** An independent tester found the same fault for returned customers, which is U59.

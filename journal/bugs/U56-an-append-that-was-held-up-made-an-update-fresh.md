@@ -11,3 +11,5 @@ Found by an independent tester of the clients, who froze an S3 server.
 **Test.** `an_entry_has_waited_since_its_append_began_however_long_that_was_held_up`, in `updates`.
 
 **Cost.** The time that a put takes now counts towards the update's wait.
+
+**Attacked.** An independent tester ran the first script again, and it held.

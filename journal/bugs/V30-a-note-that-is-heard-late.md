@@ -11,3 +11,5 @@ It is counted with those draws on top. That also covers a backup from before the
 **Tests.** `a_forgotten_draw_is_counted_even_if_its_note_is_heard_late` and the two after it, in `commit/src/record/draws.rs`.
 
 **Cost.** The record lists up to 64 notes while a member is away. If the backup itself was made during that absence and after a new draw, the count can be too high, which is the safe side.
+
+**Attacked.** An independent tester found V39, which is open. Their run on real processes passed without this fix too, so only the unit tests confirm it.

@@ -17,3 +17,5 @@ It goes on reading them until it has seen the pulse change over one connection, 
 **The limit.** If the only coordinator that remembers has not reached the ledger by the end of that wait, the gateways cannot tell it from one that is dead and knew nothing. Scoring must outlast the coordinators, so the older version is served until it speaks.
 
 **Cost.** A gateway that has started, or has been without a lease for 4 s, refuses for about a quarter of a second more, or for 5 s if no coordinator leads. Gateways and coordinators each read one more key four times a second.
+
+**Attacked.** An independent tester found V38, which is fixed. They did not repeat the restore itself.

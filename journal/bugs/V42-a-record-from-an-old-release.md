@@ -15,3 +15,5 @@ The nodes' refusal now names the command. The command itself refuses a copy from
 **Test.** `onboarding::upgrades::a_ledger_or_a_store_from_several_releases_ago_can_be_restored` was seen to fail without the fix.
 
 **Cost.** None.
+
+**Attacked.** It held for an independent tester, with builds whose release number had been changed.

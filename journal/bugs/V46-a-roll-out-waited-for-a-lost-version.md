@@ -12,3 +12,5 @@ The `train` that the documents prescribe waited behind it.
 **Test.** `intake::nights::a_roll_out_halts_once_a_members_store_has_lost_the_version`.
 
 **Cost.** A store that shows no such object only for a moment, in the middle of a roll-out, now halts that run.
+
+**Attacked.** An independent tester ran the first script again, and it held.
