@@ -31,6 +31,8 @@ Testers read these leads from the code, and had no time to try them:
 - A trainer on a folder that is not mounted could sign a version there, and so get past the guard of U61.
 - A damaged copy of an outline on a coordinator's disk is never replaced (D46).
 - `decisions --check` has failed soon after a restore of the bank's store. The mirrors had probably yet to send their copies, but nobody confirmed that each time.
+- Two journals that come back at once may race, and leave a returned customer erased (U58).
+- A forged stream in the style of 1.0.0, with a forged closing record, probably draws no warning from `explain` (L20).
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
 - The peaks that updates raised are lost if their entries are lost and the leader restarts too ([N10](N10-alerts-forgot-updates.md)).
 
@@ -103,6 +105,8 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [U69](U69-a-repair-was-taken-for-a-new-row.md). A check took a repair for a new row, and so expected an erased row to return.
 - [U71](U71-a-journal-kept-a-gap-that-the-store-did-not-have.md). A journal kept a gap that the store did not have.
 - [U72](U72-a-restart-forgets-an-unmarked-recovery.md). A restart forgets a recovery that has no mark yet.
+- [U73](U73-a-second-late-journal-drops-erasures.md). A second late journal still drops erasures.
+- [U74](U74-swept-entries-come-back-without-their-rows.md). A journal puts swept entries back without their rows, and `reasons` explains other ones.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.

@@ -40,6 +40,10 @@ macro_rules! expected_to_fail {
 }
 
 expected_to_fail! {
+    #[ignore = "it rests on fixed waits"]
+    u73_a_second_late_journal_drops_erasures,
+    #[ignore = "it rests on fixed waits"]
+    u74_swept_entries_come_back_without_their_rows,
     #[ignore = "it needs root and nft"]
     v48_an_idle_leader_that_is_cut_off_stays,
     #[ignore = "it rests on fixed waits"]
