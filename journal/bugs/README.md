@@ -305,6 +305,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [D46](D46-a-lost-outline-gave-an-erased-rows-reasons.md). Once a version's outline was lost, reasons and notices cited an erased row.
 - [D47](D47-doctor-passed-a-store-that-lacked-a-rollback.md). `doctor` passed a store that was older than the served rollback.
 - [D48](D48-three-small-misreadings.md). A negative amount, a folder named `NA` and an empty part were not read as the documents say.
+- [D49](D49-a-child-process-held-the-lock-of-amend.md). An amendment that had ended could still hold its lock.
 
 ## etcd and S3
 - [S1](S1-two-puts-of-one-name.md). Two puts took one name.

@@ -101,7 +101,7 @@ impl LocalCluster {
     }
 
     /// Two at once would sign rival successors of one charter, and stop both replicas of a role.
-    fn lock_amendments(&self) -> anyhow::Result<File> {
+    fn lock_amendments(&self) -> anyhow::Result<Held> {
         let path = self.dir.join(LOCK);
         let file = File::create(&path).with_context(|| format!("cannot open {}", path.display()))?;
         match file.try_lock() {
@@ -110,7 +110,7 @@ impl LocalCluster {
                     "another `tribunal amend` is at work on this cluster; run this one again when that has ended"
                 )
             }
-            locked => Ok(locked.map(|()| file)?),
+            locked => Ok(locked.map(|()| Held(file))?),
         }
     }
 
@@ -228,4 +228,24 @@ pub(crate) fn file_away(dir: &Path, charter: &Charter) -> anyhow::Result<()> {
 
 fn filed_at(dir: &Path, charter: Digest) -> PathBuf {
     dir.join(format!("charters/{charter:.32}.toml"))
+}
+
+/// A locked file. Closing it would not be enough, since a child that is being started shares the lock until it runs.
+struct Held(File);
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        self.0.unlock().ok();
+    }
+}
+
+#[test]
+fn the_lock_ends_even_if_a_child_process_has_a_copy_of_its_descriptor() {
+    let path = std::env::temp_dir().join(format!("tribunal-lock-{}", std::process::id()));
+    let (held, next) = (Held(File::create(&path).unwrap()), File::open(&path).unwrap());
+    fs::remove_file(&path).unwrap();
+    held.0.lock().unwrap();
+    let _childs = held.0.try_clone().unwrap();
+    drop(held);
+    next.try_lock().unwrap();
 }
