@@ -12,19 +12,20 @@ use std::{
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use charter::{CustomerKey, Version};
+use charter::{CustomerKey, Digest, Version};
 use cluster::{
     blocking,
     folders::{delete_where, number_at},
     store::{Store, StoreError},
+    wire,
 };
 use data::Rows;
 
 use crate::{
-    Customers, Entry, Reach, Segment,
+    Customers, Entry, Loss, Reach, Segment,
     ages::Ages,
-    segment::{Origin, compress, encode},
-    shelf::{self, ARCHIVE, DROPPED, INDEXES, LOOSE, Object, PACKED, PACKS, Pack, Walk},
+    segment::{Origin, Swept, compress, encode},
+    shelf::{self, ARCHIVE, DROPPED, EXPIRED, INDEXES, LOOSE, Object, PACKED, PACKS, Pack, Walk},
     strays,
 };
 
@@ -100,6 +101,7 @@ pub async fn sweep(store: &Store, needs: Needs) -> Result<()> {
         }
     }
     let forgotten = Ages::load(store).await?.forgotten_through();
+    let oldest: Version = store.get_json(EXPIRED).await?.unwrap_or_default();
     let judge = Arc::new(Judge { needs, customers, returns, repaired, forgotten });
 
     // Oldest first, so that a crash cannot leave an old row behind after the one that superseded it has gone.
@@ -125,15 +127,49 @@ pub async fn sweep(store: &Store, needs: Needs) -> Result<()> {
         for pack in group {
             whole.extend(Object::Pack(pack).load(store).await?.context(gone)?);
         }
-        let (folder, judge) = (format!("{ARCHIVE}/{}", judge.needs.version), judge.clone());
-        let (kept, dropped) = blocking(move || judge.divide(&whole)).await?;
+        let (version, judge, earlier) =
+            (judge.needs.version, judge.clone(), mem::take(&mut whole.index.swept));
+        let (mut kept, dropped) = blocking(move || judge.divide(&whole)).await?;
+        kept.index.swept.extend(earlier.into_iter().filter(|it| it.version >= oldest));
         if !dropped.entries().is_empty() {
-            // Another sweep under this version may drop other rows of the same range.
-            store.save(&Pack::of(&dropped.index).name_in(&folder), encode(&dropped)).await?;
+            let (name, bytes, note) = blocking(move || for_archive(version, &dropped)).await;
+            store.put(&name, bytes).await?;
+            kept.index.swept.extend(note);
         }
         save(store, kept).await?;
     }
     tidy(store).await
+}
+
+/// The object that holds these dropped entries, after its name. If they have rows, also what the log must say of them.
+fn for_archive(version: Version, dropped: &Segment) -> (String, Bytes, Option<Swept>) {
+    let (folder, bytes) =
+        (Pack::of(&dropped.index).name_in(&format!("{ARCHIVE}/{version}")), encode(dropped));
+    // Another sweep under this version may drop other rows of the same range.
+    let name = format!("{folder}/{}", Digest::of(&bytes));
+    let places = Vec::from_iter(dropped.entries().iter().filter(|it| it.has_rows()).map(Entry::place));
+    let note = Loss::spanning(&places).map(|positions| Swept { name: name.clone(), version, positions });
+    (name, bytes, note)
+}
+
+/// An object for the archive that has those of these swept rows that stood at these positions, if there are any, and
+/// the note that names it. If the archive cannot give them, the note stays as it is, and there is no object.
+pub(crate) async fn swept_within(
+    store: &Store,
+    note: Swept,
+    range: Loss,
+) -> Result<(Option<Swept>, Option<Bytes>)> {
+    let whole = match shelf::load::<Segment>(store, &note.name).await {
+        Ok(Some(whole)) => whole,
+        Err(error) if error.is::<StoreError>() => return Err(error),
+        _ => return Ok((Some(note), None)),
+    };
+    let mut part = Segment::default();
+    (part.index.first, part.index.last) = (whole.index.first.max(range.first), whole.last().min(range.last));
+    let entries = whole.index.entries.into_iter().zip(whole.cells);
+    entries.filter(|(it, _)| range.contains(it.position)).for_each(|(entry, cells)| part.push(entry, cells));
+    let (_, bytes, note) = blocking(move || for_archive(note.version, &part)).await;
+    Ok((note, Some(bytes)))
 }
 
 /// No table may have a position below this, since sweeps may have dropped the rows up to here as contained.
@@ -155,6 +191,12 @@ pub async fn will_drop_through(store: &Store, position: u64) -> Result<()> {
 
 /// Deletes the archived rows that only versions before this one can have used.
 pub async fn expire(store: &Store, oldest: Version) -> Result<(), StoreError> {
+    // This only tells what has expired from what is lost, so it must not stop the tidying of a store that is full.
+    if shelf::packed_through(store).await.is_ok_and(|it| it > 0)
+        && store.get_json(EXPIRED).await? != Some(oldest)
+    {
+        store.put(EXPIRED, wire::json(&oldest)).await.ok();
+    }
     delete_where(store, ARCHIVE, |name| number_at(name, 2).is_some_and(|version| version < oldest.0)).await
 }
 
@@ -277,8 +319,9 @@ impl Judge {
 /// It looks in the archive too, and reads all that could hold the row, so it is for a few customers only.
 ///
 /// Only a row that this version can have used counts. `table` is the reach of its table, or none if it added the customer.
+/// The version must not have expired by the time that this returns.
 ///
-/// It fails if a lost update may have stood there in its place. An `until` of `u64::MAX` is wherever the log ends.
+/// It fails if a lost update, or a swept row that the archive lacks, may have stood there in its place. An `until` of `u64::MAX` is wherever the log ends.
 pub async fn row_as_of(
     store: &Store,
     (version, table): (Version, Reach),
@@ -301,11 +344,14 @@ pub async fn row_as_of(
         anyhow::Ok(())
     };
     let (mut losses, mut blanks) = (crate::Losses::default(), HashSet::new());
+    let (mut unread, oldest) = (HashMap::new(), store.get_json(EXPIRED).await?.unwrap_or_default());
     while let Some((object, index)) = walk.next().await?.filter(|(_, index)| index.first <= until) {
         // A repair that came after `until` has its rows there too, and they need not be those that were scored.
         let counts = |entry: &&Entry| entry.position <= until || entry.loss().is_some();
         index.entries.iter().filter(counts).for_each(|entry| losses.note(entry));
         blanks.extend(index.entries.iter().filter(|it| it.is_blank()).map(|it| it.position));
+        let swept = index.swept.into_iter().filter(|it| it.version >= version.max(oldest));
+        unread.extend(swept.map(|it| (it.name, it.positions)));
         if place(&index.entries, newest).is_some() {
             read(object.load(store).await?.context("the log is being compacted; try again")?, &mut newest)?;
         }
@@ -317,7 +363,14 @@ pub async fn row_as_of(
             && let Some(segment) = shelf::load(store, &name).await?
         {
             read(segment, &mut newest)?;
+            unread.remove(&name);
         }
+    }
+    if let Some(Loss { first, last }) = unread.into_values().find_map(|it| it.within(newest + 1, until)) {
+        anyhow::bail!(
+            "the store has lost the archived rows of the updates at positions {first} to {last}, so nobody can tell \
+             which row was scored at position {until}"
+        );
     }
     let unmarked = (walk.position < until && until < u64::MAX).then(|| (walk.position + 1, until));
     let marked = losses.open_within(newest + 1, until).first().map(|loss| (loss.first, loss.last));

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     losses::Losses,
-    segment::{self, Entry, Index, Loss, Segment, Stamp, Stamps},
+    segment::{self, Entry, Index, Loss, Segment, Stamp, Stamps, Swept},
 };
 
 /// Beyond this size, the oldest files go early.
@@ -81,6 +81,9 @@ struct Record {
     segment: Segment,
     #[serde(default)]
     uptime: Duration,
+    /// An object for the archive, with the rows that a sweep had taken from a segment before it was copied.
+    #[serde(default)]
+    archived: Option<(Swept, Bytes)>,
 }
 
 /// What a journal has, and the store lacks.
@@ -92,6 +95,10 @@ pub(crate) struct Lacking {
     pub covered: Vec<Loss>,
     /// These entries may not be the ones that were lost, so they make up for no position.
     pub is_unproven: bool,
+    /// What sweeps had taken from the lost positions before they were copied.
+    pub swept: Vec<Swept>,
+    /// By name, the objects that have those rows.
+    pub archived: BTreeMap<String, Bytes>,
 }
 
 impl Journal {
@@ -110,7 +117,7 @@ impl Journal {
                 uptime.files.insert(path.into(), record.uptime);
                 shared.reached.fetch_max(record.reached, Relaxed);
                 shared.copied.store(record.copied, Relaxed);
-                let Index { first, last, entries } = record.segment.index;
+                let Index { first, last, entries, .. } = record.segment.index;
                 if first <= last {
                     Loss { first, last }.take_from(&mut gaps);
                 }
@@ -148,6 +155,11 @@ impl Journal {
         self.run(|shared| shared.write(Record { segment, ..Record::default() })).await
     }
 
+    /// The same for the object that this note names.
+    pub async fn keep_archived(&self, note: Swept, object: Bytes) -> Result<()> {
+        self.run(|shared| shared.write(Record { archived: Some((note, object)), ..Record::default() })).await
+    }
+
     /// Notes that these entries now have other places in the log.
     pub async fn forget(&self, moved: Vec<(u64, Stamp)>) -> Result<()> {
         self.run(|shared| shared.write(Record { moved, ..Record::default() })).await
@@ -161,7 +173,12 @@ impl Journal {
     /// Compares the whole journal, and then these other copies, with a log that has these stamps and these losses.
     pub async fn lacking(&self, stamps: Stamps, losses: Losses, copies: Vec<Segment>) -> Lacking {
         let (shared, mut lacking) = (self.0.clone(), Lacking::default());
-        let compare = move |Record { moved, segment, .. }, lacking: &mut Lacking| {
+        let compare = move |Record { moved, segment, archived, .. }, lacking: &mut Lacking| {
+            let is_lost = |note: &Swept| {
+                !losses.impassable_within(note.positions.first, note.positions.last).is_empty()
+            };
+            lacking.archived.extend(archived.filter(|it| is_lost(&it.0)).map(|(note, it)| (note.name, it)));
+            lacking.swept.extend(segment.index.swept.iter().filter(|it| is_lost(it)).cloned());
             for (position, stamp) in moved {
                 lacking.entries.remove(&(position, stamp));
                 Loss { first: position, last: position }.take_from(&mut lacking.covered);

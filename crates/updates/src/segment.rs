@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
-use charter::{CustomerKey, Digest};
+use charter::{CustomerKey, Digest, Version};
 use cluster::clock;
 use data::Rows;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -117,6 +117,19 @@ pub(crate) struct Index {
     pub first: u64,
     pub last: u64,
     pub entries: Vec<Entry>,
+    /// The rows that sweeps have taken from these positions. Every copy of the entries must have this too.
+    #[serde(default)]
+    pub swept: Vec<Swept>,
+}
+
+/// Says that the log lacks some rows, and which object in the archive has them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Swept {
+    pub name: String,
+    /// No later version can have used them.
+    pub version: Version,
+    /// From the first position that has lost rows to the last.
+    pub positions: Loss,
 }
 
 /// One group commit, or a pack of many.
@@ -216,6 +229,17 @@ impl Entry {
     }
 }
 
+impl Index {
+    /// Takes over those of these notes that concern the positions from `first` to `last`.
+    pub fn note_swept(&mut self, notes: &[Swept], Loss { first, last }: Loss) {
+        for note in notes.iter().filter(|it| it.positions.within(first, last).is_some()) {
+            if !self.swept.contains(note) {
+                self.swept.push(note.clone());
+            }
+        }
+    }
+}
+
 impl Stamp {
     pub const LOST: Self = Self(0);
 }
@@ -271,7 +295,10 @@ impl Segment {
     pub(crate) fn lost(Loss { first, last }: Loss) -> Self {
         let mark = Some(Mark::LostFrom(first));
         let entry = Entry { position: last, accepted_ms: clock::unix_ms(), mark, ..Entry::default() };
-        Self { index: Index { first, last, entries: vec![entry] }, cells: vec![Bytes::new()] }
+        Self {
+            index: Index { first, last, entries: vec![entry], swept: Vec::new() },
+            cells: vec![Bytes::new()],
+        }
     }
 
     pub fn last(&self) -> u64 {
@@ -294,7 +321,8 @@ impl Segment {
 
     /// Adds what a later segment has beyond this one's end.
     pub(crate) fn extend(&mut self, later: Self) {
-        let (end, Index { last, entries, .. }) = (self.last(), later.index);
+        let (end, Index { last, entries, swept, .. }) = (self.last(), later.index);
+        self.index.note_swept(&swept, Loss { first: end + 1, last });
         let beyond = entries.into_iter().zip(later.cells).filter(|(entry, _)| entry.position > end);
         beyond.for_each(|(entry, cells)| self.push(entry, cells));
         self.index.last = last;

@@ -9,6 +9,7 @@
 //! updates/dropped/LAST              says that rows up to here may be gone, since the kept versions' tables contain them
 //! updates/ages                      how long entries and strangers' rows have waited
 //! updates/archive/VERSION/...       dropped rows, for as long as decisions under that version can be explained
+//! updates/expired                   the oldest version that the archive still serves
 //! ```
 //!
 //! Deleting a loose segment frees its name, so a writer that was paused could take the name again. Hence a
@@ -29,6 +30,7 @@ pub const PACKED: &str = "updates/packed";
 pub const DROPPED: &str = "updates/dropped";
 pub const AGES: &str = "updates/ages";
 pub const ARCHIVE: &str = "updates/archive";
+pub const EXPIRED: &str = "updates/expired";
 /// A listing can miss an object that is being replaced, so one counts as lost only after so many looks.
 pub const LOOKS: usize = 3;
 /// How often the whole log is read, if a sweep overtakes the reading each time.

@@ -1,4 +1,5 @@
 mod ages;
+mod archive;
 mod clocks;
 mod forks;
 mod known_issues;

@@ -146,6 +146,8 @@ impl Snapshot {
             };
             rows.push(StandingRow { cells, update, addition });
         }
+        // The version's rows leave the archive only after its manifest has gone.
+        signed::manifest(&self.store, self.version).await?;
         Ok((rows, sample.peers()))
     }
 

@@ -123,6 +123,15 @@ impl Log {
             part.index.first = part.last() + 1;
             journal.skip_to(part.last());
             part.extend(Segment::clone(&segment));
+            // A restore that loses these entries loses their part of the archive too.
+            let range = Loss { first: part.index.first, last: part.last() };
+            for note in mem::take(&mut part.index.swept) {
+                let (note, object) = compact::swept_within(&self.store, note, range).await?;
+                if let Some((note, object)) = note.clone().zip(object) {
+                    journal.keep_archived(note, object).await?;
+                }
+                part.index.swept.extend(note);
+            }
             journal.keep(part).await?;
         }
         Ok(())
@@ -429,6 +438,7 @@ impl Log {
             for &Loss { first, last } in &stray.has {
                 let mut part = Segment::default();
                 (part.index.first, part.index.last) = (first, last);
+                part.index.note_swept(&index.swept, Loss { first, last });
                 while let Some((entry, cells)) = entries.next_if(|(it, _)| it.position <= last) {
                     if entry.position >= first {
                         part.push(entry, cells);
@@ -455,6 +465,9 @@ impl Log {
     /// Writes each pack that has a loss again, with the lost entries in their places. Returns whether any changed.
     async fn put_back(&self, lacking: &Lacking) -> Result<bool> {
         let (store, mut is_mended) = (&self.store, false);
+        for (name, object) in &lacking.archived {
+            store.put(name, object.clone()).await?;
+        }
         compact::pack(store, 1).await?;
         let packed = shelf::packed_through(store).await?;
         let holes = self.objects.lock().await.holes.clone();
@@ -591,8 +604,8 @@ fn lossy(packs: Vec<Pack>) -> Vec<Pack> {
 impl Lacking {
     /// The pack with the entries that are here in place of its losses, if there are any.
     fn fill(&self, pack: Segment) -> Option<Segment> {
-        let (Index { first, last, entries }, mut filled, mut is_filled) = (pack.index, Vec::new(), false);
-        for (entry, cells) in entries.into_iter().zip(pack.cells) {
+        let (mut index, mut filled, mut is_filled) = (pack.index, Vec::new(), false);
+        for (entry, cells) in mem::take(&mut index.entries).into_iter().zip(pack.cells) {
             let Some(loss) = entry.loss() else {
                 filled.push((entry, cells));
                 continue;
@@ -603,6 +616,7 @@ impl Lacking {
                 filled.extend(
                     kept.map(|(_, (it, cells))| (Entry { is_put_back: true, ..it.clone() }, cells.clone())),
                 );
+                index.note_swept(&self.swept, range);
                 range.take_from(&mut rest);
                 is_filled = true;
             }
@@ -613,6 +627,6 @@ impl Lacking {
         }
         filled.sort_by_key(|(entry, _)| entry.position);
         let (entries, cells) = filled.into_iter().unzip();
-        is_filled.then_some(Segment { index: Index { first, last, entries }, cells })
+        is_filled.then_some(Segment { index: Index { entries, ..index }, cells })
     }
 }
