@@ -127,6 +127,8 @@ struct Submissions {
     forgotten: u64,
     /// The last position at which a journal has appended an entry again.
     last_moved: u64,
+    /// It spans the entries that any journal has put back, and that no mark of that or of a repair follows.
+    put_back: Option<Loss>,
     doubts: Doubts,
 }
 
@@ -728,6 +730,11 @@ impl Log {
 }
 
 impl Submissions {
+    /// The entries say that they were put back, so this outlasts a restart, and is known to every embedder.
+    fn unmarked_recovery(&self) -> Option<Loss> {
+        self.doubts.recovered.or(self.put_back)
+    }
+
     /// The last position whose ID the store has lost, and would still be remembered. No repair brings IDs back.
     fn lost_ids(&self) -> Option<u64> {
         self.stamps.last_lost().filter(|&last| last > self.forgotten)
@@ -736,6 +743,12 @@ impl Submissions {
     fn note(&mut self, entry: &Entry) {
         self.knowledge.note(&entry.birth());
         self.stamps.note(entry);
+        if entry.is_put_back {
+            let first = self.put_back.map_or(entry.position, |it| it.first.min(entry.position));
+            self.put_back = Some(Loss { first, last: entry.position });
+        } else if entry.mark.is_some() && entry.loss().is_none() {
+            self.put_back = None;
+        }
         if matches!(entry.origin, Some(Origin::Journal { .. })) {
             self.last_moved = self.last_moved.max(entry.position);
         }

@@ -47,8 +47,8 @@ pub(super) struct Doubts {
     pub is_stale: bool,
     /// The journal may have entries that the store lacks.
     is_uncompared: bool,
-    /// What has been put back, and has no mark yet.
-    recovered: Option<Loss>,
+    /// What this embedder has put back, and has yet to mark.
+    pub recovered: Option<Loss>,
     /// The packs that had losses in them at the last inspection.
     lossy_packs: Vec<Pack>,
     /// What the last inspection found.
@@ -354,21 +354,21 @@ impl Log {
         Ok(())
     }
 
-    /// Whether this embedder has put entries back, and has yet to say so in the log. The next [`Self::append`] does.
+    /// Whether entries have been put back, and the log has yet to say so. The next [`Self::append`] does.
     pub fn has_unmarked_recovery(&self) -> bool {
-        self.submissions.try_lock().is_ok_and(|known| known.doubts.recovered.is_some())
+        self.submissions.try_lock().is_ok_and(|known| known.unmarked_recovery().is_some())
     }
 
     /// What the journals have put back since the latest repair, if anything.
     pub async fn recovered(&self) -> Option<Loss> {
-        let unmarked = self.submissions.lock().await.doubts.recovered;
+        let unmarked = self.submissions.lock().await.unmarked_recovery();
         unmarked.or(self.customers().await.losses.recovered)
     }
 
     /// Marks what has been put back. The log must have reached every position that the bank has seen, or the mark would
     /// take a lost one's place, and hide that loss. Returns false if the caller must settle any doubts, and try again.
     pub(super) async fn mark_recovery(&self, known: &mut Submissions) -> Result<bool> {
-        let Some(span) = known.doubts.recovered else { return Ok(true) };
+        let Some(span) = known.unmarked_recovery() else { return Ok(true) };
         let id = Digest::of_json(&("recovered", span, self.head()));
         let is_marked = self.append_own(known, &[Submission::of_mark(id, Mark::Recovered(span))]).await?;
         known.doubts.recovered.take_if(|_| is_marked);

@@ -204,6 +204,33 @@ async fn a_journal_that_lacks_the_last_lost_entry_does_not_hide_that_loss() {
 }
 
 #[tokio::test]
+async fn u72_every_embedder_knows_of_a_recovery_that_has_no_mark_yet() {
+    let member = Member::new();
+    let writer = member.embedder_on("writer").await;
+    member.send(&writer, 1, 0).await;
+    member.back_up();
+    member.send(&writer, 2, 0).await;
+    append(&writer, erasure("erasure", 2)).await;
+    // The second restore loses the marks of the first recovery and of its repair, which then come back too.
+    for last in [3, 5] {
+        member.restore();
+        drop(member.embedder_on("writer").await);
+        let (restarted, span) = (member.embedder_on("writer").await, Loss { first: 2, last });
+        for log in [&restarted, &member.embedder().await] {
+            assert_eq!((log.recovered().await, log.head()), (Some(span), last));
+        }
+        restarted.append(&[], last).await.unwrap();
+        let peer = member.embedder().await;
+        assert_eq!(peer.customers().await.losses.recovered, Some(span), "it is marked after all");
+        assert!(!restarted.has_unmarked_recovery() && !peer.has_unmarked_recovery());
+
+        let repair = Submission::of_repair(id(&format!("repair {last}")), Some(span));
+        assert_eq!(append(&restarted, repair).await, last + 2);
+        assert_eq!(member.embedder().await.recovered().await, None);
+    }
+}
+
+#[tokio::test]
 async fn an_embedder_notices_what_a_peer_has_put_back_and_never_marked() {
     let member = Member::new();
     member.back_up();
