@@ -152,24 +152,30 @@ fn for_archive(version: Version, dropped: &Segment) -> (String, Bytes, Option<Sw
     (name, bytes, note)
 }
 
-/// An object for the archive that has those of these swept rows that stood at these positions, if there are any, and
-/// the note that names it. If the archive cannot give them, the note stays as it is, and there is no object.
-pub(crate) async fn swept_within(
+/// What a copy of these positions must say in place of this note, with the object for each note that has a new one.
+/// That has only their rows, and none that was accepted before `oldest_ms`. For any other, the note stays.
+pub(crate) async fn copy_swept(
     store: &Store,
     note: Swept,
     range: Loss,
-) -> Result<(Option<Swept>, Option<Bytes>)> {
+    oldest_ms: u64,
+) -> Result<Vec<(Swept, Option<Bytes>)>> {
     let whole = match shelf::load::<Segment>(store, &note.name).await {
         Ok(Some(whole)) => whole,
         Err(error) if error.is::<StoreError>() => return Err(error),
-        _ => return Ok((Some(note), None)),
+        _ => return Ok(vec![(note, None)]),
     };
+    let old = whole.entries().iter().rfind(|it| it.accepted_ms < oldest_ms).map_or(0, |it| it.position);
+    let left = note.positions.within(range.first, old).map(|positions| Swept { positions, ..note.clone() });
     let mut part = Segment::default();
     (part.index.first, part.index.last) = (whole.index.first.max(range.first), whole.last().min(range.last));
-    let entries = whole.index.entries.into_iter().zip(whole.cells);
-    entries.filter(|(it, _)| range.contains(it.position)).for_each(|(entry, cells)| part.push(entry, cells));
-    let (_, bytes, note) = blocking(move || for_archive(note.version, &part)).await;
-    Ok((note, Some(bytes)))
+    for (entry, cells) in whole.index.entries.into_iter().zip(whole.cells) {
+        if entry.position > old && range.contains(entry.position) {
+            part.push(entry, cells);
+        }
+    }
+    let (_, bytes, copied) = blocking(move || for_archive(note.version, &part)).await;
+    Ok(left.map(|it| (it, None)).into_iter().chain(copied.map(|it| (it, Some(bytes)))).collect())
 }
 
 /// No table may have a position below this, since sweeps may have dropped the rows up to here as contained.
@@ -344,14 +350,13 @@ pub async fn row_as_of(
         anyhow::Ok(())
     };
     let (mut losses, mut blanks) = (crate::Losses::default(), HashSet::new());
-    let (mut unread, oldest) = (HashMap::new(), store.get_json(EXPIRED).await?.unwrap_or_default());
+    let (mut unread, oldest) = (Vec::new(), store.get_json(EXPIRED).await?.unwrap_or_default());
     while let Some((object, index)) = walk.next().await?.filter(|(_, index)| index.first <= until) {
         // A repair that came after `until` has its rows there too, and they need not be those that were scored.
         let counts = |entry: &&Entry| entry.position <= until || entry.loss().is_some();
         index.entries.iter().filter(counts).for_each(|entry| losses.note(entry));
         blanks.extend(index.entries.iter().filter(|it| it.is_blank()).map(|it| it.position));
-        let swept = index.swept.into_iter().filter(|it| it.version >= version.max(oldest));
-        unread.extend(swept.map(|it| (it.name, it.positions)));
+        unread.extend(index.swept.into_iter().filter(|it| it.version >= version.max(oldest)));
         if place(&index.entries, newest).is_some() {
             read(object.load(store).await?.context("the log is being compacted; try again")?, &mut newest)?;
         }
@@ -363,10 +368,10 @@ pub async fn row_as_of(
             && let Some(segment) = shelf::load(store, &name).await?
         {
             read(segment, &mut newest)?;
-            unread.remove(&name);
+            unread.retain(|it| it.name != name);
         }
     }
-    if let Some(Loss { first, last }) = unread.into_values().find_map(|it| it.within(newest + 1, until)) {
+    if let Some(Loss { first, last }) = unread.iter().find_map(|it| it.positions.within(newest + 1, until)) {
         anyhow::bail!(
             "the store has lost the archived rows of the updates at positions {first} to {last}, so nobody can tell \
              which row was scored at position {until}"

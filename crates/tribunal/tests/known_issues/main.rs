@@ -42,14 +42,10 @@ macro_rules! expected_to_fail {
 expected_to_fail! {
     #[ignore = "it rests on fixed waits"]
     u73_a_second_late_journal_drops_erasures,
-    #[ignore = "it rests on fixed waits"]
-    u74_swept_entries_come_back_without_their_rows,
     #[ignore = "it needs root and nft"]
     v48_an_idle_leader_that_is_cut_off_stays,
     #[ignore = "it rests on fixed waits"]
     r23_a_retired_embedder_stays_in_the_copy,
-    #[ignore = "it rests on fixed waits"]
-    u72_a_restart_forgets_an_unmarked_recovery,
 }
 
 /// This bug is fixed. Its script stays, since no smaller test shows it on real processes.
@@ -57,6 +53,20 @@ expected_to_fail! {
 #[ignore = "it needs 6 GB of memory"]
 async fn n25_two_embedders_together_take_too_many_new_customers() {
     check("n25_two_embedders_together_take_too_many_new_customers").await;
+}
+
+/// This bug is fixed too, and `updates` has a smaller test of it.
+#[tokio::test]
+#[ignore = "it rests on fixed waits"]
+async fn u72_a_restart_forgets_an_unmarked_recovery() {
+    check("u72_a_restart_forgets_an_unmarked_recovery").await;
+}
+
+/// This bug is fixed too, and `updates` has smaller tests of it.
+#[tokio::test]
+#[ignore = "it rests on fixed waits"]
+async fn u74_swept_entries_come_back_without_their_rows() {
+    check("u74_swept_entries_come_back_without_their_rows").await;
 }
 
 /// This bug is fixed too.

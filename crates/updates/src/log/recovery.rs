@@ -126,11 +126,12 @@ impl Log {
             // A restore that loses these entries loses their part of the archive too.
             let range = Loss { first: part.index.first, last: part.last() };
             for note in mem::take(&mut part.index.swept) {
-                let (note, object) = compact::swept_within(&self.store, note, range).await?;
-                if let Some((note, object)) = note.clone().zip(object) {
-                    journal.keep_archived(note, object).await?;
+                for (note, object) in compact::copy_swept(&self.store, note, range, oldest_ms).await? {
+                    if let Some(object) = object {
+                        journal.keep_archived(note.clone(), object).await?;
+                    }
+                    part.index.swept.push(note);
                 }
-                part.index.swept.extend(note);
             }
             journal.keep(part).await?;
         }

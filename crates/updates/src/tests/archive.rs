@@ -1,6 +1,6 @@
 //! A sweep has moved rows to the archive, and the store then loses that.
 
-use std::{fs, time::Duration};
+use std::{fs, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use charter::Version;
 
@@ -21,17 +21,22 @@ impl Member {
         member.back_up();
         append(&log, member.rows("second", &[(1, 20), (2, 0)][..1 + usize::from(is_shared)])).await;
         member.send(&log, 1, 30).await;
-        // An old entry that has lost all of its rows does not stay in the log.
-        let mut stopwatch = Stopwatch::default();
-        for _ in 0..2 * usize::from(is_old) {
-            stopwatch.lap(&member.store, |_| false).await.unwrap();
-            tokio::time::pause();
-            tokio::time::advance(Duration::from_hours(25)).await;
-            tokio::time::resume();
+        if is_old {
+            member.age_entries().await;
         }
         member.sweep_under(2, 3).await;
         assert_eq!(member.debts_under(2).await, [Some(10), Some(20), Some(30)]);
         member
+    }
+
+    /// An old entry that has lost all of its rows does not stay in the log.
+    async fn age_entries(&self) {
+        let mut stopwatch = Stopwatch::default();
+        stopwatch.lap(&self.store, |_| false).await.unwrap();
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_hours(25)).await;
+        tokio::time::resume();
+        stopwatch.lap(&self.store, |_| false).await.unwrap();
     }
 
     async fn sweep_under(&self, version: u64, served: u64) {
@@ -99,11 +104,19 @@ async fn the_log_names_no_archived_object_once_that_has_expired() {
 }
 
 #[tokio::test]
-async fn a_journal_copies_no_archived_row_from_before_the_entries_that_it_copies() {
-    let member = Member::swept(false, false).await;
-    let note = member.embedder().await.segment(1).await.unwrap().unwrap().index.swept[0].clone();
-    let range = crate::Loss { first: 2, last: 3 };
-    let (_, object) = compact::swept_within(&member.store, note, range).await.unwrap();
-    let part: crate::Segment = crate::segment::decode(&object.unwrap()).unwrap();
-    assert_eq!(Vec::from_iter(part.entries().iter().map(|it| it.position)), [2]);
+async fn a_journal_copies_no_archived_row_that_has_outlived_its_term() {
+    let member = Member::new();
+    member.back_up();
+    let log = member.embedder().await;
+    log.false_time_ms.store(1, Relaxed);
+    member.send(&log, 1, 10).await;
+    log.false_time_ms.store(0, Relaxed);
+    member.send(&log, 1, 20).await;
+    member.send(&log, 1, 30).await;
+    member.age_entries().await;
+    member.sweep_under(2, 3).await;
+    member.embedder_on("new").await.copy_through(3).await.unwrap();
+    member.restore();
+    assert_eq!(member.embedder_on("new").await.open_loss(), None);
+    assert_eq!(member.debts_under(2).await, [None, Some(20), Some(30)]);
 }
