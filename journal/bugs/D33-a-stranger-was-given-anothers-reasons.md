@@ -1,6 +1,6 @@
 # D33. `reasons` explains a stranger by another customer's row, if their keys begin alike
 
-This bug is fixed for a table that is stored whole, such as the newest version's, and open for one that has become a patch.
+This bug is fixed, but for one case in which nobody is given cells that are not their own.
 
 **How it showed.** Found by an independent tester of the fix of D27. Only `ipigdhbegleldmee` was on the roster. The gateway refused `libjdmeeoaakafpi` as unknown, but `reasons` gave it the other's bins and log-odds.
 It takes two IDs that share the first 64 bits of their keys, and in practice those must be crafted.
@@ -9,10 +9,19 @@ It takes two IDs that share the first 64 bits of their keys, and in practice tho
 
 **Fix.** A whole table has its roster, so the customer is now looked up in that too.
 
-**Why the rest is still open.** A patch keeps no roster, and a member cannot compare two rosters by more than those bits, since their salts differ. A whole fix keeps some of every fingerprint in every patch,
-which changes the format, and makes a patch grow with the roster and not with the changes. That was built, with five bytes a customer, and undone. An independent tester showed that one new customer a night then made each retired version
-50 times larger, so that a quota which the documents recommend stopped all runs within 17 nights. That was worse than this bug, which takes two crafted IDs.
+A patch keeps no roster. Its entries now have 31 salted bits of the earlier customer's fingerprint instead. A row belongs to whom the nearest patch that changed it says, or else to whom the whole table's roster says.
+So an unchanged row costs nothing. For a changed one, those bits take the place of the key's low half wherever the high half is enough to find it. A newcomer's entry no longer has cells, which nobody read.
 
-**Tests.** `a_whole_table_has_no_row_for_a_stranger_whose_key_begins_like_a_customers` was seen to fail without the fix, and `a_patched_table_has_no_row_for_a_stranger_whose_key_begins_like_a_customers` is expected to fail.
+**What failed.** The first attempt kept five bytes of every fingerprint in every patch, and was undone. An independent tester showed that one new customer a night then made each retired version
+50 times larger, so that a quota which the documents recommend stopped all runs within 17 nights.
 
-**Cost.** None.
+**What is left, and why.** One of two such customers may leave on the very night on which the other joins, with the same cells. The patch then has no entry. For the earlier versions, `reasons` refuses the one who left, and explains the newcomer by what are also their own cells.
+A member cannot see that this has happened: it has only two rosters, whose salted bits are unrelated whether or not the customer is the same, and it need not know either ID. To answer later, it would have to keep some bits for every unchanged customer, as the first attempt did.
+So no fix at the member is possible without that growth.
+
+**Tests.** `a_whole_table_has_no_row_for_a_stranger_whose_key_begins_like_a_customers`, its twin for a patched table, and `patches_tell_apart_two_customers_whose_keys_begin_alike_and_who_come_and_go` were seen to fail without the fix.
+`a_patch_notices_that_a_customer_has_given_way_to_one_with_the_same_cells_and_a_like_key` is expected to fail.
+
+**Cost.** A patch takes about four bytes more for each customer who leaves, and for a changed row whose key shares its high half, which is one in a hundred on a full roster. It takes a row less for each who joins.
+In the test with 70,000 customers and two columns, a night with no change went from 5,478 bytes to 5,520, one with 1% changed from 33,785 to 34,179, and one with every row changed from 624,262 to 622,998. One on which 98% left went from 781,503 to 1,068,547.
+The format has changed. Earlier patches are still read, and still admit a stranger to a row that they changed. An earlier build would misread the new ones.

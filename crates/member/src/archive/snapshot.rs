@@ -12,7 +12,7 @@ use updates::{Reach, compact::row_as_of};
 
 use super::{
     is_lost,
-    patch::Patch,
+    patch::{Owner, Patch},
     whole::{TableId, Twins, Whole},
 };
 use crate::{
@@ -36,8 +36,9 @@ pub struct Sample {
     entries: BTreeMap<u64, Vec<u8>>,
     peers: Vec<u64>,
     twins: Twins,
-    /// A table that has become a patch no longer has one.
-    roster: Option<Roster>,
+    /// The roster of the whole table that this one leans on. It says whose a row is, unless a patch has changed that row.
+    roster: Roster,
+    owners: BTreeMap<u64, Owner>,
 }
 
 /// A customer's row as it stood at some position in the member's log.
@@ -175,11 +176,11 @@ impl Snapshot {
             whole.skip_to(key);
             whole.read(key, entry).await?;
         }
+        let mut owners = BTreeMap::new();
         for (table, patch) in patches.iter().rev() {
-            patch.apply(&self.store, *table, &mut entries).await?;
+            patch.apply(&self.store, *table, &mut entries, &mut owners).await?;
         }
-        let roster = patches.is_empty().then_some(whole.roster);
-        Ok(Sample { version: self.version, entries, peers, twins, roster })
+        Ok(Sample { version: self.version, entries, peers, twins, roster: whole.roster, owners })
     }
 }
 
@@ -195,8 +196,10 @@ impl Sample {
     }
 
     pub fn cells_of(&self, customer: CustomerId) -> Result<&[u8]> {
-        let cells = self.cells(customer.key().prefix()).or_else(|| self.twins.cells_of(customer));
-        let cells = cells.filter(|_| self.roster.as_ref().is_none_or(|it| it.row(customer).is_some()));
+        let key = customer.key().prefix();
+        let is_theirs =
+            self.owners.get(&key).map_or_else(|| self.roster.row(customer).is_some(), |it| it.is(customer));
+        let cells = self.cells(key).filter(|_| is_theirs).or_else(|| self.twins.cells_of(customer));
         cells.with_context(|| format!("customer {customer} is not on version {}'s roster", self.version))
     }
 

@@ -263,9 +263,39 @@ async fn a_whole_table_has_no_row_for_a_stranger_whose_key_begins_like_a_custome
     assert!(!a_stranger_is_given_a_row(false).await);
 }
 
-/// D33 is open for these tables.
 #[tokio::test]
-#[should_panic(expected = "another customer's row")]
 async fn a_patched_table_has_no_row_for_a_stranger_whose_key_begins_like_a_customers() {
     assert!(!a_stranger_is_given_a_row(true).await, "the stranger is given another customer's row");
+}
+
+/// Two customers' keys begin alike. Each night has one of them, by number, with this value, or has neither.
+async fn only_those_on_the_roster_have_rows(plan: &[Option<(usize, u64)>]) {
+    let twins: [CustomerId; 2] = ["ipigdhbegleldmee", "libjdmeeoaakafpi"].map(|id| id.parse().unwrap());
+    let mut nights = Nights::new();
+    for twin in plan {
+        let others = (0..48).map(|id| (CustomerId::from(id), id % 16));
+        let customers = others.chain(twin.map(|(at, value)| (twins[at], value)));
+        nights.seal_rows("a", customers.map(|(id, value)| (id, value.to_string())).collect()).await;
+    }
+    nights.tidy(&[plan.len() as u64], 0).await;
+    for (version, (roster, table)) in (1..).zip(&nights.tables) {
+        let snapshot = Snapshot::load(nights.archive.store.clone(), "bank", Version(version)).await.unwrap();
+        let sample = snapshot.sample(&[twins[0].key().prefix()]).await.unwrap();
+        let sealed = twins.map(|twin| roster.row(twin).map(|row| table.cells(row)));
+        assert_eq!(twins.map(|twin| sample.cells_of(twin).ok()), sealed, "the roster of version {version}");
+    }
+}
+
+#[tokio::test]
+async fn patches_tell_apart_two_customers_whose_keys_begin_alike_and_who_come_and_go() {
+    let [one, other] = [0, 1].map(|twin| move |value| Some((twin, value)));
+    let plan = [one(1), one(1), one(9), None, other(9), other(9), one(1), other(9), other(9)];
+    only_those_on_the_roster_have_rows(&plan).await;
+}
+
+/// This is what is left of D33.
+#[tokio::test]
+#[should_panic(expected = "the roster of version 1")]
+async fn a_patch_notices_that_a_customer_has_given_way_to_one_with_the_same_cells_and_a_like_key() {
+    only_those_on_the_roster_have_rows(&[Some((0, 1)), Some((1, 1))]).await;
 }

@@ -127,6 +127,13 @@ impl<'a> Whole<'a> {
         Ok(())
     }
 
+    /// The customer whom [`Self::read`] has just passed, and whether their neighbours' keys differ in these bits.
+    pub fn last_read(&self, bits: u64) -> (Fingerprint, bool) {
+        let (all, at) = (self.roster.fingerprints(), self.next - 1);
+        let mut neighbours = all[..at].last().into_iter().chain(all.get(at + 1));
+        (all[at], neighbours.all(|it| (it.stable() ^ all[at].stable()) & bits != 0))
+    }
+
     async fn cells(&mut self, row: usize) -> Result<&[u8]> {
         let shard = row / SHARD_ROWS;
         let table = match self.loaded.take().filter(|(loaded, _)| *loaded == shard) {
