@@ -15,7 +15,7 @@ This does not tell apart two separate stores that both have the served version, 
 
 **Tests.** The two in `intake/unmounted.rs`. The test of [U2](U2-sweep-of-an-emptied-store.md) now hands in its row as a repair, since a plain update is refused there.
 
-**Attack.** An independent tester found two regressions: [U71](U71-a-journal-kept-a-gap-that-the-store-did-not-have.md), which is fixed, and [U72](U72-a-restart-forgets-an-unmarked-recovery.md), which is open.
+**Attack.** An independent tester found two regressions: [U71](U71-a-journal-kept-a-gap-that-the-store-did-not-have.md) and [U72](U72-a-restart-forgets-an-unmarked-recovery.md). Both are fixed, and so is a way past the guard, [U86](U86-a-trainer-signed-its-way-past-the-guard.md).
 
 **Cost.** Each submission makes one more call to the store. After a store has really lost the served version, the bank's new erasures wait for the next version, as rows already did, and the member is present only while all of its embedders answer.
 An embedder on an empty folder still reports its peer's new positions as lost, so the member can be missing until a gateway has applied them.

@@ -112,11 +112,11 @@ impl Home {
 
     /// The mark takes a position, so it waits until a gateway has said which positions have been given out.
     fn can_mark_recovery(&self) -> bool {
-        self.served_version().is_some() && self.lack.lasted().is_none() && self.log.has_unmarked_recovery()
+        self.served_version().is_some() && !self.lack.is_seen() && self.log.has_unmarked_recovery()
     }
 
     async fn poll(&self) -> Result<()> {
-        if self.lack.lasted().is_some() {
+        if self.lack.is_seen() {
             self.store_lacks_version().await?;
         }
         self.log.poll().await
