@@ -463,7 +463,7 @@ impl<'a> Draft<'a> {
             |key: CustomerKey| self.row(&key).is_some_and(|row| row.0 as usize >= self.roster.len());
         let table = self.table_over(entry, entry.keys().any(is_added)).await?;
         let (cells, customers) = (self.sealed.cells(&rows, entry.position), self.home.log.customers().await);
-        for (within, (key, customer)) in entry.keys().zip(rows.customers()).enumerate() {
+        for ((key, customer), cells) in entry.keys().zip(rows.customers()).zip(cells) {
             // Add no customer who was erased later, or a version that replays the log would learn their ID.
             if self.home.is_bank
                 && self.row(&key).is_none()
@@ -473,7 +473,7 @@ impl<'a> Draft<'a> {
             }
             let is_in_table = |row: &Row| (row.0 as usize) < self.roster.len() && self.sealed.outranks(entry);
             if let Some(row) = self.row(&key).filter(|row| !is_in_table(row)) {
-                self.give(row, &key, self.cells_of(cells.as_deref(), within), table);
+                self.give(row, &key, cells, table);
             }
         }
         Ok(())
@@ -510,6 +510,7 @@ impl<'a> Draft<'a> {
         if keys.is_empty() {
             return Ok(());
         }
+        self.home.log.forget_swept(&keys, self.until.position).await?;
         let customers = self.home.log.customers().await;
         let (losses, positions) =
             (customers.losses.clone(), customers.rows_as_of(&keys, self.until.position));
@@ -553,16 +554,12 @@ impl<'a> Draft<'a> {
             if chosen.contains(&true) {
                 let cells = self.sealed.cells(&segment.rows(at)?.filter(&chosen), position);
                 let table = self.table_over(&segment.entries()[at], true).await?;
-                for (within, (key, &row)) in found.into_iter().flatten().enumerate() {
-                    self.give(row, key, self.cells_of(cells.as_deref(), within), table);
+                for ((key, &row), cells) in found.into_iter().flatten().zip(cells) {
+                    self.give(row, key, cells, table);
                 }
             }
         }
         Ok(())
-    }
-
-    fn cells_of(&self, all: Option<&[u8]>, within: usize) -> Option<Vec<u8>> {
-        Some(all?[within * self.columns()..][..self.columns()].to_vec())
     }
 
     fn columns(&self) -> usize {

@@ -131,19 +131,25 @@ impl Sealed {
         entry.is_outranked_by(Reach { position: self.start, stated: self.stated })
     }
 
-    /// The cells of the rows at this position, end to end. There are none if the rows must be withheld.
-    pub fn cells(&self, rows: &Rows, position: u64) -> Option<Vec<u8>> {
-        if position > self.nulls_through
-            && let Some(column) = self.binner.unreadable(rows).first()
-        {
+    /// The cells of each of the rows at this position, unless it must be withheld. Each is judged alone, as `reasons`
+    /// judges it, so its cells do not depend on the rows that came with it.
+    pub fn cells(&self, rows: &Rows, position: u64) -> Vec<Option<Vec<u8>>> {
+        let Some(&column) = self.binner.unreadable(rows).first() else {
+            let (all, width) = (self.binner.bin(rows), self.binner.preprocessing.columns().len());
+            return (0..rows.len()).map(|at| Some(all[at * width..][..width].to_vec())).collect();
+        };
+        let is_accepted = position <= self.nulls_through;
+        if !is_accepted {
             tracing::warn!(
                 "the version of run {} cannot read `{column}` in the update at position {position}, so this member \
-                 counts as missing for its customers there; hand their rows in again with that column",
+                 counts as missing for some of its customers; hand their rows in again with that column",
                 self.contents.run
             );
-            return None;
         }
-        Some(self.binner.bin(rows))
+        let alone = |row: Rows| {
+            (is_accepted || self.binner.unreadable(&row).is_empty()).then(|| self.binner.bin(&row))
+        };
+        (0..rows.len()).map(|at| alone(rows.slice(at, 1))).collect()
     }
 
     /// Exactly as a seal would embed these rows of cells.

@@ -289,7 +289,10 @@ impl Session {
     ) -> Result<(), TrainerError> {
         let accepted = match order.served_run {
             _ if order.pinned.is_some() => 0,
-            _ if order.accept_change => Extent::of(self.store(), 0).await.map_err(TrainerError::Log)?.head,
+            // Only a `train` halts on such an update, so the operator of a refresh has accepted something else.
+            _ if order.accept_change && order.preprocessing.is_none() => {
+                Extent::of(self.store(), 0).await.map_err(TrainerError::Log)?.head
+            }
             Some(served) => nulls::accepted_through(self.store(), served).await?,
             None => 0,
         };

@@ -286,6 +286,45 @@ async fn a_version_that_cannot_read_an_update_counts_its_member_as_missing_for_t
     assert!(consortium.ask_each(customer).await.iter().all(|it| it.missing.is_empty()));
 }
 
+/// The served version reads `bonus`. One update has a null there for the first customer, and a word for the second.
+async fn with_one_unreadable_cell() -> (Consortium, [CustomerId; 2]) {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    let customers = consortium.customers().as_chunks().0[0];
+    let (file, narrow) = (consortium.file("payroll"), Records::read(&consortium.file("payroll")).unwrap());
+    let bonuses = Int32Array::from_iter_values((0..).take(narrow.customers().unwrap().len()));
+    let wide = narrow.with("bonus", Arc::new(bonuses)).unwrap();
+    wide.write(&file).unwrap();
+    consortium.train().await;
+    narrow.write(&file).unwrap();
+    consortium.train_accepting(&["payroll"]).await;
+    let update = consortium.lend("payroll", &customers.map(|it| (it, it)));
+    let bonuses = Arc::new(arrow_array::StringArray::from(vec![None, Some("plenty")]));
+    Records::read(&update).unwrap().with("bonus", bonuses).unwrap().write(&update).unwrap();
+    success(consortium.command(&["update", "--member", "payroll", text(&update)]).await);
+    success(consortium.command(&["rollback"]).await);
+    wide.write(&file).unwrap();
+    (consortium, customers)
+}
+
+#[tokio::test]
+async fn an_unreadable_cell_withholds_only_its_own_row() {
+    let (consortium, [sound, unreadable]) = with_one_unreadable_cell().await;
+    assert!(consortium.ask_each(unreadable).await.iter().all(|it| it.missing == ["payroll"]));
+    assert_fails_naming(consortium.command(&["reasons", unreadable.as_str()]).await, &["`bonus`"]);
+    success(consortium.command(&["reasons", sound.as_str()]).await);
+    let answers = consortium.ask_each(sound).await;
+    assert!(answers.iter().all(|it| it.missing.is_empty()), "its reasons are for a row that was not scored");
+}
+
+#[tokio::test]
+async fn a_refresh_that_accepts_a_change_of_data_turns_no_withheld_row_into_nulls() {
+    let (consortium, [_, unreadable]) = with_one_unreadable_cell().await;
+    consortium.state_position("payroll", 0);
+    success(consortium.command(&["refresh", "--accept-data-change", "payroll"]).await);
+    let answers = consortium.ask_each(unreadable).await;
+    assert!(answers.iter().all(|it| it.missing == ["payroll"]), "{answers:?}");
+}
+
 #[tokio::test]
 async fn a_table_that_is_read_before_lost_updates_are_put_back_is_not_outranked_by_them() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
