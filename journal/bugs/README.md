@@ -11,30 +11,28 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 |---|---|
 | U29 | A journal that returns after a repair can outrank the newer row of a table that states no position. |
 | U40 | A journal that returns after the archive of swept rows has expired erases a returned customer, if the repair left that erasure out. |
+| D33 | If one of two customers whose keys begin alike gives way to the other in one night, with the same cells, `reasons` mistakes who was on the earlier rosters. |
 | L21 | After a restore that loses a day's list of streams, `--check` can go on calling that day `unlisted` although it is whole. |
-| U72 | Since the fix of U61, a restart forgets a recovery while the store lacks the served version, and a repair then takes no erasures. |
 
 Testers read these leads from the code, and had no time to try them:
 
 - Gateways remember only how far a log has come. So a loss may go unreported if no journal has the lost entry, and its position goes to another before anyone marks it: to a write that was paused across the restore, or to an entry that a journal appends again as it starts ([U47](U47-a-journals-mark-hid-a-loss.md)).
 - A late journal's row may outrank a table that states a later position, if the row's own position went to another submission and no rows have followed ([U29](U29-a-returning-journal-outranked-a-newer-table.md)).
-- For about 2 s after a failover, a standby embedder may answer an addition from a swept row that `reasons` no longer finds.
 - A customer whom the bank's table drops and an update adds again gets a member's row or its nulls, by whether a sweep has run. A tester's own checker saw that twice.
-- One unreadable cell withholds every row of its entry ([N24](N24-a-rollback-reads-a-lacking-column-as-null.md)), while `reasons` judges each row alone. `refresh --accept-data-change` may turn withheld rows into nulls.
 - In a refresh, nothing compares the digest that a member gives for its towers with the served one. A liar could claim the allowance for new towers every night ([N34](N34-new-towers-flag-added-customers.md)).
 - The digest of the bank's table leaves out its `.toml` file, and the bank's own baseline reads the table a third time ([N43](N43-a-run-mixed-two-of-the-banks-tables.md)).
-- Reasons that are taken within seconds of a restore of the ledger may differ from later ones.
 - After an upgrade, `reasons` may not know the added customers of versions that 2.0.0 had dropped.
-- A member that has just been admitted may send nulls for added customers whom its table has.
 - A proxy's plain 404 may count as an absent object in S3, and an error in listing S3 may show the bank a partition's value.
 - The label codes `"01"` and `"1"` may match each other.
-- A trainer on a folder that is not mounted could sign a version there, and so get past the guard of U61.
 - A damaged copy of an outline on a coordinator's disk is never replaced (D46).
 - `decisions --check` has failed soon after a restore of the bank's store. The mirrors had probably yet to send their copies, but nobody confirmed that each time.
 - Two journals that come back at once may race, and leave a returned customer erased (U58).
 - A forged stream in the style of 1.0.0, with a forged closing record, probably draws no warning from `explain` (L20).
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
 - The peaks that updates raised are lost if their entries are lost and the leader restarts too ([N10](N10-alerts-forgot-updates.md)).
+
+A member that has just been admitted does send nulls for an added customer whom its table has. That is no bug: every member answers for an added customer only if its log has a row for them, as [the documents say](../../docs/updates.md#new-customers).
+The answer and `reasons` both say that it had no record, and `export new-customers` lists them. The runbook now tells the newcomer to hand those rows in.
 
 A second `rollback` without `--to` does return to the version that the first one left. That is no bug: the command goes to the version that was served before this one, as `helm rollback` does, and that is how a mistaken rollback is undone.
 The help and the runbook now say so, and `a_second_rollback_that_names_no_version_undoes_the_first` holds it.
@@ -107,6 +105,10 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [U72](U72-a-restart-forgets-an-unmarked-recovery.md). A restart forgets a recovery that has no mark yet.
 - [U73](U73-a-second-late-journal-drops-erasures.md). A second late journal still drops erasures.
 - [U74](U74-swept-entries-come-back-without-their-rows.md). A journal puts swept entries back without their rows, and `reasons` explains other ones.
+- [U83](U83-a-standby-answered-from-a-swept-row.md). A standby embedder answered for a returned customer from a row that had been swept.
+- [U84](U84-one-unreadable-cell-spoiled-its-entry.md). One unreadable cell withheld every row of its entry, and `reasons` explained those.
+- [U85](U85-a-refresh-turned-withheld-rows-into-nulls.md). `refresh --accept-data-change` turned withheld rows into nulls.
+- [U86](U86-a-trainer-signed-its-way-past-the-guard.md). A trainer on a folder that was not mounted got its embedder past the guard of U61.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.
@@ -127,6 +129,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [R22](R22-an-old-leave-deleted-a-live-embedder.md). An old leave took a live embedder out of the bank's copy of the directory.
 - [R23](R23-a-retired-embedder-stays-in-the-copy.md). An embedder that has retired can stay in the bank's copy of the directory.
 - [R25](R25-a-leader-outran-the-gateways-floors.md). After a restore, the leader gave out revisions again before the gateways had registered.
+- [R30](R30-reasons-believed-a-restored-ledger.md). Slopes that were exported just after a restore of the ledger lacked the latest returns.
 
 ## Tables, updates and clocks
 - [N1](N1-a-date-taken-as-proof.md). A table's date was taken as proof that it contained an update.

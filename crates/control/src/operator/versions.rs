@@ -218,14 +218,23 @@ impl Operator {
 
     /// `None` if the bank's store has lost it, and the version is no longer kept.
     pub async fn outline(&self, version: Version) -> anyhow::Result<Option<Outline>> {
-        let (head, serving) = (self.head().await?, self.record().await?.serving);
-        if serving.wanted().all(|it| it.version != version)
+        let (announced, serving) = (self.head().await?, self.record().await?.serving);
+        // A ledger that has been put back announces less than was served, and may want a version that has since gone.
+        let shelf = Shelf(self.store.clone());
+        let is_behind = shelf.newest().await?.revision > announced.revision;
+        if (is_behind || serving.wanted().all(|it| it.version != version))
             && let Some(outline) = Outline::filed(&self.store, version).await?
         {
             return Ok(Some(outline));
         }
         let Some(kept) = serving.kept().chain(&serving.departed).find(|it| it.version == version) else {
             return Ok(None);
+        };
+        let head = match is_behind {
+            true => {
+                shelf.later_than(announced, &bank_keys(&self.charter_of(kept).await?, &self.charter)).await?
+            }
+            false => announced,
         };
         Outline::read(&self.store, &self.charter, kept, &head).await.map(Some)
     }

@@ -325,3 +325,38 @@ async fn an_outline_that_the_store_loses_is_put_back_and_none_is_made_up() {
     eventually("the outline is put back", async || filed.exists()).await;
     assert_eq!(consortium.payrolls_reasons(returner, &then).await["no_record"], true);
 }
+
+#[tokio::test]
+async fn reasons_know_of_a_return_that_a_restored_ledger_has_yet_to_announce() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let ([returned, other], ledger) = (consortium.customers().as_chunks().0[0], consortium.ledger());
+    success(consortium.command(&["erase", returned.as_str()]).await);
+    let backup = ledger.get(control::ledger::keys::OVERLAY).await.unwrap().unwrap();
+    let revision = consortium.update_with("bank", returned, other).await.to_string();
+    let options = ["--position", "0", "--revision", &revision];
+    let before = consortium.payrolls_reasons(returned, &options).await;
+    assert_eq!(before["no_record"], true);
+
+    consortium.kill("coordinator").await;
+    ledger.put(control::ledger::keys::OVERLAY, backup.value, &[]).await.unwrap();
+    assert_eq!(consortium.payrolls_reasons(returned, &options).await, before);
+}
+
+#[tokio::test]
+async fn a_standby_does_not_answer_for_an_added_customer_from_a_row_that_its_peer_has_swept() {
+    let mut consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.kill("payroll-embedder-1").await;
+    consortium.train().await;
+    let [returned, other] = consortium.customers().as_chunks().0[0];
+    consortium.update_with("payroll", returned, other).await;
+    consortium.start("payroll-embedder-1");
+    consortium.ready("payroll-embedder-1").await;
+    success(consortium.command(&["erase", returned.as_str()]).await);
+    eventually("the row is dropped", async || !consortium.has_in_its_log("payroll", returned).await).await;
+
+    consortium.kill("payroll-embedder-0").await;
+    consortium.update_with("bank", returned, other).await;
+    eventually("payroll has answered", async || consortium.lacks(returned, &[], true).await).await;
+    assert_eq!(consortium.payrolls_reasons(returned, &[]).await["no_record"], true);
+}
