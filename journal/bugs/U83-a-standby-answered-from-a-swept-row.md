@@ -3,7 +3,7 @@
 An independent tester read this from the code, and a test then showed it on real processes.
 
 **How it showed.** Payroll updated a customer, the bank erased them, and a sweep dropped the row. The embedder that had swept was killed, and the bank added the customer again. The standby gave them the erased row.
-Under a later version than the sweep's, `reasons` would not have found it.
+Another tester got a certified approval that way, which `reasons` could not explain, and also an update that a table had long replaced.
 
 **Cause.** Only the embedder that sweeps reads the log again afterwards. The standby still had the row in its memory.
 

@@ -255,7 +255,13 @@ impl Intake {
             Ok(Submission::of_rows(id, digest, &pieces.map_err(malformed)?))
         });
         let submission = match (submission.await, rows) {
-            (Err(refusal), Some(rows)) => return self.repeated(id, rows).await?.ok_or(refusal),
+            (Err(refusal), Some(rows)) => match self.repeated(id, rows).await? {
+                Some(reply) => return Ok(reply),
+                None if self.is_replaced(version.as_ref()).await => {
+                    return Err(unavailable("the served version has just changed; send this again"));
+                }
+                None => return Err(refusal),
+            },
             (submission, _) => submission?,
         };
         let submission = match after {
@@ -281,6 +287,17 @@ impl Intake {
             reply["unknown"] = json!(blocking(unknown).await?);
         }
         Ok(reply)
+    }
+
+    /// `train` can return before a ping has named its version here. So if a later one is signed, this waits for that.
+    async fn is_replaced(&self, version: Option<&SignedVersion>) -> bool {
+        let highest = signed::highest(self.home.log.store()).await.ok();
+        let replaced = async {
+            while self.home.served_version().as_ref() == version {
+                sleep(SERVED_POLL).await;
+            }
+        };
+        highest > version.map(|it| it.version) && timeout(SERVED_PATIENCE, replaced).await.is_ok()
     }
 
     async fn check_store(&self) -> Result<(), Refusal> {
