@@ -21,7 +21,6 @@ Testers read these leads from the code, and had no time to try them:
 - For about 2 s after a failover, a standby embedder may answer an addition from a swept row that `reasons` no longer finds.
 - A customer whom the bank's table drops and an update adds again gets a member's row or its nulls, by whether a sweep has run. A tester's own checker saw that twice.
 - One unreadable cell withholds every row of its entry ([N24](N24-a-rollback-reads-a-lacking-column-as-null.md)), while `reasons` judges each row alone. `refresh --accept-data-change` may turn withheld rows into nulls.
-- In a refresh, nothing compares the digest that a member gives for its towers with the served one. A liar could claim the allowance for new towers every night ([N34](N34-new-towers-flag-added-customers.md)).
 - The digest of the bank's table leaves out its `.toml` file, and the bank's own baseline reads the table a third time ([N43](N43-a-run-mixed-two-of-the-banks-tables.md)).
 - Reasons that are taken within seconds of a restore of the ledger may differ from later ones.
 - After an upgrade, `reasons` may not know the added customers of versions that 2.0.0 had dropped.
@@ -157,6 +156,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [N34](N34-new-towers-flag-added-customers.md). New towers gave honest added customers a `replay`.
 - [N35](N35-untouched-customers-still-lose-a-replay.md). In a long run with updates, some untouched customers lacked their twin's `replay`.
 - [N43](N43-a-run-mixed-two-of-the-banks-tables.md). A run could mix two of the bank's tables.
+- [N44](N44-a-refresh-took-other-towers.md). A refresh took whatever towers a member named.
 - [N36](N36-an-order-failed-while-the-store-was-away.md). An order failed at once if the bank's store was a folder that was out of reach.
 
 ## Versions, training and the ledger

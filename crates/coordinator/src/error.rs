@@ -93,6 +93,8 @@ pub enum RunError {
     DataChanged,
     #[error("it has sent other {0} than earlier in this run, which no honest trainer does")]
     ReplyChanged(Reply),
+    #[error("it names other towers than the served ones, which this run must keep")]
+    OtherTowers,
     #[error("its store does not hold the checkpoints that it acknowledged, even after recomputing them")]
     CheckpointsNotKept,
     #[error("it sent {sent} bytes where {due} were due")]

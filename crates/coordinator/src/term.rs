@@ -296,6 +296,11 @@ impl Attempt<'_> {
     ) -> Result<(Candidate, Report), RunError> {
         let earlier = |member: MemberId| wire::Earlier::new(served.run, served.towers[member.index()]);
         let towers = self.freeze(|member| freeze_request::From::Towers(earlier(member))).await?;
+        // The alerts allow for towers that have changed, so no member may claim that of its own accord.
+        let has_others = |member: &MemberId| towers[member.index()] != served.towers[member.index()];
+        if let Some(member) = self.charter().everyone().iter().find(has_others) {
+            return Err(RunError::of(member, RunError::OtherTowers));
+        }
         if self.pinned(|run| run.job) == Job::Refit {
             self.reach(Stage::Refit).await;
             let plan = Plan::new(self.charter(), pinned.labelled.count(), None);

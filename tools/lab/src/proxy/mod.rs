@@ -38,6 +38,8 @@ pub enum Message {
     Proposed(Call, serde_json::Value),
     ToTrainer(wire::ToTrainer),
     FromTrainer(wire::FromTrainer),
+    /// The weights that the trainer is asked to freeze. Others may be put in their place.
+    Weights(wire::freeze_request::From),
     /// A piece of the frozen embeddings that the heads are refitted on.
     Frozen(wire::Chunk),
     /// A piece of the embeddings that the trainer has sealed.

@@ -137,7 +137,13 @@ impl Trainer for Service {
     }
 
     async fn freeze(&self, request: Request<wire::FreezeRequest>) -> Reply<wire::FreezeReply> {
-        self.pass(Call::Freeze, self.trainer.clone().freeze(request.into_inner())).await
+        let mut request = request.into_inner();
+        if let Some(asked) = request.from.clone()
+            && let Some(Message::Weights(from)) = self.meddler.offer(Message::Weights(asked)).pop()
+        {
+            request.from = Some(from);
+        }
+        self.pass(Call::Freeze, self.trainer.clone().freeze(request)).await
     }
 
     async fn embed(&self, request: Request<wire::EmbedRequest>) -> Reply<Self::EmbedStream> {

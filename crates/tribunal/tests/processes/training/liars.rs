@@ -328,3 +328,24 @@ async fn saying_that_it_is_busy_hides_no_delay_in_a_short_call() {
     success(trial.command(&["cancel"]).await);
     assert_fails_naming(train.await.unwrap(), &["cancelled"]);
 }
+
+/// N44. New towers earn an allowance in the alerts, which a liar could otherwise have every night.
+#[tokio::test]
+async fn a_refresh_halts_under_the_name_of_a_member_that_seals_with_other_towers() {
+    use cluster::wire::{Earlier, freeze_request::From};
+
+    let mut consortium = Consortium::under(small_world(), &[]).await;
+    let telecom = GoBetween::stand_before(&mut consortium.cluster, "telecom-trainer-0").await.unwrap();
+    success(consortium.command(&["train", "--epochs", "2"]).await);
+    let first = consortium.operator().record().await.unwrap().serving.active.unwrap().manifest.contents;
+    let former = Earlier::new(first.run, first.towers[first.place("telecom").unwrap().index()]);
+    success(consortium.command(&["train", "--epochs", "3"]).await);
+
+    telecom.meddle(move |message| match message {
+        Message::Weights(_) => vec![Message::Weights(From::Towers(former.clone()))],
+        message => vec![message],
+    });
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["telecom: ", "other towers"]);
+    telecom.stop_meddling();
+    success(consortium.command(&["refresh"]).await);
+}
