@@ -21,12 +21,10 @@ Testers read these leads from the code, and had no time to try them:
 - For about 2 s after a failover, a standby embedder may answer an addition from a swept row that `reasons` no longer finds.
 - A customer whom the bank's table drops and an update adds again gets a member's row or its nulls, by whether a sweep has run. A tester's own checker saw that twice.
 - One unreadable cell withholds every row of its entry ([N24](N24-a-rollback-reads-a-lacking-column-as-null.md)), while `reasons` judges each row alone. `refresh --accept-data-change` may turn withheld rows into nulls.
-- The digest of the bank's table leaves out its `.toml` file, and the bank's own baseline reads the table a third time ([N43](N43-a-run-mixed-two-of-the-banks-tables.md)).
 - Reasons that are taken within seconds of a restore of the ledger may differ from later ones.
 - After an upgrade, `reasons` may not know the added customers of versions that 2.0.0 had dropped.
 - A member that has just been admitted may send nulls for added customers whom its table has.
 - A proxy's plain 404 may count as an absent object in S3, and an error in listing S3 may show the bank a partition's value.
-- The label codes `"01"` and `"1"` may match each other.
 - A trainer on a folder that is not mounted could sign a version there, and so get past the guard of U61.
 - A damaged copy of an outline on a coordinator's disk is never replaced (D46).
 - `decisions --check` has failed soon after a restore of the bank's store. The mirrors had probably yet to send their copies, but nobody confirmed that each time.
@@ -157,6 +155,8 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [N35](N35-untouched-customers-still-lose-a-replay.md). In a long run with updates, some untouched customers lacked their twin's `replay`.
 - [N43](N43-a-run-mixed-two-of-the-banks-tables.md). A run could mix two of the bank's tables.
 - [N44](N44-a-refresh-took-other-towers.md). A refresh took whatever towers a member named.
+- [N45](N45-two-descriptions-of-one-table.md). The bank's coordinator and trainer could read one table by two descriptions.
+- [N46](N46-the-bank-alone-on-another-table.md). The report could measure the bank alone on another table.
 - [N36](N36-an-order-failed-while-the-store-was-away.md). An order failed at once if the bank's store was a folder that was out of reach.
 
 ## Versions, training and the ledger
@@ -306,6 +306,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [D47](D47-doctor-passed-a-store-that-lacked-a-rollback.md). `doctor` passed a store that was older than the served rollback.
 - [D48](D48-three-small-misreadings.md). A negative amount, a folder named `NA` and an empty part were not read as the documents say.
 - [D49](D49-a-child-process-held-the-lock-of-amend.md). An amendment that had ended could still hold its lock.
+- [D50](D50-label-codes-that-are-equal-as-numbers.md). The label codes `01` and `1` matched each other.
 
 ## etcd and S3
 - [S1](S1-two-puts-of-one-name.md). Two puts took one name.

@@ -5,9 +5,9 @@
 
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
-use charter::{Charter, Epsilon, Row, RunId};
+use charter::{Charter, Digest, Epsilon, Row, RunId};
 use cluster::{blocking, tables::watched};
-use data::{CustomerList, DataError, Preprocessing};
+use data::{CustomerList, Preprocessing, Source};
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
@@ -36,8 +36,9 @@ impl Hub {
             let (data, charter, customers) =
                 (self.data.clone(), self.node.charter.clone(), pinned.training().1.clone());
             let (trained, held_out) = (pinned.trained.clone(), pinned.held_out.rows.clone());
+            let sources = pinned.inputs.sources;
             let work = tokio::spawn(blocking(move || {
-                risks(&data, &charter, &customers, &trained, &held_out)
+                risks((&data, sources), &charter, &customers, &trained, &held_out)
                     .inspect_err(|error| tracing::warn!(%error, "the report will lack the bank alone"))
             }));
             (run, work.map(|done| done.ok().and_then(Result::ok).unwrap_or_default()).boxed().shared())
@@ -52,19 +53,27 @@ impl Hub {
     }
 }
 
+/// The table that has the labels. A later term or leader may find another than the one that the run has pinned.
+fn labelled_table(data: &Path, bank: &str, pinned: Option<Digest>) -> anyhow::Result<Source> {
+    let table = watched::find(data, bank)?;
+    let history = watched::history_in(data)?.map(|folder| watched::find(&folder, bank)).transpose()?;
+    let found = data::digest_of_both((&table, table.digest()?), history.as_ref())?;
+    anyhow::ensure!(pinned.is_none_or(|it| it == found), "the bank's table has changed since the run began");
+    Ok(history.unwrap_or(table))
+}
+
 /// The application fields count as ordinary columns here, since a model of the bank's own would read them.
 fn risks(
-    data: &Path,
+    (data, sources): (&Path, Option<Digest>),
     charter: &Charter,
     customers: &CustomerList,
     trained: &Sample,
     held_out: &[Row],
-) -> Result<Risks, DataError> {
+) -> anyhow::Result<Risks> {
     if held_out.is_empty() || trained.rows.is_empty() {
         return Ok(Risks::default());
     }
-    let data = watched::history_in(data)?.unwrap_or(data.into());
-    let source = watched::find(&data, &charter.label_holder)?.without(|column| charter.bans(column));
+    let source = labelled_table(data, &charter.label_holder, sources)?.without(|column| charter.bans(column));
     let preprocessing = Preprocessing::fit(&source, true)?;
     let mut rows = [&trained.rows[..], held_out].concat();
     rows.sort_unstable();
@@ -82,4 +91,19 @@ fn risks(
     let scores = |cells: &[&Vec<u8>]| tower.scores(cells.len(), |at, out| decode(cells[at], out));
     let risk = model::calibration(&scores(&taught), &labels);
     Ok(Arc::new(held_out.iter().copied().zip(scores(&asked).into_iter().map(risk)).collect()))
+}
+
+/// N46.
+#[test]
+fn the_bank_alone_is_never_measured_on_another_table_than_the_runs() {
+    let folder = tempfile::tempdir().unwrap();
+    let export = |rows: &str| {
+        std::fs::write(folder.path().join("bank.csv"), format!("customer_id,age,default\n{rows}")).unwrap();
+    };
+    export("1,30,0\n2,40,1\n");
+    let table = watched::find(folder.path(), "bank").unwrap();
+    let pinned = Some(data::digest_of_both((&table, table.digest().unwrap()), None).unwrap());
+    assert!(labelled_table(folder.path(), "bank", pinned).is_ok());
+    export("1,40,0\n2,30,1\n");
+    assert!(labelled_table(folder.path(), "bank", pinned).is_err());
 }

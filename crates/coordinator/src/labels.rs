@@ -168,7 +168,7 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
         });
         let current = current.transpose()?;
         let history = history.map(|folder| watched::find(&folder, &bank)).transpose()?;
-        let sources = data::digest_of_both(table.digest()?, history.as_ref())?;
+        let sources = data::digest_of_both((&table, table.digest()?), history.as_ref())?;
         let source = history.unwrap_or(table);
         let (customers, mut outcomes) = source.labels()?;
         let customers = customers.without(&erased, &mut outcomes);

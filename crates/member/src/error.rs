@@ -57,7 +57,7 @@ pub enum TrainerError {
     OtherRoster,
     #[error(
         "its trainer and its coordinator have read different customers or cells, so its table was replaced as the run began, \
-         or they have different copies; give them the same table, and run the command again"
+         or they have different copies; give them the same table and TOML file, and run the command again"
     )]
     TwoReadings,
     #[error(

@@ -9,6 +9,7 @@ use std::{
 
 use arrow_array::BooleanArray;
 use bytes::Bytes;
+use charter::Digest;
 use serde::Deserialize;
 
 use super::{
@@ -140,6 +141,9 @@ impl Description {
         let source = description.source.to_string_lossy();
         let Label { bad, good, unknown, .. } = &description.label.clone().unwrap_or_default();
         let in_use = [Some(description.id()), description.label.as_ref().map(Label::column)];
+        let overlap = |these: &[Word], those: &[Word]| {
+            these.iter().any(|this| those.iter().any(|that| this.matches(&that.0) || that.matches(&this.0)))
+        };
         let fault = if source.contains("://") && description.bucket().is_none() {
             "`source` must be a path, or begin with s3://"
         } else if description
@@ -154,9 +158,7 @@ impl Description {
             "`csv.delimiter` must be one character, such as \";\", \"|\" or \"\\t\""
         } else if bad.is_empty() != good.is_empty() || (bad.is_empty() && !unknown.is_empty()) {
             "`label` needs both `bad` and `good`, or no list at all if its column holds 0 and 1"
-        } else if bad.iter().any(|it| good.contains(it))
-            || unknown.iter().any(|it| bad.contains(it) || good.contains(it))
-        {
+        } else if overlap(bad, good) || overlap(bad, unknown) || overlap(good, unknown) {
             "`label` has the same value in two of its lists"
         } else if in_use[0] == in_use[1] || in_use.iter().flatten().any(|&it| description.ignores(it)) {
             "`id`, `label` and `ignore` must name different columns"
@@ -216,6 +218,14 @@ impl Description {
         })
     }
 
+    /// A digest of all that decides which cells the bytes give. Where they are kept may differ from machine to machine.
+    pub(super) fn reading(&self) -> Digest {
+        let Label { bad, good, unknown, .. } = self.label.clone().unwrap_or_default();
+        let lists = [bad, good, unknown].map(|words| BTreeSet::from_iter(words.into_iter().map(|it| it.0)));
+        let dialect = (self.csv.delimiter.filter(|&it| it != ','), self.csv.decimal == DecimalMark::Comma);
+        Digest::of_json(&(self.id(), self.label_column(), lists, BTreeSet::from_iter(&self.ignore), dialect))
+    }
+
     pub(crate) fn id(&self) -> &str {
         self.id.as_deref().unwrap_or(ID_COLUMN)
     }
@@ -270,13 +280,20 @@ impl From<toml::Value> for Word {
 }
 
 impl Word {
-    /// A column of codes that has a null is written by pandas as 2.0, and its booleans as True.
+    /// A column of codes that has a null is written by pandas as 2.0, and its booleans as True. Any other
+    /// spelling may be another code, as `01` and `1` are, or `1.1` and `1.10`.
     fn matches(&self, cell: &str) -> bool {
         let is_boolean = matches!(self.0.as_str(), "true" | "false");
-        self.0 == cell
+        without_empty_fraction(&self.0) == without_empty_fraction(cell)
             || (is_boolean && self.0.eq_ignore_ascii_case(cell))
-            || self.0.parse::<f64>().is_ok_and(|code| cell.parse() == Ok(code))
     }
+}
+
+fn without_empty_fraction(code: &str) -> &str {
+    let is_whole = |(whole, fraction): &(&str, &str)| {
+        whole.parse::<i128>().is_ok() && fraction.bytes().all(|digit| digit == b'0')
+    };
+    code.split_once('.').filter(is_whole).map_or(code, |(whole, _)| whole)
 }
 
 /// Whether this is CSV with a cell such as `1.250`.

@@ -101,9 +101,14 @@ impl Batch {
     }
 }
 
-/// One digest for a table, given its own, and for the history beside it. Two readers can compare what they read by it.
-pub fn digest_of_both(table: Digest, history: Option<&Source>) -> Result<Digest, DataError> {
-    Ok(Digest::of_json(&(table, history.map(Source::digest).transpose()?)))
+/// One digest for a table, given that of its bytes, and for the history beside it. It also covers how each is read, so
+/// two readers can compare what they read by it.
+pub fn digest_of_both(
+    (table, bytes): (&Source, Digest),
+    history: Option<&Source>,
+) -> Result<Digest, DataError> {
+    let history = history.map(|it| it.digest().map(|bytes| (bytes, it.description.reading()))).transpose()?;
+    Ok(Digest::of_json(&(bytes, table.description.reading(), history)))
 }
 
 impl Source {

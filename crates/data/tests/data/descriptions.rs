@@ -179,3 +179,49 @@ fn a_source_may_not_hold_credentials() {
     let error = error.to_string();
     assert!(error.contains("`s3.credentials`") && !error.contains("hush"), "{error}");
 }
+
+fn with_codes(description: &str, codes: [&str; 2]) -> Export {
+    let export = Export::of("bank.toml", format!("source = 'rows.csv'\n{description}"));
+    let rows = format!("customer_id,account,default,late\n1,2,{},1\n2,1,{},0\n", codes[0], codes[1]);
+    std::fs::write(export.0.path().join("rows.csv"), rows).unwrap();
+    export
+}
+
+/// D50.
+#[test]
+fn label_codes_that_are_equal_only_as_numbers_are_told_apart() {
+    let labels = |lists: &str, codes| {
+        let (_, mut labels) = with_codes(&format!("label = {{ {lists} }}"), codes).source()?.labels()?;
+        labels.sort();
+        Ok::<_, data::DataError>(labels)
+    };
+    let one_of_each = [Some(false), Some(true)];
+    for [bad, good] in [["01", "1"], ["1.1", "1.10"], ["1E1", "10"]] {
+        assert_eq!(labels(&format!("bad = ['{bad}'], good = ['{good}']"), [bad, good]).unwrap(), one_of_each);
+    }
+    assert_eq!(labels("bad = [2], good = [1.0]", ["2.0", "1"]).unwrap(), one_of_each);
+    assert_refused(labels("bad = [1], good = [0]", ["01", "0"]), &["neither `bad` nor `good`"]);
+    assert_refused(labels("bad = [1], good = [1.0]", ["1", "1.0"]), &["two of its lists"]);
+}
+
+/// N45.
+#[test]
+fn two_readings_of_the_same_bytes_differ_if_their_descriptions_give_other_cells() {
+    let digest = |description: &str| {
+        let export = with_codes(description, ["0", "1"]);
+        let source = export.source().unwrap();
+        let bytes = source.digest().unwrap();
+        [None, Some(&source)].map(|history| data::digest_of_both((&source, bytes), history).unwrap())
+    };
+    let plain = digest("");
+    assert_eq!(digest("id = 'customer_id'\ncontains_updates = 7\nlabel = { column = 'default' }"), plain);
+    for other in [
+        "id = 'account'",
+        "ignore = ['late']",
+        "csv = { decimal = ',' }",
+        "label = { column = 'late' }",
+        "label = { bad = [0], good = [1] }",
+    ] {
+        assert!(digest(other).iter().all(|it| !plain.contains(it)), "{other}");
+    }
+}

@@ -33,7 +33,7 @@ pub struct Files {
     /// The digest of the bytes that `current` was read from.
     pub source: Digest,
     pub history: Option<SortedFile>,
-    /// At the bank, a digest of both tables' bytes.
+    /// At the bank, a digest of both tables' bytes, and of how they are read.
     pub sources: Option<Digest>,
     /// The last position in the log of updates that `current` contains.
     pub position: u64,
@@ -129,8 +129,9 @@ impl Home {
             };
             let sort = |source| SortedFile::read(source, &preprocessing, &self.node.data_dir, &cancelled);
             let (sorted, digest) = (sort(&current)?, current.digest()?);
-            let sources =
-                is_label_holder.then(|| data::digest_of_both(digest, history.as_ref())).transpose()?;
+            let sources = is_label_holder
+                .then(|| data::digest_of_both((&current, digest), history.as_ref()))
+                .transpose()?;
             let history = history.as_ref().map(sort).transpose()?;
             let table = Table { source: current, digest, preprocessing, is_label_holder };
             Ok::<_, TrainerError>((turn, Arc::new(table), sorted, history, sources))
