@@ -307,6 +307,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [D48](D48-three-small-misreadings.md). A negative amount, a folder named `NA` and an empty part were not read as the documents say.
 - [D49](D49-a-child-process-held-the-lock-of-amend.md). An amendment that had ended could still hold its lock.
 - [D50](D50-label-codes-that-are-equal-as-numbers.md). The label codes `01` and `1` matched each other.
+- [D53](D53-a-rollback-read-new-numbers-as-seconds.md). After a rollback to a version from 2.0.0, newer bare numbers were read as seconds.
 
 ## etcd and S3
 - [S1](S1-two-puts-of-one-name.md). Two puts took one name.

@@ -19,6 +19,8 @@ use crate::{
 
 /// The key, among a column's metadata, that says that its cells came from CSV, and with which decimal mark.
 const DECIMAL_MARK: &str = "decimal";
+/// The key, among the rows' metadata, that says that no bare number in them was acknowledged as a duration.
+const NO_BARE_SECONDS: &str = "units";
 /// A small Parquet file can hold a vast table.
 const MAX_MEGABYTES: usize = 1024;
 
@@ -50,9 +52,8 @@ impl Source {
             let customers = Cells::Typed(Arc::new(batch.ids.text.clone()));
             let (fields, columns): (Vec<_>, _) =
                 names.iter().zip(&batch.columns).chain([(&ID_COLUMN, &customers)]).map(column).unzip();
-            let rows = Rows(
-                RecordBatch::try_new(Schema::new(fields).into(), columns).map_err(|_| Problem::Corrupt)?,
-            );
+            let schema = Schema::new(fields).with_metadata([(NO_BARE_SECONDS, "typed")]);
+            let rows = Rows(RecordBatch::try_new(schema.into(), columns).map_err(|_| Problem::Corrupt)?);
             binner.check(&rows, batch.row_number(0))?;
             bytes += rows.0.get_array_memory_size() + rows.len() * size_of::<charter::CustomerKey>();
             if bytes > MAX_MEGABYTES << 20 {
@@ -84,6 +85,11 @@ impl Rows {
     pub fn customers(&self) -> impl Iterator<Item = CustomerId> {
         let ids = self.0.column(self.0.num_columns() - 1).as_string::<i32>();
         ids.iter().map(|id| id.unwrap_or_default().parse().expect("every ID was checked"))
+    }
+
+    /// Whether they were logged by a release that took bare numbers for seconds, as 2.0.0 did.
+    pub(crate) fn may_have_bare_seconds(&self) -> bool {
+        self.0.schema_ref().metadata().get(NO_BARE_SECONDS).is_none()
     }
 
     pub(crate) fn column(&self, name: &str) -> Option<Cells> {

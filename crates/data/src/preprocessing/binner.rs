@@ -70,32 +70,26 @@ impl RowBinner {
     /// Row after row, with a byte for each of [`Preprocessing::columns`]. Rows may be older than the
     /// preprocessing, so a column that is absent, or of another kind, counts as null.
     pub fn bin(&self, rows: &Rows) -> Vec<u8> {
-        let columns =
-            self.columns(rows, 1, true).map(|bytes| bytes.unwrap_or_else(|_| vec![MISSING; rows.len()]));
+        let columns = self.columns(rows, 1).map(|bytes| bytes.unwrap_or_else(|_| vec![MISSING; rows.len()]));
         transpose(&columns.collect::<Vec<_>>(), rows.len())
     }
 
     /// The columns that [`Self::bin`] would have to leave out.
     pub fn unreadable(&self, rows: &Rows) -> Vec<&str> {
-        let columns = self.preprocessing.columns().zip(self.columns(rows, 1, true));
+        let columns = self.preprocessing.columns().zip(self.columns(rows, 1));
         columns.filter_map(|(name, bytes)| bytes.is_err().then_some(name)).collect()
     }
 
     /// For rows that are not yet in the log. Fails if a column is absent, of another kind, or in an unknown unit.
     pub(crate) fn check(&self, rows: &Rows, first_row: u64) -> Result<(), Problem> {
-        self.columns(rows, first_row, false).try_for_each(|bytes| bytes.map(drop))
+        self.columns(rows, first_row).try_for_each(|bytes| bytes.map(drop))
     }
 
-    fn columns(
-        &self,
-        rows: &Rows,
-        first_row: u64,
-        is_logged: bool,
-    ) -> impl Iterator<Item = Result<Vec<u8>, Problem>> {
+    fn columns(&self, rows: &Rows, first_row: u64) -> impl Iterator<Item = Result<Vec<u8>, Problem>> {
         self.preprocessing.columns.iter().zip(&self.indexes).map(move |(column, index)| {
             let cells = rows.column(&column.name).ok_or_else(|| Problem::NotWhole(column.name.clone()))?;
             column
-                .bin(&cells, index, is_logged)
+                .bin(&cells, index, rows.may_have_bare_seconds())
                 .map_err(|Misfit(at)| kind_changed(column, first_row + at as u64))
         })
     }

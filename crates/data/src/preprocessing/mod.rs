@@ -192,19 +192,24 @@ impl Column {
 
     /// Writers that lose a duration's or a time's type leave its ticks, in any unit. Text can spell a time, but no duration.
     /// Bins that were fitted to bare numbers could be in any unit too.
-    fn would_guess_unit(&self, cells: &Cells, is_logged: bool) -> bool {
-        // Release 2.0.0 acknowledged bare numbers as seconds, so its bins go on reading those in the log.
-        let took_seconds = is_logged && self.has_durations && !self.has_times;
+    fn would_guess_unit(&self, cells: &Cells, is_from_2_0: bool) -> bool {
+        // Release 2.0.0 acknowledged bare numbers as seconds, so its bins go on reading those that it logged.
+        let took_seconds = is_from_2_0 && self.has_durations && !self.has_times;
         self.has_durations != cells.are_durations() && !took_seconds
             || self.has_times && matches!(cells, Cells::Typed(_)) && !cells.are_temporal()
     }
 
     /// A byte for each cell. `index` is built on first use, and kept for this column's later cells.
-    fn bin(&self, cells: &Cells, index: &OnceLock<NumberIndex>, is_logged: bool) -> Result<Vec<u8>, Misfit> {
+    fn bin(
+        &self,
+        cells: &Cells,
+        index: &OnceLock<NumberIndex>,
+        is_from_2_0: bool,
+    ) -> Result<Vec<u8>, Misfit> {
         Ok(match &self.bins {
             Bins::Numbers(bins) => {
                 let numbers = cells.numbers()?;
-                if self.would_guess_unit(cells, is_logged)
+                if self.would_guess_unit(cells, is_from_2_0)
                     && let Some(at) = numbers.iter().position(|number| !number.is_nan())
                 {
                     return Err(Misfit(at));

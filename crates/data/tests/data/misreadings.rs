@@ -215,6 +215,15 @@ fn bare_numbers_are_refused_in_a_column_of_durations_or_times() {
     }
 }
 
+/// That release gave the rows no metadata.
+fn as_logged_by_2_0(rows: &[u8]) -> data::Rows {
+    let batch = arrow_ipc::reader::StreamReader::try_new(rows, None).unwrap().next().unwrap().unwrap();
+    let schema = arrow_schema::Schema::new(batch.schema().fields().clone());
+    let mut stream = arrow_ipc::writer::StreamWriter::try_new(Vec::new(), &schema).unwrap();
+    stream.write(&arrow_array::RecordBatch::try_new(schema.into(), batch.columns().into()).unwrap()).unwrap();
+    data::Rows::from_bytes(&stream.into_inner().unwrap()).unwrap()
+}
+
 /// Release 2.0.0 took bare numbers for seconds, and its bins and updates outlive an upgrade.
 #[test]
 fn bins_of_an_earlier_release_still_read_the_seconds_that_it_acknowledged() {
@@ -230,7 +239,11 @@ fn bins_of_an_earlier_release_still_read_the_seconds_that_it_acknowledged() {
     let description = Description::find(table.0.path(), "bank").unwrap();
     let update =
         description.open_rows(Path::new("rows"), "customer_id,x\n0,1\n1,60\n2,3600\n".into()).unwrap();
-    let logged = &update.whole_rows(true, &RowBinner::new(bare.fit().unwrap()), 100).unwrap()[0];
+    let lately = update.whole_rows(true, &RowBinner::new(bare.fit().unwrap()), 100).unwrap()[0].to_bytes();
+    // D53. These came under bins of bare numbers, in any unit, and a rollback then brought the earlier bins back.
+    assert_eq!(earlier.unreadable(&data::Rows::from_bytes(&lately).unwrap().filter(&[true; 3])), ["x"]);
+
+    let logged = &as_logged_by_2_0(&lately);
     assert_eq!(earlier.unreadable(logged), [""; 0]);
     assert_eq!(earlier.bin(logged), updated(&table, durations));
     // They take no more such rows, and new bins never guess.
