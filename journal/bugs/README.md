@@ -24,7 +24,6 @@ Testers read these leads from the code, and had no time to try them:
 - Reasons that are taken within seconds of a restore of the ledger may differ from later ones.
 - After an upgrade, `reasons` may not know the added customers of versions that 2.0.0 had dropped.
 - A member that has just been admitted may send nulls for added customers whom its table has.
-- A proxy's plain 404 may count as an absent object in S3, and an error in listing S3 may show the bank a partition's value.
 - A trainer on a folder that is not mounted could sign a version there, and so get past the guard of U61.
 - A damaged copy of an outline on a coordinator's disk is never replaced (D46).
 - `decisions --check` has failed soon after a restore of the bank's store. The mirrors had probably yet to send their copies, but nobody confirmed that each time.
@@ -307,6 +306,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [D48](D48-three-small-misreadings.md). A negative amount, a folder named `NA` and an empty part were not read as the documents say.
 - [D49](D49-a-child-process-held-the-lock-of-amend.md). An amendment that had ended could still hold its lock.
 - [D50](D50-label-codes-that-are-equal-as-numbers.md). The label codes `01` and `1` matched each other.
+- [D51](D51-a-failed-listing-showed-a-partition.md). A failed listing in S3 could show the bank a partition's value.
 - [D53](D53-a-rollback-read-new-numbers-as-seconds.md). After a rollback to a version from 2.0.0, newer bare numbers were read as seconds.
 
 ## etcd and S3
@@ -318,3 +318,4 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [S6](S6-a-name-without-its-bytes.md). An object whose name has outlived its bytes is waited for.
 - [S7](S7-a-late-put-set-the-list-of-tables-back.md). A late put could set back the list of the tables that were read.
 - [S8](S8-a-late-put-hid-a-loss-of-entries.md). A late put could hide the second of two losses from a version's outline.
+- [S9](S9-a-proxys-404-was-an-absent-object.md). A proxy's 404 passed for an absent object.

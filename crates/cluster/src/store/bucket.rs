@@ -141,10 +141,11 @@ impl Bucket {
             .with_range(Some(range.clone()));
         let bytes = self.ask(name, |server| async move {
             match timeout(SILENCE, server.get_opts(key, options.clone())).await? {
-                Err(object_store::Error::Precondition { .. } | object_store::Error::NotFound { .. }) => {
-                    Ok(None)
-                }
-                found => download(found?).await.map(Some),
+                Err(object_store::Error::Precondition { .. }) => Ok(None),
+                found => match unless_absent(found)? {
+                    Some(found) => download(found).await.map(Some),
+                    None => Ok(None),
+                },
             }
         });
         Ok(bytes.await?.filter(|bytes| bytes.len() as u64 == range.end - range.start))
@@ -158,8 +159,15 @@ impl Bucket {
             return below;
         }
         // A key may be allowed to read one object, and not to list.
-        let head = self
-            .ask("", |server| async { unless_absent(timeout(SILENCE, server.head(&self.prefix)).await?) });
+        let head = self.ask("", |server| async {
+            match timeout(SILENCE, server.head(&self.prefix)).await? {
+                // The answer to a HEAD has no words, so it does not say what was not found.
+                Err(object_store::Error::NotFound { .. }) => {
+                    Ok(unless_absent(timeout(SILENCE, server.get(&self.prefix)).await?)?.map(|it| it.meta))
+                }
+                found => Ok(Some(found?)),
+            }
+        });
         match head.await {
             Ok(Some(object)) => Ok(vec![(String::new(), object)]),
             absent => below.and(absent.map(|_| Vec::new())),
@@ -276,10 +284,11 @@ fn is_plain(endpoint: &str) -> Result<bool, String> {
     }
 }
 
-/// A missing bucket is a mistake in the configuration, and must not pass for lost objects.
+/// Only S3's own word counts. A missing bucket, or a proxy with no server behind it, also gives a 404, and must not pass
+/// for lost objects.
 fn unless_absent<T>(result: object_store::Result<T>) -> Result<Option<T>, Failure> {
     match result {
-        Err(object_store::Error::NotFound { source, .. }) if !explain(&*source).contains("NoSuchBucket") => {
+        Err(object_store::Error::NotFound { source, .. }) if explain(&*source).contains("NoSuchKey") => {
             Ok(None)
         }
         result => Ok(Some(result?)),
@@ -288,9 +297,9 @@ fn unless_absent<T>(result: object_store::Result<T>) -> Result<Option<T>, Failur
 
 /// Whether the server understood and said no, which asking again will not change.
 fn is_refusal(failure: &Failure) -> bool {
-    use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
+    use object_store::Error::{PermissionDenied, Unauthenticated};
     // A failed listing has no kind of its own, so only its words tell.
     let says = |status| explain(&**failure).contains(status);
-    matches!(failure.downcast_ref(), Some(NotFound { .. } | PermissionDenied { .. } | Unauthenticated { .. }))
+    matches!(failure.downcast_ref(), Some(PermissionDenied { .. } | Unauthenticated { .. }))
         || ["403 Forbidden", "NoSuchBucket"].into_iter().any(says)
 }

@@ -60,7 +60,14 @@ impl Storage for Objects {
         let bucket = self.0.clone();
         let objects = wait(async move { bucket.survey().await }).map_err(|failure| {
             let problem = if failure.is::<Refusal>() { Problem::Refused } else { Problem::Unreachable };
-            problem(explain(&*failure))
+            // Two kinds of failure quote an object's name, and so the values of its partition, which the bank must not hear.
+            problem(match explain(&*failure) {
+                words if words.contains("invalid path") => {
+                    "an object's name has a control character, or a folder that is empty, `.` or `..`".into()
+                }
+                words if words.contains("continuation-token") => "its listing broke off".into(),
+                words => words,
+            })
         })?;
         let entry = |(name, object): (String, object_store::ObjectMeta)| Entry {
             name,

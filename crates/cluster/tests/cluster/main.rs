@@ -8,6 +8,7 @@ mod identity;
 mod late_puts;
 mod ledger;
 mod net;
+mod odd_replies;
 mod store;
 mod strangers;
 mod tasks;

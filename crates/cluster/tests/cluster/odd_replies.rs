@@ -1,0 +1,83 @@
+//! What is made of the replies of a proxy, or of an S3 server in trouble.
+
+use std::{fs, net::SocketAddr};
+
+use axum::{
+    Router,
+    http::{StatusCode, Uri},
+};
+use cluster::{
+    blocking,
+    store::{Store, StoreConfig},
+    tables,
+};
+use tempfile::TempDir;
+
+fn serve(reply: fn(&Uri) -> (StatusCode, String)) -> SocketAddr {
+    let (listener, address) = crate::consortium::listen_anywhere();
+    let headers = [("etag", "\"0\""), ("last-modified", "Tue, 01 Jan 2030 00:00:00 GMT")];
+    let answer = async move |uri: Uri| {
+        let (status, body) = reply(&uri);
+        (status, headers, body)
+    };
+    tokio::spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());
+    address
+}
+
+fn with_a_key() -> TempDir {
+    let dir = TempDir::new().unwrap();
+    fs::write(dir.path().join("key.toml"), "access_key_id = 'a'\nsecret_access_key = 'b'").unwrap();
+    dir
+}
+
+/// S9.
+#[tokio::test]
+async fn a_404_that_is_not_from_s3_says_nothing_of_an_object() {
+    let proxy = serve(|_| (StatusCode::NOT_FOUND, "404 page not found".into()));
+    let server = serve(|uri| match uri.path() {
+        "/bucket/absent" => (StatusCode::NOT_FOUND, "<Error><Code>NoSuchKey</Code></Error>".into()),
+        _ => (StatusCode::OK, "here".into()),
+    });
+    let dir = with_a_key();
+    let config = StoreConfig {
+        url: "s3://bucket".into(),
+        endpoints: [proxy, server].map(|address| format!("http://{address}")).into(),
+        credentials: Some(dir.path().join("key.toml")),
+        ..StoreConfig::default()
+    };
+    // The name picks the server that is asked first.
+    for name in ["a", "b"] {
+        assert_eq!(Store::open(&config).unwrap().get(name).await.unwrap(), Some("here".into()));
+    }
+    let [proxy, server] = &Store::open_each_server(&config).unwrap()[..] else { unreachable!() };
+    assert_eq!(server.get("absent").await.unwrap(), None);
+    assert!(!proxy.get("a").await.unwrap_err().is_lost());
+    assert!(proxy.get_part("a", 0..1).await.is_err());
+    assert!(proxy.delete("a").await.is_err());
+}
+
+fn page(name: &str, rest: &str) -> (StatusCode, String) {
+    let object = format!("<Key>{name}</Key><Size>9</Size><LastModified>2030-01-01T00:00:00Z</LastModified>");
+    (StatusCode::OK, format!("<ListBucketResult><Contents>{object}</Contents>{rest}</ListBucketResult>"))
+}
+
+/// D51.
+#[tokio::test]
+async fn a_failed_listing_of_a_table_shows_no_value_of_a_partition() {
+    let odd_name = serve(|_| page("table/ward=oncology//0.csv", ""));
+    // SeaweedFS goes on from a name.
+    let breaks_off = serve(|uri| match uri.query() {
+        Some(query) if !query.contains("continuation-token") => page(
+            "table/ward=oncology/0.csv",
+            "<NextContinuationToken>ward=oncology/0.csv</NextContinuationToken>",
+        ),
+        _ => (StatusCode::FORBIDDEN, String::new()),
+    });
+    for (address, words) in [(breaks_off, "broke off"), (odd_name, "an object's name")] {
+        let dir = with_a_key();
+        let s3 = format!("s3 = {{ endpoints = ['http://{address}'], credentials = 'key.toml' }}");
+        fs::write(dir.path().join("insurer.toml"), format!("source = 's3://bucket/table'\n{s3}")).unwrap();
+        let error = blocking(move || tables::find(dir.path(), "insurer").err().unwrap().to_string()).await;
+        assert!(!error.contains("oncology") && error.contains(words), "{error}");
+    }
+}
