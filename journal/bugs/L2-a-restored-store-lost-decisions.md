@@ -20,4 +20,7 @@ so for any size of `sent` there is a backup that is old enough, and the restore 
 **Attacked.** An independent review put the store's decisions back on real processes, after wiping the disk of the gateway that had answered. `--check` failed at once, and passed a minute later,
 when the mirrors had sent all 572 answers again. The bounds of `sent` were only read.
 
+**A lead that was no bug.** Testers saw `--check` fail soon after a restore. The store does lack those decisions until the nodes next look, which they do each minute, so the gap is true while it is stated.
+`decision_log::the_check_fails_after_a_restore_only_until_running_nodes_have_made_it_good` holds that it then passes, with every answer and no restart. The command's error now says to check again.
+
 **Cost.** Up to 8 GiB of each gateway's and mirror's disk, and a listing of the store each minute. A day that is deleted on purpose comes back while it is in some node's `sent`. `--check` needs the ledger.

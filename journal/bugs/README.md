@@ -11,7 +11,6 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 |---|---|
 | U29 | A journal that returns after a repair can outrank the newer row of a table that states no position. |
 | U40 | A journal that returns after the archive of swept rows has expired erases a returned customer, if the repair left that erasure out. |
-| L21 | After a restore that loses a day's list of streams, `--check` can go on calling that day `unlisted` although it is whole. |
 | U72 | Since the fix of U61, a restart forgets a recovery while the store lacks the served version, and a repair then takes no erasures. |
 
 Testers read these leads from the code, and had no time to try them:
@@ -26,9 +25,7 @@ Testers read these leads from the code, and had no time to try them:
 - A member that has just been admitted may send nulls for added customers whom its table has.
 - A trainer on a folder that is not mounted could sign a version there, and so get past the guard of U61.
 - A damaged copy of an outline on a coordinator's disk is never replaced (D46).
-- `decisions --check` has failed soon after a restore of the bank's store. The mirrors had probably yet to send their copies, but nobody confirmed that each time.
 - Two journals that come back at once may race, and leave a returned customer erased (U58).
-- A forged stream in the style of 1.0.0, with a forged closing record, probably draws no warning from `explain` (L20).
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
 - The peaks that updates raised are lost if their entries are lost and the leader restarts too ([N10](N10-alerts-forgot-updates.md)).
 
@@ -222,6 +219,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [L20](L20-forged-rows-posed-as-a-signed-stream.md). Rows in an unsigned stream could pose as those of a signed one.
 - [L21](L21-a-restore-leaves-a-false-unlisted-day.md). After a restore, a day that is whole can stay an `unlisted` gap.
 - [L23](L23-a-silent-mirror-was-dialled-late.md). A gateway with no mirror waited up to 4 s before it dialled one again.
+- [L24](L24-a-forged-stream-drew-no-warning.md). `explain` gave no warning of a decision from a stream that was forged whole.
 
 ## One dishonest member
 - [M1 and M10](M1-one-reply-header.md). One reply header panicked its caller.

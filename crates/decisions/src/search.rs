@@ -129,6 +129,19 @@ impl Search {
         Ok(coverage)
     }
 
+    /// Whether a stream is signed, and known from outside the store. Whoever can write there could have made any other.
+    pub async fn vouches_for(&self, store: &Store, stream: &Stream) -> Result<bool> {
+        let Witnessed { begun, lists, .. } = &self.witnessed;
+        let is_known = match lists.get(&stream.day) {
+            Some(&digest) if !begun.contains(stream) => {
+                let listed = index::read_list(store, &index::list(store).await?, stream.day, digest).await?;
+                listed.is_some_and(|listed| listed.contains(stream))
+            }
+            _ => begun.contains(stream),
+        };
+        Ok(is_known && stream.is_signed())
+    }
+
     /// Gives `take` each answer to a real application, which leaves out what operators have asked.
     pub async fn for_each_application(
         &self,

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
+    path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -11,7 +12,7 @@ use cluster::{
     Node,
     config::Limits,
     ledger::{Ledger, LedgerError, Revision},
-    store::Store,
+    store::{Store, StoreConfig},
 };
 use control::ledger::streams::{self, Note};
 use decisions::{Counts, Mirrors, Origin, Progress, Settings, Stream};
@@ -25,6 +26,8 @@ pub struct Log {
     gateway: String,
     members: Vec<String>,
     store: Store,
+    /// Where this gateway keeps its copies of the days' lists of streams.
+    kept: PathBuf,
 }
 
 impl Log {
@@ -49,7 +52,8 @@ impl Log {
         let (checked, shipped) = (log.clone(), log.clone());
         node.ready_only_while(move || checked.is_writable());
         let shipping = tokio::spawn(cluster::vital(async move { shipped.ship().await }));
-        Ok((Self { log, gateway: node.name.clone(), members: node.charter.member_names(), store }, shipping))
+        let (gateway, members) = (node.name.clone(), node.charter.member_names());
+        Ok((Self { log, gateway, members, store, kept: node.data_dir.join("kept") }, shipping))
     }
 
     /// How many decisions this disk holds for the store.
@@ -127,7 +131,23 @@ impl Log {
         let known = entered.iter().flat_map(|it| it.latest.iter().chain(&it.leaving));
         let known = known.filter_map(|name| name.parse().ok()).chain(own).collect();
         decisions::index::add(&self.store, &known).await?;
-        self.retire(ledger, entered?.leaving).await
+        let leaving = entered?.leaving;
+        // A list that the store has lost must be back before more streams are added to it.
+        self.reconcile_lists(ledger).await?;
+        self.retire(ledger, leaving).await
+    }
+
+    async fn reconcile_lists(&self, ledger: &Ledger) -> anyhow::Result<()> {
+        let lists = Vec::from_iter(streams::lists(ledger).await?.into_values().map(|(list, _)| list));
+        if lists.is_empty() {
+            return Ok(());
+        }
+        let kept = StoreConfig::folder(&self.kept);
+        match cluster::blocking(move || Store::open(&kept)).await {
+            Ok(disk) => decisions::index::reconcile_lists(&self.store, &disk, &lists).await?,
+            Err(error) => tracing::warn!(%error, "cannot keep copies of the days' lists of streams"),
+        }
+        Ok(())
     }
 
     /// Takes old streams out of the ledger, once it vouches for lists that have them.
@@ -147,6 +167,7 @@ impl Log {
                 return Ok(());
             }
         }
+        self.reconcile_lists(ledger).await?;
         for name in &names {
             streams::remove(ledger, name).await?;
         }

@@ -1,7 +1,7 @@
 //! The log from `record` to a search, with crashes, and with harm done to the disk and the store.
 
 mod joining;
-mod known_issues;
+mod lists;
 mod mirrors;
 
 use std::{
@@ -382,6 +382,13 @@ async fn files_that_another_key_has_signed_pass_only_in_a_stream_from_before_sig
     }
     forge(&site.files("store", "_closed")[0], last.as_bytes(), rewritten.unwrap().as_bytes());
     assert_eq!(site.logged().await, whole(0..4));
+
+    // L24. Anyone could have written that, even if the ledger knows its name.
+    let [signer, older]: [Stream; 2] = [signer, older].map(|name| name.parse().unwrap());
+    let witnessed = Witnessed { begun: [signer.clone(), older.clone()].into(), ..Witnessed::default() };
+    let search = Search { witnessed, ..Search::default() };
+    assert!(search.vouches_for(&site.store, &signer).await.unwrap());
+    assert!(!search.vouches_for(&site.store, &older).await.unwrap());
 }
 
 /// Writes a file again as release 1.0 would have for this stream. Returns its old digest and its new one.

@@ -84,7 +84,11 @@ impl Decisions {
         }
         if check {
             println!("{}", serde_json::to_string(&coverage)?);
-            anyhow::ensure!(coverage.gaps.is_empty(), "the decision log is not complete");
+            anyhow::ensure!(
+                coverage.gaps.is_empty(),
+                "the decision log is not complete; if the bank's store has just been put back, check again in a few \
+                 minutes, since running nodes send it their copies"
+            );
         }
         Ok(())
     }

@@ -77,6 +77,15 @@ impl Logged {
             "the log has no such decision, other than refusals. One takes a few seconds to arrive, and \
              `tribunal decisions --check` shows any gaps",
         )?;
+        if let Some(stream) = &stream
+            && !search.vouches_for(&store, stream).await?
+        {
+            eprintln!(
+                "warning: nothing outside the bank's store vouches for this decision, since its stream, {stream}, is \
+                 unsigned or unknown to the ledger; unless release 1.0 wrote it, or the ledger has been restored or is \
+                 away, it may be forged"
+            );
+        }
         if is_in_doubt {
             eprintln!(
                 "warning: another gateway or stream has a different decision, and only their clocks say that this \

@@ -149,7 +149,7 @@ async fn a_stream_is_known_outside_the_store_however_many_have_followed_it() {
     eventually("the ledger is trimmed", is_trimmed).await;
     consortium.kill(GATEWAY).await;
 
-    let check = async |words: &str| {
+    let check = async |consortium: &Consortium, words: &str| {
         let checked = consortium.command(&["decisions", "--check", "--day", "2020-01-02"]).await;
         let warnings = String::from_utf8_lossy(&checked.stderr);
         assert!(warnings.contains(words), "{warnings}");
@@ -157,9 +157,15 @@ async fn a_stream_is_known_outside_the_store_however_many_have_followed_it() {
     };
     // A forger puts a stream of their own in its place, and then takes away the day's list too.
     fs::rename(index.join(first), index.join("2020-01-02-forged")).unwrap();
-    check(&format!("gap in the stream {first}")).await;
+    check(&consortium, &format!("gap in the stream {first}")).await;
     fs::remove_dir_all(store.join("decision-days")).unwrap();
-    check("gap in the day 2020-01-02").await;
+    check(&consortium, "gap in the day 2020-01-02").await;
+
+    // L21. A restore takes the list away too, and the gateway has kept a copy.
+    restart(&mut consortium).await;
+    let lists = Store::open(&StoreConfig::folder(&store)).unwrap();
+    eventually("the list is back", async || !lists.list("decision-days").await.unwrap().is_empty()).await;
+    check(&consortium, &format!("gap in the stream {first}")).await;
 }
 
 #[tokio::test]
@@ -362,6 +368,50 @@ fn tally(answers: &[Answer]) -> BTreeMap<String, usize> {
     let mut tally = BTreeMap::new();
     answers.iter().for_each(|answer| *tally.entry(format!("{answer:?}")).or_default() += 1);
     tally
+}
+
+/// L24. A forger's stream can be whole, closed and signed, and then differs from a true one in nothing but this.
+#[tokio::test]
+async fn explain_warns_of_a_decision_from_a_stream_that_the_ledger_never_knew() {
+    let mut consortium = serving(60_000).await;
+    let customer = consortium.customers()[0];
+    consortium.client().score(customer, false).await.unwrap();
+    let is_doubted = async |consortium: &Consortium| {
+        let explained = consortium.command(&["explain", "--logged", customer.as_str()]).await;
+        explained
+            .status
+            .success()
+            .then(|| String::from_utf8_lossy(&explained.stderr).contains("may be forged"))
+    };
+    eventually("the true decision is explained", async || is_doubted(&consortium).await == Some(false)).await;
+
+    consortium.stop(GATEWAY).await;
+    let ledger = consortium.ledger();
+    for listed in streams::list(&ledger).await.unwrap() {
+        streams::remove(&ledger, &listed.stream).await.unwrap();
+    }
+    restart(&mut consortium).await;
+    assert_eq!(is_doubted(&consortium).await, Some(true));
+}
+
+/// The check speaks of the store as it is, so it passes only once the nodes have sent their copies again.
+#[tokio::test]
+async fn the_check_fails_after_a_restore_only_until_running_nodes_have_made_it_good() {
+    let consortium = serving(60_000).await;
+    let (store, backup) = (consortium.cluster.store("bank"), consortium.cluster.dir.join("backup"));
+    let (customers, mut told) = (&consortium.customers()[..20], Vec::new());
+    let is_whole = async || consortium.command(&["decisions", "--check"]).await.status.success();
+    for is_backed_up in [true, false] {
+        told.extend(consortium.client().score_all(customers, false).await.unwrap());
+        eventually("all is stored", is_whole).await;
+        if is_backed_up {
+            lab::campaign::disk::copy(&store.join("decisions"), &backup).unwrap();
+        }
+    }
+    fs::rename(store.join("decisions"), consortium.cluster.dir.join("lost")).unwrap();
+    lab::campaign::disk::copy(&backup, &store.join("decisions")).unwrap();
+    eventually("the check passes again", is_whole).await;
+    assert_eq!(tally(&logged(&consortium, &[]).await), tally(&told));
 }
 
 #[tokio::test]

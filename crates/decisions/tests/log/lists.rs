@@ -1,4 +1,4 @@
-//! Open bugs, which the README lists. Each test is expected to fail.
+//! The lists that stand for an old day's streams.
 
 use decisions::index;
 
@@ -6,7 +6,6 @@ use super::*;
 
 /// L21.
 #[tokio::test]
-#[should_panic(expected = "a whole log has a gap")]
 async fn a_restore_that_loses_only_a_days_list_leaves_no_gap() {
     static NOW_US: AtomicI64 = AtomicI64::new(MIDNIGHT_US);
     let mut site = Site::new();
@@ -26,8 +25,16 @@ async fn a_restore_that_loses_only_a_days_list_leaves_no_gap() {
     let search = Search { witnessed, ..Search::default() };
     assert_eq!(site.search(search.clone()).await.1, []);
 
-    // After a restore every file is sent again, but nobody has kept the list.
+    // A gateway does this every minute, and so replaces a copy that has been damaged.
+    let disk = Store::open(&StoreConfig::folder(&site.path("disk/kept"))).unwrap();
+    let reconcile = async || index::reconcile_lists(&site.store, &disk, &[list]).await.unwrap();
+    reconcile().await;
+    site.files("disk/kept", "decision-days/").iter().for_each(|copy| fs::write(copy, "[]").unwrap());
+    reconcile().await;
+
     fs::remove_dir_all(site.path("store/decision-days")).unwrap();
+    reconcile().await;
+    assert!(search.vouches_for(&site.store, &first).await.unwrap());
     let (rows, gaps) = site.search(search).await;
     assert_eq!(rows.len(), 8);
     assert_eq!(gaps, [], "a whole log has a gap");
