@@ -15,3 +15,6 @@ Slopes for a position alone are still given, with a warning, since they are righ
 
 **Cost.** A coordinator's disk holds up to 64 outlines, with the hashes of the added customers' IDs. If every copy of an outline is lost, or an earlier release dropped the version without filing one,
 `notice write` refuses that version's decisions for all customers, unless the bank had sent no update.
+
+**Versions that 2.0.0 dropped.** That release filed no outlines, and deleted a version's entries when it dropped the version. Nothing else said whom the version had added, or when a customer had returned, so no later release can work that out.
+Such a version is treated as one whose outline is lost, which the test above covers, and `reasons` does not know its added customers, as under 2.0.0 itself. The README lists this among the limits.

@@ -21,10 +21,8 @@ Testers read these leads from the code, and had no time to try them:
 - A customer whom the bank's table drops and an update adds again gets a member's row or its nulls, by whether a sweep has run. A tester's own checker saw that twice.
 - One unreadable cell withholds every row of its entry ([N24](N24-a-rollback-reads-a-lacking-column-as-null.md)), while `reasons` judges each row alone. `refresh --accept-data-change` may turn withheld rows into nulls.
 - Reasons that are taken within seconds of a restore of the ledger may differ from later ones.
-- After an upgrade, `reasons` may not know the added customers of versions that 2.0.0 had dropped.
 - A member that has just been admitted may send nulls for added customers whom its table has.
 - A trainer on a folder that is not mounted could sign a version there, and so get past the guard of U61.
-- A damaged copy of an outline on a coordinator's disk is never replaced (D46).
 - Two journals that come back at once may race, and leave a returned customer erased (U58).
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
 - The peaks that updates raised are lost if their entries are lost and the leader restarts too ([N10](N10-alerts-forgot-updates.md)).
@@ -305,6 +303,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [D49](D49-a-child-process-held-the-lock-of-amend.md). An amendment that had ended could still hold its lock.
 - [D50](D50-label-codes-that-are-equal-as-numbers.md). The label codes `01` and `1` matched each other.
 - [D51](D51-a-failed-listing-showed-a-partition.md). A failed listing in S3 could show the bank a partition's value.
+- [D52](D52-a-damaged-copy-was-never-replaced.md). A damaged outline on a coordinator's disk was never replaced.
 - [D53](D53-a-rollback-read-new-numbers-as-seconds.md). After a rollback to a version from 2.0.0, newer bare numbers were read as seconds.
 
 ## etcd and S3

@@ -41,12 +41,14 @@ pub async fn keep(store: &Store, publication: &Publication) -> Result<(), StoreE
 
 /// Gives the store and a coordinator's disk whatever each lacks of the latest versions. A store that is put back is
 /// sent its lost decisions again, and without these they could not be explained.
-pub async fn reconcile(store: &Store, disk: &Store) -> Result<(), StoreError> {
+///
+/// If it is `thorough`, it also reads the disk's copies, and replaces those that are damaged.
+pub async fn reconcile(store: &Store, disk: &Store, thorough: bool) -> Result<(), StoreError> {
     let listed = async |place: &Store| Ok::<_, StoreError>(BTreeSet::from_iter(place.list("models").await?));
     let (stored, mut unwanted) = (listed(store).await?, listed(disk).await?);
     let number = |name: &String| name.strip_prefix(VERSIONS)?.strip_prefix('/')?.parse().ok().map(Version);
     let versions = BTreeSet::from_iter(stored.union(&unwanted).filter_map(number));
-    let on_disk = unwanted.clone();
+    let mut on_disk = unwanted.clone();
     for version in versions.into_iter().rev().take(COPIED_VERSIONS) {
         let name = name(version);
         let (in_store, copy): (Option<Entry>, Option<Entry>) =
@@ -54,6 +56,9 @@ pub async fn reconcile(store: &Store, disk: &Store) -> Result<(), StoreError> {
         let Some(entry) = in_store.or(copy) else { continue };
         for digest in entry.0 {
             let object = format!("{OBJECTS}/{digest}");
+            if thorough && unwanted.contains(&object) && disk.load(OBJECTS, digest).await.is_err() {
+                on_disk.remove(&object);
+            }
             for (has_it, to, from) in [(&stored, store, disk), (&on_disk, disk, store)] {
                 if !has_it.contains(&object)
                     && let Some(bytes) = unless_lost(from.load(OBJECTS, digest).await)?
@@ -70,6 +75,13 @@ pub async fn reconcile(store: &Store, disk: &Store) -> Result<(), StoreError> {
         }
         unwanted.remove(&name);
         let outline = outline::name(version);
+        // An outline has no digest, and most damage leaves it readable. So the copy is held to the store's.
+        if thorough
+            && stored.contains(&outline)
+            && disk.get(&outline).await.ok() != Some(store.get(&outline).await?)
+        {
+            on_disk.remove(&outline);
+        }
         for (has_it, to, from) in [(&stored, store, disk), (&on_disk, disk, store)] {
             if !has_it.contains(&outline)
                 && let Some(json) = unless_lost(from.get(&outline).await)?.flatten()
@@ -102,4 +114,30 @@ pub async fn signed_as(store: &Store, version: Version, member: MemberId) -> any
 async fn entry(store: &Store, version: Version) -> anyhow::Result<Entry> {
     let json = store.get(&name(version)).await?;
     Ok(wire::document(&json.with_context(|| format!("the bank's store has no version {version}"))?)?)
+}
+
+/// D52.
+#[tokio::test]
+async fn a_damaged_copy_is_replaced_while_the_store_has_a_sound_one() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [store, disk] =
+        folders.each_ref().map(|it| Store::open(&cluster::store::StoreConfig::folder(it.path())).unwrap());
+    let (version, heads) = (Version(1), store.save(OBJECTS, "heads".into()).await.unwrap());
+    store.put(&name(version), wire::json(&([heads; 2], None::<CarriedOver>))).await.unwrap();
+    Outline::default().file(&store, version).await.unwrap();
+    let (outline, sound) = (outline::name(version), wire::json(&Outline::default()));
+    reconcile(&store, &disk, false).await.unwrap();
+
+    for damage in ["{", r#"{"cursors":[],"added":[],"known_from":8}"#] {
+        disk.put(&outline, damage.into()).await.unwrap();
+        disk.put(&format!("{OBJECTS}/{heads}"), damage.into()).await.unwrap();
+        reconcile(&store, &disk, true).await.unwrap();
+        std::fs::remove_dir_all(folders[0].path().join("models")).unwrap();
+        reconcile(&store, &disk, false).await.unwrap();
+        assert_eq!(store.get(&outline).await.unwrap(), Some(sound.clone()));
+        assert_eq!(store.load(OBJECTS, heads).await.unwrap(), "heads");
+    }
+    store.put(&outline, "{".into()).await.unwrap();
+    reconcile(&store, &disk, true).await.unwrap();
+    assert_eq!(disk.get(&outline).await.unwrap(), Some(sound), "damage in the store has spread");
 }

@@ -146,10 +146,15 @@ async fn file_charter(hub: &Hub) -> Infallible {
 
 /// The same goes for what it takes to explain a decision.
 async fn copy_models(hub: &Hub) -> Infallible {
+    const READ_COPIES_EVERY: Duration = Duration::from_hours(1);
+    let mut read: Option<std::time::Instant> = None;
     loop {
+        let thorough = read.is_none_or(|at| at.elapsed() > READ_COPIES_EVERY);
         let disk = Store::open(&StoreConfig::folder(&hub.node.data_dir.join("kept")));
-        if let Err(error) = async { control::models::reconcile(hub.store(), &disk?).await }.await {
-            tracing::warn!(%error, "cannot compare the store's models with this disk's copies");
+        match async { control::models::reconcile(hub.store(), &disk?, thorough).await }.await {
+            Ok(()) if thorough => read = Some(std::time::Instant::now()),
+            Ok(()) => {}
+            Err(error) => tracing::warn!(%error, "cannot compare the store's models with this disk's copies"),
         }
         tokio::time::timeout(Duration::from_mins(1), hub.model_kept.notified()).await.ok();
     }
