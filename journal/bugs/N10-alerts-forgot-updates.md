@@ -25,4 +25,4 @@ replaces the row, but the report counts it. A member whose table brings withdraw
 (`small_steps_between_updates_add_up_across_a_switch` in `model`). Such a peak misses one version's fading.
 
 And if the bank's store lost the entries, the members sent only their latest rows again, so a referral became a certified approval. Each coordinator now keeps the alerts' state from before the loss, and rows that are collected anew
-take their peaks from it (`lost_entries_end_no_alert_and_lead_to_no_guess_at_when_a_customer_returned`). That holds about 26 more bytes a customer until the next version. If the leader has restarted since the loss, it has no copy of the peaks, and logs the loss as an error.
+take their peaks from it (`lost_entries_end_no_alert_and_lead_to_no_guess_at_when_a_customer_returned`). That holds about 26 more bytes a customer until the next version. A leader that has restarted since the loss takes them from its disk ([N47](N47-a-restart-and-a-loss-ended-an-alert.md)).

@@ -11,6 +11,7 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 |---|---|
 | U29 | A journal that returns after a repair can outrank the newer row of a table that states no position. |
 | U40 | A journal that returns after the archive of swept rows has expired erases a returned customer, if the repair left that erasure out. |
+| N47 | Lost entries end a `replay` if the leader has lost its disk too, although a standby's has the peaks. |
 | U72 | Since the fix of U61, a restart forgets a recovery while the store lacks the served version, and a repair then takes no erasures. |
 
 Testers read these leads from the code, and had no time to try them:
@@ -25,7 +26,6 @@ Testers read these leads from the code, and had no time to try them:
 - A trainer on a folder that is not mounted could sign a version there, and so get past the guard of U61.
 - Two journals that come back at once may race, and leave a returned customer erased (U58).
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
-- The peaks that updates raised are lost if their entries are lost and the leader restarts too ([N10](N10-alerts-forgot-updates.md)).
 
 A second `rollback` without `--to` does return to the version that the first one left. That is no bug: the command goes to the version that was served before this one, as `helm rollback` does, and that is how a mistaken rollback is undone.
 The help and the runbook now say so, and `a_second_rollback_that_names_no_version_undoes_the_first` holds it.
@@ -151,6 +151,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [N44](N44-a-refresh-took-other-towers.md). A refresh took whatever towers a member named.
 - [N45](N45-two-descriptions-of-one-table.md). The bank's coordinator and trainer could read one table by two descriptions.
 - [N46](N46-the-bank-alone-on-another-table.md). The report could measure the bank alone on another table.
+- [N47](N47-a-restart-and-a-loss-ended-an-alert.md). Lost entries ended a `replay` if the leader had restarted too.
 - [N36](N36-an-order-failed-while-the-store-was-away.md). An order failed at once if the bank's store was a folder that was out of reach.
 
 ## Versions, training and the ledger

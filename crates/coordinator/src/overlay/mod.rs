@@ -4,6 +4,7 @@
 //! seconds. The leader also has an [`Asker`] for each member, and one loop that writes their replies in entries.
 
 mod asker;
+mod peaks;
 mod replica;
 
 use std::{
@@ -96,7 +97,7 @@ impl Overlay {
         let cache = Cache::open(&node.data_dir.join("versions"), store.clone())?;
         Ok(Self {
             cache: cache.clone(),
-            replica: Replica::new(cache, node.charter.clone()).into(),
+            replica: Replica::new(cache, node.charter.clone(), node.data_dir.join("peaks")).into(),
             stint: Weak::new().into(),
         })
     }

@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     mem,
     ops::Range,
+    path::PathBuf,
     sync::{
         Arc, LazyLock,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -26,12 +27,13 @@ use commit::{
     overlay::{Draft, Head},
 };
 use futures::{FutureExt, TryFutureExt};
-use model::alerts::{Inherited, Switch, Trace, Watch};
+use model::alerts::{Inherited, Steps, Switch, Trace, Watch};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::peaks::{PeakFile, Peaks, Rise};
 use crate::{alert_history, attachments, error::RunError};
 
 const LOAD_RETRY: Duration = Duration::from_secs(2);
@@ -48,6 +50,9 @@ pub struct Replica {
     loaded: BTreeMap<Version, Following>,
     /// Their tracks from before a loss of entries. Members send only their latest rows again, and these know the peaks.
     lost: BTreeMap<Version, Arc<Track>>,
+    /// They know the peaks too, and outlast a restart.
+    peak_files: BTreeMap<Version, Arc<PeakFile>>,
+    peak_folder: PathBuf,
     /// What each of those versions is. A restore may give its number to another.
     manifests: BTreeMap<Version, charter::Manifest>,
     /// Whether the version that is rolling out is a rollback.
@@ -97,9 +102,9 @@ impl Tally {
 }
 
 impl Replica {
-    pub fn new(cache: Cache, charter: Arc<Charter>) -> Self {
-        let (loading, loaded, lost, manifests) = Default::default();
-        Self { cache, charter, loading, loaded, lost, manifests, is_rollback: false }
+    pub fn new(cache: Cache, charter: Arc<Charter>, peak_folder: PathBuf) -> Self {
+        let (loading, loaded, lost, peak_files, manifests) = Default::default();
+        Self { cache, charter, loading, loaded, lost, peak_files, peak_folder, manifests, is_rollback: false }
     }
 
     /// Oldest first. The next version takes alerts over from the active one, so it waits unless that cannot be loaded.
@@ -123,11 +128,12 @@ impl Replica {
         self.loaded.retain(|version, following| is_wanted(version) && !following.in_doubt);
         self.loading.retain(|version, _| is_wanted(version));
         self.lost.retain(|version, _| is_wanted(version));
+        self.peak_files.retain(|version, _| is_wanted(version));
         for publication in record.serving.wanted() {
             self.load(publication, record);
         }
         for (version, following) in &mut self.loaded {
-            match following.catch_up(head).await {
+            match following.catch_up(head, &self.peak_files[version]).await {
                 Err(ReadError::Restarted(_)) => {
                     following.in_doubt = true;
                     self.lost.insert(*version, following.track.clone());
@@ -145,6 +151,10 @@ impl Replica {
             return;
         }
         self.manifests.entry(version).or_insert_with(|| publication.manifest.clone());
+        self.peak_files.entry(version).or_insert_with(|| {
+            let oldest = record.serving.wanted().map(|it| it.version).fold(version, Version::min);
+            PeakFile::open(&self.peak_folder, (version, publication.manifest.digest()), oldest).into()
+        });
         let (loading, _) = self.loading.entry(version).or_insert_with(|| {
             self.cache.keep_only(
                 record.serving.wanted().map(|it| bundle::folder(it.manifest.contents.run)).collect(),
@@ -191,14 +201,19 @@ impl Replica {
             changes.sort_by_key(|&(member, _)| member != following.track.base.origin.bank);
             if !changes.is_empty() {
                 (following.applied, following.in_doubt) = (revision, true);
-                batches.push((following.track.clone(), changes, earlier.clone()));
+                let first = summary.firsts.get(version).copied().unwrap_or(revision);
+                let file = self.peak_files[version].clone();
+                batches.push((following.track.clone(), changes, earlier.clone(), (file, first)));
             }
             earlier.push(following.track.clone());
         }
         let is_rollback = self.is_rollback;
         blocking(move || {
-            let parts = batches.iter().flat_map(|(track, changes, earlier)| {
-                track.examine(revision, changes, (earlier, is_rollback), &secret)
+            let parts = batches.iter().flat_map(|(track, changes, earlier, (file, first))| {
+                let lost = file.lost_before(*first);
+                let (parts, rises) = track.examine(revision, changes, (earlier, &lost, is_rollback), &secret);
+                file.note(revision, rises);
+                parts
             });
             Stored::sign((revision, previous), summary, parts.collect(), &secret)
         })
@@ -211,7 +226,7 @@ impl Replica {
 }
 
 impl Following {
-    async fn catch_up(&mut self, head: &Head) -> Result<(), ReadError> {
+    async fn catch_up(&mut self, head: &Head, file: &Arc<PeakFile>) -> Result<(), ReadError> {
         while let Some(mut entries) = self.reader.next(head).await? {
             entries.retain(|entry| entry.revision > self.applied);
             let Some(last) = entries.last().map(|entry| entry.revision) else { continue };
@@ -221,8 +236,11 @@ impl Following {
                 let next = track.tally().roster_changes.len();
                 track.note_positions_before(next..next, Vec::new());
             }
+            let file = file.clone();
             blocking(move || {
-                entries.iter().for_each(|entry| drop(track.apply(&entry.changes, &entry.peaks)))
+                for entry in entries {
+                    file.note(entry.revision, track.apply(&entry.changes, &entry.peaks).1);
+                }
             })
             .await;
             (self.applied, self.in_doubt) = (last, was_in_doubt);
@@ -327,6 +345,23 @@ impl Track {
         peaks
     }
 
+    /// The peaks that these changed rows had reached in entries that are lost, if they are higher than the present ones.
+    fn recalled(&self, changes: &[(MemberId, VerifiedChanges)], lost: &Peaks) -> Vec<Peak> {
+        let (watch, tally) = (self.watch.lock(), self.tally());
+        let customers = self.base.customers([&tally.added, &[]]);
+        let rows =
+            changes.iter().flat_map(|(member, changes)| changes.rows.iter().map(|&row| (*member, row)));
+        let recall = |(member, row)| {
+            let peak = *lost.get(&(member, customers(row)?.stable()))?;
+            (peak > watch.peak(member, row)).then_some((
+                member,
+                row,
+                Inherited { peak, outlasts_ending: true },
+            ))
+        };
+        rows.filter_map(recall).collect()
+    }
+
     pub fn tally(&self) -> RwLockReadGuard<'_, Tally> {
         self.tally.read()
     }
@@ -340,13 +375,16 @@ impl Track {
         }
     }
 
-    /// Takes in one entry's changes, the bank's first. Returns the rows that they add or change.
-    fn apply(&self, changes: &[(MemberId, VerifiedChanges)], peaks: &[Peak]) -> Vec<Row> {
+    /// Takes in one entry's changes, the bank's first. Returns the rows that they add or change, and the peaks that move.
+    fn apply(&self, changes: &[(MemberId, VerifiedChanges)], peaks: &[Peak]) -> (Vec<Row>, Vec<Rise>) {
         let (mut watch, mut touched) = (self.watch.lock(), Vec::new());
+        let (mut rises, mut before) = (Vec::new(), Vec::new());
         for (member, changes) in changes {
             let added: Vec<_> = self.base.additions(&changes.roster_changes).collect();
             let first = watch.rows() as u32;
-            for _ in &added {
+            for customer in &added {
+                let members = (0..self.base.origin.members.len() as u8).map(MemberId);
+                rises.extend(members.map(|member| (member, customer.stable(), Steps::MIN)));
                 touched.push(Row(watch.rows() as u32));
                 watch.add_row();
             }
@@ -355,6 +393,7 @@ impl Track {
             if !given.is_empty() {
                 let (rows, embeddings): (Vec<_>, Vec<_>) =
                     given.iter().map(|it| (it.row, it.embedding)).unzip();
+                before.extend(rows.iter().map(|&row| (*member, row, watch.peak(*member, row))));
                 let (watch, has_record) = (&mut *watch, |at: usize| given[at].has_record);
                 EXAMINERS.install(|| watch.update(*member, &rows, &embeddings.concat(), has_record));
             }
@@ -367,25 +406,37 @@ impl Track {
             tally.bases.note(*member, changes);
             *tally.rows.entry(*member).or_default() += changes.rows.len() as u64;
         }
-        peaks.iter().for_each(|&(member, row, peak)| watch.inherit(member, row, peak));
-        touched
+        for &(member, row, peak) in peaks {
+            before.push((member, row, watch.peak(member, row)));
+            watch.inherit(member, row, peak);
+        }
+        let tally = self.tally();
+        let customers = self.base.customers([&tally.added, &[]]);
+        for (member, row, _) in before.into_iter().filter(|&(member, row, was)| watch.peak(member, row) > was)
+        {
+            rises.extend(customers(row).map(|it| (member, it.stable(), watch.peak(member, row))));
+        }
+        (touched, rises)
     }
 
     /// This version's parts of a new entry. `earlier` has the active version, if this one is rolling out, and any track
-    /// whose entries are lost.
+    /// whose entries are lost. `lost` has what the disk knows of those entries.
     fn examine(
         &self,
         revision: Revision,
         changes: &[(MemberId, VerifiedChanges)],
-        (earlier, is_rollback): (&[Arc<Self>], bool),
+        (earlier, lost, is_rollback): (&[Arc<Self>], &Peaks, bool),
         secret: &Secret,
-    ) -> Vec<wire::EntryPart> {
-        let mut touched = self.apply(changes, &[]);
+    ) -> (Vec<wire::EntryPart>, Vec<Rise>) {
+        let (mut touched, mut rises) = self.apply(changes, &[]);
         // A track that has been set aside as lost stays loaded until the next `follow`.
         let earlier = earlier.iter().filter(|earlier| !std::ptr::eq(Arc::as_ptr(earlier), self));
-        let peaks =
+        let mut peaks =
             Vec::from_iter(earlier.flat_map(|earlier| self.inheritance(changes, earlier, is_rollback)));
-        self.apply(&[], &peaks);
+        rises.extend(self.apply(&[], &peaks).1);
+        let recalled = self.recalled(changes, lost);
+        rises.extend(self.apply(&[], &recalled).1);
+        peaks.extend(recalled);
         touched.sort_unstable();
         touched.dedup();
         let (watch, tally) = (self.watch.lock(), self.tally());
@@ -404,6 +455,6 @@ impl Track {
                 })
                 .collect(),
         };
-        changes.iter().map(part).chain(alerts.expect("only verified rows are touched")).collect()
+        (changes.iter().map(part).chain(alerts.expect("only verified rows are touched")).collect(), rises)
     }
 }

@@ -147,6 +147,11 @@ impl Watch {
         row.0 as usize >= self.sealed.len() / Alerts::BYTES
     }
 
+    /// The riskiest view that the member has had of the row.
+    pub fn peak(&self, id: MemberId, row: Row) -> Steps {
+        self.pasts[id.index()].peaks[row.0 as usize]
+    }
+
     /// The peak that the member has fallen from, if the row has a `replay`, or may get one from an update's peak.
     pub fn leapt_from(&self, id: MemberId, row: Row) -> Option<Steps> {
         let (past, at) = (&self.pasts[id.index()], row.0 as usize);

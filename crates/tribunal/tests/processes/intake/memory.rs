@@ -264,6 +264,58 @@ async fn lost_entries_end_no_alert_and_lead_to_no_guess_at_when_a_customer_retur
     success(consortium.command(&export).await);
 }
 
+/// N47.
+#[tokio::test]
+async fn lost_entries_end_no_alert_even_if_every_coordinator_restarts() {
+    let mut consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
+    consortium.train().await;
+    let ([leaper, late_leaper, honest], risky) = consortium.safe_and_risky().await;
+    consortium.update_with("payroll", leaper, risky).await;
+    consortium.update_with("payroll", late_leaper, risky).await;
+    consortium.update_with("payroll", leaper, leaper).await;
+    consortium.update_with("payroll", honest, honest).await;
+    assert!(consortium.has_a_replay(leaper).await);
+
+    for loss in 1..=2 {
+        consortium.stop("coordinator").await;
+        fs::remove_dir_all(consortium.cluster.store("bank").join("overlay/entries")).unwrap();
+        consortium.start("coordinator");
+        consortium.update_with("payroll", late_leaper, late_leaper).await;
+        assert!(consortium.has_a_replay(leaper).await, "the alert has ended at loss {loss}");
+        assert!(consortium.has_a_replay(late_leaper).await && !consortium.has_a_replay(honest).await);
+    }
+    success(consortium.command(&["refresh"]).await);
+    assert!(consortium.has_a_replay(leaper).await, "the next version has not heard of it");
+}
+
+/// What is left of N47, a known issue. The standby has the peaks, and is up before payroll sends its rows again.
+#[tokio::test]
+#[should_panic(expected = "the alert has ended")]
+async fn lost_entries_end_no_alert_if_only_the_standbys_disk_has_the_peaks() {
+    let mut consortium =
+        Consortium::up_with(world(), |it| it.amendments.push("privacy.label_epsilon = 'off'".into())).await;
+    consortium.train().await;
+    let ([leaper, honest, _], risky) = consortium.safe_and_risky().await;
+    consortium.update_with("payroll", leaper, risky).await;
+    consortium.update_with("payroll", leaper, leaper).await;
+    assert!(consortium.has_a_replay(leaper).await);
+
+    let former = consortium.leader().await;
+    let other = consortium.nodes("coordinator").into_iter().find(|it| it.name != former.name).unwrap();
+    consortium.stop("coordinator").await;
+    consortium.kill("payroll-embedder").await;
+    fs::remove_dir_all(consortium.cluster.store("bank").join("overlay/entries")).unwrap();
+    fs::remove_dir_all(other.data_dir.join("peaks")).ok();
+    consortium.start(&other.name);
+    consortium.leader().await;
+    consortium.start(&former.name);
+    consortium.ready("coordinator").await;
+    consortium.start("payroll-embedder");
+    consortium.ready("payroll-embedder").await;
+    consortium.update_with("payroll", honest, honest).await;
+    assert!(consortium.has_a_replay(leaper).await, "the alert has ended");
+}
+
 #[tokio::test]
 async fn a_replaced_versions_reasons_outlast_a_later_loss_of_entries() {
     let consortium = Consortium::under(world(), &[]).await;

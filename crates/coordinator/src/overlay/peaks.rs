@@ -1,0 +1,179 @@
+//! The peaks that one version's updates have raised, on a coordinator's own disk.
+//!
+//! If the bank's store loses entries, the members send only their latest rows again. Without the peaks that those rows
+//! have fallen from, a `replay` would end. The file has a thread of its own, so a disk that fails holds up no update.
+
+use std::{
+    collections::HashMap,
+    fs::{self, File},
+    io::{self, BufReader, Read, Seek},
+    iter,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        mpsc::{self, Receiver, Sender, SyncSender},
+    },
+    thread,
+    time::Duration,
+};
+
+use charter::{Digest, MemberId, Revision, Version};
+use model::alerts::Steps;
+use parking_lot::Mutex;
+
+/// How many entries' peaks may wait for the disk.
+const QUEUE: usize = 4096;
+/// How long a version's first entry, and the first after a loss, may wait for the disk.
+const PATIENCE: Duration = Duration::from_secs(20);
+const HEADER_BYTES: usize = 32 + 8 + 8;
+const RISE_BYTES: usize = 11;
+
+/// A member, a customer's stable key, and the new peak. [`Steps::MIN`] says that the customer has begun afresh.
+pub type Rise = (MemberId, u64, Steps);
+pub type Peaks = HashMap<(MemberId, u64), Steps>;
+
+pub struct PeakFile {
+    requests: SyncSender<Request>,
+    /// The last answer of [`Self::lost_before`].
+    lost: Mutex<Option<(Revision, Arc<Peaks>)>>,
+}
+
+enum Request {
+    Note(Revision, Vec<Rise>),
+    Recall(Revision, Sender<Peaks>),
+}
+
+impl PeakFile {
+    /// Also deletes the files of versions before the `oldest`. A restore may give a number to another `manifest`.
+    pub fn open(folder: &Path, (version, manifest): (Version, Digest), oldest: Version) -> Self {
+        let (path, (requests, inbox)) =
+            (folder.join(format!("{version}-{manifest}")), mpsc::sync_channel(QUEUE));
+        let folder = folder.to_owned();
+        thread::spawn(move || {
+            if let Err(error) = make_room(&folder, oldest).and_then(|()| serve(path, &inbox)) {
+                tracing::warn!(%error, %version, "cannot keep the alerts' peaks on this disk");
+            }
+        });
+        Self { requests, lost: Mutex::default() }
+    }
+
+    pub fn note(&self, revision: Revision, rises: Vec<Rise>) {
+        if !rises.is_empty() {
+            self.requests.try_send(Request::Note(revision, rises)).ok();
+        }
+    }
+
+    /// The peaks from before the revision at which the version's entries now begin. There are none unless entries have
+    /// been lost. This blocks.
+    pub fn lost_before(&self, first: Revision) -> Arc<Peaks> {
+        let mut lost = self.lost.lock();
+        lost.take_if(|(asked, _)| *asked != first);
+        let recall = || {
+            let (reply, answer) = mpsc::channel();
+            self.requests.try_send(Request::Recall(first, reply)).ok();
+            (first, answer.recv_timeout(PATIENCE).unwrap_or_default().into())
+        };
+        lost.get_or_insert_with(recall).1.clone()
+    }
+}
+
+fn make_room(folder: &Path, oldest: Version) -> io::Result<()> {
+    fs::create_dir_all(folder)?;
+    for file in fs::read_dir(folder)?.flatten() {
+        let version = file.file_name().to_str().and_then(|name| name.split('-').next()?.parse().ok());
+        if version.is_some_and(|number| Version(number) < oldest) {
+            fs::remove_file(file.path()).ok();
+        }
+    }
+    Ok(())
+}
+
+/// The file is a row of records: a digest of the rest, a revision, the number of rises, and the rises.
+fn serve(path: PathBuf, inbox: &Receiver<Request>) -> io::Result<()> {
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    let (mut end, mut last) = (0, Revision(0));
+    for (revision, rises) in records(&file)? {
+        (end, last) = (end + (HEADER_BYTES + rises.len()) as u64, revision);
+    }
+    file.set_len(end)?;
+    while let Ok(request) = inbox.recv() {
+        for request in iter::once(request).chain(inbox.try_iter()) {
+            match request {
+                // A coordinator that starts goes through all of the entries again.
+                Request::Note(revision, _) if revision < last => {}
+                Request::Note(revision, rises) => {
+                    let record = record(revision, &rises);
+                    match file.write_all_at(&record, end) {
+                        Ok(()) => (end, last) = (end + record.len() as u64, revision),
+                        Err(error) => tracing::warn!(%error, "cannot keep the alerts' peaks on this disk"),
+                    }
+                }
+                Request::Recall(first, reply) => _ = reply.send(recall(&file, first)?),
+            }
+        }
+        file.sync_data().ok();
+    }
+    Ok(())
+}
+
+fn record(revision: Revision, rises: &[Rise]) -> Vec<u8> {
+    let mut rest = [revision.0, rises.len() as u64].map(u64::to_le_bytes).concat();
+    for (member, stable, peak) in rises {
+        rest.extend([member.0].into_iter().chain(stable.to_le_bytes()).chain(peak.to_le_bytes()));
+    }
+    [&Digest::of(&rest).0[..], &rest].concat()
+}
+
+/// Each record's revision and rises, up to the first that is torn or damaged.
+fn records(mut file: &File) -> io::Result<impl Iterator<Item = (Revision, Vec<u8>)>> {
+    file.rewind()?;
+    let mut reader = BufReader::new(file);
+    Ok(iter::from_fn(move || {
+        let (mut digest, mut numbers) = ([0; 32], [[0; 8]; 2]);
+        reader.read_exact(&mut digest).and_then(|()| reader.read_exact(numbers.as_flattened_mut())).ok()?;
+        let ([revision, count], mut rest) = (numbers.map(u64::from_le_bytes), numbers.concat());
+        reader.by_ref().take(count.checked_mul(RISE_BYTES as u64)?).read_to_end(&mut rest).ok()?;
+        (Digest::of(&rest).0 == digest).then(|| (Revision(revision), rest.split_off(size_of_val(&numbers))))
+    }))
+}
+
+fn recall(file: &File, first: Revision) -> io::Result<Peaks> {
+    let mut peaks = Peaks::new();
+    for (_, rises) in records(file)?.take_while(|&(revision, _)| revision < first) {
+        for &[member, stable @ .., low, high] in rises.as_chunks::<RISE_BYTES>().0 {
+            let key = (MemberId(member), u64::from_le_bytes(stable));
+            match Steps::from_le_bytes([low, high]) {
+                Steps::MIN => _ = peaks.remove(&key),
+                peak => _ = peaks.entry(key).and_modify(|it| *it = peak.max(*it)).or_insert(peak),
+            }
+        }
+    }
+    Ok(peaks)
+}
+
+#[test]
+fn only_the_peaks_from_before_a_loss_are_recalled_and_a_torn_end_costs_no_others() {
+    let (folder, member) = (tempfile::tempdir().unwrap(), MemberId(1));
+    let open = |version, oldest| {
+        PeakFile::open(folder.path(), (Version(version), Digest::default()), Version(oldest))
+    };
+    let peaks = |all: &[(u64, Steps)]| Peaks::from_iter(all.iter().map(|&(key, peak)| ((member, key), peak)));
+    let file = open(1, 1);
+    file.note(Revision(3), vec![(member, 7, 40), (member, 8, -5)]);
+    file.note(Revision(4), vec![(member, 8, Steps::MIN), (member, 7, 30)]);
+    file.note(Revision(5), vec![(member, 9, 1)]);
+    assert_eq!(*file.lost_before(Revision(3)), peaks(&[]));
+    assert_eq!(*file.lost_before(Revision(4)), peaks(&[(7, 40), (8, -5)]));
+    drop(file);
+
+    let path = folder.path().join(format!("1-{}", Digest::default()));
+    let bytes = fs::read(&path).unwrap();
+    fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
+    let file = open(1, 1);
+    file.note(Revision(3), vec![(member, 8, -5)]);
+    file.note(Revision(6), vec![(member, 10, 2)]);
+    assert_eq!(*file.lost_before(Revision(9)), peaks(&[(7, 40), (10, 2)]));
+    assert_eq!(*open(2, 2).lost_before(Revision(9)), peaks(&[]));
+    assert!(!path.exists());
+}

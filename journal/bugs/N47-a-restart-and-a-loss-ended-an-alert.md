@@ -1,0 +1,20 @@
+# N47. Lost entries ended a `replay` if the leader had restarted too
+
+The fix of [N10](N10-alerts-forgot-updates.md) had left this, and a developer showed it on real processes.
+
+**How it showed.** Payroll handed in a risky row and then a safe one, which raised `replay`. The coordinators were stopped, the bank's store lost its entries, and they were started again, as in an ordinary restore. The alert was gone.
+
+**Cause.** Members send only their latest rows again. The peaks that those rows had fallen from were only in the lost entries, and in a running coordinator's memory.
+
+**Fix.** Every coordinator appends each peak that moves to a file of its own for that version, in `data_dir/peaks`, with the entry's revision (`coordinator/src/overlay/peaks.rs`). After a loss, the version's entries begin at a later revision.
+A changed row then takes over any higher peak from before that revision, and the new entry records it, as for any inherited peak. Without a loss nothing is recalled, so no other alert changes.
+That also keeps a peak from which the row had yet to fall when the entries were lost, which the copy in memory did not. That copy stays, for a leader whose disk is broken.
+
+**What remains.** If the coordinator that leads has lost its disk together with the entries, it has no copy, and logs the loss as an error. A standby may have one, but coordinators do not call each other,
+and a peak can be written only in the entry that has its row, so the leader would have to wait for a standby that may be dead. No fix for that has been tried. `lost_entries_end_no_alert_if_only_the_standbys_disk_has_the_peaks` is expected to fail.
+
+**Tests.** `intake::memory::lost_entries_end_no_alert_even_if_every_coordinator_restarts` was seen to fail without the fix. A test in `peaks.rs` covers the file, and its torn end.
+
+**Cost.** 11 bytes on each coordinator's disk for each peak that rises, and for each member at each addition, until the version after next. A thread writes and syncs them, and no entry waits for that.
+A version's first entry under each leader, and the first after a loss, wait for the file to be read, or 20 s if the disk hangs.
+After a loss, a customer who is erased and added again in that same version may take over the peak from before, which can only refer them.
