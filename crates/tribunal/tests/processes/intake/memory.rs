@@ -313,7 +313,9 @@ async fn lost_entries_end_no_alert_if_only_the_standbys_disk_has_the_peaks() {
     consortium.start("payroll-embedder");
     consortium.ready("payroll-embedder").await;
     consortium.update_with("payroll", honest, honest).await;
-    assert!(consortium.has_a_replay(leaper).await, "the alert has ended");
+    // On a busy machine the standby may take over, and an alert that it has kept shows no fix.
+    let has_led = consortium.leader().await.name == other.name;
+    assert!(has_led && consortium.has_a_replay(leaper).await, "the alert has ended");
 }
 
 #[tokio::test]
