@@ -8,6 +8,6 @@ Read from the code by an independent tester.
 
 **Fix.** Those two kinds of error are replaced by fixed words. A failure of the first page quotes no name, and still gives the server's reason, which is what a wrong key or endpoint needs.
 
-**Test.** `odd_replies::a_failed_listing_of_a_table_shows_no_value_of_a_partition`, in `cluster`, was seen to fail without the fix.
+**Test.** `odd_replies::a_failed_listing_of_a_table_shows_no_value_of_a_partition_and_no_token`, in `cluster`, was seen to fail without the fix.
 
 **Cost.** Those two errors say less.

@@ -306,6 +306,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [D51](D51-a-failed-listing-showed-a-partition.md). A failed listing in S3 could show the bank a partition's value.
 - [D52](D52-a-damaged-copy-was-never-replaced.md). A damaged outline on a coordinator's disk was never replaced.
 - [D53](D53-a-rollback-read-new-numbers-as-seconds.md). After a rollback to a version from 2.0.0, newer bare numbers were read as seconds.
+- [D54](D54-an-absent-description-passed-for-none.md). An embedder that lacked the table's description read updates without it.
 
 ## etcd and S3
 - [S1](S1-two-puts-of-one-name.md). Two puts took one name.

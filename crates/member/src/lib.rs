@@ -2,6 +2,7 @@
 //! [`embedder`] stands by what the trainers have sealed, and embeds the rows that have changed since.
 
 mod archive;
+mod described;
 pub mod disclosure;
 mod draw_notes;
 pub mod embedder;

@@ -202,6 +202,11 @@ impl Source {
         self.unless_changed(hashed.map(|it| Digest::of_json(&it)).map_err(|problem| self.error(problem)))
     }
 
+    /// Whether its description says anything that rows in its shape could be misread without.
+    pub fn needs_description(&self) -> bool {
+        self.description.reading() != Description::default().reading()
+    }
+
     pub fn has_labels(&self) -> bool {
         self.columns.contains_key(LABEL_COLUMN)
     }

@@ -25,7 +25,7 @@ use cluster::{
     config::{IntakeConfig, Permission, Tokens},
     net::{self, Caller, Owner, PublicListener, Site, Tls},
 };
-use data::{DataError, Description};
+use data::Description;
 use futures::StreamExt;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -221,35 +221,35 @@ impl Intake {
         // In a repair only rows need the version, which a store that is an old copy may lack.
         let advice = if is_repair { format!("; {EXPORT_AFRESH}") } else { String::new() };
         let sealed = match version.as_ref().filter(|_| kind == Kind::Rows) {
-            Some(version) => Some(
-                self.home
-                    .versions
-                    .get(version)
-                    .await
-                    .map_err(|error| unavailable(format!("{error:#}{advice}")))?,
-            ),
+            Some(version) => {
+                let sealed = self.home.versions.get(version).await;
+                Some((
+                    sealed.map_err(|error| unavailable(format!("{error:#}{advice}")))?,
+                    self.description().await,
+                ))
+            }
             None => None,
         };
-        let (home, data) = (self.home.clone(), self.data.clone());
+        let home = self.home.clone();
         let erasures = (kind == Kind::Erasures).then(|| body.clone());
         let rows = (kind == Kind::Rows).then(|| body.clone());
         let parser = self.parsers.clone().acquire_owned().await;
         let submission = blocking(move || {
-            let (_parser, digest, node) = (parser, Digest::of(&body), &home.node);
+            let (_parser, digest) = (parser, Digest::of(&body));
             if kind == Kind::Erasures {
                 // Two clients may write the same list as different JSON.
                 let keys = Vec::from_iter(parse_erasures(&body)?.iter().map(CustomerId::key));
                 let digest = Digest::of(&Vec::from_iter(keys.iter().flat_map(|key| key.0)));
                 return Ok(Submission::of_erasures(id, digest, &keys));
             }
-            let Some(sealed) = sealed else {
+            let Some((sealed, description)) = sealed else {
                 let repair = (!body.is_empty()).then(|| serde_json::from_slice(&body));
                 return Ok(match repair.transpose().map_err(malformed)? {
                     Some(Repair { lost, in_table: true }) => Submission::of_repair_by_table(id, lost),
                     repair => Submission::of_repair(id, repair.map(|it| it.lost)),
                 });
             };
-            let source = description(&data, node.identity.name())?.open_rows(Path::new("the update"), body);
+            let source = description?.open_rows(Path::new("the update"), body);
             // No column is left out, since a version that was made under another charter may read it.
             let pieces = source.and_then(|it| it.whole_rows(home.is_bank, &sealed.binner, ENTRY_ROWS));
             Ok(Submission::of_rows(id, digest, &pieces.map_err(malformed)?))
@@ -281,6 +281,21 @@ impl Intake {
             reply["unknown"] = json!(blocking(unknown).await?);
         }
         Ok(reply)
+    }
+
+    /// An embedder's machine need not have the table, only its TOML file if it has one.
+    async fn description(&self) -> Result<Description, Refusal> {
+        let file = self.data.join(format!("{}.toml", self.home.node.identity.name()));
+        match blocking(move || file.exists().then(|| Description::at(&file))).await {
+            Some(found) => found.map_err(|error| Refusal(StatusCode::CONFLICT, error.to_string())),
+            None if crate::described::is_marked(self.home.log.store()).await.map_err(unavailable)? => {
+                Err(unavailable(
+                    "the table was last read by a TOML file, and this embedder's `intake.data` has none; mount that folder, \
+                 or copy the file there. If the table has none any more, run `tribunal refresh`",
+                ))
+            }
+            None => Ok(Description::default()),
+        }
     }
 
     async fn check_store(&self) -> Result<(), Refusal> {
@@ -419,9 +434,9 @@ impl Intake {
         let Some(position) = self.home.log.repeat(id, digest).await.map_err(unavailable)? else {
             return Ok(None);
         };
-        let (data, member) = (self.data.clone(), self.home.node.identity.name().to_owned());
+        let description = self.description().await.ok();
         let count = move || {
-            let source = description(&data, &member).ok()?.open_rows(Path::new("the update"), body).ok()?;
+            let source = description?.open_rows(Path::new("the update"), body).ok()?;
             Some(source.customers().ok()?.len())
         };
         Ok(Some(json!({ "rows": blocking(count).await.unwrap_or(0), "position": position })))
@@ -492,13 +507,6 @@ impl Intake {
         })
         .await
     }
-}
-
-/// An embedder's machine need not have the table, only its TOML file if it has one.
-fn description(data: &Path, member: &str) -> Result<Description, Refusal> {
-    let file = data.join(format!("{member}.toml"));
-    let described = |error: DataError| Refusal(StatusCode::CONFLICT, error.to_string());
-    if file.exists() { Description::at(&file).map_err(described) } else { Ok(Description::default()) }
 }
 
 fn id_of(request: &Request<Body>) -> Option<Digest> {

@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use updates::position::{self, Extent, Found, Table};
 
 use super::Home;
-use crate::{error::TrainerError, signed};
+use crate::{described, error::TrainerError, signed};
 
 /// What a run wants read.
 #[derive(Clone, Copy, PartialEq)]
@@ -137,6 +137,7 @@ impl Home {
             Ok::<_, TrainerError>((turn, Arc::new(table), sorted, history, sources))
         };
         let (turn, table, current, history, sources) = blocking(read).await?;
+        described::mark(&store, table.source.needs_description()).await?;
         // This may read the table again, so it keeps the turn until it has ended, even if nobody waits for it.
         let (preprocessing, source) = (table.preprocessing.clone(), table.digest);
         let find = async move {

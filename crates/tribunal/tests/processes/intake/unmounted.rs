@@ -75,3 +75,35 @@ async fn an_embedder_on_an_empty_folder_does_not_vouch_that_no_update_is_waiting
     eventually("the others are scored in full", async || consortium.lacks(other, &[], true).await).await;
     assert!(!consortium.lacks(changed, &[], true).await, "the replaced row is served in full");
 }
+
+/// D54. Here it is the folder of data that is empty.
+#[tokio::test]
+async fn an_embedder_that_lacks_the_tables_description_reads_no_update_without_it() {
+    let mut consortium = Consortium::up_with(world(), |settings| {
+        let description = "source = 'insurer.parquet'\ncsv = { delimiter = ';', decimal = ',' }";
+        fs::write(settings.data.join("insurer.toml"), description).unwrap();
+    })
+    .await;
+    consortium.train().await;
+    let [customer, donor] = consortium.customers().as_chunks().0[0];
+    let (node, empty) =
+        (consortium.nodes("insurer-embedder-1").remove(0), consortium.cluster.dir.join("empty"));
+    consortium.kill(&node.name).await;
+    edit_config(&node, |config| {
+        let RoleConfig::Embedder(embedder) = &mut config.role else { unreachable!() };
+        embedder.intake.as_mut().unwrap().data = empty.clone();
+    });
+    consortium.start(&node.name);
+    let second = consortium.second_intake("insurer");
+    eventually("it knows the version", async || second.position().await.is_ok()).await;
+
+    // The client keeps trying for a minute.
+    let update = || second.update("row", consortium.lent("insurer", &[(customer, donor)]));
+    let taken = tokio::time::timeout(LEASE, update()).await;
+    assert!(!matches!(taken, Ok(Ok(_))), "it has read the rows as plain ones");
+    consortium.update_with("insurer", donor, customer).await;
+
+    fs::remove_file(consortium.settings.data.join("insurer.toml")).unwrap();
+    success(consortium.command(&["refresh"]).await);
+    update().await.unwrap();
+}
