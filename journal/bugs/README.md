@@ -307,6 +307,8 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [D52](D52-a-damaged-copy-was-never-replaced.md). A damaged outline on a coordinator's disk was never replaced.
 - [D53](D53-a-rollback-read-new-numbers-as-seconds.md). After a rollback to a version from 2.0.0, newer bare numbers were read as seconds.
 - [D54](D54-an-absent-description-passed-for-none.md). An embedder that lacked the table's description read updates without it.
+- [D55](D55-dates-and-bare-numbers-still-mixed.md). Dates and bare numbers could still stand in for each other.
+- [D56](D56-a-readme-in-a-partition.md). A README in a partition made a table unreadable.
 
 ## etcd and S3
 - [S1](S1-two-puts-of-one-name.md). Two puts took one name.

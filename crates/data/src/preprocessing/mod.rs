@@ -66,9 +66,12 @@ struct Column {
     /// Whether the bins were fitted to durations, and so are known to count seconds.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_durations: bool,
-    /// Whether they were fitted to dates, times or durations that had a type of their own. Release 2.0.0 never said so.
+    /// Whether they were fitted to dates, times or durations. Release 2.0.0 never said so.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_times: bool,
+    /// Whether they are known to have been fitted to numbers that were none of those.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_no_times: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,7 +93,8 @@ impl Preprocessing {
             .map(|(index, (values, name))| Column {
                 name: name.into(),
                 has_durations: values.has_durations,
-                has_times: values.has_times,
+                has_times: values.numbers.is_some() && values.has_times,
+                has_no_times: values.numbers.is_some() && !values.has_times,
                 bins: Bins::fit(values, sample.rows),
                 marks_missing: marked.contains(&index),
             })
@@ -211,6 +215,11 @@ impl Column {
                 let numbers = cells.numbers()?;
                 if self.would_guess_unit(cells, is_from_2_0)
                     && let Some(at) = numbers.iter().position(|number| !number.is_nan())
+                {
+                    return Err(Misfit(at));
+                }
+                if self.has_no_times
+                    && let Some(at) = cells.first_time()
                 {
                     return Err(Misfit(at));
                 }

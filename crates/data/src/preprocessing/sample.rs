@@ -76,8 +76,8 @@ impl ColumnSample {
         // A writer gives a column of nulls whatever type it likes.
         if matches!(cells, Cells::Typed(typed) if typed.null_count() < typed.len()) {
             self.has_durations |= cells.are_durations();
-            self.has_times |= cells.are_temporal();
         }
+        self.has_times = self.has_times || cells.first_time().is_some();
         self.numbers = self.numbers.take().and_then(|mut kept| {
             let numbers = cells.numbers().ok()?;
             let picked = positions().map(|at| Some(numbers[at]).filter(|number| !number.is_nan()));

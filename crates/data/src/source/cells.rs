@@ -91,6 +91,16 @@ impl Cells {
         matches!(self, Self::Typed(cells) if cells.data_type().is_temporal())
     }
 
+    /// The first cell that is a date, a time or a duration, among cells that all read as numbers.
+    pub fn first_time(&self) -> Option<usize> {
+        let is_date = |cell: &[u8]| matches!(cell.trim_ascii(), [b'0'..=b'9', _, _, _, b'-', _, _, b'-', ..]);
+        match self {
+            Self::Text(cells, _) | Self::Folder(cells) => cells.iter().position(|it| it.is_some_and(is_date)),
+            Self::Typed(cells) if self.are_temporal() => (0..cells.len()).find(|&at| cells.is_valid(at)),
+            Self::Typed(_) => None,
+        }
+    }
+
     pub fn mark(&self) -> DecimalMark {
         if let Self::Text(_, mark) = self { *mark } else { DecimalMark::Point }
     }

@@ -54,10 +54,15 @@ pub(super) fn list(storage: &dyn Storage) -> Result<Vec<Entry>, Problem> {
     // Hive and Athena give their files no extension. An empty one stands for a folder in S3.
     let is_parquet = |file: &Entry| match extension(&file.name) {
         Some(extension) => PARQUET_EXTENSIONS.contains(&extension.as_str()),
-        None => file.len > 0 && file.name.contains(|c: char| c.is_ascii_digit()),
+        None => file.len > 0 && file.name.contains(|c: char| c.is_ascii_digit()) && !is_companion(&file.name),
     };
-    let is_csv = |file: &Entry| extension(&file.name).is_some_and(|it| it == "csv") && file.len > 0;
-    match (files.iter().any(is_parquet), files.iter().any(is_csv)) {
+    // Among CSV files, one that is named like a companion may as well hold rows.
+    let has_parquet = files.iter().any(is_parquet);
+    let is_csv = |file: &Entry| {
+        let is_passed_over = file.len == 0 || has_parquet && is_companion(&file.name);
+        extension(&file.name).is_some_and(|it| it == "csv") && !is_passed_over
+    };
+    match (has_parquet, files.iter().any(is_csv)) {
         (true, true) => return Err(Problem::Foreign("a mixture of Parquet and CSV", "keep only one kind")),
         (false, false) => return Err(Problem::NoParts),
         _ => files.sort_by(|a, b| a.name.cmp(&b.name)),

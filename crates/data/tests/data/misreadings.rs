@@ -80,6 +80,8 @@ fn no_file_of_a_folder_is_skipped_in_silence() {
     assert_eq!(customers("branch=2/part-00000-91bc.c000"), 40);
     assert_eq!(["README.txt", "branch=1/part-0.parquet.crc", "_old/part-1.orc"].map(customers), [30; 3]);
     assert_refused(with("branch=31337/part-1.csv.gz").source(), &["branch=*/part-1.csv.gz"]);
+    // D56.
+    assert_eq!(["branch=1/README", "branch=1/manifest", "manifest.csv"].map(customers), [30; 3]);
     assert_refused(with("data").source(), &["holds data,"]);
 }
 
@@ -213,6 +215,27 @@ fn bare_numbers_are_refused_in_a_column_of_durations_or_times() {
             [data::MISSING; 3]
         );
     }
+}
+
+/// D55.
+#[test]
+fn dates_and_bare_numbers_never_stand_in_for_each_other_in_a_table_of_either_format() {
+    let file = |cells| parquet_bytes(vec![ids(0..3), cells], 64);
+    let bare = file(column("x", arrow_array::Int64Array::from(vec![1, 2, 3])));
+    let typed = file(column("x", arrow_array::Date32Array::from(vec![1, 2, 3])));
+    let text = b"customer_id,x\n0,1970-01-02\n1,1970-01-03\n2,1970-01-04\n".to_vec();
+    let [numbers, dates] =
+        [("bank.parquet", &bare), ("bank.csv", &text)].map(|(name, it)| Export::of(name, it));
+    for (table, rows) in [(&numbers, &text), (&numbers, &typed), (&dates, &bare)] {
+        let description = Description::find(table.0.path(), "bank").unwrap();
+        let rows = description.open_rows(Path::new("rows"), rows.clone().into()).unwrap();
+        assert_refused(rows.whole_rows(true, &RowBinner::new(table.fit().unwrap()), 100).map(drop), &["`x`"]);
+    }
+    assert_eq!(updated(&dates, typed), updated(&dates, text));
+    assert_eq!(
+        updated(&numbers, file(column("x", arrow_array::Date32Array::new_null(3)))),
+        [data::MISSING; 3]
+    );
 }
 
 /// That release gave the rows no metadata.
