@@ -332,7 +332,7 @@ impl Store {
 }
 
 /// Keeps only the code of an S3 server's error. The rest may quote credentials, and a member's errors reach the bank.
-fn without_body(failure: &str) -> String {
+pub(crate) fn without_body(failure: &str) -> String {
     let Some((context, body)) = failure.split_once("<Error") else { return failure.into() };
     let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next());
     format!("{}{}", context.split("<?xml").next().unwrap_or_default(), code.unwrap_or_default())

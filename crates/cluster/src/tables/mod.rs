@@ -19,6 +19,7 @@ use crate::{
     store::{
         StoreConfig,
         bucket::{Bucket, Failure, Refusal},
+        without_body,
     },
 };
 
@@ -66,7 +67,7 @@ impl Storage for Objects {
                     "an object's name has a control character, or a folder that is empty, `.` or `..`".into()
                 }
                 words if words.contains("continuation-token") => "its listing broke off".into(),
-                words => words,
+                words => without_body(&words),
             })
         })?;
         let entry = |(name, object): (String, object_store::ObjectMeta)| Entry {
@@ -82,7 +83,7 @@ impl Storage for Objects {
         let (bucket, Entry { name, stamp, .. }) = (self.0.clone(), file.clone());
         let bytes = wait(async move { bucket.get_range(&name, &stamp, range).await }).map_err(|failure| {
             // The failure names the object, and so the values of its partition, which the bank must not hear.
-            tracing::warn!("cannot read an object of the table: {}", explain(&*failure));
+            tracing::warn!("cannot read an object of the table: {}", without_body(&explain(&*failure)));
             match failure.is::<Refusal>() {
                 true => Problem::Refused("it may be listed, but not read".into()),
                 false => Problem::Unreachable("a read failed".into()),

@@ -61,9 +61,9 @@ fn page(name: &str, rest: &str) -> (StatusCode, String) {
     (StatusCode::OK, format!("<ListBucketResult><Contents>{object}</Contents>{rest}</ListBucketResult>"))
 }
 
-/// D51.
+/// D51 and S10.
 #[tokio::test]
-async fn a_failed_listing_of_a_table_shows_no_value_of_a_partition() {
+async fn a_failed_listing_of_a_table_shows_no_value_of_a_partition_and_no_token() {
     let odd_name = serve(|_| page("table/ward=oncology//0.csv", ""));
     // SeaweedFS goes on from a name.
     let breaks_off = serve(|uri| match uri.query() {
@@ -73,11 +73,19 @@ async fn a_failed_listing_of_a_table_shows_no_value_of_a_partition() {
         ),
         _ => (StatusCode::FORBIDDEN, String::new()),
     });
-    for (address, words) in [(breaks_off, "broke off"), (odd_name, "an object's name")] {
+    let quotes = serve(|_| {
+        (StatusCode::FORBIDDEN, "<Error><Code>ExpiredToken</Code><Token-0>hunter2</Token-0></Error>".into())
+    });
+    for (address, words) in
+        [(quotes, "ExpiredToken"), (breaks_off, "broke off"), (odd_name, "an object's name")]
+    {
         let dir = with_a_key();
         let s3 = format!("s3 = {{ endpoints = ['http://{address}'], credentials = 'key.toml' }}");
         fs::write(dir.path().join("insurer.toml"), format!("source = 's3://bucket/table'\n{s3}")).unwrap();
         let error = blocking(move || tables::find(dir.path(), "insurer").err().unwrap().to_string()).await;
-        assert!(!error.contains("oncology") && error.contains(words), "{error}");
+        assert!(
+            !error.contains("oncology") && !error.contains("hunter2") && error.contains(words),
+            "{error}"
+        );
     }
 }
