@@ -12,24 +12,15 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | U29 | A journal that returns after a repair can outrank the newer row of a table that states no position. |
 | U40 | A journal that returns after the archive of swept rows has expired erases a returned customer, if the repair left that erasure out. |
 | D33 | If one of two customers whose keys begin alike gives way to the other in one night, with the same cells, `reasons` mistakes who was on the earlier rosters. |
-| L21 | After a restore that loses a day's list of streams, `--check` can go on calling that day `unlisted` although it is whole. |
+| N47 | Lost entries end a `replay` if the leader has lost its disk too, although a standby's has the peaks. |
 
 Testers read these leads from the code, and had no time to try them:
 
 - Gateways remember only how far a log has come. So a loss may go unreported if no journal has the lost entry, and its position goes to another before anyone marks it: to a write that was paused across the restore, or to an entry that a journal appends again as it starts ([U47](U47-a-journals-mark-hid-a-loss.md)).
 - A late journal's row may outrank a table that states a later position, if the row's own position went to another submission and no rows have followed ([U29](U29-a-returning-journal-outranked-a-newer-table.md)).
 - A customer whom the bank's table drops and an update adds again gets a member's row or its nulls, by whether a sweep has run. A tester's own checker saw that twice.
-- In a refresh, nothing compares the digest that a member gives for its towers with the served one. A liar could claim the allowance for new towers every night ([N34](N34-new-towers-flag-added-customers.md)).
-- The digest of the bank's table leaves out its `.toml` file, and the bank's own baseline reads the table a third time ([N43](N43-a-run-mixed-two-of-the-banks-tables.md)).
-- After an upgrade, `reasons` may not know the added customers of versions that 2.0.0 had dropped.
-- A proxy's plain 404 may count as an absent object in S3, and an error in listing S3 may show the bank a partition's value.
-- The label codes `"01"` and `"1"` may match each other.
-- A damaged copy of an outline on a coordinator's disk is never replaced (D46).
-- `decisions --check` has failed soon after a restore of the bank's store. The mirrors had probably yet to send their copies, but nobody confirmed that each time.
 - Two journals that come back at once may race, and leave a returned customer erased (U58).
-- A forged stream in the style of 1.0.0, with a forged closing record, probably draws no warning from `explain` (L20).
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
-- The peaks that updates raised are lost if their entries are lost and the leader restarts too ([N10](N10-alerts-forgot-updates.md)).
 
 A member that has just been admitted does send nulls for an added customer whom its table has. That is no bug: every member answers for an added customer only if its log has a row for them, as [the documents say](../../docs/updates.md#new-customers).
 The answer and `reasons` both say that it had no record, and `export new-customers` lists them. The runbook now tells the newcomer to hand those rows in.
@@ -161,6 +152,10 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [N34](N34-new-towers-flag-added-customers.md). New towers gave honest added customers a `replay`.
 - [N35](N35-untouched-customers-still-lose-a-replay.md). In a long run with updates, some untouched customers lacked their twin's `replay`.
 - [N43](N43-a-run-mixed-two-of-the-banks-tables.md). A run could mix two of the bank's tables.
+- [N44](N44-a-refresh-took-other-towers.md). A refresh took whatever towers a member named.
+- [N45](N45-two-descriptions-of-one-table.md). The bank's coordinator and trainer could read one table by two descriptions.
+- [N46](N46-the-bank-alone-on-another-table.md). The report could measure the bank alone on another table.
+- [N47](N47-a-restart-and-a-loss-ended-an-alert.md). Lost entries ended a `replay` if the leader had restarted too.
 - [N36](N36-an-order-failed-while-the-store-was-away.md). An order failed at once if the bank's store was a folder that was out of reach.
 
 ## Versions, training and the ledger
@@ -227,6 +222,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [L20](L20-forged-rows-posed-as-a-signed-stream.md). Rows in an unsigned stream could pose as those of a signed one.
 - [L21](L21-a-restore-leaves-a-false-unlisted-day.md). After a restore, a day that is whole can stay an `unlisted` gap.
 - [L23](L23-a-silent-mirror-was-dialled-late.md). A gateway with no mirror waited up to 4 s before it dialled one again.
+- [L24](L24-a-forged-stream-drew-no-warning.md). `explain` gave no warning of a decision from a stream that was forged whole.
 
 ## One dishonest member
 - [M1 and M10](M1-one-reply-header.md). One reply header panicked its caller.
@@ -310,6 +306,13 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [D47](D47-doctor-passed-a-store-that-lacked-a-rollback.md). `doctor` passed a store that was older than the served rollback.
 - [D48](D48-three-small-misreadings.md). A negative amount, a folder named `NA` and an empty part were not read as the documents say.
 - [D49](D49-a-child-process-held-the-lock-of-amend.md). An amendment that had ended could still hold its lock.
+- [D50](D50-label-codes-that-are-equal-as-numbers.md). The label codes `01` and `1` matched each other.
+- [D51](D51-a-failed-listing-showed-a-partition.md). A failed listing in S3 could show the bank a partition's value.
+- [D52](D52-a-damaged-copy-was-never-replaced.md). A damaged outline on a coordinator's disk was never replaced.
+- [D53](D53-a-rollback-read-new-numbers-as-seconds.md). After a rollback to a version from 2.0.0, newer bare numbers were read as seconds.
+- [D54](D54-an-absent-description-passed-for-none.md). An embedder that lacked the table's description read updates without it.
+- [D55](D55-dates-and-bare-numbers-still-mixed.md). Dates and bare numbers could still stand in for each other.
+- [D56](D56-a-readme-in-a-partition.md). A README in a partition made a table unreadable.
 
 ## etcd and S3
 - [S1](S1-two-puts-of-one-name.md). Two puts took one name.
@@ -320,3 +323,5 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [S6](S6-a-name-without-its-bytes.md). An object whose name has outlived its bytes is waited for.
 - [S7](S7-a-late-put-set-the-list-of-tables-back.md). A late put could set back the list of the tables that were read.
 - [S8](S8-a-late-put-hid-a-loss-of-entries.md). A late put could hide the second of two losses from a version's outline.
+- [S9](S9-a-proxys-404-was-an-absent-object.md). A proxy's 404 passed for an absent object.
+- [S10](S10-a-tables-error-quoted-a-token.md). An error in reading a table from S3 could quote the session's token.

@@ -19,6 +19,7 @@ use crate::{
     store::{
         StoreConfig,
         bucket::{Bucket, Failure, Refusal},
+        without_body,
     },
 };
 
@@ -60,7 +61,14 @@ impl Storage for Objects {
         let bucket = self.0.clone();
         let objects = wait(async move { bucket.survey().await }).map_err(|failure| {
             let problem = if failure.is::<Refusal>() { Problem::Refused } else { Problem::Unreachable };
-            problem(explain(&*failure))
+            // Two kinds of failure quote an object's name, and so the values of its partition, which the bank must not hear.
+            problem(match explain(&*failure) {
+                words if words.contains("invalid path") => {
+                    "an object's name has a control character, or a folder that is empty, `.` or `..`".into()
+                }
+                words if words.contains("continuation-token") => "its listing broke off".into(),
+                words => without_body(&words),
+            })
         })?;
         let entry = |(name, object): (String, object_store::ObjectMeta)| Entry {
             name,
@@ -75,7 +83,7 @@ impl Storage for Objects {
         let (bucket, Entry { name, stamp, .. }) = (self.0.clone(), file.clone());
         let bytes = wait(async move { bucket.get_range(&name, &stamp, range).await }).map_err(|failure| {
             // The failure names the object, and so the values of its partition, which the bank must not hear.
-            tracing::warn!("cannot read an object of the table: {}", explain(&*failure));
+            tracing::warn!("cannot read an object of the table: {}", without_body(&explain(&*failure)));
             match failure.is::<Refusal>() {
                 true => Problem::Refused("it may be listed, but not read".into()),
                 false => Problem::Unreachable("a read failed".into()),

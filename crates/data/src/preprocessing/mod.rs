@@ -66,9 +66,12 @@ struct Column {
     /// Whether the bins were fitted to durations, and so are known to count seconds.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_durations: bool,
-    /// Whether they were fitted to dates, times or durations that had a type of their own. Release 2.0.0 never said so.
+    /// Whether they were fitted to dates, times or durations. Release 2.0.0 never said so.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_times: bool,
+    /// Whether they are known to have been fitted to numbers that were none of those.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_no_times: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,7 +93,8 @@ impl Preprocessing {
             .map(|(index, (values, name))| Column {
                 name: name.into(),
                 has_durations: values.has_durations,
-                has_times: values.has_times,
+                has_times: values.numbers.is_some() && values.has_times,
+                has_no_times: values.numbers.is_some() && !values.has_times,
                 bins: Bins::fit(values, sample.rows),
                 marks_missing: marked.contains(&index),
             })
@@ -192,20 +196,30 @@ impl Column {
 
     /// Writers that lose a duration's or a time's type leave its ticks, in any unit. Text can spell a time, but no duration.
     /// Bins that were fitted to bare numbers could be in any unit too.
-    fn would_guess_unit(&self, cells: &Cells, is_logged: bool) -> bool {
-        // Release 2.0.0 acknowledged bare numbers as seconds, so its bins go on reading those in the log.
-        let took_seconds = is_logged && self.has_durations && !self.has_times;
+    fn would_guess_unit(&self, cells: &Cells, is_from_2_0: bool) -> bool {
+        // Release 2.0.0 acknowledged bare numbers as seconds, so its bins go on reading those that it logged.
+        let took_seconds = is_from_2_0 && self.has_durations && !self.has_times;
         self.has_durations != cells.are_durations() && !took_seconds
             || self.has_times && matches!(cells, Cells::Typed(_)) && !cells.are_temporal()
     }
 
     /// A byte for each cell. `index` is built on first use, and kept for this column's later cells.
-    fn bin(&self, cells: &Cells, index: &OnceLock<NumberIndex>, is_logged: bool) -> Result<Vec<u8>, Misfit> {
+    fn bin(
+        &self,
+        cells: &Cells,
+        index: &OnceLock<NumberIndex>,
+        is_from_2_0: bool,
+    ) -> Result<Vec<u8>, Misfit> {
         Ok(match &self.bins {
             Bins::Numbers(bins) => {
                 let numbers = cells.numbers()?;
-                if self.would_guess_unit(cells, is_logged)
+                if self.would_guess_unit(cells, is_from_2_0)
                     && let Some(at) = numbers.iter().position(|number| !number.is_nan())
+                {
+                    return Err(Misfit(at));
+                }
+                if self.has_no_times
+                    && let Some(at) = cells.first_time()
                 {
                     return Err(Misfit(at));
                 }

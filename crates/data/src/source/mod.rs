@@ -101,9 +101,14 @@ impl Batch {
     }
 }
 
-/// One digest for a table, given its own, and for the history beside it. Two readers can compare what they read by it.
-pub fn digest_of_both(table: Digest, history: Option<&Source>) -> Result<Digest, DataError> {
-    Ok(Digest::of_json(&(table, history.map(Source::digest).transpose()?)))
+/// One digest for a table, given that of its bytes, and for the history beside it. It also covers how each is read, so
+/// two readers can compare what they read by it.
+pub fn digest_of_both(
+    (table, bytes): (&Source, Digest),
+    history: Option<&Source>,
+) -> Result<Digest, DataError> {
+    let history = history.map(|it| it.digest().map(|bytes| (bytes, it.description.reading()))).transpose()?;
+    Ok(Digest::of_json(&(bytes, table.description.reading(), history)))
 }
 
 impl Source {
@@ -195,6 +200,11 @@ impl Source {
             .map(|(file, range)| Ok((&file.name, Digest::of(&self.storage.read(file, range)?))))
             .collect();
         self.unless_changed(hashed.map(|it| Digest::of_json(&it)).map_err(|problem| self.error(problem)))
+    }
+
+    /// Whether its description says anything that rows in its shape could be misread without.
+    pub fn needs_description(&self) -> bool {
+        self.description.reading() != Description::default().reading()
     }
 
     pub fn has_labels(&self) -> bool {

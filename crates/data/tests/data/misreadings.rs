@@ -80,6 +80,8 @@ fn no_file_of_a_folder_is_skipped_in_silence() {
     assert_eq!(customers("branch=2/part-00000-91bc.c000"), 40);
     assert_eq!(["README.txt", "branch=1/part-0.parquet.crc", "_old/part-1.orc"].map(customers), [30; 3]);
     assert_refused(with("branch=31337/part-1.csv.gz").source(), &["branch=*/part-1.csv.gz"]);
+    // D56.
+    assert_eq!(["branch=1/README", "branch=1/manifest", "manifest.csv"].map(customers), [30; 3]);
     assert_refused(with("data").source(), &["holds data,"]);
 }
 
@@ -215,6 +217,36 @@ fn bare_numbers_are_refused_in_a_column_of_durations_or_times() {
     }
 }
 
+/// D55.
+#[test]
+fn dates_and_bare_numbers_never_stand_in_for_each_other_in_a_table_of_either_format() {
+    let file = |cells| parquet_bytes(vec![ids(0..3), cells], 64);
+    let bare = file(column("x", arrow_array::Int64Array::from(vec![1, 2, 3])));
+    let typed = file(column("x", arrow_array::Date32Array::from(vec![1, 2, 3])));
+    let text = b"customer_id,x\n0,1970-01-02\n1,1970-01-03\n2,1970-01-04\n".to_vec();
+    let [numbers, dates] =
+        [("bank.parquet", &bare), ("bank.csv", &text)].map(|(name, it)| Export::of(name, it));
+    for (table, rows) in [(&numbers, &text), (&numbers, &typed), (&dates, &bare)] {
+        let description = Description::find(table.0.path(), "bank").unwrap();
+        let rows = description.open_rows(Path::new("rows"), rows.clone().into()).unwrap();
+        assert_refused(rows.whole_rows(true, &RowBinner::new(table.fit().unwrap()), 100).map(drop), &["`x`"]);
+    }
+    assert_eq!(updated(&dates, typed), updated(&dates, text));
+    assert_eq!(
+        updated(&numbers, file(column("x", arrow_array::Date32Array::new_null(3)))),
+        [data::MISSING; 3]
+    );
+}
+
+/// That release gave the rows no metadata.
+fn as_logged_by_2_0(rows: &[u8]) -> data::Rows {
+    let batch = arrow_ipc::reader::StreamReader::try_new(rows, None).unwrap().next().unwrap().unwrap();
+    let schema = arrow_schema::Schema::new(batch.schema().fields().clone());
+    let mut stream = arrow_ipc::writer::StreamWriter::try_new(Vec::new(), &schema).unwrap();
+    stream.write(&arrow_array::RecordBatch::try_new(schema.into(), batch.columns().into()).unwrap()).unwrap();
+    data::Rows::from_bytes(&stream.into_inner().unwrap()).unwrap()
+}
+
 /// Release 2.0.0 took bare numbers for seconds, and its bins and updates outlive an upgrade.
 #[test]
 fn bins_of_an_earlier_release_still_read_the_seconds_that_it_acknowledged() {
@@ -230,7 +262,11 @@ fn bins_of_an_earlier_release_still_read_the_seconds_that_it_acknowledged() {
     let description = Description::find(table.0.path(), "bank").unwrap();
     let update =
         description.open_rows(Path::new("rows"), "customer_id,x\n0,1\n1,60\n2,3600\n".into()).unwrap();
-    let logged = &update.whole_rows(true, &RowBinner::new(bare.fit().unwrap()), 100).unwrap()[0];
+    let lately = update.whole_rows(true, &RowBinner::new(bare.fit().unwrap()), 100).unwrap()[0].to_bytes();
+    // D53. These came under bins of bare numbers, in any unit, and a rollback then brought the earlier bins back.
+    assert_eq!(earlier.unreadable(&data::Rows::from_bytes(&lately).unwrap().filter(&[true; 3])), ["x"]);
+
+    let logged = &as_logged_by_2_0(&lately);
     assert_eq!(earlier.unreadable(logged), [""; 0]);
     assert_eq!(earlier.bin(logged), updated(&table, durations));
     // They take no more such rows, and new bins never guess.

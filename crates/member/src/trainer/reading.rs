@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use updates::position::{self, Extent, Found, Table};
 
 use super::Home;
-use crate::{error::TrainerError, signed};
+use crate::{described, error::TrainerError, signed};
 
 /// What a run wants read.
 #[derive(Clone, Copy, PartialEq)]
@@ -33,7 +33,7 @@ pub struct Files {
     /// The digest of the bytes that `current` was read from.
     pub source: Digest,
     pub history: Option<SortedFile>,
-    /// At the bank, a digest of both tables' bytes.
+    /// At the bank, a digest of both tables' bytes, and of how they are read.
     pub sources: Option<Digest>,
     /// The last position in the log of updates that `current` contains.
     pub position: u64,
@@ -129,13 +129,15 @@ impl Home {
             };
             let sort = |source| SortedFile::read(source, &preprocessing, &self.node.data_dir, &cancelled);
             let (sorted, digest) = (sort(&current)?, current.digest()?);
-            let sources =
-                is_label_holder.then(|| data::digest_of_both(digest, history.as_ref())).transpose()?;
+            let sources = is_label_holder
+                .then(|| data::digest_of_both((&current, digest), history.as_ref()))
+                .transpose()?;
             let history = history.as_ref().map(sort).transpose()?;
             let table = Table { source: current, digest, preprocessing, is_label_holder };
             Ok::<_, TrainerError>((turn, Arc::new(table), sorted, history, sources))
         };
         let (turn, table, current, history, sources) = blocking(read).await?;
+        described::mark(&store, table.source.needs_description()).await?;
         // This may read the table again, so it keeps the turn until it has ended, even if nobody waits for it.
         let (preprocessing, source) = (table.preprocessing.clone(), table.digest);
         let find = async move {
