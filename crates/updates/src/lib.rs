@@ -25,7 +25,7 @@ use charter::CustomerKey;
 use cluster::store::Store;
 
 pub use self::{
-    log::{Appended, Customers, LONGEST_SKIP, Log, Submission},
+    log::{Appended, Customers, LONGEST_SKIP, Log, Renewals, Submission},
     losses::Losses,
     segment::{ENTRY_ROWS, Entry, Loss, Reach, Segment},
 };

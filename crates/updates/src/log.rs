@@ -1,6 +1,7 @@
 //! Appending to the log, following what other embedders append, and reading it back. The *head* is its last position.
 
 mod recovery;
+mod renewals;
 mod rivals;
 
 use std::{
@@ -24,6 +25,7 @@ use tokio::{
 };
 
 use self::recovery::Doubts;
+pub use self::renewals::Renewals;
 use crate::{
     ages::Ages,
     compact,

@@ -60,7 +60,7 @@ impl Losses {
 
     pub(crate) fn note(&mut self, entry: &Entry) {
         match &entry.mark {
-            None => return,
+            None | Some(Mark::Renewed(_)) => return,
             Some(Mark::Recovered(loss)) => self.recovered = Some(*loss),
             Some(Mark::LostFrom(first)) => {
                 Loss { first: *first, last: entry.position }.add_to(&mut self.unrepaired)

@@ -87,10 +87,12 @@ pub(crate) enum Mark {
     Recovered(Loss),
     /// What was lost at these positions is in the member's next table, and not in the log.
     InTable(Vec<Loss>),
+    /// These customers were erased and have come back, though the log may lack their erasures. See [`Entry::renewed`].
+    Renewed(Bytes),
 }
 
 /// Tells apart two entries that were given one position, before and after a restore. Compaction does not change it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Stamp(u64);
 
 /// What stands at each position of a log.
@@ -148,6 +150,18 @@ impl Entry {
 
     pub(crate) fn returns(&self) -> impl Iterator<Item = CustomerKey> {
         self.returns.as_chunks().0.iter().map(|&key| CustomerKey(key))
+    }
+
+    /// The customers whom a version must give a new place, as their erasure and return would have, unless it has done
+    /// that already or its table outranks this entry. Their rows stand elsewhere.
+    pub fn renewed(&self) -> impl ExactSizeIterator<Item = CustomerKey> {
+        let keys = if let Some(Mark::Renewed(keys)) = &self.mark { &keys[..] } else { &[] };
+        keys.as_chunks().0.iter().map(|&key| CustomerKey(key))
+    }
+
+    /// The lowest position of a table that may have been read after this entry was first accepted.
+    pub(crate) fn first_table(&self) -> u64 {
+        self.in_tables_from.into_iter().chain(self.lost_at).fold(self.position, u64::min)
     }
 
     /// Adds to [`Self::returns`] the customers of those rows that end an erasure.

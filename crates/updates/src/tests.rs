@@ -2,6 +2,7 @@ mod ages;
 mod clocks;
 mod forks;
 mod known_issues;
+mod late;
 mod positions;
 
 use std::{collections::BTreeMap, fmt::Write, fs, path::Path, task::Poll, time::Duration};

@@ -18,7 +18,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
-use updates::{Entry, Loss, Losses, Segment};
+use updates::{Entry, Loss, Losses, Renewals, Segment};
 
 use super::{
     Home,
@@ -321,11 +321,18 @@ impl<'a> Draft<'a> {
         self.followed.roster_changes.row(self.roster, key, self.until.roster_changes as usize)
     }
 
+    fn has_old_place(&self, key: &CustomerKey) -> bool {
+        self.row(key).is_some_and(|row| (row.0 as usize) < self.roster.len())
+    }
+
     fn room(&self) -> usize {
         MAX_ROSTER_CHANGES.saturating_sub(self.followed.roster_changes.len())
     }
 
     async fn has_room_for(&self, entry: &Entry) -> bool {
+        if entry.renewed().len() > 0 {
+            return 2 * entry.renewed().filter(|key| self.has_old_place(key)).count() <= self.room();
+        }
         if !self.home.is_bank || entry.keys().len() <= self.room() {
             return true;
         }
@@ -432,7 +439,7 @@ impl<'a> Draft<'a> {
                     return Ok(());
                 }
                 self.take_entry(&segment, at).await?;
-                (rows, entries) = (rows + entry.keys().len(), entries + 1);
+                (rows, entries) = (rows + entry.keys().len() + 2 * entry.renewed().len(), entries + 1);
                 self.until.position = entry.position;
             }
             self.until.position = segment.last().min(head);
@@ -442,20 +449,12 @@ impl<'a> Draft<'a> {
 
     async fn take_entry(&mut self, segment: &Segment, at: usize) -> Result<()> {
         let entry = &segment.entries()[at];
+        if entry.erases {
+            self.erase(entry, entry.keys());
+        } else if entry.renewed().len() > 0 {
+            self.renew(entry).await?;
+        }
         if !entry.has_rows() {
-            if entry.erases {
-                let (members, least) = (&self.sealed.contents.members, &mut self.followed.positions_before);
-                least.resize(members.len(), u64::MAX);
-                for (least, member) in least.iter_mut().zip(members) {
-                    *least = entry.positions_before.get(member).copied().unwrap_or(0).min(*least);
-                }
-            }
-            for key in entry.keys() {
-                if let Some(row) = self.row(&key) {
-                    self.rows.remove(&row);
-                    self.change_roster(RosterChange::Erased(key));
-                }
-            }
             return Ok(());
         }
         let rows = segment.rows(at)?;
@@ -474,6 +473,38 @@ impl<'a> Draft<'a> {
             let is_in_table = |row: &Row| (row.0 as usize) < self.roster.len() && self.sealed.outranks(entry);
             if let Some(row) = self.row(&key).filter(|row| !is_in_table(row)) {
                 self.give(row, &key, self.cells_of(cells.as_deref(), within), table);
+            }
+        }
+        Ok(())
+    }
+
+    fn erase(&mut self, entry: &Entry, customers: impl IntoIterator<Item = CustomerKey>) {
+        let (members, least) = (&self.sealed.contents.members, &mut self.followed.positions_before);
+        least.resize(members.len(), u64::MAX);
+        for (least, member) in least.iter_mut().zip(members) {
+            *least = entry.positions_before.get(member).copied().unwrap_or(0).min(*least);
+        }
+        for key in customers {
+            if let Some(row) = self.row(&key) {
+                self.rows.remove(&row);
+                self.change_roster(RosterChange::Erased(key));
+            }
+        }
+    }
+
+    /// Gives a new place to each customer whose erasure and return this version has missed.
+    async fn renew(&mut self, entry: &Entry) -> Result<()> {
+        let renewals = self.home.log.renewals(entry, self.sealed.reach(), |key| self.has_old_place(key));
+        let Renewals { erased, rows } = renewals.await?;
+        if !erased.is_empty() {
+            self.erase(entry, erased);
+        }
+        for (position, rows) in rows {
+            let cells = self.sealed.cells(&rows, position);
+            for (within, customer) in rows.customers().enumerate() {
+                self.change_roster(RosterChange::Added(customer));
+                let row = self.row(&customer.key()).context("an added customer has no row")?;
+                self.rows.insert(row, self.cells_of(cells.as_deref(), within));
             }
         }
         Ok(())

@@ -128,7 +128,11 @@ impl Versions {
 impl Sealed {
     /// Whether the table has this entry's rows or newer ones, although the entry stands beyond it.
     pub fn outranks(&self, entry: &Entry) -> bool {
-        entry.is_outranked_by(Reach { position: self.start, stated: self.stated })
+        entry.is_outranked_by(self.reach())
+    }
+
+    pub fn reach(&self) -> Reach {
+        Reach { position: self.start, stated: self.stated }
     }
 
     /// The cells of the rows at this position, end to end. There are none if the rows must be withheld.

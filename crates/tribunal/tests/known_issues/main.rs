@@ -41,8 +41,6 @@ macro_rules! expected_to_fail {
 
 expected_to_fail! {
     #[ignore = "it rests on fixed waits"]
-    u73_a_second_late_journal_drops_erasures,
-    #[ignore = "it rests on fixed waits"]
     u74_swept_entries_come_back_without_their_rows,
     #[ignore = "it needs root and nft"]
     v48_an_idle_leader_that_is_cut_off_stays,
@@ -64,6 +62,13 @@ async fn n25_two_embedders_together_take_too_many_new_customers() {
 #[ignore = "it rests on fixed waits"]
 async fn u46_two_late_journals_leave_a_customer_erased() {
     check("u46_two_late_journals_leave_a_customer_erased").await;
+}
+
+/// This bug is fixed too, and `intake::journals` has a smaller test of it.
+#[tokio::test]
+#[ignore = "it rests on fixed waits"]
+async fn u73_a_second_late_journal_drops_erasures() {
+    check("u73_a_second_late_journal_drops_erasures").await;
 }
 
 /// This bug is fixed too, and `model` has a smaller test of it.

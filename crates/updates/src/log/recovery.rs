@@ -19,7 +19,12 @@ use charter::{CustomerKey, Digest};
 use cluster::{blocking, clock, store::Store};
 use tokio::time::Instant;
 
-use super::{Log, Submission, Submissions, rivals::Rivals, steady_ms};
+use super::{
+    Log, Submission, Submissions,
+    renewals::{self, Moved},
+    rivals::Rivals,
+    steady_ms,
+};
 use crate::{
     compact,
     journal::{Journal, Lacking, Unwritable},
@@ -502,7 +507,7 @@ impl Log {
 
         // Each customer is left only in the newest entry that has them, so that none of these shields another.
         let mut entries = Vec::from_iter(lacking.entries.into_values());
-        entries.retain(|(entry, _)| entry.mark.is_none() && !entry.is_blank());
+        entries.retain(|(entry, _)| entry.mark.is_none() && !entry.is_blank() || entry.renewed().len() > 0);
         entries.sort_by_key(|(entry, _)| entry.birth().position);
         let (births, mut newest) = (Vec::from_iter(entries.iter().map(|it| it.0.birth())), HashMap::new());
         for (at, (entry, _)) in entries.iter().enumerate() {
@@ -519,6 +524,7 @@ impl Log {
         let erased: HashSet<_> = newest.keys().filter(|key| customers.stands_erased(key)).copied().collect();
         let losses = customers.losses.clone();
         drop(customers);
+        let mut outcomes = Vec::new();
         let returned: HashSet<_> = entries.iter().flat_map(|(entry, _)| entry.returns()).collect();
         for (at, (entry, cells)) in entries.iter().enumerate().rev() {
             let is_newest = |key: &CustomerKey| newest[key] == at && !rivals.outrank(entry, key);
@@ -534,12 +540,16 @@ impl Log {
             in_tables_from = in_tables_from.into_iter().chain(rivals.repeat_of(entry)).min();
             let left_to_table = losses.is_left_to_table(entry.place()).then_some(entry.position);
             newest.in_tables_from = entry.in_tables_from.or(left_to_table).or(in_tables_from);
-            newest.lost_at = entry.lost_at.or(is_lost(entry.position).then_some(entry.position));
+            let is_passed = is_lost(entry.position) || rivals.have_overtaken(entry);
+            newest.lost_at = entry.lost_at.or(is_passed.then_some(entry.position));
             // Of two copies of one submission, the second that is appended would be left out as a repeat.
             let name = entry.submission.filter(|(id, _)| ids.insert(*id)).unwrap_or_else(|| unnamed(entry));
             // Otherwise the retry would pass for the newer one after another restore.
             let dates_a_retry = entry.submission == Some(name) && rivals.have_only_a_retry_of(entry);
             group.push(Submission { dates_a_retry, ..again(&newest, cells, name, self.head()) });
+            let is_repeat = known.known.contains_key(&name.0) && !dates_a_retry;
+            // It will stand beyond every table.
+            outcomes.push(Moved { was: entry, now: Entry { position: u64::MAX, ..newest }, is_repeat });
         }
         group.reverse();
         // A version may have passed those positions while they held this journal's entries, and so lack the others.
@@ -560,6 +570,7 @@ impl Log {
                 }
             });
         }
+        group.extend(renewals::marks(&outcomes, &rivals));
         if !self.append_own(known, &group).await? {
             return Ok(());
         }

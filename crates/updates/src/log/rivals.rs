@@ -28,6 +28,12 @@ use crate::{
 pub(super) struct Rivals {
     /// For each customer of the lacking entries, the position and the rank of all that the log has of them.
     ranks: HashMap<CustomerKey, Vec<(u64, Rank)>>,
+    /// By position, [`Entry::first_table`] of those in `ranks` for which that is a lower one.
+    first_tables: HashMap<u64, u64>,
+    /// For each of those customers, the marks that renew their place: the birth and the first table of each.
+    renewals: HashMap<CustomerKey, Vec<(Birth, u64)>>,
+    /// The lacking entries whose positions have gone to later ones.
+    overtaken: HashSet<(u64, Stamp)>,
     /// For the customers of lacking erasures, when the rows came that sweeps have dropped since.
     swept: HashMap<CustomerKey, Vec<Birth>>,
     /// Every kept table was written after the lacking rows up to here. So it has them, or newer ones that are swept.
@@ -90,6 +96,8 @@ impl Rivals {
         let (mut logged, mut names) = (HashMap::new(), HashMap::new());
         let latest = lacking.entries.values().map(|(entry, _)| entry.birth()).max_by_key(|it| it.position);
         let (mut newer, mut repeated, mut restores) = (Vec::new(), HashMap::new(), Vec::new());
+        let (mut first_tables, mut renewals) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
+        let mut overtaken = HashSet::new();
         let copies: HashSet<_> = lacking.entries.values().map(|(entry, _)| entry.id_of_copy()).collect();
         while let Some((_, index)) = walk.next().await? {
             // Only the last entry of a submission names it.
@@ -130,6 +138,17 @@ impl Rivals {
                     }
                     _ => {}
                 }
+                let here = (entry.position, Stamp::LOST)..(entry.position + 1, Stamp::LOST);
+                for (&place, (displaced, _)) in lacking.entries.range(here) {
+                    // The birth of an entry that makes up for a loss does not say when it got this position.
+                    let is_dated_later = entry.origin.is_some() && entry.accepted_ms > displaced.accepted_ms;
+                    if is_dated_later || entry.birth().is_after(&displaced.birth()) {
+                        overtaken.insert(place);
+                    }
+                }
+                for key in entry.renewed().filter(|key| rivals.contains_key(key)) {
+                    renewals.entry(key).or_default().push((entry.birth(), entry.first_table()));
+                }
                 // An entry's own copy does not keep it from its place.
                 if entry.submission.is_some_and(|(id, _)| copies.contains(&id)) {
                     continue;
@@ -152,6 +171,9 @@ impl Rivals {
                 for key in entry.customers() {
                     let Some(all) = rivals.get_mut(&key) else { continue };
                     all.push((entry.position, rank.clone()));
+                    if entry.first_table() < entry.position {
+                        first_tables.insert(entry.position, entry.first_table());
+                    }
                     if let Some((id, _)) = named {
                         names.entry(entry.position).or_insert_with(|| (id, entry.birth()));
                     }
@@ -184,6 +206,9 @@ impl Rivals {
         let swept = swept_rows(store, lacking, losses).await?;
         Ok(Self {
             ranks: rivals,
+            first_tables,
+            renewals,
+            overtaken,
             swept,
             in_tables,
             first_newer,
@@ -215,11 +240,29 @@ impl Rivals {
 
     /// Whether the log has something newer than this entry of this customer.
     pub fn outrank(&self, entry: &Entry, customer: &CustomerKey) -> bool {
+        self.newer(entry, customer).next().is_some()
+    }
+
+    /// The lowest position of a table that may have something newer than this entry of this customer.
+    pub fn first_table_after(&self, entry: &Entry, customer: &CustomerKey) -> Option<u64> {
+        let marks = self.renewals.get(customer).into_iter().flatten();
+        let marks = marks.filter(|(birth, _)| birth.is_after(&entry.birth())).map(|it| it.1);
+        let tables = self.newer(entry, customer).map(|it| self.first_tables.get(&it).copied().unwrap_or(it));
+        tables.chain(marks).min()
+    }
+
+    /// Whether this entry's position has gone to a later one, so that a table which is stated to reach it is later too.
+    pub fn have_overtaken(&self, entry: &Entry) -> bool {
+        self.overtaken.contains(&(entry.position, entry.stamp()))
+    }
+
+    /// The positions of what the log has of this customer, or has had, and is newer than this entry.
+    fn newer(&self, entry: &Entry, customer: &CustomerKey) -> impl Iterator<Item = u64> {
         let birth = entry.birth();
-        if entry.erases && self.swept.get(customer).into_iter().flatten().any(|row| row.is_after(&birth)) {
-            return true;
-        }
-        self.of(customer).any(|(position, rank)| match (rank, entry.origin) {
+        let swept = self.swept.get(customer).into_iter().flatten();
+        let swept = swept.filter(|row| entry.erases && row.is_after(&birth)).map(|row| row.position);
+        let swept = swept.min();
+        let logged = self.of(customer).filter(move |(position, rank)| match (rank, entry.origin) {
             (_, Some(Origin::Repair(end))) => *position > end,
             (Rank::BelowErasures, _) => !entry.erases,
             (Rank::Forked(rival), _) => {
@@ -231,7 +274,8 @@ impl Rivals {
                 !(birth.has_seen(rival) || may_be_older && is_dated_later && is_borne_out)
             }
             _ => rank.is_after(&birth),
-        })
+        });
+        logged.map(|it| it.0).chain(swept)
     }
 
     /// Whether the entry, in its own position, would come after all that is older and before all that is newer.

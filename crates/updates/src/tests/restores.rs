@@ -23,7 +23,7 @@ pub(super) fn copy(from: &Path, to: &Path) {
     }
 }
 
-fn id(name: &str) -> Digest {
+pub(super) fn id(name: &str) -> Digest {
     Digest::of(name.as_bytes())
 }
 

@@ -452,3 +452,45 @@ async fn an_erasure_that_a_late_journal_puts_back_below_the_table_is_served() {
     consortium.start("bank-embedder-0");
     eventually("the erasure is served", async || consortium.is_unknown(erased).await).await;
 }
+
+#[tokio::test]
+async fn a_late_journal_gives_a_returned_customer_a_new_place_only_where_the_table_lacks_the_return() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [returned, other] = consortium.opposites().await;
+    let has_no_record = async |consortium: &Consortium| {
+        eventually("every member has answered", async || consortium.is_scored_in_full(returned).await).await;
+        let held = consortium.held_from("payroll").await;
+        held[&returned.key()] == held[&"new".parse::<CustomerId>().unwrap().key()]
+    };
+    success(consortium.command(&["erase", returned.as_str()]).await);
+    consortium.update_with("bank", returned, returned).await;
+
+    consortium.kill("bank-embedder").await;
+    let journal = consortium.nodes("bank-embedder").remove(0).data_dir.join("updates");
+    fs::rename(&journal, journal.with_extension("away")).unwrap();
+    fs::remove_dir_all(consortium.cluster.store("bank").join("updates")).unwrap();
+    consortium.start("bank-embedder");
+    let intake = consortium.intake("bank");
+    eventually("the loss is noticed", async || intake.lost().await.is_ok_and(|it| it.is_some())).await;
+    let file = consortium.lend("bank", &[(returned, returned)]);
+    success(
+        consortium.command(&["repair", "lost-updates", "--member", "bank", "--give-up", text(&file)]).await,
+    );
+    consortium.state_position("bank", 2);
+    success(consortium.command(&["refresh"]).await);
+
+    consortium.kill("bank-embedder").await;
+    consortium.lose_journals("bank");
+    fs::rename(journal.with_extension("away"), &journal).unwrap();
+    consortium.start("bank-embedder");
+    consortium.ready("bank-embedder").await;
+    let new = "new".parse().unwrap();
+    consortium.update_with("bank", new, other).await;
+    eventually("every member has answered", async || consortium.is_scored_in_full(new).await).await;
+    assert!(!has_no_record(&consortium).await, "this table contains the return");
+    success(consortium.command(&["rollback"]).await);
+    consortium.update_with("bank", other, other).await;
+    eventually("every member has answered", async || consortium.is_scored_in_full(new).await).await;
+    assert!(has_no_record(&consortium).await, "payroll's row is from before the erasure");
+}
