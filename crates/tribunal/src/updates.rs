@@ -213,7 +213,8 @@ impl LostUpdates {
             ),
             Some(_) => println!(
                 "Positions {first} to {last} of {member}'s log are replaced, and no version waits for them. \
-                 No embedder had a copy of them all, so whatever you left out is given up."
+                 No embedder had a copy of them all, so whatever you left out is given up. The next table that has \
+                 changed must state its `contains_updates`, unless one has already stated {last} or more."
             ),
             None => println!(
                 "The embedders had already put back positions {first} to {last} of {member}'s log from their journals."

@@ -6,7 +6,8 @@
 //! 1. The table's description states a position.
 //! 2. An earlier run read the same bytes, and found their position.
 //! 3. The table has each customer's latest update since the position of the last table, so it contains them all.
-//!    That is the lower of the last that was signed and the last that was read, and none of those updates may be lost.
+//!    That is the lower of the last that was signed and the last that was read, and none of those updates may be lost,
+//!    even if a repair has made up for them.
 //!    A table that is dated before the last one may be an older export, and does not get this far on trust.
 //! 4. Otherwise the run halts. A row that differs from its update may be older or newer, and only its owner knows.
 
@@ -68,6 +69,12 @@ pub enum PositionError {
     )]
     Lost(Loss),
     #[error(
+        "cannot tell which updates its table contains. In the table's TOML file, add `contains_updates = {head}` if \
+         it was exported after them all, or else the position of the last that it has (see docs/updates.md). The \
+         table has changed, and cannot be compared with the updates up to position {lost}, which its store has lost"
+    )]
+    FollowsARepair { lost: u64, head: u64 },
+    #[error(
         "cannot tell which updates its table contains, since the one before it lacked some that its log no longer \
          keeps. If this one has them, state `contains_updates = {dropped}` or more in its TOML file"
     )]
@@ -90,6 +97,10 @@ pub enum PositionError {
 pub struct Extent {
     pub head: u64,
     open_loss: Option<Loss>,
+    /// The last position that is marked as lost, even if a repair has made up for it.
+    last_lost: u64,
+    /// The last position with rows that were first accepted there.
+    last_rows: u64,
     /// What has been served beyond the head. The store has lost it, and no embedder has noticed yet.
     unmarked_loss: Option<Loss>,
 }
@@ -150,11 +161,19 @@ impl Extent {
     /// `floor` is a position that the log is known to have reached before this call.
     pub async fn of(store: &Store, floor: u64) -> anyhow::Result<Self> {
         let (mut walk, mut losses) = (Walk::after(store, 0), Losses::default());
+        let (mut last_lost, mut last_rows) = (0, 0);
         while let Some((_, index)) = walk.next().await? {
-            index.entries.iter().for_each(|entry| losses.note(entry));
+            for entry in &index.entries {
+                losses.note(entry);
+                if entry.loss().is_some() {
+                    last_lost = entry.position;
+                } else if entry.has_rows() && entry.origin.is_none() {
+                    last_rows = entry.position;
+                }
+            }
         }
         let unmarked_loss = (walk.position < floor).then(|| Loss { first: walk.position + 1, last: floor });
-        Ok(Self { head: walk.position, open_loss: losses.open, unmarked_loss })
+        Ok(Self { head: walk.position, open_loss: losses.open, last_lost, last_rows, unmarked_loss })
     }
 
     /// The same, once an append that a dead embedder has left half done is finished. It would otherwise land when an
@@ -222,6 +241,10 @@ pub async fn find(
             if let Some(loss) = log.unmarked_loss.or(log.open_loss.filter(|loss| loss.last > since)) {
                 return Err(PositionError::Lost(loss));
             }
+            // A journal may bring them back after a repair too, and must then know whether this table is newer.
+            if log.last_lost > since {
+                return Err(PositionError::FollowsARepair { lost: log.last_lost, head: log.head });
+            }
             let differing = differing(store, &table, since, log.head).await?;
             if differing > 0 {
                 return Err(PositionError::InDoubt { since, head: log.head, differing });
@@ -232,7 +255,9 @@ pub async fn find(
             }
             // Only a statement takes a table further while a loss is open.
             let position = if log.open_loss.is_some() { since } else { log.head };
-            (position, read.last().map_or(0, |last| last.stated.min(since)))
+            // A table that has the latest rows was exported after them, and so after all that came before.
+            let proved = if (since + 1..=position).contains(&log.last_rows) { log.last_rows } else { 0 };
+            (position, read.last().map_or(0, |last| last.stated.min(since)).max(proved))
         }
     };
 

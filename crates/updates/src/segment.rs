@@ -50,7 +50,7 @@ pub struct Entry {
     /// The first entry of a group commit names the one before it, which shows that that one was part of the log.
     #[serde(default)]
     pub(crate) follows: Option<Stamp>,
-    /// For rows that a journal has appended again, their old position, if that was marked as lost.
+    /// For rows that a journal has appended again, their old position, unless an older entry has it.
     #[serde(default)]
     pub(crate) lost_at: Option<u64>,
     /// It was lost, and a journal has put it back in its own place.
@@ -62,8 +62,8 @@ pub struct Entry {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Reach {
     pub position: u64,
-    /// How far that rests on its owner's word. A comparison also takes a table past the updates that a repair gave
-    /// up, which it may lack.
+    /// How far that rests on its owner's word, or on rows that it was found to have. A comparison also takes a table
+    /// past positions that hold no rows, where a journal may have rows that it lacks.
     pub stated: u64,
 }
 

@@ -31,7 +31,7 @@ impl TableId {
         format!("{}/{}", folders::sealed(self.run, "source"), self.listing)
     }
 
-    /// Notes how far the table's position rests on a statement. See [`updates::Reach`].
+    /// Notes how far the table's position is stated or proved. See [`updates::Reach`].
     pub async fn note_stated(self, store: &Store, position: u64) -> Result<(), StoreError> {
         if position > 0 { store.put(&self.statement(), wire::json(&position)).await } else { Ok(()) }
     }

@@ -37,7 +37,7 @@ pub struct Files {
     pub sources: Option<Digest>,
     /// The last position in the log of updates that `current` contains.
     pub position: u64,
-    /// How far that rests on the member's word.
+    /// See [`updates::Reach::stated`].
     pub stated: u64,
     /// A reason to doubt that position.
     pub warning: Option<String>,

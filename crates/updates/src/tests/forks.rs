@@ -87,6 +87,21 @@ async fn a_lost_entry_from_a_clock_that_was_ahead_undoes_nothing_that_a_fork_has
     }
 }
 
+#[tokio::test]
+async fn a_table_that_a_later_backup_brings_back_does_not_outrank_a_row_of_the_newer_branch() {
+    let member = Member::new();
+    member.back_up();
+    member.send(&member.embedder().await, 2, 1).await;
+    member.go_back_to_monday();
+    assert_eq!(member.send(&member.embedder_on("newer").await, 1, 2).await, 1);
+    member.go_back_to_tuesday();
+    member.embedder_on("newer").await;
+    let reader = (charter::Version(1), crate::Reach { position: 1, stated: 1 });
+    assert!(
+        crate::compact::row_as_of(&member.store, reader, super::key(1), 1, u64::MAX).await.unwrap().is_some()
+    );
+}
+
 /// A journal's mark takes the position of a lost erasure, and wrong clocks date the customer's return before that.
 #[tokio::test]
 async fn no_date_counts_against_what_follows_the_mark_of_a_restore() {

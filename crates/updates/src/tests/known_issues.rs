@@ -7,49 +7,10 @@ use crate::{
     Reach, Submission,
     compact::{self, Needs},
     erased,
-    position::Found,
 };
 
 fn repair() -> Submission {
     Submission::of_repair(Digest::of(b"repair"), None)
-}
-
-#[tokio::test]
-#[should_panic(expected = "the journal's row outranks the table")]
-async fn u29_a_journal_that_comes_back_does_not_outrank_a_newer_table_in_an_idle_log() {
-    let member = Member::new();
-    member.back_up();
-    member.send(&member.embedder_on("away").await, 1, 1).await;
-    member.restore();
-    let other = member.embedder().await;
-    other.append(&[repair()], 1).await.unwrap();
-    // A table is exported now, with a newer row, and states no position.
-    let table = Reach { position: other.head(), stated: 0 };
-    member.embedder_on("away").await;
-    let row = compact::row_as_of(&member.store, (Version(1), table), key(1), table.position, u64::MAX).await;
-    assert!(row.unwrap().is_none(), "the journal's row outranks the table");
-}
-
-/// The same history, with the position found as a run finds it. A run that asked for a statement would pass.
-#[tokio::test]
-#[should_panic(expected = "the journal's row outranks the table")]
-async fn u29_a_run_takes_no_table_whose_newer_row_a_late_journal_would_outrank() {
-    let member = Member::new();
-    member.back_up();
-    member.send(&member.embedder_on("away").await, 1, 7).await;
-    member.restore();
-    member.embedder().await.append(&[repair()], 1).await.unwrap();
-    let Found { position, stated, .. } = match member.export("1,8", "", 0).await {
-        Ok(found) => found,
-        Err(halt) => {
-            assert!(halt.to_string().contains("contains_updates"), "{halt}");
-            member.export("1,8", "contains_updates = 2", 0).await.unwrap()
-        }
-    };
-    member.embedder_on("away").await;
-    let reader = (Version(1), Reach { position, stated });
-    let row = compact::row_as_of(&member.store, reader, key(1), position, u64::MAX).await;
-    assert!(row.unwrap().is_none(), "the journal's row outranks the table");
 }
 
 #[tokio::test]

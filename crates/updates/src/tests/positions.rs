@@ -191,28 +191,73 @@ async fn a_sweep_keeps_what_shows_whether_a_table_contains_a_customers_return() 
     assert_eq!([is_erased(1).await, is_erased(2).await], [true, false]);
 }
 
-/// The table that states nothing stands for one that was exported before the lost update, and so needs its row.
-/// If it was exported afterwards, the same result is wrong, which `known_issues` shows (U29).
+/// A table that states position 0 was exported before the lost update, and so needs its row.
 #[tokio::test]
-async fn a_journal_that_comes_back_to_an_idle_log_outranks_only_a_table_that_states_no_later_position() {
-    for (line, is_taken) in [("contains_updates = 1", false), ("contains_updates = 2", false), ("", true)] {
+async fn a_journal_that_comes_back_to_an_idle_log_outranks_only_a_table_that_states_an_earlier_position() {
+    for (stated, is_swept) in (0..6).map(|it| (it / 2, it % 2 == 1)) {
         let member = Member::new();
         member.back_up();
         member.send(&member.embedder_on("away").await, 1, 7).await;
         member.restore();
         let repair = Submission::of_repair(Digest::of(b"repair"), None);
         member.embedder().await.append(&[repair], 1).await.unwrap();
-        let first = member.export("1,8", line, 0).await.unwrap();
-        // The same bytes, and then the next export, need not state it again.
+        if is_swept {
+            let is_needless = Box::new(|_: &_, _: &_| true);
+            let needs = Needs { version: Version(1), served: 2, contained: 0, is_needless };
+            compact::sweep(&member.store, needs).await.unwrap();
+        }
+        let halt = member.export("1,8", "", 0).await.err().expect("it may be older than the update or newer");
+        assert!(halt.to_string().contains("`contains_updates = 2`"), "{halt}");
+        let first = member.export("1,8", &format!("contains_updates = {stated}"), 0).await.unwrap();
+        // The same bytes need not state it again, and nor need the next export once one has passed the loss.
         let same = member.export("1,8", "", first.position).await.unwrap();
-        let next = member.export("1,9", "", first.position).await.unwrap();
+        let next = member.export("1,9", "", first.position).await.ok();
+        assert_eq!(next.is_some(), stated > 0);
         member.embedder_on("away").await;
-        for Found { position, stated, .. } in [first, same, next] {
-            let reader = (Version(1), Reach { position, stated });
-            let row = compact::row_as_of(&member.store, reader, key(1), position, u64::MAX).await;
-            assert_eq!(row.unwrap().is_some(), is_taken, "with `{line}`, at {position}");
+        for found in [first, same].into_iter().chain(next) {
+            assert_eq!(
+                member.takes_a_row(&found).await,
+                stated == 0,
+                "stated {stated}, at {}",
+                found.position
+            );
         }
     }
+}
+
+impl Member {
+    /// Whether a version with this table takes a row of customer 1 from the log.
+    async fn takes_a_row(&self, &Found { position, stated, .. }: &Found) -> bool {
+        let reader = (Version(1), Reach { position, stated });
+        compact::row_as_of(&self.store, reader, key(1), position, u64::MAX).await.unwrap().is_some()
+    }
+}
+
+#[tokio::test]
+async fn a_late_journal_does_not_outrank_a_table_that_was_compared_with_its_row_before_the_loss() {
+    let member = Member::new();
+    member.back_up();
+    member.send(&member.embedder_on("away").await, 1, 7).await;
+    assert_eq!(member.position("1,7", 0).await, Some(1));
+    let newer = member.export("1,8", "", 1).await.unwrap();
+    member.restore();
+    let repair = Submission::of_repair(Digest::of(b"repair"), None);
+    member.embedder().await.append(&[repair], 1).await.unwrap();
+    member.embedder_on("away").await;
+    assert!(!member.takes_a_row(&newer).await);
+}
+
+#[tokio::test]
+async fn a_row_whose_position_went_to_a_later_one_does_not_outrank_a_table_that_states_that_position() {
+    let member = Member::new();
+    member.back_up();
+    member.send(&member.embedder_on("away").await, 1, 7).await;
+    member.restore();
+    assert_eq!(member.send(&member.embedder().await, 2, 2).await, 1);
+    let older = member.export("1,1", "contains_updates = 0", 0).await.unwrap();
+    let newer = member.export("1,8 2,2", "contains_updates = 1", 0).await.unwrap();
+    member.embedder_on("away").await;
+    assert_eq!([member.takes_a_row(&older).await, member.takes_a_row(&newer).await], [true, false]);
 }
 
 /// A member answers for an added customer from the table only if `contained` names them.

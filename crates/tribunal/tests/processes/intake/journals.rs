@@ -314,6 +314,7 @@ async fn a_journal_that_comes_back_after_a_repair_does_not_outrank_a_table_that_
             .await,
     );
     consortium.export("payroll", &[(changed, risky)]);
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["payroll", "contains_updates"]);
     consortium.state_position("payroll", 3);
     success(consortium.command(&["refresh"]).await);
 
