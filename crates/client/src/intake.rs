@@ -70,11 +70,12 @@ struct Call<'a> {
     /// A call that has one is a submission.
     body: Option<Bytes>,
     repair_after: Option<u64>,
+    first_at: Option<u64>,
 }
 
 impl<'a> Call<'a> {
     fn submit(id: &'a str, body: impl Into<Bytes>, repair_after: Option<u64>) -> Self {
-        Self { id: Some(id), body: Some(body.into()), repair_after }
+        Self { id: Some(id), body: Some(body.into()), repair_after, first_at: None }
     }
 }
 
@@ -111,7 +112,19 @@ impl Intake {
         self.call("/v1/updates", Call::submit(id, rows, Some(after))).await
     }
 
-    /// The same for lost erasures.
+    /// The same for rows that were first acknowledged at this position, which a table from there on outranks.
+    pub async fn update_again_as_of(
+        &self,
+        id: &str,
+        rows: Bytes,
+        after: u64,
+        first_at: u64,
+    ) -> Result<Accepted> {
+        self.call("/v1/updates", Call { first_at: Some(first_at), ..Call::submit(id, rows, Some(after)) })
+            .await
+    }
+
+    /// Hands in lost erasures, less those of customers of whom the log has anything after this position.
     pub async fn erase_again(&self, id: &str, customers: &[CustomerId], after: u64) -> Result<Accepted> {
         self.call("/v1/erasures", Call::submit(id, erasures(customers), Some(after))).await
     }
@@ -173,6 +186,7 @@ impl Intake {
         let headers = HeaderMap::from_iter(
             id.into_iter()
                 .chain(after)
+                .chain(call.first_at.map(|position| ("first-at", position.into())))
                 .chain(made_after)
                 .map(|(name, value)| (header::HeaderName::from_static(name), value)),
         );

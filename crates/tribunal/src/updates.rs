@@ -96,6 +96,9 @@ pub struct LostUpdates {
     /// Go on although no embedder has a copy of what was lost, and give up whatever is not handed in here
     #[arg(long)]
     give_up: bool,
+    /// The position at which a file was first acknowledged. Give one for each file if the repair asks for them
+    #[arg(long, value_name = "POSITION")]
+    first_at: Vec<u64>,
     /// The files of rows, oldest first
     files: Vec<PathBuf>,
 }
@@ -167,7 +170,11 @@ impl Submitting {
 
 impl LostUpdates {
     pub async fn run(self) -> anyhow::Result<()> {
-        let Self { dir, member, erase, in_table, give_up, files } = self;
+        let Self { dir, member, erase, in_table, give_up, first_at, files } = self;
+        ensure!(
+            first_at.is_empty() || (first_at.len() == files.len() && first_at.is_sorted()),
+            "give one `--first-at` for each file, oldest first"
+        );
         let in_table = in_table || (erase.is_empty() && files.is_empty());
         let intake = local::intake_in(&dir, &member)?;
         // A file that cannot be read must stop the repair before any of it is served.
@@ -194,8 +201,12 @@ impl LostUpdates {
         if !erase.is_empty() {
             intake.erase_again(&random_id()?, &erase, after).await?;
         }
-        for rows in files.into_iter().rev() {
-            intake.update_again(&random_id()?, rows.into(), after).await?;
+        for (at, rows) in files.into_iter().enumerate().rev() {
+            let (id, rows) = (random_id()?, rows.into());
+            match first_at.get(at).filter(|_| lost.is_some()) {
+                Some(&position) => intake.update_again_as_of(&id, rows, after, position).await?,
+                None => intake.update_again(&id, rows, after).await?,
+            };
         }
         match in_table {
             true => intake.repair_by_table(&random_id()?, span).await?,

@@ -213,6 +213,15 @@ impl Submission {
         Self { after: Some(position), ..self }
     }
 
+    /// Says at which position the rows of a repair were first acknowledged, so that a table from there on outranks them.
+    #[must_use]
+    pub fn first_at(mut self, position: u64) -> Self {
+        for (entry, _) in &mut self.entries {
+            (entry.in_tables_from, entry.lost_at) = (Some(position), Some(position));
+        }
+        self
+    }
+
     pub fn entries(&self) -> impl Iterator<Item = &Entry> {
         self.entries.iter().map(|(entry, _)| entry)
     }

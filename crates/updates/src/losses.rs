@@ -26,6 +26,15 @@ impl Losses {
         self.excused.iter().any(|range| range.first <= loss.first && loss.last <= range.last)
     }
 
+    /// Whether a table at this position may be newer than some files of a repair that comes now, and older than others.
+    /// Those are all since the backup, so they include what a journal has put back just before the open loss.
+    pub fn would_straddle(&self, table: u64) -> bool {
+        self.open.is_some_and(|open| {
+            let recovered = self.recovered.filter(|it| it.last + 1 >= open.first);
+            (recovered.map_or(open.first, |it| it.first.min(open.first))..open.last).contains(&table)
+        })
+    }
+
     /// Whether a repair has left any of these positions to the member's table.
     pub fn is_left_to_table(&self, loss: Loss) -> bool {
         self.in_table.iter().any(|range| range.within(loss.first, loss.last).is_some())

@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Entry, Loss, Losses, Reach, Segment, compact,
+    segment::Origin,
     shelf::{self, Object, Walk},
 };
 
@@ -84,6 +85,12 @@ pub enum PositionError {
          if it has them all (see docs/updates.md). It is dated before the last table, so it may be an older export"
     )]
     DatedEarlier { head: u64 },
+    #[error(
+        "its table contains the updates up to position {position}, but a repair has handed in those up to {lost} \
+         without their positions, so nobody can tell which of them it has; export a table that has them all, and state \
+         `contains_updates = {lost}` or more"
+    )]
+    WithinARepair { position: u64, lost: u64 },
     #[error(transparent)]
     Table(#[from] DataError),
     #[error(transparent)]
@@ -267,6 +274,7 @@ pub async fn find(
         now.remember(store).await?;
     }
     require_later_updates(store, position).await?;
+    require_order_with_repairs(store, position).await?;
     Ok(Found { position, stated, warning })
 }
 
@@ -274,6 +282,23 @@ pub async fn find(
 pub async fn require_later_updates(store: &Store, position: u64) -> Result<(), PositionError> {
     let dropped = compact::dropped_through(store).await?;
     if position < dropped { Err(PositionError::TooOld { position, dropped }) } else { Ok(()) }
+}
+
+/// Fails if a repair has handed in rows that may be older than a table at this position, or newer.
+pub async fn require_order_with_repairs(store: &Store, position: u64) -> Result<(), PositionError> {
+    let note = |(lost, losses): &mut (u64, Losses), entry: &Entry| {
+        losses.note(entry);
+        if let Some(Origin::Repair(end)) = entry.origin
+            && entry.has_rows()
+            && entry.lost_at.is_none_or(|it| it > end)
+            && position < end
+            && losses.would_straddle(position)
+        {
+            *lost = end.max(*lost);
+        }
+    };
+    let lost = if position == 0 { 0 } else { shelf::gather(store, note).await?.0.0 };
+    if lost > 0 { Err(PositionError::WithinARepair { position, lost }) } else { Ok(()) }
 }
 
 /// The customers for whom the log still has a row that a table contains, wherever that stands, and the positions

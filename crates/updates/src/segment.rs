@@ -50,7 +50,7 @@ pub struct Entry {
     /// The first entry of a group commit names the one before it, which shows that that one was part of the log.
     #[serde(default)]
     pub(crate) follows: Option<Stamp>,
-    /// For rows that a journal has appended again, their old position, unless an older entry has it.
+    /// For rows that make up for a loss, their old position, if that is known and no older entry has it.
     #[serde(default)]
     pub(crate) lost_at: Option<u64>,
     /// It was lost, and a journal has put it back in its own place.

@@ -2,7 +2,7 @@
 //! `docs/updates.md` describes the calls.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -60,6 +60,8 @@ const PING_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The header that makes a submission part of a repair. It replaces nothing that the log has after this position.
 const REPAIR_AFTER: &str = "repair-after";
+/// The header that says at which position the rows of a repair were first acknowledged.
+const FIRST_AT: &str = "first-at";
 /// The header by which a caller vouches that it first sent this ID after the log had reached this position.
 const MADE_AFTER: &str = "made-after";
 const EXPORT_AFRESH: &str =
@@ -201,6 +203,7 @@ impl Intake {
             ))
         });
         let (after, made_after) = (position_in(&request, REPAIR_AFTER)?, position_in(&request, MADE_AFTER)?);
+        let first_at = position_in(&request, FIRST_AT)?;
         // Nothing else is promised to be applied once, or could undo what followed it.
         let may_be_retry = id_of(&request).is_some() && after.is_none() && kind != Kind::Repair;
         let (body, _room) = self.read(request, caller).await?;
@@ -230,6 +233,16 @@ impl Intake {
             ),
             None => None,
         };
+        match (after.zip(sealed.as_ref()), first_at) {
+            (Some((after, sealed)), None) => self.require_no_table_within(after, sealed.start).await?,
+            (Some((after, _)), Some(first_at)) if (1..=after).contains(&first_at) => {}
+            (_, Some(_)) => {
+                return Err(malformed(
+                    "only lost rows have an old position, and it cannot be beyond the loss",
+                ));
+            }
+            (None, None) => {}
+        }
         let (home, data) = (self.home.clone(), self.data.clone());
         let erasures = (kind == Kind::Erasures).then(|| body.clone());
         let rows = (kind == Kind::Rows).then(|| body.clone());
@@ -259,7 +272,9 @@ impl Intake {
             (submission, _) => submission?,
         };
         let submission = match after {
-            Some(position) => submission.older_than_all_after(position),
+            Some(position) => {
+                first_at.into_iter().fold(submission.older_than_all_after(position), Submission::first_at)
+            }
             None if kind == Kind::Erasures => submission.after_positions(&self.positions_served().await),
             None => submission,
         };
@@ -281,6 +296,25 @@ impl Intake {
             reply["unknown"] = json!(blocking(unknown).await?);
         }
         Ok(reply)
+    }
+
+    /// Rows that come without their old position outrank every table from before the end of the loss.
+    async fn require_no_table_within(&self, after: u64, served: u64) -> Result<(), Refusal> {
+        let kept = self.home.kept_versions().await.map_err(unavailable)?;
+        let losses = self.home.log.customers().await.losses.clone();
+        let tables = kept.into_iter().map(|(_, start)| start).chain([served]);
+        let tables = BTreeSet::from_iter(tables.filter(|&it| it < after && losses.would_straddle(it)));
+        if tables.is_empty() {
+            return Ok(());
+        }
+        let tables = Vec::from_iter(tables.iter().map(u64::to_string)).join(" or ");
+        let advice = format!(
+            "a kept version's table contains the updates up to position {tables}, so it may be newer than these rows \
+             or older. Give the position at which each file was first acknowledged, with one `--first-at` for each, or \
+             the header `First-At`. If you no longer know it, give the position of the first table that was exported \
+             after the file was sent, or {after} if none of these was"
+        );
+        Err(Refusal(StatusCode::CONFLICT, advice))
     }
 
     async fn check_store(&self) -> Result<(), Refusal> {

@@ -234,7 +234,7 @@ impl Home {
     }
 
     /// The versions that the bank still keeps, each with the position that this member's table contains.
-    async fn kept_versions(&self) -> Result<Vec<(Contents, u64)>> {
+    pub async fn kept_versions(&self) -> Result<Vec<(Contents, u64)>> {
         let (store, mut kept) = (self.log.store(), Vec::new());
         for manifest in signed::manifests(store).await? {
             let contents = manifest.contents;

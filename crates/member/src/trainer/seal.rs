@@ -5,7 +5,7 @@ use bytes::Bytes;
 use charter::{Contents, Cursor, Digest, Manifest, Row, Seal, Secret, Signature, Version};
 use cluster::{blocking, folders, store::unless_lost, wire};
 use data::SHARD_ROWS;
-use updates::position::require_later_updates;
+use updates::position::{require_later_updates, require_order_with_repairs};
 
 use super::session::Session;
 use crate::{disclosure::View, error::TrainerError, signed};
@@ -94,6 +94,8 @@ impl Session {
         }
         // A sweep that had yet to see this version may have just begun.
         require_later_updates(self.store(), start).await?;
+        // So may a repair.
+        require_order_with_repairs(self.store(), start).await?;
         self.keep_profile(manifest).await?;
         Ok(manifest.sign(version, &self.home.secret))
     }

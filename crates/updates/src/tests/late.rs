@@ -201,7 +201,7 @@ impl History {
             let again = self.changes.iter().filter(stays_erased).chain(files);
             for change in Vec::from_iter(again.filter(|it| lost.contains(it.position)).cloned()) {
                 let again = self.submission(&change, &format!("{name} {}", change.time));
-                self.append(&log, again.older_than_all_after(last)).await;
+                self.append(&log, again.older_than_all_after(last).first_at(change.position)).await;
             }
         }
         self.append(&log, repair).await;

@@ -260,6 +260,27 @@ async fn a_row_whose_position_went_to_a_later_one_does_not_outrank_a_table_that_
     assert_eq!([member.takes_a_row(&older).await, member.takes_a_row(&newer).await], [true, false]);
 }
 
+#[tokio::test]
+async fn a_table_whose_position_is_inside_a_loss_outranks_only_the_files_that_were_sent_before_it() {
+    for first_at in [None, Some(1), Some(2)] {
+        let member = Member::new();
+        let again = member.rows("again", &[(1, 1)]).older_than_all_after(2);
+        let repair = Submission::of_repair(Digest::of(b"repair"), None);
+        let again = first_at.into_iter().fold(again, Submission::first_at);
+        member.embedder().await.append(&[again, repair], 2).await.unwrap();
+        match (member.export("1,8", "contains_updates = 1", 0).await, first_at) {
+            (Ok(found), Some(first_at)) => assert_eq!(member.takes_a_row(&found).await, first_at > 1),
+            (found, _) => {
+                assert!(matches!(found, Err(PositionError::WithinARepair { position: 1, lost: 2 })))
+            }
+        }
+        for stated in [0, 2] {
+            let found = member.export("1,8", &format!("contains_updates = {stated}"), 0).await.unwrap();
+            assert_eq!(member.takes_a_row(&found).await, stated == 0);
+        }
+    }
+}
+
 /// A member answers for an added customer from the table only if `contained` names them.
 #[tokio::test]
 async fn a_table_contains_the_customers_of_a_repair_that_stands_beyond_it() {

@@ -127,6 +127,30 @@ async fn a_late_repair_does_not_outrank_a_table_that_was_exported_after_the_loss
 }
 
 #[tokio::test]
+async fn a_repair_asks_for_each_files_position_if_a_table_was_exported_between_the_lost_updates() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let others = Vec::from_iter(consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it)));
+    let [early, late] = others.as_chunks().0[0];
+    let [monday, tuesday] = [early, late].map(|it| consortium.lend("payroll", &[(it, safe)]));
+    success(consortium.command(&["update", "--member", "payroll", text(&monday)]).await);
+    consortium.export("payroll", &[(early, risky), (late, risky)]);
+    consortium.state_position("payroll", 1);
+    success(consortium.command(&["refresh"]).await);
+    let journal = consortium.lose_payrolls_update(late, safe).await;
+    fs::remove_dir_all(journal.with_extension("away")).unwrap();
+
+    let repair =
+        ["repair", "lost-updates", "--member", "payroll", "--give-up", text(&monday), text(&tuesday)];
+    assert_fails_naming(consortium.command(&repair).await, &["up to position 1", "--first-at"]);
+    success(consortium.command(&[&repair[..], &["--first-at", "1", "--first-at", "2"]].concat()).await);
+    consortium.update_with("payroll", safe, safe).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!([&held[&early.key()], &held[&late.key()]], [&held[&risky.key()], &held[&safe.key()]]);
+}
+
+#[tokio::test]
 async fn a_retry_whose_id_is_lost_with_every_journal_undoes_no_erasure() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;
