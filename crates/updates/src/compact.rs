@@ -82,12 +82,32 @@ pub async fn pack(store: &Store, at_least: usize) -> Result<()> {
 
 /// Packs everything, and then drops what is no longer needed.
 pub async fn sweep(store: &Store, needs: Needs) -> Result<()> {
+    sweep_log(store, needs, false).await
+}
+
+/// The same for the bank's log, in which any lost position may have held an erasure. A customer's first row after a
+/// loss may therefore be their return, and is listed as one when it is dropped, in case a journal brings that erasure.
+pub async fn sweep_at_bank(store: &Store, needs: Needs) -> Result<()> {
+    sweep_log(store, needs, true).await
+}
+
+async fn sweep_log(store: &Store, needs: Needs, is_bank: bool) -> Result<()> {
     pack(store, 1).await?;
+    let (mut since_loss, mut may_return) = (None::<HashSet<_>>, HashSet::new());
     let (mut walk, mut customers) = (Walk::after(store, 0), Customers::default());
     let (mut returns, mut repaired) = (HashMap::new(), HashSet::new());
     while let Some((_, index)) = walk.next().await?.filter(|(_, index)| index.first <= needs.served) {
         for entry in index.entries.iter().filter(|it| it.position <= needs.served) {
             customers.note(entry);
+            if is_bank && entry.loss().is_some() {
+                since_loss = Some(HashSet::new());
+            }
+            // The rows of a repair or a late journal may be older than the erasure.
+            if let Some(seen) = since_loss.as_mut().filter(|_| !entry.erases && entry.origin.is_none()) {
+                may_return.extend(
+                    entry.customers().filter(|&key| seen.insert(key)).map(|key| (key, entry.position)),
+                );
+            }
             if entry.erases && matches!(entry.origin, Some(Origin::Repair(_))) {
                 repaired.extend(entry.keys());
             }
@@ -100,7 +120,7 @@ pub async fn sweep(store: &Store, needs: Needs) -> Result<()> {
         }
     }
     let forgotten = Ages::load(store).await?.forgotten_through();
-    let judge = Arc::new(Judge { needs, customers, returns, repaired, forgotten });
+    let judge = Arc::new(Judge { needs, customers, returns, may_return, repaired, forgotten });
 
     // Oldest first, so that a crash cannot leave an old row behind after the one that superseded it has gone.
     let mut packs = shelf::packs(store).await?.into_iter().peekable();
@@ -205,6 +225,8 @@ struct Judge {
     customers: Customers,
     /// For each customer who was added again after their latest erasure, where.
     returns: HashMap<CustomerKey, u64>,
+    /// Each customer's first row after each of the bank's losses.
+    may_return: HashSet<(CustomerKey, u64)>,
     /// The customers whom a repair has erased. A journal may yet bring the lost erasure, so their return must show.
     repaired: HashSet<CustomerKey>,
     /// An entry after this position stays without its rows, to show that its submission was applied.
@@ -252,7 +274,13 @@ impl Judge {
             let (is_recent, mut entry) = (entry.position > self.forgotten, entry.clone());
             // Its writer may not have known of the erasure.
             let position = entry.position;
-            entry.note_returns(|key| self.returns.get(key) == Some(&position));
+            // A return without its row counts as being in every kept table.
+            let dropped =
+                entry.keys().zip(&fates).filter(|it| *it.1 != Fate::Kept && position <= self.needs.contained);
+            let dropped = dropped.map(|it| it.0).filter(|key| !self.customers.is_erased_after(key, position));
+            let may_return =
+                HashSet::<_>::from_iter(dropped.filter(|&key| self.may_return.contains(&(key, position))));
+            entry.note_returns(|key| self.returns.get(key) == Some(&position) || may_return.contains(key));
             for (part, is_kept) in parts.iter_mut().zip([true, false]) {
                 let chosen: Vec<_> = fates.iter().map(|&fate| (fate == Fate::Kept) == is_kept).collect();
                 let keys =

@@ -225,8 +225,11 @@ impl Home {
                 || (entry.position <= contained && is_in_every_table() && !returned.contains(key))
                 || overdue.has(key, entry.position)
         };
-        compact::sweep(store, Needs { version, served, contained, is_needless: Box::new(is_needless) })
-            .await?;
+        let needs = Needs { version, served, contained, is_needless: Box::new(is_needless) };
+        match self.is_bank {
+            true => compact::sweep_at_bank(store, needs).await?,
+            false => compact::sweep(store, needs).await?,
+        }
         self.versions.clear_disk();
         let mut told = self.told.lock().await;
         heard.iter().for_each(|key| _ = told.erased.remove(key));

@@ -170,7 +170,10 @@ impl History {
         });
         compact::will_drop_through(&self.member.store, contained).await.unwrap();
         let needs = Needs { version: Version(1), served, contained, is_needless };
-        compact::sweep(&self.member.store, needs).await.unwrap();
+        compact::sweep_at_bank(&self.member.store, needs).await.unwrap();
+        if self.draw(2) == 0 {
+            compact::expire(&self.member.store, Version(2)).await.unwrap();
+        }
         self.story.push(format!("sweep of {contained}, served {served}"));
     }
 

@@ -208,6 +208,37 @@ async fn a_journal_does_not_erase_a_returned_customer_whose_erasure_the_repair_l
 }
 
 #[tokio::test]
+async fn a_journal_that_outlasts_the_archive_erases_only_those_who_have_not_returned() {
+    for is_left_to_table in [false, true] {
+        let member = Member::new();
+        member.back_up();
+        let away = member.embedder_on("away").await;
+        for customer in 1..=2 {
+            append(&away, erasure(&format!("erasure of {customer}"), customer)).await;
+        }
+        member.restore();
+        let (other, id) = (member.embedder().await, Digest::of(b"repair"));
+        let repair = match is_left_to_table {
+            true => Submission::of_repair_by_table(id, crate::Loss { first: 1, last: 2 }),
+            false => Submission::of_repair(id, None),
+        };
+        other.append(&[member.rows("old", &[(2, 1)]).older_than_all_after(2), repair], 2).await.unwrap();
+        for night in 1..=3 {
+            let served = member.send(&other, 1, night).await;
+            compact::will_drop_through(&member.store, served).await.unwrap();
+            let is_needless = Box::new(|_: &_, _: &_| true);
+            let needs = Needs { version: Version(night), served, contained: served, is_needless };
+            compact::sweep_at_bank(&member.store, needs).await.unwrap();
+            compact::expire(&member.store, Version(night + 1)).await.unwrap();
+        }
+        let count = |names: &mut usize, entry: &crate::Entry| *names += entry.customers().count();
+        assert_eq!(crate::shelf::gather(&member.store, count).await.unwrap().0, 1, "one name stays");
+        member.embedder_on("away").await;
+        assert_eq!(erased(&member.store).await.unwrap(), [key(2)].into(), "{is_left_to_table}");
+    }
+}
+
+#[tokio::test]
 async fn only_a_swept_row_that_is_newer_ends_a_late_journals_erasure() {
     for is_left_to_table in [false, true] {
         let member = Member::new();
