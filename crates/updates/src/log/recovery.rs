@@ -22,7 +22,7 @@ use tokio::time::Instant;
 use super::{
     Log, Submission, Submissions,
     renewals::{self, Moved},
-    rivals::Rivals,
+    rivals::{self, Rivals},
     steady_ms,
 };
 use crate::{
@@ -337,6 +337,9 @@ impl Log {
                     is_mended || shelf::packed_through(&self.store).await? < span.last;
                 return Ok(());
             }
+            if known.last_moved > 0 && !self.copy_past_older_entries(known).await? {
+                return Ok(());
+            }
             // A loss that is given up keeps its mark, so nothing else would show that these have been appended again.
             let packs = shelf::packs(&self.store).await?;
             for Stray { object, has } in strays {
@@ -399,6 +402,28 @@ impl Log {
             }
         }
         Ok(copies)
+    }
+
+    /// Putting an entry back does not move the head, so another journal may meanwhile append an older one of the same
+    /// customer. Each looks for that after it has written, so at least one finds it. Returns whether there was none.
+    async fn copy_past_older_entries(&self, known: &mut Submissions) -> Result<bool> {
+        let passed_over = rivals::passed_over(&self.store).await?;
+        if passed_over.is_empty() {
+            return Ok(true);
+        }
+        // This embedder's memory may still have those positions as lost.
+        let (afresh, mut copies) = (Self::open(self.store.clone()).await?, Vec::new());
+        for (position, keys) in passed_over {
+            let Some(segment) = afresh.segment(position).await? else { continue };
+            let found = segment.entries().iter().zip(&segment.cells).find(|(it, _)| it.position == position);
+            let Some((entry, cells)) = found else { continue };
+            let (mut copy, cells) = segment::retain(entry, cells, |key| keys.contains(key))?;
+            copy.origin.get_or_insert(Origin::Journal { position, accepted_ms: entry.accepted_ms });
+            copy.in_tables_from.get_or_insert(position);
+            let id = Digest::of_json(&("passed over", position, self.head()));
+            copies.push(Submission::new(id, Digest::default(), vec![(copy, cells)]));
+        }
+        self.append_own(known, &copies).await.map(|_| false)
     }
 
     async fn load_strays(&self, known: &mut Submissions, losses: &Losses) -> Result<Copies> {

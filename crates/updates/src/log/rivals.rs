@@ -322,6 +322,45 @@ impl Rank {
     }
 }
 
+/// By position, the customers whose newest entry was put back there, and is followed by an older one that was moved.
+pub(super) async fn passed_over(store: &Store) -> Result<BTreeMap<u64, HashSet<CustomerKey>>> {
+    #[derive(Default)]
+    struct Seen {
+        /// Where each customer's newest entry is, if it was put back, and whether an older one follows it.
+        newest: HashMap<CustomerKey, (u64, Birth, bool)>,
+        /// The IDs of the entries that were put back or moved, by position, and how often each has come.
+        ids: BTreeMap<u64, Digest>,
+        counts: HashMap<Digest, usize>,
+    }
+    let note = |seen: &mut Seen, entry: &Entry| {
+        let is_moved = matches!(entry.origin, Some(Origin::Journal { .. }));
+        if let Some((id, _)) = entry.submission.filter(|_| is_moved || entry.is_put_back) {
+            seen.ids.insert(entry.position, id);
+            *seen.counts.entry(id).or_default() += 1;
+        }
+        for key in entry.customers() {
+            match seen.newest.get_mut(&key) {
+                Some((_, birth, is_passed)) if is_moved && birth.is_after(&entry.birth()) => {
+                    *is_passed = true
+                }
+                _ if entry.is_put_back && entry.origin.is_none() => {
+                    seen.newest.insert(key, (entry.position, entry.birth(), false));
+                }
+                _ => _ = seen.newest.remove(&key),
+            }
+        }
+    };
+    let (Seen { newest, ids, counts }, _) = shelf::gather(store, note).await?;
+    let mut passed = BTreeMap::<_, HashSet<_>>::new();
+    for (key, (position, _, is_passed)) in newest {
+        // A retry is older than it looks. Only the last entry of a submission names it.
+        if is_passed && ids.range(position..).next().is_none_or(|(_, id)| counts[id] == 1) {
+            passed.entry(position).or_default().insert(key);
+        }
+    }
+    Ok(passed)
+}
+
 /// The customers in the log's submissions that have these IDs.
 async fn customers_of(store: &Store, ids: &HashMap<Digest, Birth>) -> Result<HashSet<CustomerKey>> {
     let (mut walk, mut customers) = (Walk::after(store, 0), HashSet::new());

@@ -1,5 +1,7 @@
 //! The bank's store is put back to a copy that has a customer's erasure, and lacks their return.
 
+use std::task::Poll;
+
 use charter::{Digest, Version};
 
 use super::{Member, append, erasure, key};
@@ -332,4 +334,40 @@ async fn a_row_that_a_journal_has_moved_beyond_a_decision_is_not_taken_for_no_ro
     let head = member.embedder().await.head();
     assert!(member.scored(2, head).await.unwrap() > Some(3));
     assert_eq!(member.standing().await, [(1, 2), (2, 2)].into());
+}
+
+/// One journal must append its erasure again, while the other puts the return back in its place. Either stands still at
+/// each of its waits in turn, for as long as the other takes.
+#[tokio::test]
+async fn two_journals_that_come_back_at_once_leave_no_returned_customer_erased() {
+    for [slow, quick] in [["erasure", "return"], ["return", "erasure"]] {
+        for steps in (0..).step_by(8) {
+            let member = Member::new();
+            member.back_up();
+            let log = member.embedder_on("erasure").await;
+            member.send(&log, 2, 1).await;
+            append(&log, erasure("erasure", 1)).await;
+            member.send(&member.embedder_on("return").await, 1, 1).await;
+            member.restore();
+            let ignorant = member.embedder().await;
+            member.send(&ignorant, 3, 1).await;
+            ignorant.skip_to(3).await.unwrap();
+
+            let (mut opening, mut left) = (std::pin::pin!(member.embedder_on(slow)), steps);
+            let ended = std::future::poll_fn(|context| match opening.as_mut().poll(context) {
+                Poll::Pending if left > 0 => {
+                    left -= 1;
+                    Poll::Pending
+                }
+                polled => Poll::Ready(polled),
+            });
+            if ended.await.is_ready() {
+                break;
+            }
+            member.embedder_on(quick).await;
+            opening.await;
+            let customers = member.embedder().await.customers().await;
+            assert!(!customers.stands_erased(&key(1)), "`{slow}` stood still after {steps} steps");
+        }
+    }
 }
