@@ -252,6 +252,7 @@ impl Judge {
                 _ if is_needless => Fate::Needless,
                 // This row shows which tables contain the return.
                 true if returned == Some(entry.position) => Fate::Kept,
+                true if self.may_return.contains(&(key, entry.position)) => Fate::Kept,
                 true => Fate::Superseded,
                 false => Fate::Kept,
             }

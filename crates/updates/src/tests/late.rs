@@ -54,6 +54,8 @@ struct History {
     away: BTreeSet<&'static str>,
     changes: Vec<Change>,
     tables: Vec<Table>,
+    /// The table, the position, the customer, and the debt that the log gave for them then.
+    decisions: Vec<(Reach, u64, u64, Option<u64>)>,
     story: Vec<String>,
 }
 
@@ -173,6 +175,7 @@ impl History {
         compact::sweep_at_bank(&self.member.store, needs).await.unwrap();
         if self.draw(2) == 0 {
             compact::expire(&self.member.store, Version(2)).await.unwrap();
+            self.decisions.clear();
         }
         self.story.push(format!("sweep of {contained}, served {served}"));
     }
@@ -210,6 +213,18 @@ impl History {
         self.append(&log, repair).await;
     }
 
+    async fn cited(&self, table: Reach, until: u64, customer: u64) -> anyhow::Result<Option<u64>> {
+        let row = compact::row_as_of(&self.member.store, (Version(1), table), key(customer), table.position, until);
+        Ok(row.await?.map(|(_, row)| self.member.debt(&row)))
+    }
+
+    async fn decide(&mut self) {
+        let (table, customer) = (self.tables.last().unwrap().reach, self.draw(CUSTOMERS));
+        if let Ok(debt) = self.cited(table, self.heard, customer).await {
+            self.decisions.push((table, self.heard, customer, debt));
+        }
+    }
+
     fn latest(&self, customer: u64, before: u64) -> Option<&Change> {
         self.changes.iter().rfind(|it| it.time < before && it.customers.contains(&customer))
     }
@@ -236,15 +251,28 @@ impl History {
             };
             let scored =
                 self.member.collect(table.reach, table.roster.iter().copied().map(debt).collect()).await;
-            if scored != self.expected(table) {
-                let (seed, expected, story) = (self.seed, self.expected(table), self.story.join("\n"));
-                let log = self.member.dump().await;
-                return Err(format!(
-                    "seed {seed}\n{story}\n{log}{table:?}\n got {scored:?}\nwant {expected:?}"
-                ));
+            // An erasure that is in the log before its return is known may cost the customer their place needlessly.
+            let (log, mut expected) = (self.member.embedder().await, self.expected(table));
+            let customers = log.customers().await;
+            for (customer, it) in expected.iter_mut().filter(|it| customers.erasures.contains_key(&key(*it.0))) {
+                it.has_new_place |= scored.get(customer).is_some_and(|it| it.has_new_place);
+            }
+            if scored != expected {
+                return Err(self.report(format!("{table:?}\n got {scored:?}\nwant {expected:?}")).await);
+            }
+        }
+        for decision @ &(table, until, customer, debt) in &self.decisions {
+            if let Ok(cited) = self.cited(table, until, customer).await
+                && cited != debt
+            {
+                return Err(self.report(format!("{decision:?} is explained by {cited:?}")).await);
             }
         }
         Ok(())
+    }
+
+    async fn report(&self, fault: String) -> String {
+        format!("seed {}\n{}\n{}{fault}", self.seed, self.story.join("\n"), self.member.dump().await)
     }
 }
 
@@ -266,9 +294,9 @@ impl Member {
 
 async fn late_history(seed: u64) -> Result<(), String> {
     let first = Table { time: 0, reach: Reach::default(), roster: (0..CUSTOMERS).collect() };
-    let (away, changes, story) = Default::default();
+    let (away, changes, decisions, story) = Default::default();
     let (member, tables) = (Member::new(), vec![first]);
-    let mut history = History { member, seed, draws: 0, time: 0, heard: 0, away, changes, tables, story };
+    let mut history = History { member, seed, draws: 0, time: 0, heard: 0, away, changes, tables, decisions, story };
     for _ in 0..history.draw(3) {
         history.step().await;
     }
@@ -277,6 +305,7 @@ async fn late_history(seed: u64) -> Result<(), String> {
         history.away = ["spare"].into();
         for _ in 0..2 + history.draw(7) {
             history.step().await;
+            history.decide().await;
         }
         history.restore_and_repair().await;
         while !history.away.is_empty() {
