@@ -351,7 +351,7 @@ async fn two_journals_that_come_back_at_once_leave_no_returned_customer_erased()
             member.restore();
             let ignorant = member.embedder().await;
             member.send(&ignorant, 3, 1).await;
-            ignorant.skip_to(3).await.unwrap();
+            ignorant.append(&[member.rows("later", &[(3, 2)])], 3).await.unwrap();
 
             let (mut opening, mut left) = (std::pin::pin!(member.embedder_on(slow)), steps);
             let ended = std::future::poll_fn(|context| match opening.as_mut().poll(context) {
