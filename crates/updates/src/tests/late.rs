@@ -1,7 +1,7 @@
 //! Random histories in which the bank's journals come back late, checked against a list of what was acknowledged.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     fs,
 };
 
@@ -214,7 +214,8 @@ impl History {
     }
 
     async fn cited(&self, table: Reach, until: u64, customer: u64) -> anyhow::Result<Option<u64>> {
-        let row = compact::row_as_of(&self.member.store, (Version(1), table), key(customer), table.position, until);
+        let row =
+            compact::row_as_of(&self.member.store, (Version(1), table), key(customer), table.position, until);
         Ok(row.await?.map(|(_, row)| self.member.debt(&row)))
     }
 
@@ -251,10 +252,8 @@ impl History {
             };
             let scored =
                 self.member.collect(table.reach, table.roster.iter().copied().map(debt).collect()).await;
-            // An erasure that is in the log before its return is known may cost the customer their place needlessly.
-            let (log, mut expected) = (self.member.embedder().await, self.expected(table));
-            let customers = log.customers().await;
-            for (customer, it) in expected.iter_mut().filter(|it| customers.erasures.contains_key(&key(*it.0))) {
+            let (doubtful, mut expected) = (self.member.may_lose_their_place().await, self.expected(table));
+            for (customer, it) in expected.iter_mut().filter(|it| doubtful.contains(&key(*it.0))) {
                 it.has_new_place |= scored.get(customer).is_some_and(|it| it.has_new_place);
             }
             if scored != expected {
@@ -277,6 +276,21 @@ impl History {
 }
 
 impl Member {
+    /// An erasure that comes back before its return may cost the customer their place needlessly. It is then in the log,
+    /// or has left a mark that a later one corrects.
+    async fn may_lose_their_place(&self) -> HashSet<CustomerKey> {
+        let note = |(doubtful, marks): &mut (HashSet<_>, HashMap<_, _>), entry: &crate::Entry| {
+            doubtful.extend(entry.keys().filter(|_| entry.erases));
+            for key in entry.renewed() {
+                let (birth, table) = (entry.birth().position, entry.first_table());
+                if marks.insert(key, (birth, table)).is_some_and(|it| it.0 < birth && it.1 > table) {
+                    doubtful.insert(key);
+                }
+            }
+        };
+        crate::shelf::gather(&self.store, note).await.unwrap().0.0
+    }
+
     async fn dump(&self) -> String {
         let note = |text: &mut String, it: &crate::Entry| {
             let names = |keys: Vec<_>| Vec::from_iter((0..CUSTOMERS).filter(|&it| keys.contains(&key(it))));
@@ -296,7 +310,8 @@ async fn late_history(seed: u64) -> Result<(), String> {
     let first = Table { time: 0, reach: Reach::default(), roster: (0..CUSTOMERS).collect() };
     let (away, changes, decisions, story) = Default::default();
     let (member, tables) = (Member::new(), vec![first]);
-    let mut history = History { member, seed, draws: 0, time: 0, heard: 0, away, changes, tables, decisions, story };
+    let mut history =
+        History { member, seed, draws: 0, time: 0, heard: 0, away, changes, tables, decisions, story };
     for _ in 0..history.draw(3) {
         history.step().await;
     }
