@@ -99,6 +99,8 @@ pub struct Log {
     tip: watch::Sender<Tip>,
     /// When the store was last asked where the log ends, and showed it.
     followed_ms: AtomicI64,
+    /// The furthest position that the bank has seen, once it has said.
+    heard: watch::Sender<Option<u64>>,
 }
 
 /// Where each customer's latest row and latest erasure are.
@@ -299,7 +301,7 @@ impl Log {
 
     /// Returns nothing if a sweep has overtaken the reading.
     async fn try_read(store: Store, journal: Option<Journal>) -> Result<Option<Self>> {
-        let (submissions, customers, objects, tip, followed_ms) = Default::default();
+        let (submissions, customers, objects, tip, followed_ms, heard) = Default::default();
         let writer = getrandom::u32().map_err(|error| anyhow!("no randomness: {error}"))?.max(1);
         let log = Self {
             store,
@@ -312,6 +314,7 @@ impl Log {
             objects,
             tip,
             followed_ms,
+            heard,
         };
         let (began, mut known) = (steady_ms(), log.submissions.lock().await);
         let offset = began - clock::unix_ms() as i64;
@@ -456,6 +459,18 @@ impl Log {
         self.append_and_mark(&[], served, false).await.map(drop)
     }
 
+    /// Notes the furthest position that the bank has seen. A journal appends nothing until that is known, since it could
+    /// take the position of a lost entry, and so hide the loss. Returns whether it was unknown until now.
+    pub fn hear(&self, served: u64) -> bool {
+        let (served, mut is_first) = (Some(self.within_reach(served)), false);
+        self.heard.send_modify(|heard| (is_first, *heard) = (heard.is_none(), served.max(*heard)));
+        is_first
+    }
+
+    fn within_reach(&self, served: u64) -> u64 {
+        if served <= FURTHEST_SKIP { served } else { served.min(self.head() + LONGEST_SKIP) }
+    }
+
     async fn append_and_mark(
         &self,
         group: &[Submission],
@@ -463,7 +478,8 @@ impl Log {
         marks_recovery: bool,
     ) -> Result<Vec<Appended>> {
         let mut known = self.submissions.lock().await;
-        let served = if served <= FURTHEST_SKIP { served } else { served.min(self.head() + LONGEST_SKIP) };
+        let served = self.within_reach(served);
+        self.hear(served);
         loop {
             self.settle(&mut known, None).await?;
             // What a journal has appended unasked may stand in the place of an entry that the bank has seen.

@@ -468,6 +468,8 @@ impl Intake {
 
     async fn lost(&self) -> Result<Value, Refusal> {
         let log = &self.home.log;
+        // A repair may be needed before any gateway can speak, and must know what the journal has.
+        log.hear(self.home.gateways().highest_position);
         log.reread().await.map_err(unavailable)?;
         // An append also marks what was put back, which takes a position, and so must wait for a gateway's word.
         let is_told = self.home.served_version().is_some();

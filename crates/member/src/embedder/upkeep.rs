@@ -35,7 +35,10 @@ impl Home {
         let (mut failing, mut reported) = (false, None);
         for turn in (0..POLLS_PER_CATCH_UP).cycle() {
             sleep(POLL_EVERY).await;
+            let is_first_word =
+                self.served_version().is_some() && self.log.hear(self.gateways().highest_position);
             let followed = match turn {
+                _ if is_first_word => self.catch_up().await,
                 0 if self.log.is_moving() => self.log.inspect().await,
                 _ if self.log.is_moving() => Ok(()),
                 // A poll would miss a restore that came while this embedder was out of touch.

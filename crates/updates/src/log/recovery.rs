@@ -52,6 +52,8 @@ pub(super) struct Doubts {
     pub is_stale: bool,
     /// The journal may have entries that the store lacks.
     is_uncompared: bool,
+    /// It has some that must be appended, which waits for [`Log::hear`].
+    awaits_word: bool,
     /// What has been put back, and has no mark yet.
     recovered: Option<Loss>,
     /// The packs that had losses in them at the last inspection.
@@ -225,6 +227,9 @@ impl Log {
 
     /// Resolves every doubt. `afresh` is the log as it was read just now, which saves reading it under the lock.
     pub(super) async fn settle(&self, known: &mut Submissions, mut afresh: Option<Self>) -> Result<()> {
+        if self.heard.borrow().is_some() {
+            known.doubts.is_uncompared |= mem::take(&mut known.doubts.awaits_word);
+        }
         for _ in 0..ROUNDS {
             if known.doubts.is_stale {
                 let afresh = match afresh.take() {
@@ -269,6 +274,7 @@ impl Log {
             journal.rewind_to(position - 1);
         }
         found.doubts.is_uncompared = known.doubts.is_uncompared || changed.is_some();
+        found.doubts.awaits_word = known.doubts.awaits_word;
         found.doubts.recovered = known.doubts.recovered;
         let head = changed.and(known.stamps.at(self.head())).map(|stamp| (self.head(), stamp));
         let heads = head.into_iter().chain(known.doubts.former_heads.iter().copied());
@@ -474,7 +480,11 @@ impl Log {
     /// Appends what a recovery needs, and returns whether the store has it. Nobody waits for this to be acknowledged,
     /// so a journal that cannot take it is no failure.
     async fn append_own(&self, known: &mut Submissions, group: &[Submission]) -> Result<bool> {
-        match self.try_append(known, group, 0).await {
+        let Some(heard) = *self.heard.borrow() else {
+            (known.doubts.is_uncompared, known.doubts.awaits_word) = (false, true);
+            return Ok(false);
+        };
+        match self.try_append(known, group, heard).await {
             Err(error) if error.is::<Unwritable>() => {
                 Ok(group.iter().all(|it| known.known.contains_key(&it.id)))
             }

@@ -39,8 +39,14 @@ impl Member {
         copy(&self.folder.path().join("backup"), &self.folder.path().join("store"));
     }
 
-    /// An embedder with a journal on the disk of this name.
+    /// An embedder with a journal on the disk of this name. A gateway that knows of no position has spoken to it.
     pub(super) async fn embedder_on(&self, disk: &str) -> Log {
+        let log = self.untold_embedder_on(disk).await;
+        log.skip_to(0).await.unwrap();
+        log
+    }
+
+    async fn untold_embedder_on(&self, disk: &str) -> Log {
         Log::open_with_journal(self.store.clone(), &self.folder.path().join(disk), WEEK).await.unwrap()
     }
 
@@ -201,6 +207,25 @@ async fn a_journal_that_lacks_the_last_lost_entry_does_not_hide_that_loss() {
     log.append(&[], heard).await.unwrap();
     assert_eq!(member.stored().await, (vec![(1, 0)], Some(Loss { first: heard, last: heard })));
     assert_eq!(member.embedder().await.recovered().await, Some(Loss { first: 1, last: 1 }));
+}
+
+#[tokio::test]
+async fn an_entry_that_a_journal_appends_again_does_not_hide_a_loss_that_a_gateway_knows_of() {
+    let member = Member::new();
+    member.back_up();
+    member.send(&member.embedder_on("late").await, 1, 1).await;
+    member.restore();
+    let other = member.embedder().await;
+    other.append(&[Submission::of_repair(id("repair"), None)], 1).await.unwrap();
+    member.back_up();
+    let heard = append(&other, erasure("erasure", 2)).await;
+    member.restore();
+    let log = member.untold_embedder_on("late").await;
+    log.inspect().await.unwrap();
+    log.hear(heard);
+    log.catch_up().await.unwrap();
+    log.skip_to(heard).await.unwrap();
+    assert_eq!(member.stored().await, (vec![(1, 1)], Some(Loss { first: heard, last: heard })));
 }
 
 #[tokio::test]
