@@ -9,17 +9,13 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 
 | bug | what is left |
 |---|---|
-| U29 | A journal that returns after a repair can outrank the newer row of a table that states no position. |
-| U40 | A journal that returns after the archive of swept rows has expired erases a returned customer, if the repair left that erasure out. |
+| U77 | Behind the fix of U47, a write that is held up across a restore can still take the position of a lost entry that no journal has, and hide that loss. |
 | L21 | After a restore that loses a day's list of streams, `--check` can go on calling that day `unlisted` although it is whole. |
 | U72 | Since the fix of U61, a restart forgets a recovery while the store lacks the served version, and a repair then takes no erasures. |
 
 Testers read these leads from the code, and had no time to try them:
 
-- Gateways remember only how far a log has come. So a loss may go unreported if no journal has the lost entry, and its position goes to another before anyone marks it: to a write that was paused across the restore, or to an entry that a journal appends again as it starts ([U47](U47-a-journals-mark-hid-a-loss.md)).
-- A late journal's row may outrank a table that states a later position, if the row's own position went to another submission and no rows have followed ([U29](U29-a-returning-journal-outranked-a-newer-table.md)).
 - For about 2 s after a failover, a standby embedder may answer an addition from a swept row that `reasons` no longer finds.
-- A customer whom the bank's table drops and an update adds again gets a member's row or its nulls, by whether a sweep has run. A tester's own checker saw that twice.
 - One unreadable cell withholds every row of its entry ([N24](N24-a-rollback-reads-a-lacking-column-as-null.md)), while `reasons` judges each row alone. `refresh --accept-data-change` may turn withheld rows into nulls.
 - In a refresh, nothing compares the digest that a member gives for its towers with the served one. A liar could claim the allowance for new towers every night ([N34](N34-new-towers-flag-added-customers.md)).
 - The digest of the bank's table leaves out its `.toml` file, and the bank's own baseline reads the table a third time ([N43](N43-a-run-mixed-two-of-the-banks-tables.md)).
@@ -31,13 +27,16 @@ Testers read these leads from the code, and had no time to try them:
 - A trainer on a folder that is not mounted could sign a version there, and so get past the guard of U61.
 - A damaged copy of an outline on a coordinator's disk is never replaced (D46).
 - `decisions --check` has failed soon after a restore of the bank's store. The mirrors had probably yet to send their copies, but nobody confirmed that each time.
-- Two journals that come back at once may race, and leave a returned customer erased (U58).
 - A forged stream in the style of 1.0.0, with a forged closing record, probably draws no warning from `explain` (L20).
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
 - The peaks that updates raised are lost if their entries are lost and the leader restarts too ([N10](N10-alerts-forgot-updates.md)).
 
 A second `rollback` without `--to` does return to the version that the first one left. That is no bug: the command goes to the version that was served before this one, as `helm rollback` does, and that is how a mistaken rollback is undone.
 The help and the runbook now say so, and `a_second_rollback_that_names_no_version_undoes_the_first` holds it.
+
+A customer whom the bank's table drops and an update adds again does get a member's row or its nulls, by whether a sweep ran before the table dropped them. That is no bug either. A member answers for an added customer only if its log has a row for them,
+and the log gives up a row once every kept table contains it. They are then like any new customer whom the member's table has, and `export new-customers` lists them. The answer cannot change within a version, since a sweep keeps the row, for at least 30 days, once any kept roster lacks the customer.
+[The guide](../../docs/updates.md#new-customers) now says so.
 
 ## Updates and restores
 - [U1](U1-forked-log.md). After a store was put back, the log forked, and a repair was silently lost.
@@ -96,7 +95,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [U54](U54-a-retry-of-a-moved-entry-stood-for-good.md). A retry of an entry that a journal had moved undid a newer row for good.
 - [U55](U55-a-second-row-passed-for-a-return.md). A second row for a returning customer passed for a return that an older table contains.
 - [U56](U56-an-append-that-was-held-up-made-an-update-fresh.md). An append that was held up made an overdue update fresh again.
-- [U57](U57-a-repair-outranks-a-table-inside-the-loss.md). A repair outranks a table whose position is inside the loss.
+- [U57](U57-a-repair-outranks-a-table-inside-the-loss.md). A repair outranked a table whose position was inside the loss.
 - [U58](U58-a-late-journal-blanked-the-banks-history.md). A late journal with a return blanked the bank's history.
 - [U59](U59-returned-customers-lost-rows-that-were-left-to-a-table.md). After a repair by table, customers who were erased and added again were certified on a member's nulls.
 - [U60](U60-a-poll-missed-a-packed-update.md). An update that was packed between two polls was dated too late.
@@ -105,8 +104,11 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [U69](U69-a-repair-was-taken-for-a-new-row.md). A check took a repair for a new row, and so expected an erased row to return.
 - [U71](U71-a-journal-kept-a-gap-that-the-store-did-not-have.md). A journal kept a gap that the store did not have.
 - [U72](U72-a-restart-forgets-an-unmarked-recovery.md). A restart forgets a recovery that has no mark yet.
-- [U73](U73-a-second-late-journal-drops-erasures.md). A second late journal still drops erasures.
+- [U73](U73-a-second-late-journal-drops-erasures.md). A second late journal dropped erasures.
 - [U74](U74-swept-entries-come-back-without-their-rows.md). A journal puts swept entries back without their rows, and `reasons` explains other ones.
+- [U75](U75-two-journals-at-once-left-a-customer-erased.md). Two journals that came back at once left a returned customer erased.
+- [U76](U76-a-moved-entry-hid-a-loss.md). An entry that a journal appended again hid the loss of another.
+- [U77](U77-a-held-up-write-can-hide-a-loss.md). A write that is held up across a restore can hide a loss.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.

@@ -13,18 +13,17 @@ Positions with no rows do not count, since a table can get past those without be
 also takes a table that was exported *before* the loss past it, and that table needs the row. But a position that the member *states* says that the table was exported after that update.
 So each table now has a note of how far its position rests on a statement, its own or that of a table before it. The entry records its old position, and a table that is stated to reach that one outranks it.
 
-**Still open.** The second fix does nothing for a table that states no position. An independent tester showed that on real processes: 20 customers were served from the table's rows after a refresh, and all 20 from
-the journal's older rows once it came back. With a statement, all 20 kept the table's. Such a table may be older than the lost update or newer, and has the same bytes either way, so no rule can choose the right row.
-But a run need not take the table. Until it refuses, [the guide](../../docs/updates.md#updates-and-the-nightly-files) tells a member whose rows can change without an update to state the position.
+**A third fix.** The second did nothing for a table that states no position. An independent tester showed that on real processes: 20 customers were served from the table's rows after a refresh, and all 20 from
+the journal's older rows once it came back. Such a table may be older than the lost update or newer, and has the same bytes either way, so no rule can choose the right row.
+A run therefore halts on a changed table that states nothing, if any position since the last table is marked as lost, even after a repair. It names the line to add.
 
-**The fix to try.** `position::find` already halts on a changed table that states nothing while a loss since the last table is open, because lost updates cannot be compared. Let it halt after that loss is repaired too, and ask for `contains_updates`.
-A trial did so by noting the last lost position in `Extent`. It made `u29_a_run_takes_no_table_whose_newer_row_a_late_journal_would_outrank` pass, and the only other test in `updates` that failed was the second fix's, which expects such a table to be taken.
-The trial was not kept, since it has not been run on real processes, and it changes the documented recovery: after every repair, even a complete one, the next changed table halts the run until its owner adds a line.
-It still needs its own error message, that step in the recovery guide and in what `repair lost-updates` prints, and a check that a sweep keeps the mark of the loss.
+Two related gaps are closed with it. A table that was compared with the log *before* the loss now counts as reaching the last rows that it was found to have, as if it had stated that.
+And an entry also records its old position if that has gone to a later submission. It does not if an older one has it, as after a restore to a later backup, since a table at that position is then older too.
 
-**Test.** `a_row_that_a_journal_appends_again_does_not_outrank_a_table_that_has_later_rows`, in `updates`. For the second fix,
-`positions::a_journal_that_comes_back_to_an_idle_log_outranks_only_a_table_that_states_no_later_position`, and on real processes `a_journal_that_comes_back_after_a_repair_does_not_outrank_a_table_that_states_a_later_position`.
-Two tests in `known_issues` are expected to fail. `u29_a_journal_that_comes_back_does_not_outrank_a_newer_table_in_an_idle_log` is the one that the second fix had removed, and gives the table its position by hand.
-`u29_a_run_takes_no_table_whose_newer_row_a_late_journal_would_outrank` finds it as a run does. A halt would pass only the second, and leave no way to reach the state that the first sets up.
+**Tests.** `a_row_that_a_journal_appends_again_does_not_outrank_a_table_that_has_later_rows`, in `updates`, and these in its `positions`:
+`a_journal_that_comes_back_to_an_idle_log_outranks_only_a_table_that_states_an_earlier_position`, `a_late_journal_does_not_outrank_a_table_that_was_compared_with_its_row_before_the_loss`
+and `a_row_whose_position_went_to_a_later_one_does_not_outrank_a_table_that_states_that_position`. On real processes there is `a_journal_that_comes_back_after_a_repair_does_not_outrank_a_table_that_states_a_later_position`.
+The first of those three replaces the tests that took a table past a loss with no statement, which no run does any more.
 
-**Cost.** An entry has one more field, and a version whose table states a position has one more small object in the member's store.
+**Cost.** An entry has one more field, and a version whose table contains an update has one more small object in the member's store.
+After a repair by hand, even a complete one, the member's next changed table halts the run until it states its position.

@@ -1,0 +1,14 @@
+# U76. An entry that a journal appended again hid the loss of another
+
+An independent tester of the fix of [U47](U47-a-journals-mark-hid-a-loss.md) read this from the code, and a developer showed it on the log.
+
+**How it showed.** The store lost an erasure that no journal had. The first embedder to start had an older entry to append again, and gave it the erasure's position. The log was then as long as the gateways expected, and no loss was reported.
+
+**Cause.** U47 made the mark of a recovery wait for a gateway's word, but not the other things that a journal appends.
+
+**Fix.** A journal appends nothing until its embedder has heard how far the bank has seen the log come, and then first marks as lost whatever lies beyond the head. Entries still go back to their own places at once.
+If no gateway can speak, `repair lost-updates` ends the wait.
+
+**Test.** `restores::an_entry_that_a_journal_appends_again_does_not_hide_a_loss_that_a_gateway_knows_of`, in `updates`.
+
+**Cost.** Until a gateway has named a version to it, a journal whose entries must move counts as away. A loss that it would close stays open for that long.
