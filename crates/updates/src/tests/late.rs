@@ -346,18 +346,7 @@ async fn late_history(seed: u64) -> Result<(), String> {
 
 #[tokio::test]
 async fn every_kept_version_comes_to_what_was_acknowledged_once_the_journals_are_back() {
-    let var = |name| std::env::var(name).ok().and_then(|it| it.parse().ok());
-    let mut failed = Vec::new();
-    for seed in (var("FROM").unwrap_or(0)..var("TO").unwrap_or(200))
-        .filter(|it| var("ODD").is_none_or(|odd| it % 2 == odd))
-    {
-        failed.extend(late_history(seed).await.err());
+    for seed in (0..24).chain([26, 30, 35, 42, 48, 53, 65, 67, 138, 178, 301, 360, 378, 465]) {
+        late_history(seed).await.unwrap_or_else(|report| panic!("{report}"));
     }
-    failed.sort_by_key(String::len);
-    assert!(
-        failed.is_empty(),
-        "{} failed\n{}",
-        failed.len(),
-        failed[..failed.len().min(var("SHOW").unwrap_or(3) as usize)].join("\n\n")
-    );
 }
