@@ -129,6 +129,11 @@ impl Intake {
         self.call("/v1/erasures", Call::submit(id, erasures(customers), Some(after))).await
     }
 
+    /// Says that these customers were erased and then added again within the loss. Their rows must come first.
+    pub async fn return_again(&self, id: &str, customers: &[CustomerId], after: u64) -> Result<Accepted> {
+        self.call("/v1/returns", Call::submit(id, erasures(customers), Some(after))).await
+    }
+
     /// What the member's store has lost, unless that has been put back or repaired.
     pub async fn lost(&self) -> Result<Option<Span>> {
         Ok(self.losses().await?.lost)

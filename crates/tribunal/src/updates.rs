@@ -84,6 +84,9 @@ pub struct LostUpdates {
     /// At the bank: a customer who must stay erased. Repeat it for each
     #[arg(long, value_name = "CUSTOMER", allow_negative_numbers = true)]
     erase: Vec<CustomerId>,
+    /// At the bank: a customer who was erased, and whom one of the files added again. Repeat it for each
+    #[arg(long, value_name = "CUSTOMER", allow_negative_numbers = true, requires = "files")]
+    returned: Vec<CustomerId>,
     // This spares the operator the lost files, which has no gain to measure. It is off by default when files are
     // given, since those are then taken for all that was lost. Give it if some lost rows are only in the table. See
     // `journal/bugs/R3-repair-without-files.md`.
@@ -170,7 +173,7 @@ impl Submitting {
 
 impl LostUpdates {
     pub async fn run(self) -> anyhow::Result<()> {
-        let Self { dir, member, erase, in_table, give_up, first_at, files } = self;
+        let Self { dir, member, erase, returned, in_table, give_up, first_at, files } = self;
         ensure!(
             first_at.is_empty() || (first_at.len() == files.len() && first_at.is_sorted()),
             "give one `--first-at` for each file, oldest first"
@@ -186,7 +189,7 @@ impl LostUpdates {
         if let Some(Span { first, last }) = lost.filter(|_| !give_up && (has_erasures || !in_table)) {
             let at_stake = match has_erasures {
                 true => {
-                    "A lost erasure that you do not list is undone, and a customer whose return was lost stays erased until you add them again"
+                    "A lost erasure that you list with neither `--erase` nor `--returned` is undone, and a customer whose return was lost stays erased until you add them again"
                 }
                 false => "A lost row that is in none of your files is gone",
             };
@@ -207,6 +210,9 @@ impl LostUpdates {
                 Some(&position) => intake.update_again_as_of(&id, rows, after, position).await?,
                 None => intake.update_again(&id, rows, after).await?,
             };
+        }
+        if !returned.is_empty() && lost.is_some() {
+            intake.return_again(&random_id()?, &returned, after).await?;
         }
         match in_table {
             true => intake.repair_by_table(&random_id()?, span).await?,

@@ -87,6 +87,8 @@ struct Intake {
 enum Kind {
     Rows,
     Erasures,
+    /// In a repair, the customers who were erased and then added again.
+    Returns,
     Repair,
 }
 
@@ -164,6 +166,7 @@ impl Intake {
         match (request.method().as_str(), request.uri().path(), position) {
             ("POST", "/v1/updates", _) => self.submit(request, caller, Kind::Rows).await,
             ("POST", "/v1/erasures", _) => self.submit(request, caller, Kind::Erasures).await,
+            ("POST", "/v1/returns", _) => self.submit(request, caller, Kind::Returns).await,
             ("POST", "/v1/repairs", _) => self.submit(request, caller, Kind::Repair).await,
             ("GET", "/v1/position", _) => self.position().await,
             ("GET", "/v1/lost", _) => self.lost().await,
@@ -207,8 +210,12 @@ impl Intake {
         // Nothing else is promised to be applied once, or could undo what followed it.
         let may_be_retry = id_of(&request).is_some() && after.is_none() && kind != Kind::Repair;
         let (body, _room) = self.read(request, caller).await?;
-        if kind == Kind::Erasures && !self.home.is_bank {
+        if matches!(kind, Kind::Erasures | Kind::Returns) && !self.home.is_bank {
             return Err(Refusal(StatusCode::FORBIDDEN, "only the bank can erase a customer".into()));
+        }
+        if kind == Kind::Returns {
+            after.ok_or_else(|| malformed("returns are handed in only as part of a repair"))?;
+            self.require_rows(body.clone()).await?;
         }
         if self.home.gateways().is_isolated() {
             return Err(unavailable("this embedder has not heard from the bank for an hour"));
@@ -249,11 +256,13 @@ impl Intake {
         let parser = self.parsers.clone().acquire_owned().await;
         let submission = blocking(move || {
             let (_parser, digest, node) = (parser, Digest::of(&body), &home.node);
-            if kind == Kind::Erasures {
+            if matches!(kind, Kind::Erasures | Kind::Returns) {
                 // Two clients may write the same list as different JSON.
                 let keys = Vec::from_iter(parse_erasures(&body)?.iter().map(CustomerId::key));
                 let digest = Digest::of(&Vec::from_iter(keys.iter().flat_map(|key| key.0)));
-                return Ok(Submission::of_erasures(id, digest, &keys));
+                let of =
+                    if kind == Kind::Erasures { Submission::of_erasures } else { Submission::of_returns };
+                return Ok(of(id, digest, &keys));
             }
             let Some(sealed) = sealed else {
                 let repair = (!body.is_empty()).then(|| serde_json::from_slice(&body));
@@ -315,6 +324,20 @@ impl Intake {
              after the file was sent, or {after} if none of these was"
         );
         Err(Refusal(StatusCode::CONFLICT, advice))
+    }
+
+    /// A customer gets their new place from their row, so that must have been handed in first.
+    async fn require_rows(&self, returned: Bytes) -> Result<(), Refusal> {
+        self.home.log.catch_up().await.map_err(unavailable)?;
+        let customers = self.home.log.customers().await;
+        let is_unknown = move |key| customers.row(&key).is_none() && !customers.erasures.contains_key(&key);
+        let find =
+            move || parse_erasures(&returned).map(|ids| ids.into_iter().find(|it| is_unknown(it.key())));
+        blocking(find).await?.map_or(Ok(()), |customer| {
+            let advice =
+                format!("the log has no row for customer {customer}; hand in the file that added them again");
+            Err(Refusal(StatusCode::CONFLICT, advice))
+        })
     }
 
     async fn check_store(&self) -> Result<(), Refusal> {

@@ -3,7 +3,7 @@
 //! A later row replaces an earlier one, but it does not replace an erasure. A version whose table is from before the
 //! return must also give the customer a new place, or they would be scored on the members' rows from before. So a
 //! journal that appends its entries again cannot simply leave such an erasure out. Nor can it repeat it, since the other
-//! versions have made it or need none. It appends a mark, which only the versions that need it act on.
+//! versions have made it or need none. It appends a mark, which only the versions that need it act on. So does a repair.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
@@ -36,6 +36,21 @@ pub(super) struct Moved<'a> {
     pub now: Entry,
     /// Another journal has appended it already, with its marks.
     pub is_repeat: bool,
+}
+
+impl Submission {
+    /// The part of a repair which says that these customers' lost erasures were followed by their returns.
+    pub fn of_returns(id: Digest, body: Digest, customers: &[CustomerKey]) -> Self {
+        Self::new(
+            id,
+            body,
+            customers.chunks(MARK_CUSTOMERS).map(|keys| (mark_of(keys), Bytes::new())).collect(),
+        )
+    }
+}
+
+fn mark_of(customers: &[CustomerKey]) -> Entry {
+    Entry { mark: Some(Mark::Renewed(customers.iter().flat_map(|key| key.0).collect())), ..Entry::default() }
 }
 
 impl Log {
@@ -106,14 +121,13 @@ pub(super) fn marks(moved: &[Moved], rivals: &Rivals) -> Vec<Submission> {
         for (table, keys) in by_table {
             for (part, keys) in keys.chunks(MARK_CUSTOMERS).enumerate() {
                 let mark = Entry {
-                    mark: Some(Mark::Renewed(keys.iter().flat_map(|key| key.0).collect())),
                     origin: Some(Origin::Journal {
                         position: birth.position,
                         accepted_ms: birth.accepted_ms,
                     }),
                     past: birth.past.clone(),
                     in_tables_from: Some(table),
-                    ..Entry::default()
+                    ..mark_of(keys)
                 };
                 let id = Digest::of_json(&("renewed", was.position, was.stamp(), table, part));
                 marks.push(Submission::new(id, Digest::default(), vec![(mark, Bytes::new())]));

@@ -519,3 +519,32 @@ async fn a_late_journal_gives_a_returned_customer_a_new_place_only_where_the_tab
     eventually("every member has answered", async || consortium.is_scored_in_full(new).await).await;
     assert!(has_no_record(&consortium).await, "payroll's row is from before the erasure");
 }
+
+#[tokio::test]
+async fn a_repair_keeps_the_erasure_of_a_customer_who_was_added_again() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let ([returned, other], new) = (consortium.opposites().await, "new".parse::<CustomerId>().unwrap());
+    consortium.update_with("bank", new, other).await;
+    consortium.kill("bank-embedder").await;
+    disk::snapshot(&consortium.cluster.store("bank").join("updates")).unwrap();
+    consortium.start("bank-embedder");
+    success(consortium.command(&["erase", returned.as_str()]).await);
+    consortium.update_with("bank", returned, returned).await;
+    consortium.put_back("bank", false).await;
+    let intake = consortium.intake("bank");
+    eventually("the loss is noticed", async || intake.lost().await.is_ok_and(|it| it.is_some())).await;
+
+    let file = consortium.lend("bank", &[(returned, returned)]);
+    let repair = ["repair", "lost-updates", "--member", "bank", "--give-up", text(&file), "--returned"];
+    assert_fails_naming(consortium.command(&[&repair[..], &["mistyped"]].concat()).await, &["mistyped"]);
+    success(consortium.command(&[&repair[..], &[returned.as_str()]].concat()).await);
+    success(consortium.command(&["refresh"]).await);
+    consortium.update_with("bank", other, other).await;
+    eventually("every member has answered", async || {
+        consortium.is_scored_in_full(returned).await && consortium.is_scored_in_full(new).await
+    })
+    .await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&returned.key()], held[&new.key()], "payroll's row is from before the erasure");
+}
