@@ -333,6 +333,8 @@ pub(super) async fn passed_over(store: &Store) -> Result<BTreeMap<u64, HashSet<C
         counts: HashMap<Digest, usize>,
     }
     let note = |seen: &mut Seen, entry: &Entry| {
+        // The order must be strict, or a copy of the newest entry could itself call for another.
+        let is_before = |other: &Birth| other.is_after(&entry.birth()) && !entry.birth().is_after(other);
         let is_moved = matches!(entry.origin, Some(Origin::Journal { .. }));
         if let Some((id, _)) = entry.submission.filter(|_| is_moved || entry.is_put_back) {
             seen.ids.insert(entry.position, id);
@@ -340,9 +342,7 @@ pub(super) async fn passed_over(store: &Store) -> Result<BTreeMap<u64, HashSet<C
         }
         for key in entry.customers() {
             match seen.newest.get_mut(&key) {
-                Some((_, birth, is_passed)) if is_moved && birth.is_after(&entry.birth()) => {
-                    *is_passed = true
-                }
+                Some((_, birth, is_passed)) if is_moved && is_before(birth) => *is_passed = true,
                 _ if entry.is_put_back && entry.origin.is_none() => {
                     seen.newest.insert(key, (entry.position, entry.birth(), false));
                 }
