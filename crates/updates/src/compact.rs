@@ -235,6 +235,7 @@ struct Judge {
 
 impl Judge {
     fn fates(&self, entry: &Entry) -> Vec<Fate> {
+        let listed = HashSet::<_>::from_iter(entry.returns());
         let fate = |key: CustomerKey| {
             let is_superseded = self.customers.row(&key).is_some_and(|latest| latest > entry.position);
             let is_erased = self.customers.is_erased_after(&key, entry.position);
@@ -252,6 +253,8 @@ impl Judge {
                 _ if is_needless => Fate::Needless,
                 // This row shows which tables contain the return.
                 true if returned == Some(entry.position) => Fate::Kept,
+                // Its writer may have lacked the real return, and without its row it would count as in every table.
+                true if listed.contains(&key) => Fate::Kept,
                 true if self.may_return.contains(&(key, entry.position)) => Fate::Kept,
                 true => Fate::Superseded,
                 false => Fate::Kept,

@@ -283,7 +283,9 @@ impl Member {
             doubtful.extend(entry.keys().filter(|_| entry.erases));
             for key in entry.renewed() {
                 let (birth, table) = (entry.birth().position, entry.first_table());
-                if marks.insert(key, (birth, table)).is_some_and(|it| it.0 < birth && it.1 > table) {
+                let earlier: &mut Vec<(u64, u64)> = marks.entry(key).or_default();
+                earlier.push((birth, table));
+                if earlier.iter().any(|it| it.0 < birth && it.1 > table) {
                     doubtful.insert(key);
                 }
             }
@@ -346,7 +348,7 @@ async fn late_history(seed: u64) -> Result<(), String> {
 
 #[tokio::test]
 async fn every_kept_version_comes_to_what_was_acknowledged_once_the_journals_are_back() {
-    for seed in (0..24).chain([26, 30, 35, 42, 48, 53, 65, 67, 138, 178, 301, 360, 378, 465]) {
+    for seed in (0..24).chain([26, 30, 35, 42, 48, 53, 65, 67, 138, 178, 301, 360, 378, 465, 855, 856]) {
         late_history(seed).await.unwrap_or_else(|report| panic!("{report}"));
     }
 }
