@@ -70,11 +70,12 @@ struct Call<'a> {
     /// A call that has one is a submission.
     body: Option<Bytes>,
     repair_after: Option<u64>,
+    first_at: Option<u64>,
 }
 
 impl<'a> Call<'a> {
     fn submit(id: &'a str, body: impl Into<Bytes>, repair_after: Option<u64>) -> Self {
-        Self { id: Some(id), body: Some(body.into()), repair_after }
+        Self { id: Some(id), body: Some(body.into()), repair_after, first_at: None }
     }
 }
 
@@ -111,9 +112,26 @@ impl Intake {
         self.call("/v1/updates", Call::submit(id, rows, Some(after))).await
     }
 
-    /// The same for lost erasures.
+    /// The same for rows that were first acknowledged at this position, which a table from there on outranks.
+    pub async fn update_again_as_of(
+        &self,
+        id: &str,
+        rows: Bytes,
+        after: u64,
+        first_at: u64,
+    ) -> Result<Accepted> {
+        self.call("/v1/updates", Call { first_at: Some(first_at), ..Call::submit(id, rows, Some(after)) })
+            .await
+    }
+
+    /// Hands in lost erasures, less those of customers of whom the log has anything after this position.
     pub async fn erase_again(&self, id: &str, customers: &[CustomerId], after: u64) -> Result<Accepted> {
         self.call("/v1/erasures", Call::submit(id, erasures(customers), Some(after))).await
+    }
+
+    /// Says that these customers were erased and then added again within the loss. Their rows must come first.
+    pub async fn return_again(&self, id: &str, customers: &[CustomerId], after: u64) -> Result<Accepted> {
+        self.call("/v1/returns", Call::submit(id, erasures(customers), Some(after))).await
     }
 
     /// What the member's store has lost, unless that has been put back or repaired.
@@ -173,6 +191,7 @@ impl Intake {
         let headers = HeaderMap::from_iter(
             id.into_iter()
                 .chain(after)
+                .chain(call.first_at.map(|position| ("first-at", position.into())))
                 .chain(made_after)
                 .map(|(name, value)| (header::HeaderName::from_static(name), value)),
         );

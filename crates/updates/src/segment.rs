@@ -50,7 +50,7 @@ pub struct Entry {
     /// The first entry of a group commit names the one before it, which shows that that one was part of the log.
     #[serde(default)]
     pub(crate) follows: Option<Stamp>,
-    /// For rows that a journal has appended again, their old position, if that was marked as lost.
+    /// For rows that make up for a loss, their old position, if that is known and no older entry has it.
     #[serde(default)]
     pub(crate) lost_at: Option<u64>,
     /// It was lost, and a journal has put it back in its own place.
@@ -62,8 +62,8 @@ pub struct Entry {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Reach {
     pub position: u64,
-    /// How far that rests on its owner's word. A comparison also takes a table past the updates that a repair gave
-    /// up, which it may lack.
+    /// How far that rests on its owner's word, or on rows that it was found to have. A comparison also takes a table
+    /// past positions that hold no rows, where a journal may have rows that it lacks.
     pub stated: u64,
 }
 
@@ -87,10 +87,12 @@ pub(crate) enum Mark {
     Recovered(Loss),
     /// What was lost at these positions is in the member's next table, and not in the log.
     InTable(Vec<Loss>),
+    /// These customers were erased and have come back, though the log may lack their erasures. See [`Entry::renewed`].
+    Renewed(Bytes),
 }
 
 /// Tells apart two entries that were given one position, before and after a restore. Compaction does not change it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Stamp(u64);
 
 /// What stands at each position of a log.
@@ -161,6 +163,18 @@ impl Entry {
 
     pub(crate) fn returns(&self) -> impl Iterator<Item = CustomerKey> {
         self.returns.as_chunks().0.iter().map(|&key| CustomerKey(key))
+    }
+
+    /// The customers whom a version must give a new place, as their erasure and return would have, unless it has done
+    /// that already or its table outranks this entry. Their rows stand elsewhere.
+    pub fn renewed(&self) -> impl ExactSizeIterator<Item = CustomerKey> {
+        let keys = if let Some(Mark::Renewed(keys)) = &self.mark { &keys[..] } else { &[] };
+        keys.as_chunks().0.iter().map(|&key| CustomerKey(key))
+    }
+
+    /// The lowest position of a table that may have been read after this entry was first accepted.
+    pub(crate) fn first_table(&self) -> u64 {
+        self.in_tables_from.into_iter().chain(self.lost_at).fold(self.position, u64::min)
     }
 
     /// Adds to [`Self::returns`] the customers of those rows that end an erasure.

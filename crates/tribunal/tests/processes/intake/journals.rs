@@ -127,6 +127,30 @@ async fn a_late_repair_does_not_outrank_a_table_that_was_exported_after_the_loss
 }
 
 #[tokio::test]
+async fn a_repair_asks_for_each_files_position_if_a_table_was_exported_between_the_lost_updates() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let others = Vec::from_iter(consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it)));
+    let [early, late] = others.as_chunks().0[0];
+    let [monday, tuesday] = [early, late].map(|it| consortium.lend("payroll", &[(it, safe)]));
+    success(consortium.command(&["update", "--member", "payroll", text(&monday)]).await);
+    consortium.export("payroll", &[(early, risky), (late, risky)]);
+    consortium.state_position("payroll", 1);
+    success(consortium.command(&["refresh"]).await);
+    let journal = consortium.lose_payrolls_update(late, safe).await;
+    fs::remove_dir_all(journal.with_extension("away")).unwrap();
+
+    let repair =
+        ["repair", "lost-updates", "--member", "payroll", "--give-up", text(&monday), text(&tuesday)];
+    assert_fails_naming(consortium.command(&repair).await, &["up to position 1", "--first-at"]);
+    success(consortium.command(&[&repair[..], &["--first-at", "1", "--first-at", "2"]].concat()).await);
+    consortium.update_with("payroll", safe, safe).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!([&held[&early.key()], &held[&late.key()]], [&held[&risky.key()], &held[&safe.key()]]);
+}
+
+#[tokio::test]
 async fn a_retry_whose_id_is_lost_with_every_journal_undoes_no_erasure() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;
@@ -314,6 +338,7 @@ async fn a_journal_that_comes_back_after_a_repair_does_not_outrank_a_table_that_
             .await,
     );
     consortium.export("payroll", &[(changed, risky)]);
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["payroll", "contains_updates"]);
     consortium.state_position("payroll", 3);
     success(consortium.command(&["refresh"]).await);
 
@@ -451,4 +476,75 @@ async fn an_erasure_that_a_late_journal_puts_back_below_the_table_is_served() {
 
     consortium.start("bank-embedder-0");
     eventually("the erasure is served", async || consortium.is_unknown(erased).await).await;
+}
+
+#[tokio::test]
+async fn a_late_journal_gives_a_returned_customer_a_new_place_only_where_the_table_lacks_the_return() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [returned, other] = consortium.opposites().await;
+    let has_no_record = async |consortium: &Consortium| {
+        eventually("every member has answered", async || consortium.is_scored_in_full(returned).await).await;
+        let held = consortium.held_from("payroll").await;
+        held[&returned.key()] == held[&"new".parse::<CustomerId>().unwrap().key()]
+    };
+    success(consortium.command(&["erase", returned.as_str()]).await);
+    consortium.update_with("bank", returned, returned).await;
+
+    consortium.kill("bank-embedder").await;
+    let journal = consortium.nodes("bank-embedder").remove(0).data_dir.join("updates");
+    fs::rename(&journal, journal.with_extension("away")).unwrap();
+    fs::remove_dir_all(consortium.cluster.store("bank").join("updates")).unwrap();
+    consortium.start("bank-embedder");
+    let intake = consortium.intake("bank");
+    eventually("the loss is noticed", async || intake.lost().await.is_ok_and(|it| it.is_some())).await;
+    let file = consortium.lend("bank", &[(returned, returned)]);
+    success(
+        consortium.command(&["repair", "lost-updates", "--member", "bank", "--give-up", text(&file)]).await,
+    );
+    consortium.state_position("bank", 2);
+    success(consortium.command(&["refresh"]).await);
+
+    consortium.kill("bank-embedder").await;
+    consortium.lose_journals("bank");
+    fs::rename(journal.with_extension("away"), &journal).unwrap();
+    consortium.start("bank-embedder");
+    consortium.ready("bank-embedder").await;
+    let new = "new".parse().unwrap();
+    consortium.update_with("bank", new, other).await;
+    eventually("every member has answered", async || consortium.is_scored_in_full(new).await).await;
+    assert!(!has_no_record(&consortium).await, "this table contains the return");
+    success(consortium.command(&["rollback"]).await);
+    consortium.update_with("bank", other, other).await;
+    eventually("every member has answered", async || consortium.is_scored_in_full(new).await).await;
+    assert!(has_no_record(&consortium).await, "payroll's row is from before the erasure");
+}
+
+#[tokio::test]
+async fn a_repair_keeps_the_erasure_of_a_customer_who_was_added_again() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let ([returned, other], new) = (consortium.opposites().await, "new".parse::<CustomerId>().unwrap());
+    consortium.update_with("bank", new, other).await;
+    consortium.kill("bank-embedder").await;
+    disk::snapshot(&consortium.cluster.store("bank").join("updates")).unwrap();
+    consortium.start("bank-embedder");
+    success(consortium.command(&["erase", returned.as_str()]).await);
+    consortium.update_with("bank", returned, returned).await;
+    consortium.put_back("bank", false).await;
+    let intake = consortium.intake("bank");
+    eventually("the loss is noticed", async || intake.lost().await.is_ok_and(|it| it.is_some())).await;
+
+    let file = consortium.lend("bank", &[(returned, returned)]);
+    let repair = ["repair", "lost-updates", "--member", "bank", "--give-up", text(&file), "--returned"];
+    assert_fails_naming(consortium.command(&[&repair[..], &["mistyped"]].concat()).await, &["mistyped"]);
+    success(consortium.command(&[&repair[..], &[returned.as_str()]].concat()).await);
+    success(consortium.command(&["refresh"]).await);
+    consortium.update_with("bank", other, other).await;
+    eventually("every member has answered", async || {
+        consortium.is_scored_in_full(returned).await && consortium.is_scored_in_full(new).await
+    })
+    .await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&returned.key()], held[&new.key()], "payroll's row is from before the erasure");
 }
