@@ -501,10 +501,10 @@ impl<'a> Draft<'a> {
         }
         for (position, rows) in rows {
             let cells = self.sealed.cells(&rows, position);
-            for (within, customer) in rows.customers().enumerate() {
+            for (customer, cells) in rows.customers().zip(cells) {
                 self.change_roster(RosterChange::Added(customer));
                 let row = self.row(&customer.key()).context("an added customer has no row")?;
-                self.rows.insert(row, self.cells_of(cells.as_deref(), within));
+                self.rows.insert(row, cells);
             }
         }
         Ok(())
