@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from tribunal_client import Client, Unavailable, client
+from tribunal_client import Client, Unavailable, client, gateways
 
 
 @pytest.fixture
@@ -72,3 +72,21 @@ def test_a_batch_that_was_mostly_answered_does_not_give_way_to_a_refusal(later, 
     monkeypatch.setattr(client.Gateway, "post", lambda *_: replies.pop() if replies else later)
     with Client(["http://127.0.0.1:1", "http://127.0.0.1:2"], "token", batch_timeout_s=600) as scorer:
         assert [answer.reason for answer in scorer.score_many([1, 2])] == [None, "overload"]
+
+
+def test_one_customers_refusal_sends_no_other_customer_to_a_dead_gateway(monkeypatch):
+    def post(gateway, path, headers, body, timeout_s):
+        if gateway.url.endswith(":1"):
+            raise Unavailable("connection refused")
+        return batch("too few members" if json.loads(body)["customer_ids"] == ["refused"] else None)
+
+    now = [0.0]
+    monkeypatch.setattr(gateways.Gateway, "post", post)
+    monkeypatch.setattr(gateways, "monotonic", lambda: now[0])
+    monkeypatch.setattr(client, "BACKOFF_S", 0)
+    with Client(["http://127.0.0.1:1", "http://127.0.0.1:2"], "token", connections=2, batch_timeout_s=3600) as scorer:
+        for turn in range(200):
+            # The refusals use up the budget of retries. Now and then the dead gateway's rest ends, too.
+            assert scorer.score_many(["refused"])[0].reason == "too few members"
+            now[0] += 2 * gateways.REST_S * (turn % 20 == 19)
+            assert scorer.score_many(["other"])[0].is_final

@@ -73,9 +73,18 @@ pub async fn last_run(operator: &Operator) -> Option<Finding> {
 /// Other reasons to lag pass by themselves, or fail another check.
 pub async fn lost_updates(operator: &Operator) -> Vec<Finding> {
     let lagging = operator.status().await.map(|status| status.lagging).unwrap_or_default();
-    let fix = "start any of its embedders that is down, or see \"Lost updates\" in docs/recovery.md";
-    let lost = lagging.iter().filter(|(_, lag)| lag.contains("repair lost-updates"));
-    lost.map(|(member, lag)| Check::Store.of(member).failed(format!("it {lag}"), fix)).collect()
+    let losses = [
+        (
+            "repair lost-updates",
+            "start any of its embedders that is down, or see \"Lost updates\" in docs/recovery.md",
+        ),
+        ("store lacks the served version", "see \"Back up and restore\" in docs/runbook.md"),
+    ];
+    let failure = |(member, lag): (&String, &String)| {
+        let (_, fix) = losses.iter().find(|(words, _)| lag.contains(words))?;
+        Some(Check::Store.of(member).failed(format!("it {lag}"), *fix))
+    };
+    lagging.iter().filter_map(failure).collect()
 }
 
 pub async fn served(charter: &Charter, served: &Publication, operator: &Operator) -> Vec<Finding> {

@@ -55,9 +55,14 @@ pub(crate) fn on_disk(file: &Path, findings: &mut Vec<Finding>) -> Option<(NodeC
     Some((config, identity))
 }
 
-/// A new gateway or coordinator may have been given a store of its own, which works and is empty.
+/// A new gateway or coordinator may have been given a store of its own, which works and is empty. A trainer or an
+/// embedder cannot ask the ledger what is served, so its store is held only to the versions that it has signed.
 async fn served_version(role: &RoleConfig, identity: &Identity) -> Option<Finding> {
-    let (ledger, charter) = (Ledger::connect(role.ledger()?, identity).ok()?, identity.charter());
+    let charter = identity.charter();
+    let Some(ledger) = role.ledger() else {
+        return stores::past_tables(charter.name(identity.peer().member), role.store()?).await;
+    };
+    let ledger = Ledger::connect(ledger, identity).ok()?;
     let served = control::ledger::keys::record(&ledger).await.ok()?.0.serving.active?;
     Some(stores::holds(charter, charter.bank(), role.store()?, &served).await)
 }

@@ -161,13 +161,12 @@ pub async fn holds(
         // A rollback has an earlier run's towers, so only this shows that the store is not from before it.
         let signed = served.signed_versions().nth(place.index()).context("this member has not signed it")?;
         member::signed_manifest(&store, &signed).await?;
-        Ok(store)
+        anyhow::Ok(())
     };
     match timeout(PATIENCE, look).await {
-        Ok(Ok(store)) => match timeout(READING, member::check_patches(&store, charter.name(member))).await {
-            Ok(Err(error)) => subject.warning(format!("{error:#}"), "restore that object from a backup"),
-            _ => subject.ok(format!("it holds version {version}")),
-        },
+        Ok(Ok(())) => past_tables(charter.name(member), config)
+            .await
+            .unwrap_or_else(|| subject.ok(format!("it holds version {version}"))),
         Ok(Err(error)) => subject.failed(
             error.context(format!("version {version} cannot be loaded from it")),
             "check that all this member's nodes share one store. If they do, restore the store from its backup, \
@@ -177,6 +176,13 @@ pub async fn holds(
             subject.warning(format!("there was no time to look for version {version}"), "check its speed")
         }
     }
+}
+
+/// A warning, if the store has lost a table from which its member gives reasons.
+pub async fn past_tables(member: &str, config: &StoreConfig) -> Option<Finding> {
+    let store = unmade_folder(config).is_none().then(|| Store::open(config))?.ok()?;
+    let error = timeout(READING, member::check_patches(&store, member)).await.ok()?.err()?;
+    Some(Check::Store.of(member).warning(format!("{error:#}"), "restore that object from a backup"))
 }
 
 async fn all_there(store: &Store, folder: &str, objects: Vec<Digest>, began: Instant) -> anyhow::Result<()> {

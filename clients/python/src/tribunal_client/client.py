@@ -175,7 +175,7 @@ class Client:
         failures: dict[str, Exception] = {}
         while gateway := self._balancer.acquire(tried, left_s()):
             tried.append(gateway)
-            well = True
+            well, answers = True, []
             try:
                 answers = self._post(gateway, path, body, min(patience.timeout_s, max(left_s(), 0.001)))
                 # To shun an overloaded gateway would only overload the others.
@@ -192,11 +192,13 @@ class Client:
                 # A gateway is not to blame if the call had little of its time left to give it.
                 well = len(tried) > 1 and not left_s()
             finally:
-                self._balancer.release(gateway, well=well)
+                self._balancer.release(gateway, well=well, has_answered=bool(answers))
 
             has_tried_all = len(tried) >= len(self._balancer.gateways)
             pause_s = random.uniform(BACKOFF_S / 2, BACKOFF_S) if has_tried_all else 0
-            if len(tried) == MAX_ATTEMPTS or left_s() <= pause_s or not self._balancer.spend_retry():
+            if len(tried) == MAX_ATTEMPTS or left_s() <= pause_s:
+                break
+            if not self._balancer.spend_retry(has_answer=bool(refused)):
                 break
             time.sleep(pause_s)
         if refused:

@@ -45,6 +45,8 @@ class Gateway:
         self.connections = connections
         self.in_flight = 0
         self.rests_until: float | None = None
+        # It gave no answer at all, which is worse than a refusal that may concern just one customer.
+        self.is_unfit = False
         self._authority = Path(authority).read_bytes() if authority and address.scheme == "https" else None
         self._version = pyqwest.HTTPVersion.HTTP2 if http2 else pyqwest.HTTPVersion.HTTP1
         self._transport = self._new_transport()
@@ -109,16 +111,17 @@ class Balancer:
                 self._credit = min(self._credit + 1, self._most_credit)
             return gateway
 
-    def release(self, gateway: Gateway, *, well: bool) -> None:
+    def release(self, gateway: Gateway, *, well: bool, has_answered: bool) -> None:
         with self._room:
             gateway.in_flight -= 1
             gateway.rests_until = None if well else monotonic() + REST_S
+            gateway.is_unfit = not (well or has_answered)
             self._room.notify_all()
 
-    def spend_retry(self) -> bool:
-        """Whether the budget allows one more attempt."""
+    def spend_retry(self, *, has_answer: bool) -> bool:
+        """Whether the budget allows one more attempt. A call that has a refusal leaves some for calls that find a gateway down."""
         with self._room:
-            allowed = self._credit >= CALLS_PER_RETRY
+            allowed = self._credit >= CALLS_PER_RETRY * (len(self.gateways) if has_answer else 1)
             if allowed:
                 self._credit -= CALLS_PER_RETRY
             return allowed
@@ -131,7 +134,12 @@ class Balancer:
     def _best(self, tried: Collection[Gateway]) -> Gateway | None:
         now = monotonic()
         untried = [gateway for gateway in self.gateways if gateway not in tried] or self.gateways
-        best = min(untried, key=lambda gateway: ((gateway.rests_until or 0) > now, gateway.in_flight))
+
+        def rank(gateway: Gateway) -> tuple[bool, bool, int]:
+            rests = (gateway.rests_until or 0) > now
+            return rests, rests and gateway.is_unfit, gateway.in_flight
+
+        best = min(untried, key=rank)
         return best if best.in_flight < best.connections else None
 
 

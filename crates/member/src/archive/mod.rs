@@ -13,7 +13,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use charter::Version;
 use cluster::{
     folders::{ARCHIVED_KINDS, Retirement, delete_where, number_at},
@@ -150,10 +150,17 @@ impl Archive {
     }
 }
 
-/// Fails if a signed version's table has been replaced by a patch that can no longer be read.
+/// Fails unless each signed version's table is whole, or leads through patches that can be read to one that is.
 pub async fn check_patches(store: &Store, member: &str) -> Result<()> {
-    for manifest in signed::manifests(store).await? {
-        Patch::load(store, TableId::of(&manifest.contents, member)).await?;
+    let manifests = signed::manifests(store).await?;
+    let mut tables = BTreeSet::from_iter(manifests.iter().map(|it| TableId::of(&it.contents, member)));
+    while let Some(table) = tables.pop_first() {
+        // The patch is read last, since a table that is being tidied is deleted only once its patch is there.
+        let whole = table.require_whole(store).await;
+        match Patch::load(store, table).await? {
+            Some(patch) => _ = tables.insert(patch.next),
+            None => whole.context("no reasons can be given for one run's version, or for older ones")?,
+        }
     }
     Ok(())
 }

@@ -215,6 +215,36 @@ async fn a_damaged_patch_is_reported_and_costs_no_later_version_nor_any_room() {
 }
 
 #[tokio::test]
+async fn a_backup_that_the_tidying_overtakes_has_every_table() {
+    let mut nights = Nights::of(2).await;
+    nights.tidy(&[2], 0).await;
+    nights.seal(0..50, "a", |id| id.to_string()).await;
+    let store = nights.archive.store.clone();
+    let [live, backup] = ["store", "backup"].map(|it| nights.folder.path().join(it));
+    let copy = |names: Vec<String>| {
+        for name in names.into_iter().filter(|name| live.join(name).exists()) {
+            fs::create_dir_all(backup.join(&name).parent().unwrap()).unwrap();
+            fs::copy(live.join(&name), backup.join(&name)).unwrap();
+        }
+    };
+    copy(store.list("signed").await.unwrap());
+    let listed = store.list("sealed").await.unwrap();
+    nights.tidy(&[3], 1).await;
+    copy(listed);
+
+    let restored = Store::open(&StoreConfig::folder(&backup)).unwrap();
+    let torn = check_patches(&restored, "bank").await.expect_err("a torn copy passes for a whole one");
+    assert!(format!("{torn:#}").contains("sealed/2/"), "{torn:#}");
+
+    if include_str!("../../../../docs/runbook.md").contains("for folder in sealed ") {
+        copy(store.list("sealed").await.unwrap());
+    }
+    nights.archive.store = restored;
+    assert!(nights.has(1).await && nights.has(2).await && nights.has(3).await);
+    check_patches(&nights.archive.store, "bank").await.unwrap();
+}
+
+#[tokio::test]
 async fn two_customers_whose_keys_begin_alike_each_get_their_own_row() {
     let twins = ["ipigdhbegleldmee", "libjdmeeoaakafpi"].map(|id| id.parse::<CustomerId>().unwrap());
     assert_eq!(twins[0].key().prefix(), twins[1].key().prefix());

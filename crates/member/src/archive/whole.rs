@@ -1,6 +1,6 @@
 //! Reading a table that is stored whole, by the customers' [stable keys](Roster::stable_keys).
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use charter::{Contents, CustomerId, Digest, Fingerprint, RosterSalt, Row, RunId};
 use cluster::{
@@ -42,6 +42,17 @@ impl TableId {
 
     fn statement(self) -> String {
         format!("{}/{}", folders::sealed(self.run, "stated"), self.listing)
+    }
+
+    /// Fails unless the store has this table's listing, and every shard that it names. The shards are not read.
+    pub async fn require_whole(self, store: &Store) -> Result<()> {
+        let listing: Listing = wire::document(&self.load(store, "listing", self.listing).await?)?;
+        let folder = folders::sealed(self.run, "table");
+        let names = store.list(&folder).await?;
+        for name in listing.current.shards.iter().map(|shard| format!("{folder}/{shard}")) {
+            ensure!(names.binary_search(&name).is_ok(), "the store has lost {name}");
+        }
+        Ok(())
     }
 
     pub async fn load(self, store: &Store, kind: &str, digest: Digest) -> Result<Bytes, StoreError> {

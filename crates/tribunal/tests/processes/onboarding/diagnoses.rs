@@ -159,6 +159,29 @@ async fn train_points_to_doctor(consortium: &Consortium) {
 }
 
 #[tokio::test]
+async fn doctor_finds_what_a_members_store_lacks_although_the_bank_cannot_read_it() {
+    let consortium = Consortium::up().await;
+    consortium.train().await;
+    let (dir, store) = (&consortium.cluster.dir, consortium.cluster.store("telecom"));
+    fs::remove_dir_all(store.join("sealed/1/table")).unwrap();
+    let config = dir.join("nodes/telecom-trainer-0.toml");
+    let members = doctor(tribunal(&["doctor", "--json", "--config", text(&config)])).await;
+    assert_finds(&members, Severity::Warning, &[(Check::Store, "telecom", "no reasons can be given")]);
+
+    // A real operator has this file alone, which names no member's store.
+    let operators = tempfile::tempdir().unwrap();
+    fs::copy(dir.join("operator.toml"), operators.path().join("operator.toml")).unwrap();
+    fs::remove_dir_all(store.join("signed")).unwrap();
+    eventually("the bank's doctor names the telecom's store", async || {
+        let banks = doctor(tribunal(&["doctor", "--json", "--dir", text(operators.path())])).await;
+        let failed = banks.findings.iter().filter(|it| it.severity == Severity::Failed);
+        let mut of_its_store = failed.filter(|it| it.check == Check::Store && it.subject == "telecom");
+        of_its_store.any(|it| it.detail.contains("lacks the served version"))
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn doctor_finds_a_store_that_is_older_than_a_rollback() {
     let consortium = Consortium::up().await;
     consortium.train().await;
