@@ -128,6 +128,7 @@ impl Floor {
         commit::Floor {
             version: Version(self.version),
             contents: None,
+            entry: None,
             declaration: self.declaration.and_then(Declaration::parse),
             proof: signed.map(|it| (it.manifest, it.signature)),
             revision: charter::Revision(self.revision),

@@ -32,6 +32,9 @@ pub struct Floor {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub proof: Option<(Digest, Signature)>,
     pub revision: Revision,
+    /// The newest entry that this gateway has pledged itself to, with its digest.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub entry: Option<(Revision, Digest)>,
     /// How far the log of each of that version's members had come by that revision.
     pub positions: BTreeMap<String, u64>,
     /// The latest that has been seen. It may be behind the rest, but it is believed from any one member.
@@ -107,6 +110,11 @@ impl Floor {
         version > self.version || version == self.version && self.contents.is_none_or(|it| it == contents)
     }
 
+    /// Whether this gateway has had another entry under the same number.
+    pub fn has_a_twin_of(&self, revision: Revision, digest: Digest) -> bool {
+        self.entry.is_some_and(|entry| entry.0 == revision && entry.1 != digest)
+    }
+
     /// If these floors forbid the roll-out of this, the highest version that does. The members remember only a number,
     /// which may have been another model's, so a floor that came from them needs a gateway that saw the contents.
     pub fn forbidding<'a>(
@@ -176,8 +184,9 @@ impl Floor {
             }
         }
         // The gateway has another entry under this very number, and would never read the leader's.
-        let has_a_twin =
-            (self.version, self.revision) == (active.version, head.revision) && !self.has_reached(head);
+        let has_a_twin = (self.version, self.revision) == (active.version, head.revision)
+            && !self.has_reached(head)
+            || self.has_a_twin_of(head.revision, head.digest);
         (has_a_twin || lifted != *head).then_some(lifted)
     }
 }
@@ -249,6 +258,9 @@ impl Floors {
 
     /// The gateway has applied this head, or will answer nothing until it has.
     pub fn pledge(&mut self, head: &Head) {
+        if head.revision > self.own.entry.unwrap_or_default().0 {
+            self.own.entry = Some((head.revision, head.digest));
+        }
         self.own.raise_to(head);
     }
 

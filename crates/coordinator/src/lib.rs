@@ -167,7 +167,7 @@ struct Hub {
     reach: watch::Sender<Option<Reach>>,
     table: TableHealth,
     last_run: LastRun,
-    /// The highest revision of the updates that this coordinator has written, or seen announced.
+    /// The highest revision of the updates that this coordinator has written, seen announced, or been told of.
     last_revision: Remembered<charter::Revision>,
     spent: Remembered<Spent>,
     hearsay: Arc<Hearsay>,

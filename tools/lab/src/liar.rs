@@ -98,15 +98,7 @@ impl Embedder for Service {
                 reply.waited_ms.fill(u64::MAX);
                 reply.unlisted_ms = u64::MAX;
             }
-            Some(Lie::Remembering) => {
-                let (manifest, signature) = (vec![1; 32].into(), vec![1; 64].into());
-                let proof = Some(wire::SignedVersion { version: 99, manifest, signature });
-                let signature = vec![1; 64].into();
-                let declaration =
-                    Some(wire::Declaration { version: 1, revision: 99, signature, ..<_>::default() });
-                reply.served =
-                    Some(wire::Floor { version: 99, revision: 99, proof, declaration, ..<_>::default() });
-            }
+            Some(Lie::Remembering) => reply.served = Some(forged_floor()),
             Some(Lie::Garbled) => reply.head_json.truncate(9),
             Some(Lie::Bloated) => reply.stands_by.resize(wire::MAX_MESSAGE_BYTES - 1024, true),
             Some(Lie::Late(delay)) => sleep(delay).await,
@@ -132,4 +124,19 @@ impl Embedder for Service {
             .changes(request.into_inner())
             .await
     }
+
+    async fn recall(&self, request: Request<wire::Empty>) -> Result<Response<wire::Floor>, Status> {
+        if *self.told.borrow() == Some(Lie::Remembering) {
+            return Ok(Response::new(forged_floor()));
+        }
+        self.changes.clone().recall(request.into_inner()).await
+    }
+}
+
+fn forged_floor() -> wire::Floor {
+    let (manifest, signature) = (vec![1; 32].into(), vec![1; 64].into());
+    let proof = Some(wire::SignedVersion { version: 99, manifest, signature });
+    let signature = vec![1; 64].into();
+    let declaration = Some(wire::Declaration { version: 1, revision: 99, signature, ..<_>::default() });
+    wire::Floor { version: 99, revision: 99, proof, declaration, ..<_>::default() }
 }

@@ -43,6 +43,8 @@ const PACKS_AT_ONCE: usize = 4;
 #[derive(Debug)]
 pub struct Entry {
     pub revision: Revision,
+    /// As in its [`Head`].
+    pub digest: Digest,
     /// Where each member stands after it.
     pub cursors: Vec<Cursor>,
     /// The members that have acknowledged updates which the version still lacks.
@@ -238,6 +240,7 @@ impl Reader {
                 let (changes, alerts, peaks) = Default::default();
                 return Ok(Some(vec![Entry {
                     revision: head.revision,
+                    digest: head.digest,
                     cursors,
                     behind,
                     changes,
@@ -324,7 +327,15 @@ fn check(
         let (revision, behind, cursors) =
             (head.revision, head.summary.below_floors(origin, &cursors), cursors.clone());
         unchecked.push((
-            Entry { revision, cursors, behind, changes: Vec::new(), alerts: Vec::new(), peaks },
+            Entry {
+                revision,
+                digest: head.digest,
+                cursors,
+                behind,
+                changes: Vec::new(),
+                alerts: Vec::new(),
+                peaks,
+            },
             signed,
         ));
     }

@@ -35,6 +35,8 @@ static NUMBERINGS: AtomicU64 = AtomicU64::new(0);
 pub struct Snapshot {
     pub bundle: Arc<Bundle>,
     pub revision: Revision,
+    /// The digest of that revision's entry.
+    pub entry: charter::Digest,
     /// How far each member's log has been applied.
     pub positions: Vec<u64>,
     /// The members that have acknowledged updates which this lacks.
@@ -187,6 +189,7 @@ impl Snapshot {
         };
         Self {
             revision: Revision(0),
+            entry: <_>::default(),
             positions: bundle
                 .charter
                 .everyone()
@@ -226,12 +229,13 @@ impl Writer {
     pub fn apply(&mut self, entry: Entry) {
         while self.earlier.pop_front_if(|snapshot| snapshot.strong_count() == 0).is_some() {}
         let oldest_read = self.earlier.iter().find_map(Weak::upgrade).unwrap_or(self.newest.clone()).revision;
-        let Entry { revision, cursors, behind, changes, alerts, .. } = entry;
+        let Entry { revision, digest, cursors, behind, changes, alerts, .. } = entry;
         let Snapshot { bundle, rows, changes: shared, .. } = &*self.newest;
         let write = |cell, value: &[u8]| shared.cells.write(cell, revision, value, oldest_read);
         let mut next = Snapshot {
             bundle: bundle.clone(),
             revision,
+            entry: digest,
             positions: cursors.iter().map(|cursor| cursor.position).collect(),
             behind,
             rows: *rows,

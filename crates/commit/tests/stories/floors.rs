@@ -127,6 +127,17 @@ fn the_leader_goes_on_above_a_floor_from_entries_that_it_has_lost() {
 }
 
 #[test]
+fn an_entry_with_a_gateways_last_number_and_every_update_that_it_had_is_still_another_entry() {
+    let entry = |text: &[u8]| Head { digest: charter::Digest::of(text), ..head(9, 4) };
+    let (had, other, active) = (entry(b"had"), entry(b"other"), publication(1, BOTH));
+    let mut floors = having_served(1, &head(8, 3));
+    [&had, &other, &head(7, 2)].into_iter().for_each(|head| floors.pledge(head));
+    assert_eq!(floors.own().lift(&had, &active), None);
+    assert_eq!(floors.own().lift(&other, &active), Some(other.clone()));
+    assert_eq!(floors.own().lift(&head(10, 4), &active), None);
+}
+
+#[test]
 fn an_embedder_that_slept_through_a_version_holds_no_member_to_what_may_be_a_former_log() {
     let position_after = |version| {
         let mut remembered = having_served(1, &head(9, 4)).shared().clone();

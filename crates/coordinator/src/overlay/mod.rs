@@ -4,6 +4,7 @@
 //! seconds. The leader also has an [`Asker`] for each member, and one loop that writes their replies in entries.
 
 mod asker;
+mod recall;
 mod replica;
 
 use std::{
@@ -52,8 +53,8 @@ use super::{
 const ENTRIES: Rate = Rate::per_second(2).with_burst(60);
 /// How often the ledger is read for what others have written there.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// How far a leader goes beyond the last revision that it remembers, if the store and the ledger have lost that one.
-/// It may have missed later ones, as a standby or before it had written the number down.
+/// How far a leader goes beyond the last revision that it knows of, if the store and the ledger have lost that one.
+/// There may be later ones, which it missed as a standby, or which had yet to be declared served.
 const LEAP: u64 = 1000;
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 
@@ -76,6 +77,8 @@ struct State {
     sequencer: Sequencer<VerifiedChanges>,
     /// The versions that are loaded and up to date, which are the ones that members are asked about.
     tracks: Vec<Arc<Track>>,
+    /// No entry is written until the leader knows which revisions others remember.
+    may_write: bool,
     lagging: BTreeMap<String, String>,
     /// By member, the versions in which it has last said that it can never catch up, and why.
     barred: BTreeMap<String, Vec<(Version, String)>>,
@@ -191,8 +194,12 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
     let (mut replica, mut is_lost) = (hub.overlay.replica.lock().await, false);
     // Remember the latest head, so that no revision is reused even if the store and the ledger both lose it.
     let mut known = Head::default();
+    // With no active version, the next one has a number of its own, and so no answer has named any of its revisions.
+    let mut has_recalled = leader.record().serving.active.is_none();
     loop {
-        let (remembered, floors) = (hub.last_revision.get(), keys::floors(&hub.ledger).await);
+        let floors = keys::floors(&hub.ledger).await;
+        floors.iter().flatten().for_each(|floor| hub.last_revision.raise_to(floor.revision));
+        let remembered = hub.last_revision.get();
         let (Ok(floors), Ok((announced, _))) = (floors, keys::overlay(&hub.ledger).await) else {
             sleep(BEAT).await;
             continue;
@@ -230,6 +237,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
         let state = watch::Sender::new(State {
             sequencer,
             tracks: Vec::new(),
+            may_write: has_recalled,
             lagging: BTreeMap::new(),
             barred: BTreeMap::new(),
         });
@@ -241,6 +249,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
             setback = stint.write(&mut replica) => setback,
             (never, ..) = select_all(askers) => match never {},
             never = stint.tidy() => match never {},
+            () = stint.recall(&mut has_recalled) => Setback::Overtaken,
             () = stint.find_a_loss() => Setback::Lost,
             () = stint.find_a_higher_floor() => Setback::Overtaken,
         };
@@ -341,6 +350,9 @@ impl Stint {
     /// Returns the number of rows in the entry, if there was anything to write.
     async fn write_entry(&self, replica: &mut Replica) -> Result<Option<usize>, Setback> {
         let hub = &self.leader.hub;
+        if !self.state.borrow().may_write {
+            return Ok(None);
+        }
         let Some(draft) = self.consult(Sequencer::draft) else { return Ok(None) };
         let rows =
             draft.offers.iter().flat_map(|offer| &offer.changes).map(|changes| changes.rows.len()).sum();
@@ -380,6 +392,20 @@ impl Stint {
             *looked = Some((at, revision));
         }
         Ok(())
+    }
+
+    /// Returns if others remember a revision beyond the head, and otherwise lets entries be written.
+    async fn recall(&self, has_recalled: &mut bool) {
+        if !*has_recalled {
+            let remembered = recall::highest_revision(&self.leader.hub).await;
+            self.leader.hub.last_revision.raise_to(remembered);
+            *has_recalled = true;
+            if remembered > self.head().revision {
+                return;
+            }
+            self.state.send_modify(|state| state.may_write = true);
+        }
+        std::future::pending().await
     }
 
     /// The leader never needs an old entry itself. So it reads them all whenever another node has reported a loss,

@@ -148,6 +148,7 @@ impl Known {
         let behind = presence.behind(snapshot, floor);
         let is_fresh = floor.admits_contents(bundle.version(), presence.contents)
             && snapshot.revision >= floor.revision.max(self.overdue)
+            && !floor.has_a_twin_of(snapshot.revision, snapshot.entry)
             && !behind.contains(bundle.charter.bank());
         is_fresh.then_some(behind)
     }

@@ -73,6 +73,10 @@ impl Gateways {
         Some(self.floor.borrow().clone()).filter(|floor| floor != told)
     }
 
+    pub fn remembered(&self) -> Floor {
+        self.floor.borrow().clone()
+    }
+
     /// Takes in a gateway's own floor, which rises before anything is declared served.
     pub fn hear_own(&self, own: Floor) {
         self.furthest.send_modify(|furthest| {

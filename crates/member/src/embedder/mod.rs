@@ -344,4 +344,9 @@ impl embedder_server::Embedder for Embedder {
         self.0.admit(&request, Role::Coordinator, request.get_ref().versions.len())?;
         self.0.changes(request.into_inner()).await.map(Response::new)
     }
+
+    async fn recall(&self, request: Request<wire::Empty>) -> Result<Response<wire::Floor>, Status> {
+        self.0.admit(&request, Role::Coordinator, 0)?;
+        Ok(Response::new((&self.0.gateways().remembered()).into()))
+    }
 }

@@ -8,7 +8,7 @@ use cluster::{
     FloorFile,
     store::{Store, StoreConfig},
 };
-use commit::{Floor, Record};
+use commit::{Floor, Record, overlay::Head};
 use control::{
     ledger::{
         keys::{self, GATEWAYS, GatewayStatus, PULSE, Pulse, RECORD},
@@ -334,11 +334,42 @@ async fn a_leader_that_starts_before_the_gateways_gives_out_no_revision_twice() 
     restore_before_the_gateways_start(false).await;
 }
 
-/// What is left of R25, a known issue.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "has been given out twice")]
 async fn a_leader_on_an_empty_disk_that_starts_before_the_gateways_gives_out_no_revision_twice() {
     restore_before_the_gateways_start(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_that_alone_remembers_an_entry_answers_from_no_other_of_the_same_number() {
+    let mut scene = Scene::with_short_leases().await;
+    let (customer, rows) = (scene.world.customer(0), scene.cluster.dir.join("rows.parquet"));
+    let records = Records::read(&scene.file("payroll")).unwrap();
+    records.borrowed(std::iter::once((customer, customer))).unwrap().write(&rows).unwrap();
+    scene.update(&rows).await;
+    scene.kill("coordinator").await;
+    let (Head { revision, digest, .. }, _) = keys::overlay(&scene.ledger()).await.unwrap();
+    scene.until_remembered("gateway-0", |it| it.revision >= revision).await;
+    scene.stop("gateway-0").await;
+
+    // This is the disk that it would have if that entry had been lost, and made again.
+    let file = FloorFile::new(&scene.nodes("gateway-0")[0].data_dir, &scene.operator.charter);
+    file.write(&Floor { entry: Some((revision, digest.then(digest))), ..file.read() }).await.unwrap();
+    scene.start("gateway-0");
+    let is_answered = async || {
+        let answer = scene.ask(0, customer).await.filter(|it| it.risk.is_some());
+        answer.inspect(|it| assert!(it.revision > Some(revision.0), "a revision has two meanings")).is_some()
+    };
+    let began = std::time::Instant::now();
+    eventually("it has stopped waiting for a leader", async || {
+        is_answered().await || began.elapsed() > 2 * commit::PATIENCE_FOR_A_LEADER
+    })
+    .await;
+    scene.start("coordinator");
+    eventually("the leader goes on above it", async || {
+        let answer = scene.ask(0, customer).await.filter(|it| it.risk.is_some());
+        answer.is_some_and(|it| it.revision > Some(revision.0))
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
