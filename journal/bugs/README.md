@@ -195,7 +195,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [V42](V42-a-record-from-an-old-release.md). A restored record from two releases before was refused by everyone.
 - [V37](V37-a-gateway-answers-before-it-has-read-the-pulse.md). A gateway could answer from an older version before it had read the leader's pulse.
 - [V38](V38-the-wait-for-a-leader-had-no-end.md). A gateway's wait for a leader had no end while its connection to the ledger kept breaking.
-- [V39](V39-two-forgotten-draws-count-as-one.md). The draws of two forgotten histories are counted as one.
+- [V39](V39-two-forgotten-draws-count-as-one.md). The draws of two forgotten histories were counted as one.
 - [V46](V46-a-roll-out-waited-for-a-lost-version.md). A roll-out waited for a version that a member's store had lost.
 - [V47](V47-a-rollback-without-a-member.md). A rollback to a version that a member's store has lost does without that member.
 - [V48](V48-an-idle-leader-that-is-cut-off.md). Between runs, a leader that is cut off from a member is not replaced.

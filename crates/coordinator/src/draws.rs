@@ -321,7 +321,7 @@ mod tests {
     fn a_note_from_before_the_bank_replaced_its_secret_counts_if_two_members_hold_it() {
         let (old, new) = (Secret::new([1; 32]), Secret::new([2; 32]));
         let privacy = LabelPrivacy::first_draw(Epsilon::Off);
-        let note = DrawNote { serial: 1, labels: Digest::default(), privacy };
+        let note = DrawNote { serial: 1, labels: Digest::default(), privacy, covered: None };
         let (held, none) = (tag_note(&old, &note).tagged, Bytes::new());
         assert_eq!(believed_notes(&new, &[held.clone(), none.clone(), none.clone()]), []);
         assert_eq!(believed_notes(&new, &[held.clone(), none, held]), [note.clone(), note]);
@@ -330,7 +330,7 @@ mod tests {
     #[test]
     fn a_member_cannot_invent_a_note() {
         let (bank, privacy) = (Secret::new([1; 32]), LabelPrivacy::first_draw(Epsilon::Off));
-        let note = DrawNote { serial: 1, labels: Digest::default(), privacy };
+        let note = DrawNote { serial: 1, labels: Digest::default(), privacy, covered: None };
         let tagged = tag_note(&bank, &note).tagged;
         assert_eq!(genuine_note(&bank, &tagged), Some(note));
         for at in 0..tagged.len() {

@@ -8,7 +8,7 @@ use cluster::{
 };
 
 const FOLDER: &str = "draw-notes";
-/// An honest note has a few hundred.
+/// An honest note has a few hundred, and under 3,500.
 pub const MAX_BYTES: usize = 4096;
 
 /// Only this one and the newest stay.

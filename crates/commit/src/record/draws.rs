@@ -13,6 +13,8 @@ use super::{Publication, Record, push_bounded};
 const KEPT_VERDICTS: usize = 64;
 /// No version is made without every member, so none stays away from so many new notes.
 const KEPT_NOTES: usize = 64;
+/// A member stores no note of over 4,096 bytes.
+const KEPT_NAMES: usize = 128;
 
 /// The noisy labels in force.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -88,6 +90,33 @@ pub struct DrawNote {
     pub serial: u64,
     pub labels: Digest,
     pub privacy: LabelPrivacy,
+    /// Absent from the notes of earlier builds, which are taken to cover all that have lower serials.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub covered: Option<Covered>,
+}
+
+/// The other notes whose draws are in a note's account.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Covered {
+    /// All with a lower serial than this.
+    below: u64,
+    /// The start of each other's digest. One that does not fit is at worst counted twice.
+    names: Vec<u64>,
+}
+
+impl DrawNote {
+    fn covered(&self) -> Covered {
+        self.covered.clone().unwrap_or(Covered { below: self.serial, names: Vec::new() })
+    }
+
+    fn covers(&self, other: &Self) -> bool {
+        let Covered { below, names } = self.covered();
+        self == other || other.serial < below || names.contains(&name(Digest::of_json(other)))
+    }
+}
+
+fn name(digest: Digest) -> u64 {
+    u64::from_le_bytes(digest.0.as_chunks().0[0])
 }
 
 /// What it takes to count a note that is handed back late, by a member that was away.
@@ -99,6 +128,46 @@ pub struct Absences {
     counted_below: u64,
     /// The ε of each draw that has been in use since then.
     draws: Vec<Epsilon>,
+    /// The notes of forgotten histories that have been heard since then. None covers another.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    forgotten: Vec<DrawNote>,
+}
+
+impl Absences {
+    /// Returns whether the note is from a forgotten history, and has yet to be counted.
+    fn take_in(&mut self, note: &DrawNote) -> bool {
+        let is_news = note.serial >= self.counted_below
+            && !self.notes.contains(&(note.serial, Digest::of_json(note)))
+            && !self.forgotten.iter().any(|it| it.covers(note));
+        if is_news {
+            self.forgotten.retain(|it| !note.covers(it));
+            push_bounded(&mut self.forgotten, note.clone(), KEPT_NOTES);
+        }
+        is_news
+    }
+
+    /// Histories that never heard of each other add up. What they spent before they parted then counts more than once.
+    fn spent(&self) -> Option<LabelPrivacy> {
+        let add = |sum: LabelPrivacy, it: LabelPrivacy| LabelPrivacy {
+            draws: sum.draws + it.draws,
+            ..sum.and_draw(it.spent)
+        };
+        let forgotten = self.forgotten.iter().map(|it| it.privacy).reduce(add)?;
+        Some(self.draws.iter().fold(forgotten, |sum, &epsilon| sum.and_draw(epsilon)))
+    }
+
+    /// What a note that is written now covers.
+    fn covered(&self) -> Covered {
+        let (mut below, mut names) = (self.counted_below, Vec::new());
+        for covered in self.forgotten.iter().map(DrawNote::covered) {
+            below = below.max(covered.below);
+            names.extend(covered.names);
+        }
+        let direct = self.notes.iter().map(|it| it.1).chain(self.forgotten.iter().map(Digest::of_json));
+        names.extend(direct.map(name));
+        names.drain(..names.len().saturating_sub(KEPT_NAMES));
+        Covered { below, names }
+    }
 }
 
 impl Record {
@@ -138,25 +207,24 @@ impl Record {
         let mut absences = self.absences.take().unwrap_or_else(|| Absences {
             notes: Vec::from_iter(own.map(|own| (own.serial, Digest::of_json(own)))),
             counted_below: serial,
-            draws: Vec::new(),
+            ..Absences::default()
         });
         if absences.draws.is_empty() || own.is_some_and(|own| own.privacy != draw.privacy) {
             push_bounded(&mut absences.draws, draw.privacy.epsilon, KEPT_NOTES);
         }
-        let is_forgotten = |note: &&DrawNote| {
-            note.serial >= absences.counted_below
-                && !absences.notes.contains(&(note.serial, Digest::of_json(note)))
-        };
-        let mut is_outranked = false;
-        for note in held.iter().filter(is_forgotten) {
-            let since = absences.draws.iter().fold(note.privacy, |sum, &epsilon| sum.and_draw(epsilon));
-            draw.privacy = draw.privacy.at_least(since);
-            is_outranked |= note.serial >= serial;
-            serial = serial.max(note.serial);
+        let mut has_news = false;
+        for note in held {
+            if absences.take_in(note) {
+                (has_news, serial) = (true, serial.max(note.serial));
+            }
+        }
+        if let Some(spent) = absences.spent().filter(|_| has_news) {
+            draw.privacy = draw.privacy.at_least(spent);
         }
         let is_current = own.is_some_and(|own| (own.labels, own.privacy) == (draw.digest, draw.privacy));
-        if !is_current || is_outranked {
-            let note = DrawNote { serial: serial + 1, labels: draw.digest, privacy: draw.privacy };
+        if !is_current || has_news {
+            let covered = Some(absences.covered());
+            let note = DrawNote { serial: serial + 1, labels: draw.digest, privacy: draw.privacy, covered };
             absences.notes.push((note.serial, Digest::of_json(&note)));
             self.draw_note = Some(note);
         }
@@ -270,14 +338,37 @@ mod tests {
         }
     }
 
-    /// V39, which is open. The bank was put back twice, and other members were up at each export.
+    /// The bank was put back twice, and other members were up at each export.
     #[test]
-    #[should_panic(expected = "two forgotten draws are counted as one")]
     fn the_draws_of_two_forgotten_histories_are_both_counted() {
         let held = [1, 2].map(|labels| export(&mut Record::default(), labels, None, &[])).concat();
         let mut restored = Record::default();
         train(&mut restored, 3, None, &held);
-        assert!(spent(&restored).0 >= 3, "two forgotten draws are counted as one");
+        assert_eq!(spent(&restored), (3, Epsilon::Of(3.0)), "two forgotten draws are counted as one");
+    }
+
+    #[test]
+    fn so_are_they_if_their_lengths_differ_and_they_are_heard_one_by_one_and_then_never_again() {
+        let (mut long, mut restored) = (Record::default(), Record::default());
+        let early = export(&mut long, 1, None, &[]);
+        let late = export(&mut long, 2, Some(4.0), &early);
+        let short = export(&mut Record::default(), 3, None, &[]);
+        let mut held = Vec::new();
+        for (notes, draws) in [(&early, 2), (&short, 3), (&late, 4), (&early, 4)] {
+            held.extend(export(&mut restored, 4, None, notes));
+            assert_eq!(spent(&restored).0, draws);
+        }
+        held.extend([early, short, late].concat());
+        train(&mut restored, 5, None, &held);
+        assert_eq!(spent(&restored), (4, Epsilon::Of(7.0)));
+
+        // In whichever order a fourth history hears all of those notes, the newest covers the rest.
+        for _ in 0..2 {
+            let mut fourth = Record::default();
+            train(&mut fourth, 6, None, &held);
+            assert_eq!(spent(&fourth), (5, Epsilon::Of(8.0)));
+            held.reverse();
+        }
     }
 
     #[test]
