@@ -198,7 +198,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [V39](V39-two-forgotten-draws-count-as-one.md). The draws of two forgotten histories were counted as one.
 - [V46](V46-a-roll-out-waited-for-a-lost-version.md). A roll-out waited for a version that a member's store had lost.
 - [V47](V47-a-rollback-without-a-member.md). A rollback to a version that a member's store has lost does without that member.
-- [V48](V48-an-idle-leader-that-is-cut-off.md). Between runs, a leader that is cut off from a member is not replaced.
+- [V48](V48-an-idle-leader-that-is-cut-off.md). Between runs, a leader that was cut off from a member was not replaced.
 
 ## The decision log
 - [L1](L1-a-lost-disk-lost-answers.md). A gateway's lost disk lost answers that clients held.

@@ -1,11 +1,14 @@
-# V48. Between runs, a leader that is cut off from a member is not replaced
+# V48. Between runs, a leader that was cut off from a member was not replaced
 
-Found by an independent tester. **It is open, and no fix has been tried.**
+Found by an independent tester.
 
 **How it showed.** Only the leading coordinator's packets to payroll were dropped. Payroll's update was not served 70 s later, and its customer was `degraded`, although the standby could reach payroll. An order for a refresh brought the takeover. No answer was wrong.
 
-**Cause.** Coordinators compare what they can reach only while a run is paused (`reach.rs`), and they ask only trainers.
+**Cause.** Coordinators compared what they could reach only while a run was paused (`reach.rs`), and they asked only trainers.
 
-**The fix to try.** Compare also while a member's embedders do not answer the leader, or it cannot write the updates. One member must not be able to unseat leaders again and again that way.
+**Fix.** The leader's pulse says when a member's embedders have failed it for 3 s, or it has waited that long to read or write the entries in the bank's store. Coordinators then compare too, and they also count the members whose embedders answer.
+The rules against a member that snubs whoever leads are those of a pause: the standby's wait doubles each time, up to five minutes, and a rollback spares one member.
 
-**Test.** `v48_an_idle_leader_that_is_cut_off_stays`, in `known_issues`, is expected to fail.
+**Tests.** `between_runs_a_standby_takes_over_from_a_leader_that_alone_cannot_reach_a_members_embedders`, in `training/hostages.rs`, and the script `v48_an_idle_leader_that_is_cut_off_stays`, which was an expected failure. No test cuts only the leader off from the store between runs.
+
+**Cost.** While a member's embedders are all down, each coordinator calls every trainer and embedder up to twice a second. A dishonest member can now bring about takeovers through its embedders, and between runs, at the same falling rate as through its trainers.

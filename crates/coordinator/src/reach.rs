@@ -1,5 +1,6 @@
 //! A pause may be the leader's own fault: its disk is full, its table hangs, or its line to a member is cut. So while
-//! a run is paused each coordinator measures what it can reach, and a standby that reaches more takes over.
+//! a run is paused, or the leader cannot collect the updates, each coordinator measures what it can reach, and a standby
+//! that reaches more takes over.
 
 use std::{convert::Infallible, time::Duration};
 
@@ -12,7 +13,7 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Hub, trainers};
+use super::{Hub, overlay, trainers};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_millis(1500);
@@ -35,28 +36,55 @@ impl TableHealth {
     }
 }
 
-/// Keeps `hub.reach` up to date during pauses, and empty otherwise.
+/// Keeps `hub.reach` up to date while the leader is held up, and empty otherwise.
 pub async fn keep(hub: &Hub) -> Infallible {
     loop {
-        let pulse = keys::read::<Pulse>(&hub.ledger, PULSE).await;
-        let paused = matches!(pulse, Ok((Some(Pulse { pause: Some(_), .. }), _)));
-        hub.reach.send_replace(if paused { measure(hub).await } else { None });
+        let pulse = keys::read::<Pulse>(&hub.ledger, PULSE).await.ok().and_then(|(pulse, _)| pulse);
+        let is_held_up = |it: &Pulse| it.pause.is_some() || it.is_cut_off;
+        hub.reach.send_replace(match pulse.filter(is_held_up) {
+            Some(pulse) => measure(hub, &pulse).await,
+            None => None,
+        });
         sleep(MEASURE_EVERY).await;
     }
 }
 
-async fn measure(hub: &Hub) -> Option<Reach> {
-    let addresses = hub.directory.addresses(Role::Trainer).await.ok()?;
-    let (store, members) = tokio::join!(timeout(PATIENCE, probe(hub)), answering(hub, addresses));
+async fn measure(hub: &Hub, pulse: &Pulse) -> Option<Reach> {
+    let addresses = |role| hub.directory.addresses(role);
+    let (trainers, embedders) = tokio::try_join!(addresses(Role::Trainer), addresses(Role::Embedder)).ok()?;
+    let takes_writes = async || matches!(timeout(PATIENCE, probe(hub)).await, Ok(Ok(())));
+    // A member may be down for days, so between pauses the store is written to only if that may decide who leads.
+    let is_in_doubt =
+        pulse.pause.is_some() || hub.overlay.is_stalled() || pulse.reach.is_some_and(|it| !it.store);
+    let (store, trainers, embedders) = tokio::join!(
+        async { !is_in_doubt || takes_writes().await },
+        answering(hub, trainers),
+        embedders_answering(hub, embedders)
+    );
     // A rollback can do without one member, so that member must not be able to unseat its leader.
     let (record, _) = keys::record(&hub.ledger).await.ok()?;
     let is_rollback = record.active_run().is_some_and(|run| matches!(run.job, Job::Rollback { .. }));
-    let spared = usize::from(is_rollback && members.contains(hub.charter().bank()));
-    Some(Reach {
-        store: matches!(store, Ok(Ok(()))),
-        members: hub.charter().members.len().min(members.len() + spared),
-        table: !hub.table.is_failing(record.last_run()),
-    })
+    let count = |members: MemberSet| {
+        let spared = usize::from(is_rollback && members.contains(hub.charter().bank()));
+        hub.charter().members.len().min(members.len() + spared)
+    };
+    let table = record.active_run().is_none() || !hub.table.is_failing(record.last_run());
+    let mut reach = Reach { store, members: count(trainers), table, embedders: count(embedders) };
+    if !is_in_doubt && pulse.reach.is_none_or(|leaders| leaders < reach) {
+        reach.store = takes_writes().await;
+    }
+    Some(reach)
+}
+
+/// The members that have an embedder which answers, given each one's addresses.
+async fn embedders_answering(hub: &Hub, addresses: Vec<Vec<String>>) -> MemberSet {
+    let answers = async |(member, addresses): (MemberId, Vec<String>)| {
+        let calls =
+            FuturesUnordered::from_iter(addresses.iter().map(|it| overlay::recall::ask(hub, member, it)));
+        let answered = timeout(PATIENCE, calls.any(async |floor| floor.is_some())).await;
+        answered.unwrap_or(false).then_some(member)
+    };
+    join_all((0..).map(MemberId).zip(addresses).map(answers)).await.into_iter().flatten().collect()
 }
 
 /// A small write to the bank's store.

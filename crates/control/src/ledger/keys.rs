@@ -55,7 +55,10 @@ pub struct Pulse {
     /// The committed step, if a new term has begun in the middle of the run and the members are loading their tables again.
     pub resuming_at: Option<Step>,
     pub pause: Option<Pause>,
-    /// Measured during a pause.
+    /// Some member's embedders do not answer it, or it cannot write the updates.
+    #[serde(default)]
+    pub is_cut_off: bool,
+    /// Measured during a pause, and while it is cut off.
     pub reach: Option<Reach>,
     /// Why this leader will do no work at all.
     pub refusal: Option<String>,
@@ -92,6 +95,9 @@ pub struct Reach {
     /// False if its own table has lately failed to answer in this run.
     #[serde(default)]
     pub table: bool,
+    /// How many members have an embedder that answers it, or can be done without.
+    #[serde(default)]
+    pub embedders: usize,
 }
 
 /// A gateway's registration and its floor, with what operators want to know of it. No promise rests on the last.

@@ -108,7 +108,9 @@ impl<'a> Asker<'a> {
             }
             let (asked, began) = (self.questions_other_than(&[]).await, Instant::now());
             let Err(trouble) = self.ask(asked).await else {
-                failing_since = None;
+                if failing_since.take().is_some() {
+                    self.note_unanswering(false);
+                }
                 sleep_until(began + SPACING).await;
                 continue;
             };
@@ -119,6 +121,7 @@ impl<'a> Asker<'a> {
             // One embedder's failure is no lag, if the member's next one answers.
             if is_lie || failing_since.get_or_insert(began).elapsed() > PATIENCE[0] {
                 self.report(Some(trouble.to_string()));
+                self.note_unanswering(!is_lie);
             }
             self.embedder = None;
             sleep(RETRY).await;
@@ -257,6 +260,16 @@ impl<'a> Asker<'a> {
 
     fn breach(&self, resource: Resource) {
         self.stint.leader.hub.node.identity.accounts().of(self.member).breach(resource);
+    }
+
+    fn note_unanswering(&self, is_unanswering: bool) {
+        self.stint.state.send_if_modified(|State { unanswering, .. }| {
+            match is_unanswering {
+                true => unanswering.insert(self.name.into()),
+                false => unanswering.remove(self.name),
+            };
+            false
+        });
     }
 
     fn report(&self, lag: Option<String>) {

@@ -4,11 +4,11 @@
 //! seconds. The leader also has an [`Asker`] for each member, and one loop that writes their replies in entries.
 
 mod asker;
-mod recall;
+pub mod recall;
 mod replica;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     sync::{Arc, Weak},
     time::Duration,
@@ -56,6 +56,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// How far a leader goes beyond the last revision that it knows of, if the store and the ledger have lost that one.
 /// There may be later ones, which it missed as a standby, or which had yet to be declared served.
 const LEAP: u64 = 1000;
+/// A leader that has waited this long for the bank's store may be the only one that cannot use it.
+const STALLED_AFTER: Duration = Duration::from_secs(3);
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Overlay {
@@ -64,6 +66,8 @@ pub struct Overlay {
     /// The leader holds the lock for as long as it leads.
     replica: Mutex<Replica>,
     stint: parking_lot::Mutex<Weak<Stint>>,
+    /// When the leader began to read the head in the store, or to write an entry, for as long as that lasts.
+    waiting_since: parking_lot::Mutex<Weak<Instant>>,
 }
 
 /// A leader's work on the overlay, until something makes it read the store afresh.
@@ -80,6 +84,8 @@ struct State {
     /// No entry is written until the leader knows which revisions others remember.
     may_write: bool,
     lagging: BTreeMap<String, String>,
+    /// The members whose embedders have all been failing for some time.
+    unanswering: BTreeSet<String>,
     /// By member, the versions in which it has last said that it can never catch up, and why.
     barred: BTreeMap<String, Vec<(Version, String)>>,
 }
@@ -101,11 +107,29 @@ impl Overlay {
             cache: cache.clone(),
             replica: Replica::new(cache, node.charter.clone()).into(),
             stint: Weak::new().into(),
+            waiting_since: Weak::new().into(),
         })
     }
 
     pub fn lagging(&self) -> BTreeMap<String, String> {
         self.stint().map(|stint| stint.state.borrow().lagging.clone()).unwrap_or_default()
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.waiting_since.lock().upgrade().is_some_and(|since| since.elapsed() > STALLED_AFTER)
+    }
+
+    /// Whether updates are waiting for something that another coordinator might be able to reach.
+    pub fn is_cut_off(&self) -> bool {
+        self.is_stalled() || self.stint().is_some_and(|stint| !stint.state.borrow().unanswering.is_empty())
+    }
+
+    /// The wait lasts until the result is dropped.
+    fn begin_to_wait(&self) -> Arc<Instant> {
+        let mut waiting_since = self.waiting_since.lock();
+        let since = waiting_since.upgrade().unwrap_or_else(|| Arc::new(Instant::now()));
+        *waiting_since = Arc::downgrade(&since);
+        since
     }
 
     /// The revision that this leader has last found in the ledger, or written there.
@@ -196,7 +220,9 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
     let mut known = Head::default();
     // With no active version, the next one has a number of its own, and so no answer has named any of its revisions.
     let mut has_recalled = leader.record().serving.active.is_none();
+    let mut waiting = None;
     loop {
+        waiting.get_or_insert_with(|| hub.overlay.begin_to_wait());
         let floors = keys::floors(&hub.ledger).await;
         floors.iter().flatten().for_each(|floor| hub.last_revision.raise_to(floor.revision));
         let remembered = hub.last_revision.get();
@@ -233,12 +259,14 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
             replica.clear();
             leader.with_store(|| Outline::note_restart(hub.store(), head.revision.next())).await;
         }
+        drop(waiting.take());
         let sequencer = Sequencer::new(head, announced, is_lost);
         let state = watch::Sender::new(State {
             sequencer,
             tracks: Vec::new(),
             may_write: has_recalled,
             lagging: BTreeMap::new(),
+            unanswering: BTreeSet::new(),
             barred: BTreeMap::new(),
         });
         let stint = Arc::new(Stint { leader: leader.clone(), state });
@@ -357,6 +385,7 @@ impl Stint {
         let rows =
             draft.offers.iter().flat_map(|offer| &offer.changes).map(|changes| changes.rows.len()).sum();
         let entry = replica.examine(draft, hub.secret.clone()).await;
+        let _waiting = hub.overlay.begin_to_wait();
         loop {
             match shelf(hub).write(&entry).await {
                 Ok(true) => break,

@@ -44,8 +44,6 @@ expected_to_fail! {
     u73_a_second_late_journal_drops_erasures,
     #[ignore = "it rests on fixed waits"]
     u74_swept_entries_come_back_without_their_rows,
-    #[ignore = "it needs root and nft"]
-    v48_an_idle_leader_that_is_cut_off_stays,
     #[ignore = "it rests on fixed waits"]
     r23_a_retired_embedder_stays_in_the_copy,
     #[ignore = "it rests on fixed waits"]
@@ -57,6 +55,13 @@ expected_to_fail! {
 #[ignore = "it needs 6 GB of memory"]
 async fn n25_two_embedders_together_take_too_many_new_customers() {
     check("n25_two_embedders_together_take_too_many_new_customers").await;
+}
+
+/// This bug is fixed too. Here the leader's packets are dropped, where the process test refuses its connections.
+#[tokio::test]
+#[ignore = "it needs root and nft"]
+async fn v48_an_idle_leader_that_is_cut_off_stays() {
+    check("v48_an_idle_leader_that_is_cut_off_stays").await;
 }
 
 /// This bug is fixed too.

@@ -14,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::wiring::move_behind;
 
-/// Restarts the named trainer behind a filter, which works until the handle is dropped.
+/// Restarts the named trainer or embedder behind a filter, which works until the handle is dropped.
 pub async fn snub_the_leader(
     cluster: &mut LocalCluster,
     trainer: &str,

@@ -59,6 +59,19 @@ async fn a_rollback_does_without_a_member_that_is_frozen_refuses_stalls_or_is_go
 }
 
 #[tokio::test]
+async fn between_runs_a_standby_takes_over_from_a_leader_that_alone_cannot_reach_a_members_embedders() {
+    let mut consortium = Consortium::up_with(synth::Settings { members: 3, ..small_world() }, |_| ()).await;
+    consortium.train().await;
+    consortium.kill("telecom-embedder").await;
+    let _snub = snub_the_leader(&mut consortium.cluster, "telecom-embedder-0").await.unwrap();
+    let depositions = || -> usize {
+        consortium.nodes("coordinator").iter().map(|node| node.log().matches("deposed").count()).sum()
+    };
+    let before = depositions();
+    eventually("a standby takes over", async || depositions() > before).await;
+}
+
+#[tokio::test]
 async fn a_member_cannot_block_a_rollback_by_having_the_coordinators_depose_each_other() {
     let mut consortium = Consortium::up_with(synth::Settings { members: 3, ..small_world() }, |_| ()).await;
     consortium.train().await;
