@@ -17,7 +17,7 @@ Otherwise it goes only when it has been unlisted for two hours, and every listed
 **The limit.** The copy is written just after the ledger, so that an outage of the bank's store stops no enlistment. If the store lacks the address too, because it was down or has been put back as well, every record of that embedder is gone.
 Only the gateways that were running then allow for it, as in R16.
 
-**Cost.** After the ledger has lost or dropped a dead embedder's entry, an outage of that member's store makes the member missing, for two hours. The same holds if an embedder has left while the bank's store was down, until that is back, or for two hours if the coordinators have forgotten the leave ([R23](R23-a-retired-embedder-stays-in-the-copy.md)).
+**Cost.** After the ledger has lost or dropped a dead embedder's entry, an outage of that member's store makes the member missing, for two hours. The same holds if an embedder has left while the bank's store was down, until that is back.
 Each gateway lists one folder of the bank's store every second, and each coordinator every 3 s. `EnlistRequest` has a new field.
 
-**Attacked.** An independent tester found R22, which is fixed, and R23, which is open.
+**Attacked.** An independent tester found R22 and R23, which are fixed.

@@ -11,6 +11,6 @@ The embedder acknowledged an update, its peer lost payroll's store, and gateways
 
 **Test.** `a_leave_does_not_count_once_its_embedder_has_been_listed_again`, in `coordinator/src/copyist.rs`.
 
-**A lead.** A coordinator would still keep the old leave if none of that member's embedders reached it between the return and the loss of the ledger, while the bank's store was down throughout. Nobody has tried that. The fix that is proposed for [R23](R23-a-retired-embedder-stays-in-the-copy.md) would cover it.
+**Since then,** the fix of [R23](R23-a-retired-embedder-stays-in-the-copy.md) has replaced this one. A leave now names one process, and no coordinator keeps it in memory.
 
 **Cost.** One digest for each listed embedder at each call.

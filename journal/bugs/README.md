@@ -125,7 +125,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [R20](R20-an-old-registration-could-not-be-read.md). After an upgrade, the first roll-out waited ten minutes.
 - [R21](R21-a-slow-clock-revived-overdue-rows.md). An embedder that restarted with a slow clock made overdue updates look fresh.
 - [R22](R22-an-old-leave-deleted-a-live-embedder.md). An old leave took a live embedder out of the bank's copy of the directory.
-- [R23](R23-a-retired-embedder-stays-in-the-copy.md). An embedder that has retired can stay in the bank's copy of the directory.
+- [R23](R23-a-retired-embedder-stays-in-the-copy.md). An embedder that had retired could stay in the bank's copy of the directory.
 - [R25](R25-a-leader-outran-the-gateways-floors.md). After a restore, the leader gave out revisions again before the gateways had registered.
 
 ## Tables, updates and clocks

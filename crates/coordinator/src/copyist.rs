@@ -11,6 +11,7 @@ use cluster::{quota::MAX_ADDRESSES, store::Store, wire::EnlistRequest};
 use control::ledger::{
     directory::{Directory, Nodes, STRUCK_OFF, STRUCK_OFF_FOR},
     directory_copy::{DirectoryCopy, digest_of},
+    stays::{Stay, Stays},
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -22,8 +23,6 @@ use tokio::{
 const COMPARE_EVERY: Duration = Duration::from_secs(3);
 /// The least time between comparisons, whatever the members send.
 const SPACING: Duration = Duration::from_millis(200);
-/// A leave that is not noted only makes gateways wary for a while.
-const MAX_LEAVES: usize = 4 * MAX_ADDRESSES;
 
 pub struct Copyist {
     members: Vec<Mutex<Embedders>>,
@@ -33,8 +32,10 @@ pub struct Copyist {
 /// What this coordinator knows of one member's embedders.
 #[derive(Default)]
 struct Embedders {
-    /// Those that have taken their leave, have not been seen listed since, and may still be in the copy.
-    left: BTreeSet<Digest>,
+    /// The copy, as it was last read.
+    last_read: DirectoryCopy,
+    /// The stay of each that has called since the copy was last brought up to date. The ledger may lose it before then.
+    callers: BTreeMap<Digest, u64>,
     /// When each that is listed last read its member's store.
     store_read: BTreeMap<String, Instant>,
     /// When each address in the copy was first found to be struck off, or not to be listed at all.
@@ -53,6 +54,10 @@ impl Copyist {
         }
     }
 
+    pub fn last_read(&self, member: MemberId) -> DirectoryCopy {
+        self.members[member.index()].lock().last_read.clone()
+    }
+
     pub async fn keep(&self, directory: &Directory, store: &Store) -> Infallible {
         loop {
             if let Err(error) = self.compare(directory, store).await {
@@ -63,18 +68,21 @@ impl Copyist {
         }
     }
 
-    /// The ledger is read last. It then has the position of each that has left, and no address that another coordinator
-    /// has just taken out of the copy.
+    /// The ledger is read last. It then has the position of each that has left.
     async fn compare(&self, directory: &Directory, store: &Store) -> anyhow::Result<()> {
-        let left = Vec::from_iter(self.members.iter().map(|it| it.lock().left.clone()));
         let copies = DirectoryCopy::read(store, &directory.charter).await?;
-        let lists = directory.nodes(Role::Embedder).await?;
+        let (lists, stays) = (directory.nodes(Role::Embedder).await?, directory.stays().await?);
         for (at, member) in directory.charter.members.iter().enumerate() {
-            // One may have come back while the store was slow to answer.
-            let still_left = &left[at] & &self.members[at].lock().left;
-            let gone = self.members[at].lock().gone(&copies[at], &lists[at].0, &still_left, Instant::now());
-            copies[at].update(store, &member.name, &lists[at], &gone).await?;
-            self.members[at].lock().left.retain(|it| !left[at].contains(it));
+            let (listed, retired) = &lists[at];
+            let (callers, present, gone) = {
+                let mut embedders = self.members[at].lock();
+                embedders.last_read.clone_from(&copies[at]);
+                let present = embedders.present(&copies[at], listed, &stays[at]);
+                let gone = embedders.gone(&copies[at], listed, &stays[at], Instant::now());
+                (embedders.callers.clone(), present, gone)
+            };
+            copies[at].update(store, &member.name, (&present, *retired), &gone).await?;
+            self.members[at].lock().callers.retain(|address, number| callers.get(address) != Some(&*number));
         }
         Ok(())
     }
@@ -84,43 +92,61 @@ impl Embedders {
     /// Returns whether the copy may have to change.
     fn note(&mut self, call: &EnlistRequest, listed: &Nodes, now: Instant) -> bool {
         self.store_read.retain(|address, _| listed.contains_key(address));
-        // If the ledger loses one that has come back, its old leave must not explain that.
-        for address in listed.keys() {
-            self.left.remove(&digest_of(address));
-        }
+        let address = digest_of(&call.address);
         if call.leaving {
-            return self.left.len() < MAX_LEAVES && self.left.insert(digest_of(&call.address));
+            self.callers.retain(|&other, &mut number| (other, number) != (address, call.stay));
+            return true;
         }
-        let read = now.checked_sub(Duration::from_millis(call.unseen_ms));
-        read.is_some_and(|read| self.store_read.insert(call.address.clone(), read).is_none())
+        if self.callers.len() < 2 * MAX_ADDRESSES || self.callers.contains_key(&address) {
+            self.callers.insert(address, call.stay);
+        }
+        if let Some(read) = now.checked_sub(Duration::from_millis(call.unseen_ms)) {
+            self.store_read.insert(call.address.clone(), read);
+        }
+        !self.last_read.stays.contains(&(address, call.stay))
     }
 
-    /// The addresses that the copy can do without.
-    fn gone(
-        &mut self,
-        copy: &DirectoryCopy,
-        listed: &Nodes,
-        left: &BTreeSet<Digest>,
-        now: Instant,
-    ) -> BTreeSet<Digest> {
+    /// The stays that the copy must have.
+    fn present(&self, copy: &DirectoryCopy, listed: &Nodes, stays: &Stays) -> BTreeSet<Stay> {
+        let listed = BTreeSet::from_iter(listed.keys().map(|it| digest_of(it)));
+        let latest = listed.iter().filter_map(|&address| match stays.at(address) {
+            Some(known) => Some((address, known.latest)),
+            None => copy.at(address).is_empty().then_some((address, 0)),
+        });
+        let is_forgotten = |&(address, number): &Stay| {
+            !listed.contains(&address) && stays.at(address).is_none_or(|known| !known.has(number))
+        };
+        latest.chain(self.callers.clone().into_iter().filter(is_forgotten)).collect()
+    }
+
+    /// The stays that the copy can do without, once it has those that are present.
+    fn gone(&mut self, copy: &DirectoryCopy, listed: &Nodes, stays: &Stays, now: Instant) -> BTreeSet<Stay> {
         let mut live = listed.clone();
         live.retain(|_, name| name != STRUCK_OFF);
         let since = |address| (address, self.unlisted_since.get(&address).copied().unwrap_or(now));
         self.unlisted_since = copy.beyond(&live).into_iter().map(since).collect();
 
-        let (mut gone, mut lost): (BTreeSet<_>, BTreeSet<_>) =
-            copy.beyond(listed).into_iter().partition(|it| left.contains(it));
+        let unlisted = copy.beyond(listed);
+        let has_ended = |&(address, number): &Stay| match stays.at(address) {
+            Some(known) if unlisted.contains(&address) => known.has_left && known.has(number),
+            Some(known) => known.earlier.contains(&number),
+            None => false,
+        };
+        let (mut ended, open): (BTreeSet<Stay>, BTreeSet<Stay>) =
+            copy.stays.iter().copied().partition(has_ended);
+        let mut lost = &unlisted & &open.iter().map(|it| it.0).collect();
         // It has stopped taking updates, and all of its peers have read the store since.
         let is_past = |address: &Digest| {
             let stopped = self.unlisted_since[address] + STRUCK_OFF_FOR;
             now > stopped && live.keys().all(|peer| self.store_read.get(peer) > Some(&stopped))
         };
-        gone.extend(lost.extract_if(.., is_past));
+        let mut gone = BTreeSet::from_iter(lost.extract_if(.., is_past));
         // One is enough to warn the gateways, so the newest stand for any more.
         let mut lost = Vec::from_iter(lost);
         lost.sort_by_key(|address| self.unlisted_since[address]);
         gone.extend(lost.into_iter().rev().skip(MAX_ADDRESSES));
-        gone
+        ended.extend(open.into_iter().filter(|it| gone.contains(&it.0)));
+        ended
     }
 }
 
@@ -143,12 +169,13 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
         let compare = async |listed: &[&str], retired, left: &[&str]| {
-            let (copy, list) = (read(&store).await, (nodes(listed), retired));
-            let left = left.iter().map(|it| digest_of(it)).collect();
-            let gone = Embedders::default().gone(&copy, &list.0, &left, Instant::now());
-            copy.update(&store, "payroll", &list, &gone).await.unwrap();
+            let (copy, listed, mut stays) = (read(&store).await, nodes(listed), Stays::default());
+            left.iter().for_each(|it| stays.note((digest_of(it), 0), true, &[]));
+            let present = Embedders::default().present(&copy, &listed, &stays);
+            let gone = Embedders::default().gone(&copy, &listed, &stays, Instant::now());
+            copy.update(&store, "payroll", (&present, retired), &gone).await.unwrap();
             let copy = read(&store).await;
-            (copy.addresses.len(), copy.retired())
+            (copy.stays.len(), copy.retired())
         };
         assert_eq!(compare(&["a:1", "b:1", "c:1"], 3, &[]).await, (3, 3));
         assert_eq!(compare(&["a:1", "b:1"], 8, &["b:1", "c:1"]).await, (2, 8), "one has come back");
@@ -159,41 +186,66 @@ mod tests {
     #[test]
     fn an_entry_that_was_dropped_stays_in_the_copy_until_its_peers_have_read_all_that_it_can_have_accepted() {
         let mut copy = DirectoryCopy::default();
-        copy.addresses = ["a:1", "b:1"].map(digest_of).into();
+        copy.stays = ["a:1", "b:1"].map(|it| (digest_of(it), 1)).into();
         let (mut embedders, listed, began) = (Embedders::default(), nodes(&["a:1"]), Instant::now());
         let gone = [(0, 0), (30, 0), (180, 170), (181, 0)].map(|(minutes, unseen_minutes)| {
             let now = began + Duration::from_mins(minutes);
             let call =
                 EnlistRequest { address: "a:1".into(), unseen_ms: unseen_minutes * 60_000, ..<_>::default() };
             embedders.note(&call, &listed, now);
-            embedders.gone(&copy, &listed, &BTreeSet::new(), now).len()
+            embedders.gone(&copy, &listed, &Stays::default(), now).len()
         });
         assert_eq!(gone, [0, 0, 0, 1]);
     }
 
-    /// The bank's store is down until the ledger has been lost, so nothing is compared before then.
+    /// The numbers that the copy has for `b:1` after it is compared with a ledger that does not list it.
+    fn compared(embedders: &mut Embedders, stored: &[u64], stays: &Stays) -> Vec<u64> {
+        let mut copy = DirectoryCopy::default();
+        copy.stays = stored.iter().map(|&number| (digest_of("b:1"), number)).collect();
+        let present = embedders.present(&copy, &Nodes::new(), stays);
+        let gone = embedders.gone(&copy, &Nodes::new(), stays, Instant::now());
+        (&(&copy.stays | &present) - &gone).iter().map(|it| it.1).collect()
+    }
+
+    fn after(calls: &[(u64, bool)]) -> Stays {
+        let mut stays = Stays::default();
+        calls
+            .iter()
+            .for_each(|&(number, is_leaving)| stays.note((digest_of("b:1"), number), is_leaving, &[]));
+        stays
+    }
+
+    /// The bank's store is down until the ledger has been lost or put back, so nothing is compared before then.
     #[test]
     fn a_leave_does_not_count_once_its_embedder_has_been_listed_again() {
-        let mut copy = DirectoryCopy::default();
-        copy.addresses = ["a:1", "b:1", "c:1"].map(digest_of).into();
-        let call =
-            |address: &str, leaving| EnlistRequest { address: address.into(), leaving, ..<_>::default() };
-        // If `b` comes back through another coordinator, this one sees that at its peer's next call.
-        for caller in ["b:1", "a:1"] {
-            let (mut embedders, now) = (Embedders::default(), Instant::now());
-            embedders.note(&call("b:1", true), &nodes(&["a:1", "c:1"]), now);
-            embedders.note(&call("c:1", true), &nodes(&["a:1"]), now);
-            embedders.note(&call(caller, false), &nodes(&["a:1", "b:1"]), now);
-            let left = embedders.left.clone();
-            assert_eq!(embedders.gone(&copy, &nodes(&["a:1"]), &left, now), [digest_of("c:1")].into());
-        }
+        let left = after(&[(1, false), (1, true)]);
+        assert_eq!(compared(&mut Embedders::default(), &[1], &Stays::default()), [1]);
+        let mut embedders = Embedders::default();
+        let call = EnlistRequest { address: "b:1".into(), stay: 2, ..<_>::default() };
+        embedders.note(&call, &nodes(&["b:1"]), Instant::now());
+        assert_eq!(compared(&mut embedders, &[1], &left), [2]);
+        assert_eq!(compared(&mut Embedders::default(), &[2], &left), [2], "the store was up");
+    }
+
+    #[test]
+    fn a_coordinator_that_never_heard_a_leave_finds_it_in_the_ledger() {
+        let remaining =
+            |stored: &[u64], stays: &Stays| compared(&mut Embedders::default(), stored, stays).len();
+        assert_eq!(remaining(&[1], &after(&[(1, false), (1, true)])), 0);
+        assert_eq!(remaining(&[1], &after(&[(1, false), (2, false), (2, true)])), 0, "it had crashed once");
+        assert_eq!(remaining(&[1], &after(&[(1, false), (1, true), (2, false)])), 1, "it came back");
+        assert_eq!(remaining(&[2], &after(&[(1, false), (2, false), (1, true)])), 1, "the leave came late");
+        let mut stays = Stays::default();
+        stays.note((digest_of("b:1"), 2), false, &[0, 1]);
+        stays.note((digest_of("b:1"), 2), true, &[]);
+        assert_eq!(remaining(&[0, 1, 2], &stays), 0, "the ledger had lost the earlier stays");
     }
 
     #[test]
     fn a_member_cannot_fill_the_store_with_addresses() {
         let mut copy = DirectoryCopy::default();
-        copy.addresses = (0..100).map(|port| digest_of(&format!("a:{port}"))).collect();
-        let gone = Embedders::default().gone(&copy, &Nodes::new(), &BTreeSet::new(), Instant::now());
+        copy.stays = (0..100).map(|port| (digest_of(&format!("a:{port}")), 1)).collect();
+        let gone = Embedders::default().gone(&copy, &Nodes::new(), &Stays::default(), Instant::now());
         assert_eq!(gone.len(), 100 - MAX_ADDRESSES);
     }
 }

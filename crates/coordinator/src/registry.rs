@@ -2,8 +2,8 @@
 //! trainers are alive, standbys too, without asking them.
 //!
 //! No call touches the ledger itself. Each member and role has one [`Writer`], which gathers the calls
-//! that are waiting and serves them all with one read and at most one write, or twice that if an embedder
-//! is leaving. So the load that a member puts on the ledger does not grow with the number of its calls.
+//! that are waiting and serves them all with one read and at most one write. For embedders it is twice that, and
+//! three times if one is leaving. So the load that a member puts on the ledger does not grow with the number of its calls.
 
 use std::{
     collections::BTreeMap,
@@ -20,7 +20,9 @@ use cluster::{
 };
 use control::ledger::{
     directory::{Directory, Nodes, STRUCK_OFF, STRUCK_OFF_FOR},
+    directory_copy::digest_of,
     heartbeat::Attendance,
+    stays::Stays,
 };
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -162,6 +164,7 @@ impl Writer {
                 heard.entry(request.address.clone()).and_modify(|last| *last = Instant::now());
             }
         });
+        let stored = self.copyist.last_read(self.peer.member);
         let retires = |(request, _): &Call| request.leaving && request.position > 0;
         if let Some(position) = calls.iter().filter(|it| retires(it)).map(|it| it.0.position).max() {
             if let Err(exceeded) = self.account.may_change_addresses() {
@@ -185,6 +188,27 @@ impl Writer {
         };
         self.account.charge_address_changes(changes);
         self.heard.send_replace(heard);
+        if self.peer.role == Role::Embedder {
+            // A change of the list has paid for this write too. Any other that is refused comes again with the next call.
+            let note = |stays: &mut Stays| {
+                let mut noted = stays.clone();
+                for ((call, _), _) in calls.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok()) {
+                    let address = digest_of(&call.address);
+                    // The leave of an address that was never there is no news.
+                    if !call.leaving || noted.at(address).is_some() || !stored.at(address).is_empty() {
+                        noted.note((address, call.stay), call.leaving, &stored.at(address));
+                    }
+                }
+                let is_written =
+                    noted != *stays && (changes > 0 || self.account.may_change_addresses().is_ok());
+                if is_written {
+                    *stays = noted;
+                }
+                is_written
+            };
+            let Ok(is_written) = self.directory.update_stays(self.peer.member, note).await else { return };
+            self.account.charge_address_changes((is_written && changes == 0).into());
+        }
         for ((request, reply), outcome) in calls.into_iter().zip(outcomes) {
             if outcome.is_ok() && self.peer.role == Role::Embedder {
                 self.copyist.note(self.peer.member, &request, &listed);

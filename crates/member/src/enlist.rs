@@ -20,6 +20,7 @@ const REMINDER: Duration = Duration::from_secs(2);
 pub struct Enlistment {
     name: String,
     address: String,
+    stay: u64,
     coordinators: Vec<DirectoryClient<Channel>>,
     last_run: Option<Arc<LastRun>>,
     unseen: Box<dyn Fn() -> Duration + Send + Sync>,
@@ -37,6 +38,7 @@ impl Enlistment {
         Ok(Self {
             name: node.name.clone(),
             address: config.advertise.clone(),
+            stay: getrandom::u64().map_err(|error| anyhow::anyhow!("cannot get random numbers: {error}"))?,
             coordinators: coordinators.collect::<Result<_, _>>()?,
             last_run: None,
             unseen: Box::new(Duration::default),
@@ -82,6 +84,7 @@ impl Enlistment {
         let calls = self.coordinators.iter().cloned().map(|mut coordinator| {
             let request = EnlistRequest {
                 address: self.address.clone(),
+                stay: self.stay,
                 leaving: leaving_at.is_some(),
                 position: leaving_at.unwrap_or(0),
                 name: self.name.clone(),

@@ -6,15 +6,18 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use charter::{Charter, Role};
+use charter::{Charter, MemberId, Role};
 use cluster::{
     identity::Peer,
     ledger::{Entry, Ledger, LedgerError, Revision},
     wire,
 };
-use serde::de::DeserializeOwned;
+use serde::{Serialize, de::DeserializeOwned};
 
-use super::keys::NODES;
+use super::{
+    keys::{NODES, STAYS},
+    stays::Stays,
+};
 
 #[derive(Clone)]
 pub struct Directory {
@@ -74,15 +77,33 @@ impl Directory {
 
     /// Applies `change` to the latest list of `peer`'s nodes, and writes the list back if it differs.
     /// If another writer got there first, `change` is applied again to that writer's list.
-    pub async fn update<T>(
+    pub async fn update<T>(&self, peer: Peer, change: impl FnMut(&mut Nodes) -> T) -> Result<T, LedgerError> {
+        self.change(self.key(peer), change).await
+    }
+
+    /// The stays of the embedders, by member.
+    pub async fn stays(&self) -> Result<Vec<Stays>, LedgerError> {
+        let entries = self.ledger.list(STAYS).await?;
+        Ok(self.charter.everyone().iter().map(|it| read(&self.stays_key(it), &entries)).collect())
+    }
+
+    /// As [`Self::update`] does for the list.
+    pub async fn update_stays<T>(
         &self,
-        peer: Peer,
-        mut change: impl FnMut(&mut Nodes) -> T,
+        member: MemberId,
+        change: impl FnMut(&mut Stays) -> T,
     ) -> Result<T, LedgerError> {
-        let key = self.key(peer);
+        self.change(self.stays_key(member), change).await
+    }
+
+    async fn change<V: Clone + Default + PartialEq + Serialize + DeserializeOwned, T>(
+        &self,
+        key: String,
+        mut change: impl FnMut(&mut V) -> T,
+    ) -> Result<T, LedgerError> {
         loop {
             let entry = self.ledger.get(&key).await?;
-            let before = self.find(peer, entry.as_slice());
+            let before: V = read(&key, entry.as_slice());
             let mut after = before.clone();
             let outcome = change(&mut after);
             let unchanged = [(key.as_str(), entry.map_or(Revision::ABSENT, |entry| entry.revision))];
@@ -111,6 +132,10 @@ impl Directory {
     /// A list that cannot be read counts as empty, since live nodes will enlist again.
     fn find(&self, peer: Peer, entries: &[Entry]) -> Nodes {
         read(&self.key(peer), entries)
+    }
+
+    fn stays_key(&self, member: MemberId) -> String {
+        format!("{STAYS}{}", self.charter.name(member))
     }
 
     fn retired_key(&self, peer: Peer) -> String {

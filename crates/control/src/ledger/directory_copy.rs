@@ -1,7 +1,7 @@
 //! The bank's store's copy of the [directory](super::directory) of embedders.
 //!
 //! An embedder that is cut off from the bank goes on taking updates for an hour. If the ledger loses or drops its entry,
-//! a gateway would take its peers' word for the whole member's. So the store has an empty object for each address, which
+//! a gateway would take its peers' word for the whole member's. So the store has an empty object for each [`Stay`], which
 //! goes when the embedder takes its leave, or once its peers must have read whatever it accepted.
 
 use std::collections::BTreeSet;
@@ -10,16 +10,17 @@ use bytes::Bytes;
 use charter::{Charter, Digest};
 use cluster::store::{Store, StoreError};
 
-use super::directory::Nodes;
+use super::{directory::Nodes, stays::Stay};
 
-/// Followed by `<member>/`, and then the digest of an address, or [`RETIRED`] and a position.
+/// Followed by `<member>/`, and then [`RETIRED`] and a position, or the digest of an address. After that come a dash
+/// and the number of the stay, unless that is 0.
 const FOLDER: &str = "embedders";
 const RETIRED: &str = "retired-";
 
 /// What the store has of one member's embedders.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct DirectoryCopy {
-    pub addresses: BTreeSet<Digest>,
+    pub stays: BTreeSet<Stay>,
     retired: BTreeSet<u64>,
 }
 
@@ -37,8 +38,12 @@ impl DirectoryCopy {
     pub fn among(names: &[String], member: &str) -> Self {
         let folder = format!("{FOLDER}/{member}/");
         let names = names.iter().filter_map(|name| name.strip_prefix(&folder));
+        let stay = |name: &str| {
+            let (address, number) = name.split_once('-').unwrap_or((name, "0"));
+            Some((address.parse().ok()?, number.parse().ok()?))
+        };
         Self {
-            addresses: names.clone().filter_map(|name| name.parse().ok()).collect(),
+            stays: names.clone().filter_map(stay).collect(),
             retired: names.filter_map(|name| name.strip_prefix(RETIRED)?.parse().ok()).collect(),
         }
     }
@@ -48,31 +53,41 @@ impl DirectoryCopy {
         self.retired.last().copied().unwrap_or(0)
     }
 
-    /// The addresses that this list lacks.
-    pub fn beyond(&self, listed: &Nodes) -> BTreeSet<Digest> {
-        &self.addresses - &listed.keys().map(|address| digest_of(address)).collect()
+    /// The numbers of the stays at this address.
+    pub fn at(&self, address: Digest) -> Vec<u64> {
+        self.stays.range((address, 0)..=(address, u64::MAX)).map(|it| it.1).collect()
     }
 
-    /// Adds what the ledger has, and then removes the addresses that are `gone`.
+    /// The addresses that this list lacks.
+    pub fn beyond(&self, listed: &Nodes) -> BTreeSet<Digest> {
+        let addresses = BTreeSet::from_iter(self.stays.iter().map(|it| it.0));
+        &addresses - &listed.keys().map(|address| digest_of(address)).collect()
+    }
+
+    /// Adds what the ledger has, and then removes the stays that are `gone`.
     pub async fn update(
         &self,
         store: &Store,
         member: &str,
-        (listed, retired): &(Nodes, u64),
-        gone: &BTreeSet<Digest>,
+        (present, retired): (&BTreeSet<Stay>, u64),
+        gone: &BTreeSet<Stay>,
     ) -> Result<(), StoreError> {
         let name = |rest: String| format!("{FOLDER}/{member}/{rest}");
-        for address in listed.keys().map(|it| digest_of(it)).filter(|it| !self.addresses.contains(it)) {
-            store.put(&name(address.to_string()), Bytes::new()).await?;
+        let name_of = |&(address, number): &Stay| match number {
+            0 => name(address.to_string()),
+            _ => name(format!("{address}-{number}")),
+        };
+        for stay in present.difference(&self.stays) {
+            store.put(&name_of(stay), Bytes::new()).await?;
         }
-        if *retired > self.retired() {
+        if retired > self.retired() {
             store.put(&name(format!("{RETIRED}{retired}")), Bytes::new()).await?;
         }
-        for position in self.retired.range(..self.retired().max(*retired)) {
+        for position in self.retired.range(..self.retired().max(retired)) {
             store.delete(&name(format!("{RETIRED}{position}"))).await?;
         }
-        for address in self.addresses.intersection(gone) {
-            store.delete(&name(address.to_string())).await?;
+        for stay in self.stays.intersection(gone) {
+            store.delete(&name_of(stay)).await?;
         }
         Ok(())
     }

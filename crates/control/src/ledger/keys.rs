@@ -35,6 +35,8 @@ pub const GATEWAYS: &str = "gateways/";
 /// Followed by `<role>/<member>`: the [`super::directory::Nodes`] that have enlisted. With `/retired` after that, the
 /// furthest position at which one of them has taken its leave.
 pub const NODES: &str = "nodes/";
+/// Followed by a member's name: the [`super::stays::Stays`] of its embedders.
+pub const STAYS: &str = "stays/";
 /// Followed by `<role>/<name>`: a coordinator's or a gateway's [`super::heartbeat::Heartbeat`].
 pub const HEARTBEATS: &str = "heartbeats/";
 /// Followed by the name of a stream of the decision log: the name of the gateway that writes it.

@@ -5,5 +5,6 @@ pub mod directory_copy;
 pub mod heartbeat;
 pub mod keys;
 pub mod mirror;
+pub mod stays;
 pub mod streams;
 pub mod vouching;

@@ -45,8 +45,6 @@ expected_to_fail! {
     #[ignore = "it rests on fixed waits"]
     u74_swept_entries_come_back_without_their_rows,
     #[ignore = "it rests on fixed waits"]
-    r23_a_retired_embedder_stays_in_the_copy,
-    #[ignore = "it rests on fixed waits"]
     u72_a_restart_forgets_an_unmarked_recovery,
 }
 
@@ -69,6 +67,13 @@ async fn v48_an_idle_leader_that_is_cut_off_stays() {
 #[ignore = "it rests on fixed waits"]
 async fn u46_two_late_journals_leave_a_customer_erased() {
     check("u46_two_late_journals_leave_a_customer_erased").await;
+}
+
+/// This bug is fixed too, and `coordinator` has a smaller test of it.
+#[tokio::test]
+#[ignore = "it rests on fixed waits"]
+async fn r23_a_retired_embedder_stays_in_the_copy() {
+    check("r23_a_retired_embedder_stays_in_the_copy").await;
 }
 
 /// This bug is fixed too, and `model` has a smaller test of it.
