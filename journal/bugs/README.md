@@ -11,6 +11,8 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 |---|---|
 | U29 | A journal that returns after a repair can outrank the newer row of a table that states no position. |
 | U40 | A journal that returns after the archive of swept rows has expired erases a returned customer, if the repair left that erasure out. |
+| R26 | What is left of R18: an embedder that the bank's store has forgotten too has no say at a new gateway. |
+| R27 | What is left of R19: an erasure is reported before two members have it. |
 | L21 | After a restore that loses a day's list of streams, `--check` can go on calling that day `unlisted` although it is whole. |
 | U72 | Since the fix of U61, a restart forgets a recovery while the store lacks the served version, and a repair then takes no erasures. |
 
@@ -127,6 +129,8 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [R22](R22-an-old-leave-deleted-a-live-embedder.md). An old leave took a live embedder out of the bank's copy of the directory.
 - [R23](R23-a-retired-embedder-stays-in-the-copy.md). An embedder that had retired could stay in the bank's copy of the directory.
 - [R25](R25-a-leader-outran-the-gateways-floors.md). After a restore, the leader gave out revisions again before the gateways had registered.
+- [R26](R26-an-embedder-that-both-records-forgot.md). A new gateway does not allow for an embedder that the ledger and the bank's store have both forgotten.
+- [R27](R27-an-erasure-that-one-member-heard-of.md). An erasure is reported when only one other member has heard of it.
 
 ## Tables, updates and clocks
 - [N1](N1-a-date-taken-as-proof.md). A table's date was taken as proof that it contained an update.

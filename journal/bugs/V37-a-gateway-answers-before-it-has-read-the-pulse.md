@@ -15,6 +15,7 @@ It goes on reading them until it has seen the pulse change over one connection, 
 `the_disk_of_a_standby_coordinator_keeps_a_version_from_going_back` and `a_gateway_that_starts_while_no_coordinator_runs_waits_for_one_and_then_serves`. The story is `a_gateway_waits_for_a_pulse_that_is_written_as_it_watches_but_not_for_ever`.
 
 **The limit.** If the only coordinator that remembers has not reached the ledger by the end of that wait, the gateways cannot tell it from one that is dead and knew nothing. Scoring must outlast the coordinators, so the older version is served until it speaks.
+No earlier step could prevent that: the gateways, the members' embedders and their stores all had the version too, and this takes the loss of every one of those copies.
 
 **Cost.** A gateway that has started, or has been without a lease for 4 s, refuses for about a quarter of a second more, or for 5 s if no coordinator leads. Gateways and coordinators each read one more key four times a second.
 

@@ -682,3 +682,56 @@ async fn an_embedder_that_a_lost_ledger_has_forgotten_may_still_be_taking_update
 async fn a_new_gateway_learns_from_the_banks_store_that_the_ledger_has_forgotten_an_embedder() {
     the_ledger_forgets_an_embedder(true).await;
 }
+
+/// R26, a known issue.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "one embedder's word is taken for the member's")]
+async fn a_new_gateway_allows_for_an_embedder_that_the_ledger_and_the_banks_store_have_both_forgotten() {
+    let mut scene = Scene::with_short_leases().await;
+    let parts = ["ledger", "coordinator", "gateway"];
+    // No gateway can tell this from one that is cut off, and is still taking updates.
+    scene.kill("payroll-embedder-0").await;
+    for part in parts {
+        scene.kill(part).await;
+    }
+    fs::remove_file(scene.cluster.store("ledger.redb")).unwrap();
+    fs::remove_dir_all(scene.cluster.store("bank").join("embedders")).ok();
+    parts.into_iter().for_each(|part| scene.start(part));
+    eventually("it is repaired", async || scene.operator.restore_ledger().await.is_ok()).await;
+    scene.settle(&[0]).await;
+    let serving = &scene.operator.charter.serving;
+    tokio::time::sleep(4 * serving.presence()).await;
+
+    let outage = StoreOutage::begin(&scene.cluster.store("payroll")).unwrap();
+    tokio::time::sleep(serving.staleness() + 4 * serving.presence()).await;
+    for _ in 0..100 {
+        let is_full = scene.ask(0, scene.world.customer(0)).await.is_some_and(|it| it.status.is_full());
+        assert!(!is_full, "one embedder's word is taken for the member's");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    outage.end().unwrap();
+}
+
+/// R27, a known issue.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the erased customer is scored")]
+async fn an_erasure_that_was_reported_while_only_one_member_could_hear_of_it_outlasts_the_banks_site() {
+    let mut scene = Scene::with_short_leases().await;
+    let (other, erased, ledger) =
+        (scene.world.customer(0), scene.world.customer(1), scene.back_up_the_bank());
+    for member in &MEMBERS[2..] {
+        scene.kill(&format!("{member}-embedder")).await;
+    }
+    success(scene.command(&["erase", erased.as_str()]).await);
+
+    scene.kill("").await;
+    scene.wipe("bank-");
+    scene.put_the_bank_back(ledger);
+    MEMBERS.into_iter().filter(|&it| it != MEMBERS[1]).for_each(|member| scene.start(&format!("{member}-")));
+    let is_scored = async |customer| scene.ask(0, customer).await.is_some_and(|it| it.risk.is_some());
+    eventually("scoring goes on without one member", async || is_scored(other).await).await;
+    for _ in 0..100 {
+        assert!(!is_scored(erased).await, "the erased customer is scored");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
