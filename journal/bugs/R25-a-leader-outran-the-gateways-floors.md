@@ -25,4 +25,4 @@ To wait for every gateway would let one dead machine stop all updates. More copi
 **Cost.** Each coordinator writes a small file after each revision, in the background. Revisions jump by 1,000 after such a restore. Embedders serve one more call.
 With no gateway running, a new leader waits up to a second for an embedder that hangs, and writes no entry while two members are away.
 
-**Attacked.** An independent tester ran the witness on `all-stores` with another seed, and it was clean. That was before the three further rules.
+**Attacked.** An independent tester ran the witness on `all-stores` with another seed, and it was clean. That was before the three further rules. With them, the witness was clean on seed 380013.
