@@ -8,7 +8,7 @@ use cluster::{
     FloorFile,
     store::{Store, StoreConfig},
 };
-use commit::{Floor, Record};
+use commit::{Floor, Record, overlay::Head};
 use control::{
     ledger::{
         keys::{self, GATEWAYS, GatewayStatus, PULSE, Pulse, RECORD},
@@ -334,11 +334,42 @@ async fn a_leader_that_starts_before_the_gateways_gives_out_no_revision_twice() 
     restore_before_the_gateways_start(false).await;
 }
 
-/// What is left of R25, a known issue.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "has been given out twice")]
 async fn a_leader_on_an_empty_disk_that_starts_before_the_gateways_gives_out_no_revision_twice() {
     restore_before_the_gateways_start(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_that_alone_remembers_an_entry_answers_from_no_other_of_the_same_number() {
+    let mut scene = Scene::with_short_leases().await;
+    let (customer, rows) = (scene.world.customer(0), scene.cluster.dir.join("rows.parquet"));
+    let records = Records::read(&scene.file("payroll")).unwrap();
+    records.borrowed(std::iter::once((customer, customer))).unwrap().write(&rows).unwrap();
+    scene.update(&rows).await;
+    scene.kill("coordinator").await;
+    let (Head { revision, digest, .. }, _) = keys::overlay(&scene.ledger()).await.unwrap();
+    scene.until_remembered("gateway-0", |it| it.revision >= revision).await;
+    scene.stop("gateway-0").await;
+
+    // This is the disk that it would have if that entry had been lost, and made again.
+    let file = FloorFile::new(&scene.nodes("gateway-0")[0].data_dir, &scene.operator.charter);
+    file.write(&Floor { entry: Some((revision, digest.then(digest))), ..file.read() }).await.unwrap();
+    scene.start("gateway-0");
+    let is_answered = async || {
+        let answer = scene.ask(0, customer).await.filter(|it| it.risk.is_some());
+        answer.inspect(|it| assert!(it.revision > Some(revision.0), "a revision has two meanings")).is_some()
+    };
+    let began = std::time::Instant::now();
+    eventually("it has stopped waiting for a leader", async || {
+        is_answered().await || began.elapsed() > 2 * commit::PATIENCE_FOR_A_LEADER
+    })
+    .await;
+    scene.start("coordinator");
+    eventually("the leader goes on above it", async || {
+        let answer = scene.ask(0, customer).await.filter(|it| it.risk.is_some());
+        answer.is_some_and(|it| it.revision > Some(revision.0))
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -650,4 +681,57 @@ async fn an_embedder_that_a_lost_ledger_has_forgotten_may_still_be_taking_update
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_new_gateway_learns_from_the_banks_store_that_the_ledger_has_forgotten_an_embedder() {
     the_ledger_forgets_an_embedder(true).await;
+}
+
+/// R26, a known issue.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "one embedder's word is taken for the member's")]
+async fn a_new_gateway_allows_for_an_embedder_that_the_ledger_and_the_banks_store_have_both_forgotten() {
+    let mut scene = Scene::with_short_leases().await;
+    let parts = ["ledger", "coordinator", "gateway"];
+    // No gateway can tell this from one that is cut off, and is still taking updates.
+    scene.kill("payroll-embedder-0").await;
+    for part in parts {
+        scene.kill(part).await;
+    }
+    fs::remove_file(scene.cluster.store("ledger.redb")).unwrap();
+    fs::remove_dir_all(scene.cluster.store("bank").join("embedders")).ok();
+    parts.into_iter().for_each(|part| scene.start(part));
+    eventually("it is repaired", async || scene.operator.restore_ledger().await.is_ok()).await;
+    scene.settle(&[0]).await;
+    let serving = &scene.operator.charter.serving;
+    tokio::time::sleep(4 * serving.presence()).await;
+
+    let outage = StoreOutage::begin(&scene.cluster.store("payroll")).unwrap();
+    tokio::time::sleep(serving.staleness() + 4 * serving.presence()).await;
+    for _ in 0..100 {
+        let is_full = scene.ask(0, scene.world.customer(0)).await.is_some_and(|it| it.status.is_full());
+        assert!(!is_full, "one embedder's word is taken for the member's");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    outage.end().unwrap();
+}
+
+/// R27, a known issue.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the erased customer is scored")]
+async fn an_erasure_that_was_reported_while_only_one_member_could_hear_of_it_outlasts_the_banks_site() {
+    let mut scene = Scene::with_short_leases().await;
+    let (other, erased, ledger) =
+        (scene.world.customer(0), scene.world.customer(1), scene.back_up_the_bank());
+    for member in &MEMBERS[2..] {
+        scene.kill(&format!("{member}-embedder")).await;
+    }
+    success(scene.command(&["erase", erased.as_str()]).await);
+
+    scene.kill("").await;
+    scene.wipe("bank-");
+    scene.put_the_bank_back(ledger);
+    MEMBERS.into_iter().filter(|&it| it != MEMBERS[1]).for_each(|member| scene.start(&format!("{member}-")));
+    let is_scored = async |customer| scene.ask(0, customer).await.is_some_and(|it| it.risk.is_some());
+    eventually("scoring goes on without one member", async || is_scored(other).await).await;
+    for _ in 0..100 {
+        assert!(!is_scored(erased).await, "the erased customer is scored");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
 }
