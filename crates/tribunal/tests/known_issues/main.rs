@@ -39,8 +39,7 @@ macro_rules! expected_to_fail {
     )*};
 }
 
-expected_to_fail! {
-}
+expected_to_fail! {}
 
 /// This bug is fixed. Its script stays, since no smaller test shows it on real processes.
 #[tokio::test]
