@@ -21,4 +21,4 @@ and roster stay until then (`so_does_one_that_added_the_customer_while_its_succe
 
 If the updates were collected anew after a loss of entries, a return got a later revision than it had, so a decision in between was explained by the erased row. Nothing is left that says when the return came.
 The leader now notes where the updates began again, and `export slopes --revision` and `notice write` refuse an earlier decision on a customer who has returned (`lost_entries_end_no_alert_and_lead_to_no_guess_at_when_a_customer_returned`).
-If a replaced version's entries are lost before its outline is filed, `export slopes` says so. [D46](D46-a-lost-outline-gave-an-erased-rows-reasons.md) has what it then refuses.
+[R34](R34-a-rebuilt-outline-hid-a-return.md) has since moved the first refusal to `reasons`, and [R36](R36-an-unreadable-entry-ended-all-reasons.md) covers entries that are lost before their outline is filed.

@@ -40,4 +40,4 @@ pub use policy::{FlaggedPolicy, Policy};
 pub use serving::{LONGEST_LEASE, ServingTerms};
 pub use signatures::{Signatures, SignedCharter};
 pub use signing::{PublicKey, Signature};
-pub use slopes::{Addition, Slopes};
+pub use slopes::{Addition, Hindsight, Slopes};

@@ -15,6 +15,10 @@ pub struct Slopes {
     pub cursor: Cursor,
     /// The customers whom the version had added by then, oldest first. Their sealed rows, if any, no longer counted.
     pub added: Vec<Addition>,
+    /// Present if the bank has lost the entries that were served, so that `added` may lack some. It lists the keys of
+    /// the customers who may have been erased and added again. Nobody can tell which of their rows was scored.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub in_doubt: Option<Vec<Digest>>,
     /// How the log-odds of default move with each value of the member's embedding.
     pub slopes: Vec<f32>,
     /// The mean of each of those values, among the customers that the heads were fitted to.
@@ -33,4 +37,18 @@ pub struct Addition {
     pub returned: Option<Revision>,
     /// If the member answered with no record, the position that it had reached. No row up to there was scored.
     pub no_record_through: Option<u64>,
+    /// Present in place of that if the bank does not have the answer that was served.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hindsight: Option<Hindsight>,
+}
+
+/// All that the bank knows of a member's answer for an added customer, if it lacks the one that was served.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Hindsight {
+    Unanswered,
+    /// The member was asked again after a loss of entries, when it had reached this position.
+    Answered {
+        position: u64,
+        has_record: bool,
+    },
 }

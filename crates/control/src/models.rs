@@ -80,7 +80,14 @@ pub async fn reconcile(store: &Store, disk: &Store, thorough: bool) -> Result<()
             && stored.contains(&outline)
             && disk.get(&outline).await.ok() != Some(store.get(&outline).await?)
         {
-            on_disk.remove(&outline);
+            // A blank one may have been filed before this copy could be put back.
+            let read = async |place| Outline::filed(place, version).await.ok().flatten();
+            match read(store).await.zip(read(disk).await) {
+                Some((filed, copy)) if filed.is_blank() && !copy.is_blank() => {
+                    copy.file(store, version).await?
+                }
+                _ => _ = on_disk.remove(&outline),
+            }
         }
         for (has_it, to, from) in [(&stored, store, disk), (&on_disk, disk, store)] {
             if !has_it.contains(&outline)
@@ -137,6 +144,10 @@ async fn a_damaged_copy_is_replaced_while_the_store_has_a_sound_one() {
         assert_eq!(store.get(&outline).await.unwrap(), Some(sound.clone()));
         assert_eq!(store.load(OBJECTS, heads).await.unwrap(), "heads");
     }
+    let blank = format!(r#"{{"cursors":[],"added":[],"known_from":{}}}"#, u64::MAX);
+    store.put(&outline, blank.into()).await.unwrap();
+    reconcile(&store, &disk, true).await.unwrap();
+    assert_eq!(store.get(&outline).await.unwrap(), Some(sound.clone()));
     store.put(&outline, "{".into()).await.unwrap();
     reconcile(&store, &disk, true).await.unwrap();
     assert_eq!(disk.get(&outline).await.unwrap(), Some(sound), "damage in the store has spread");

@@ -2,14 +2,20 @@
 //!
 //! The entries that say so go once the version is no longer kept, and its decisions must be explained for longer.
 //! So an outline of them is filed beside the version's [`models`](crate::models).
+//!
+//! Entries that were collected anew after a loss do not say what was served before. They leave out a return that a later
+//! erasure has undone, and have the members' later answers. The bank's own log of updates then says who is in doubt.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Result, ensure};
-use bundle::entries::{Base, Reader, bank_keys};
-use charter::{Addition, Charter, Cursor, Digest, MemberId, Publication, Revision, RosterChange, Version};
+use bundle::entries::{Base, ReadError, Reader, bank_keys};
+use charter::{
+    Addition, Charter, Cursor, CustomerKey, Digest, Hindsight, MemberId, Publication, Revision, RosterChange,
+    Version,
+};
 use cluster::{
-    store::{Store, StoreError},
+    store::{Store, StoreError, unless_lost},
     wire,
 };
 use commit::overlay::{Head, Origin};
@@ -20,6 +26,8 @@ use serde::{Deserialize, Serialize};
 const RESTARTS: &str = "models/outlines/restarts";
 /// Where earlier builds kept the last of those.
 const FORMER_RESTART: &str = "models/outlines/restart";
+/// The `known_from` of a version whose entries cannot be read at all.
+const NEVER: Revision = Revision(u64::MAX);
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Outline {
@@ -28,6 +36,9 @@ pub struct Outline {
     /// The entries before this were lost. A return from before then has a later revision here than it had.
     #[serde(default)]
     known_from: Revision,
+    /// The customers whom those entries may have added again. If this is `None`, they may have added anyone.
+    #[serde(default)]
+    in_doubt: Option<BTreeSet<Digest>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -45,8 +56,42 @@ struct Added {
 }
 
 impl Outline {
-    /// Reads a kept version's entries, up to `head`. `present` is the charter in force.
+    /// Reads a kept version's entries, up to `head`. `present` is the charter in force. If they are lost, or are in
+    /// the format of 1.0.0, the outline [is blank](Self::is_blank).
     pub async fn read(
+        store: &Store,
+        present: &Charter,
+        publication: &Publication,
+        head: &Head,
+    ) -> Result<Self> {
+        let (origin, contents) =
+            (Origin::of(publication, &present.label_holder), &publication.manifest.contents);
+        let mut outline = match Self::replay(store, present, publication, head).await {
+            Err(error) if !is_passing(&error) => Self { known_from: NEVER, ..Self::default() },
+            outline => outline?,
+        };
+        if !outline.has_lost(None) {
+            return Ok(outline);
+        }
+        let (start, floor) =
+            (origin.cursors[origin.bank.index()].position, head.summary.floor(&present.label_holder));
+        let keys = match updates::may_have_returned(store, start, floor).await {
+            Err(error) if !is_passing(&error) => None,
+            keys => keys?,
+        };
+        // Members need not hear of the others, since they refuse whoever is neither on the roster nor added.
+        let roster = unless_lost(store.load(&bundle::folder(contents.run), contents.roster).await)?;
+        let roster = roster.map(Roster::from_bytes).transpose()?;
+        let added: HashSet<_> = outline.added.iter().map(|it| it.key).collect();
+        let is_known = |key: &CustomerKey| {
+            added.contains(&Digest(key.0)) || roster.as_ref().is_none_or(|it| it.row_of_key(key).is_some())
+        };
+        outline.in_doubt =
+            keys.map(|keys| keys.into_iter().filter(is_known).map(|key| Digest(key.0)).collect());
+        Ok(outline)
+    }
+
+    async fn replay(
         store: &Store,
         present: &Charter,
         publication: &Publication,
@@ -54,14 +99,13 @@ impl Outline {
     ) -> Result<Self> {
         let (origin, summary) = (Origin::of(publication, &present.label_holder), &head.summary);
         let mut outline = Self { cursors: summary.cursors(&origin).to_vec(), ..Self::default() };
-        let is_summed_up =
-            summary.cursors.contains_key(&origin.version) || !summary.firsts.contains_key(&origin.version);
-        if is_summed_up && summary.roster_changes(&origin) == 0 {
+        let Some(&first) = summary.firsts.get(&origin.version) else { return Ok(outline) };
+        if restarts(store).await?.contains(&first) {
+            outline.known_from = first;
+        }
+        if summary.cursors.contains_key(&origin.version) && summary.roster_changes(&origin) == 0 {
             return Ok(outline);
         }
-        let restart = last_restart(store).await?;
-        let first = summary.firsts.get(&origin.version).copied();
-        outline.known_from = restart.filter(|_| first >= restart).unwrap_or_default();
         let contents = &publication.manifest.contents;
         let folder = bundle::folder(contents.run);
         let charter = Charter::from_toml(str::from_utf8(&store.load(&folder, contents.charter).await?)?)?;
@@ -99,20 +143,45 @@ impl Outline {
         store.series(RESTARTS).note(revision.0, Digest::default()).await
     }
 
-    /// Fails unless it is known whether the chosen customers had been added again by `revision`.
-    pub fn require_returns(&self, revision: Revision, is_chosen: impl Fn(Digest) -> bool) -> Result<()> {
+    /// Whether it knows nothing but who is in doubt.
+    pub fn is_blank(&self) -> bool {
+        self.known_from == NEVER
+    }
+
+    /// Whether the entries that were served at this revision are lost, or with `None`, those at any.
+    fn has_lost(&self, revision: Option<Revision>) -> bool {
+        revision.unwrap_or_default() < self.known_from
+    }
+
+    /// Whether anyone at all may have been added again by this revision, without its showing here.
+    pub fn doubts_everyone(&self, revision: Option<Revision>) -> bool {
+        self.has_lost(revision) && self.in_doubt.is_none()
+    }
+
+    /// Fails unless it is known whether this customer had been added again by `revision`.
+    pub fn require_returns(&self, revision: Revision, key: Digest) -> Result<()> {
         ensure!(
-            revision >= self.known_from
-                || !self.added.iter().any(|it| it.returned.is_some() && is_chosen(it.key)),
-            "the bank's store has lost the entries before revision {}, so nobody can tell which row was scored at revision \
-             {revision} for a customer who was erased and added again; for any other customer, leave out `--revision`",
-            self.known_from
+            !self.has_lost(Some(revision)) || self.in_doubt.as_ref().is_some_and(|it| !it.contains(&key)),
+            "the entries that were served at revision {revision} are lost or unreadable, and the customer may have been \
+             erased and added again, so nobody can tell which row was scored"
         );
         Ok(())
     }
 
+    /// See [`charter::Slopes::in_doubt`]. With neither a position nor a revision, the latest return counts, if any shows.
+    pub fn in_doubt(&self, (position, revision): (Option<u64>, Option<Revision>)) -> Option<Vec<Digest>> {
+        let is_for_now = position.is_none() && revision.is_none();
+        let shown: HashSet<_> = self.added.iter().filter(|_| is_for_now).map(|it| it.key).collect();
+        let keys = self.in_doubt.iter().flatten().filter(|key| !shown.contains(key));
+        self.has_lost(revision).then(|| keys.copied().collect())
+    }
+
+    /// A blank outline replaces no other.
     pub async fn file(&self, store: &Store, version: Version) -> Result<(), StoreError> {
-        store.put(&name(version), wire::json(self)).await
+        match self.is_blank() {
+            true => store.put_if_absent(&name(version), wire::json(self)).await.map(drop),
+            false => store.put(&name(version), wire::json(self)).await,
+        }
     }
 
     pub async fn filed(store: &Store, version: Version) -> Result<Option<Self>> {
@@ -126,17 +195,32 @@ impl Outline {
     /// Oldest first, without the returns that came after `revision`.
     pub fn additions(&self, member: MemberId, revision: Option<Revision>) -> impl Iterator<Item = Addition> {
         let added = self.added.iter().filter(move |it| revision.is_none() || it.returned <= revision);
-        added.map(move |Added { key, returned, answers }| {
-            let (position, has_record) =
-                answers.get(member.index()).copied().flatten().unwrap_or((u64::MAX, false));
-            Addition { key: *key, returned: *returned, no_record_through: (!has_record).then_some(position) }
+        added.map(move |&Added { key, returned, ref answers }| {
+            // No slopes explain a decision from before the loss for these, so their new answers are the ones that count.
+            let has_moved = returned.is_some() || self.in_doubt.as_ref().is_some_and(|it| it.contains(&key));
+            let (no_record_through, hindsight) = match answers.get(member.index()).copied().flatten() {
+                None => (None, Some(Hindsight::Unanswered)),
+                Some((position, has_record)) if self.has_lost(revision) && !has_moved => {
+                    (None, Some(Hindsight::Answered { position, has_record }))
+                }
+                Some((position, has_record)) => ((!has_record).then_some(position), None),
+            };
+            Addition { key, returned, no_record_through, hindsight }
         })
     }
 }
 
-async fn last_restart(store: &Store) -> Result<Option<Revision>, StoreError> {
-    let noted = store.series(RESTARTS).list().await?.pop().map(|(revision, _)| Revision(revision));
-    Ok(noted.max(store.get_json(FORMER_RESTART).await?))
+/// Whether the store has failed to answer, so that another try may do better.
+fn is_passing(error: &anyhow::Error) -> bool {
+    match error.downcast_ref() {
+        Some(ReadError::Store(error)) => !error.is_lost(),
+        _ => error.downcast_ref::<StoreError>().is_some_and(|error| !error.is_lost()),
+    }
+}
+
+async fn restarts(store: &Store) -> Result<Vec<Revision>, StoreError> {
+    let noted = store.series(RESTARTS).list().await?.into_iter().map(|(revision, _)| Revision(revision));
+    Ok(noted.chain(store.get_json(FORMER_RESTART).await?).collect())
 }
 
 pub(crate) fn name(version: Version) -> String {
@@ -151,5 +235,5 @@ async fn a_late_put_does_not_hide_a_later_loss_of_entries() {
     for revision in [9, 20, 9] {
         Outline::note_restart(&store, Revision(revision)).await.unwrap();
     }
-    assert_eq!(last_restart(&store).await.unwrap(), Some(Revision(20)));
+    assert_eq!(restarts(&store).await.unwrap(), [9, 20].map(Revision));
 }

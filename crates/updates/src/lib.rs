@@ -44,5 +44,30 @@ pub async fn erased(store: &Store) -> Result<HashSet<CustomerKey>> {
     losses.open.map_or(Ok(erased), |loss| Err(loss.into()))
 }
 
+/// The customers whom a version that starts at this position may have added again: all whom the bank has erased
+/// since, or brought back since. A sweep leaves only the latest erasure, so even one alone may hide a return.
+///
+/// It is `None` if the log may have lost or dropped any. `floor` is a position that the log is known to have reached.
+pub async fn may_have_returned(
+    store: &Store,
+    start: u64,
+    floor: u64,
+) -> Result<Option<HashSet<CustomerKey>>> {
+    let note = move |(found, erased, losses): &mut (HashSet<_>, HashSet<_>, Losses), entry: &Entry| {
+        losses.note(entry);
+        let moved: Vec<_> = match entry.erases {
+            true => entry.keys().inspect(|&key| _ = erased.insert(key)).collect(),
+            false => entry.keys().filter(|key| erased.remove(key)).chain(entry.returns()).collect(),
+        };
+        found.extend(moved.into_iter().filter(|_| entry.position > start));
+    };
+    let ((found, _, losses), head) = shelf::gather(store, note).await?;
+    let is_whole = head >= floor.max(start)
+        && losses.open.is_none()
+        && !losses.may_hide_return(start + 1, start, head)
+        && compact::dropped_through(store).await? <= start;
+    Ok(is_whole.then_some(found))
+}
+
 #[cfg(test)]
 mod tests;

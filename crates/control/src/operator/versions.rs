@@ -195,6 +195,7 @@ impl Operator {
         let outline = self.outline(version).await?;
         // The outline is needed to say where the updates ended, and who had returned by a revision.
         let is_needless = position.is_some() && revision.unwrap_or_default() == Revision::default();
+        let outline = outline.filter(|it| position.is_some() || !it.is_blank());
         let outline = outline.or_else(|| is_needless.then(Outline::default)).with_context(|| {
             format!(
                 "{}; for a customer whom that version did not add, or add again, export slopes with the decision's \
@@ -203,10 +204,18 @@ impl Operator {
             )
         })?;
         let cursor = outline.cursor(id);
-        revision.map(|revision| outline.require_returns(revision, |_| true)).transpose()?;
+        if let Some(revision) = revision {
+            anyhow::ensure!(
+                !outline.doubts_everyone(Some(revision)),
+                "the bank's store has lost the entries that were served at revision {revision}, and its log of updates \
+                 does not say who was erased and added again, so nobody can tell which row was scored for them; for any \
+                 other customer, leave out `--revision`"
+            );
+        }
         Ok(Slopes {
             cursor: Cursor { position: position.unwrap_or(cursor.position), ..cursor },
             added: outline.additions(id, revision).collect(),
+            in_doubt: outline.in_doubt((position, revision)),
             member: member.into(),
             version,
             signed_as,
@@ -239,11 +248,13 @@ impl Operator {
         Outline::read(&self.store, &self.charter, kept, &head).await.map(Some)
     }
 
-    /// Whether [`Self::outline`] knows nothing. This does not read a kept version's entries.
-    pub async fn is_outline_lost(&self, version: Version) -> anyhow::Result<bool> {
-        let serving = self.record().await?.serving;
-        let is_kept = serving.kept().chain(&serving.departed).any(|it| it.version == version);
-        Ok(!is_kept && Outline::filed(&self.store, version).await?.is_none())
+    /// Whether slopes for this revision may be for the wrong row of a customer who was added again, and not say so.
+    pub async fn may_hide_returns(
+        &self,
+        version: Version,
+        revision: Option<Revision>,
+    ) -> anyhow::Result<bool> {
+        Ok(self.outline(version).await?.is_none_or(|it| it.doubts_everyone(revision)))
     }
 
     /// The charter that a version was made under.

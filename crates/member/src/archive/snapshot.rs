@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
-use charter::{Addition, Charter, Contents, Cursor, CustomerId, Digest, MemberId, Slopes, Version};
+use charter::{
+    Addition, Charter, Contents, Cursor, CustomerId, Digest, Hindsight, MemberId, Slopes, Version,
+};
 use cluster::{store::Store, wire};
-use data::{MISSING, Preprocessing, Record, Roster, RowBinner};
+use data::{MISSING, Preprocessing, Record, Roster, RowBinner, has_record};
 use model::{Layout, Towers};
 use tokio::sync::OnceCell;
 use updates::{Reach, compact::row_as_of};
@@ -85,7 +87,7 @@ impl Snapshot {
     pub async fn rows(
         &self,
         customers: &[CustomerId],
-        Slopes { cursor, added, member, charter, .. }: &Slopes,
+        Slopes { cursor, added, in_doubt, member, charter, .. }: &Slopes,
     ) -> Result<(Vec<StandingRow>, Vec<Vec<u8>>)> {
         let sample = self.sample(&customers.iter().map(|it| it.key().prefix()).collect::<Vec<_>>()).await?;
         let (start, until) = (self.position(Cursor::default()), self.position(*cursor));
@@ -94,13 +96,38 @@ impl Snapshot {
         let table = Reach { position: start, stated: self.table.stated(&self.store).await? };
         let is_bank = Charter::from_toml(charter).is_ok_and(|it| it.label_holder == *member);
         for &customer in customers {
+            ensure!(
+                !in_doubt.iter().flatten().any(|key| key.0 == customer.key().0),
+                "the bank has lost entries of version {}'s updates, and customer {customer} may have been erased and \
+                 added again, so nobody can tell which row was scored; for a decision since that loss, ask for slopes \
+                 with its `--position` and `--revision`",
+                self.version
+            );
             // The row of a customer whom the bank has added may have been waiting in the log since long before.
             let addition = added.get(&Digest(customer.key().0)).copied();
             let (since, mut update) = (addition.map_or(start, |it| it.no_record_through.unwrap_or(0)), None);
-            let sealed = addition.is_none().then(|| sample.cells_of(customer)).transpose()?;
+            let sealed = addition.is_none().then(|| sample.cells_of(customer)).transpose();
+            let sealed = match in_doubt {
+                Some(_) => sealed.context(
+                    "the bank has lost entries of updates that may have added this customer, so nobody can tell which \
+                     row was scored",
+                )?,
+                None => sealed?,
+            };
             let find = |table| row_as_of(&self.store, (self.version, table), customer.key(), since, until);
             if since < until {
                 update = find(if addition.is_none() { table } else { Reach::default() }).await?;
+            }
+            let hindsight = addition.and_then(|it| it.hindsight);
+            if let Some(((position, row), hindsight)) = update.as_ref().zip(hindsight) {
+                let has_nulls =
+                    !has_record(&Record::of(row, &binner).cells) && binner.unreadable(row).is_empty();
+                ensure!(
+                    has_nulls || self.was_served(customer, *position, hindsight).await?,
+                    "the bank lacks this member's answer for customer {customer}, whom version {} added, so nobody can \
+                     tell whether the row at position {position} was scored",
+                    self.version
+                );
             }
             // The bank keeps no rows beside its table, since each of its additions has one that is later.
             if let Some(&(position, _)) = update.as_ref().filter(|_| addition.is_some())
@@ -136,7 +163,11 @@ impl Snapshot {
             let cells = match (&update, sealed) {
                 (Some((_, record)), _) => record.cells.clone(),
                 (None, Some(sealed)) => sealed.to_vec(),
-                (None, None) if addition.is_some_and(|it| it.no_record_through.is_some()) => {
+                (None, None)
+                    if addition.is_some_and(|it| {
+                        it.no_record_through.is_some() || hindsight.is_some() && !is_bank
+                    }) =>
+                {
                     vec![MISSING; self.preprocessing.columns().len()]
                 }
                 (None, None) => bail!(
@@ -150,6 +181,20 @@ impl Snapshot {
         // The version's rows leave the archive only after its manifest has gone.
         signed::manifest(&self.store, self.version).await?;
         Ok((rows, sample.peers()))
+    }
+
+    /// Whether an added customer's row at this position is sure to have counted while it was their latest. It may
+    /// have been dropped before they were added, unless it came after the member's later answer, or still stood then.
+    async fn was_served(&self, customer: CustomerId, row: u64, hindsight: Hindsight) -> Result<bool> {
+        Ok(match hindsight {
+            Hindsight::Answered { position, .. } if position < row => true,
+            Hindsight::Answered { position, has_record: true } => {
+                let version = (self.version, Reach::default());
+                position == row
+                    || row_as_of(&self.store, version, customer.key(), row, position).await?.is_none()
+            }
+            _ => false,
+        })
     }
 
     /// The rows of these customers, and of the version's peers.

@@ -164,7 +164,9 @@ impl Writing {
         let has_no_returns = positions.get(&operator.charter.label_holder) == Some(&0);
         let outline = operator.outline(first.version).await?.or_else(|| has_no_returns.then(<_>::default));
         let outline = outline.ok_or(control::outline::Lost(first.version))?;
-        outline.require_returns(Revision(revision), |it| it == key)?;
+        if !has_no_returns {
+            outline.require_returns(Revision(revision), key)?;
+        }
         let additions = outline.additions(MemberId(0), Some(Revision(revision)));
         let returned = additions.filter(|it| it.key == key).last().and_then(|it| it.returned);
         if let Some(Release { member, .. }) = releases.iter().find(|it| it.returned != returned) {

@@ -40,7 +40,7 @@ impl Slopes {
     pub async fn run(self) -> anyhow::Result<()> {
         let (operator, revision) = (self.cluster.operator()?, self.revision.map(Revision));
         let slopes = operator.slopes_at(self.version, (self.position, revision), &self.member).await?;
-        if operator.is_outline_lost(slopes.version).await? {
+        if operator.may_hide_returns(slopes.version, revision).await? {
             eprintln!(
                 "warning: the bank's store has lost the outline of version {}'s updates, so these slopes are not for a \
                  customer whom it added, or added again",

@@ -15,7 +15,8 @@ impl Consortium {
 
     /// Hands in rows of nulls.
     async fn withdraw(&self, member: &str, customers: &[CustomerId]) {
-        let file = self.lend(member, &Vec::from_iter(customers.iter().map(|&it| (it, it))));
+        let donor = self.customers()[1];
+        let file = self.lend(member, &Vec::from_iter(customers.iter().map(|&it| (it, donor))));
         let mut rows = Records::read(&file).unwrap();
         let table = parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder::try_new(
             fs::File::open(&file).unwrap(),
@@ -39,6 +40,19 @@ impl Consortium {
     }
 
     async fn payrolls_reasons(&self, customer: CustomerId, options: &[&str]) -> Value {
+        let printed = success(self.ask_payroll(customer, options).await);
+        serde_json::from_str::<Value>(&printed).unwrap()["notices"][0].take()
+    }
+
+    /// Takes the entries from the bank's store, and waits until payroll's have been collected anew.
+    async fn lose_entries(&self, bystander: CustomerId) {
+        fs::remove_dir_all(self.cluster.store("bank").join("overlay/entries")).unwrap();
+        let score = ["score", "--receipt", bystander.as_str()];
+        eventually("receipts are back", async || self.command(&score).await.status.success()).await;
+        self.update_with("payroll", bystander, bystander).await;
+    }
+
+    async fn ask_payroll(&self, customer: CustomerId, options: &[&str]) -> std::process::Output {
         let (file, trainer) = (self.cluster.dir.join("slopes.json"), &self.nodes("payroll-trainer")[0]);
         let export = ["export", "slopes", "--member", "payroll", "--out", text(&file)];
         success(self.command(&[&export, options].concat()).await);
@@ -51,7 +65,7 @@ impl Consortium {
             text(&file),
             customer.as_str(),
         ];
-        serde_json::from_str::<Value>(&success(tribunal(&ask).await)).unwrap()["notices"][0].take()
+        tribunal(&ask).await
     }
 }
 
@@ -257,11 +271,107 @@ async fn lost_entries_end_no_alert_and_lead_to_no_guess_at_when_a_customer_retur
     consortium.update_with("payroll", risky, risky).await;
     assert!(consortium.has_a_replay(leaper).await, "the alert has ended");
 
-    let (file, revision) = (consortium.cluster.dir.join("slopes.json"), returned.to_string());
-    let export = ["export", "slopes", "--member", "payroll", "--out", text(&file), "--position", "2"];
-    let at_the_return = consortium.command(&[&export[..], &["--revision", &revision]].concat()).await;
-    assert_fails_naming(at_the_return, &["lost", "added again"]);
-    success(consortium.command(&export).await);
+    let at_the_return = ["--position", "2", "--revision", &returned.to_string()];
+    assert_fails_naming(consortium.ask_payroll(returner, &at_the_return).await, &["lost", "added again"]);
+    consortium.payrolls_reasons(leaper, &at_the_return).await;
+}
+
+/// R34.
+#[tokio::test]
+async fn entries_that_are_collected_anew_hide_no_return_that_an_erasure_has_undone() {
+    let consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
+    consortium.train().await;
+    let ([other, bystander, _], returner) = consortium.safe_and_risky().await;
+    let added: CustomerId = "newcomer".parse().unwrap();
+    consortium.update_with("bank", added, other).await;
+    success(consortium.command(&["erase", returner.as_str()]).await);
+    let revision = consortium.update_with("bank", returner, returner).await.to_string();
+    let then = ["--version", "1", "--position", "0", "--revision", &revision];
+    assert_eq!(consortium.payrolls_reasons(returner, &then).await["no_record"], true);
+    let before = consortium.payrolls_reasons(other, &then).await;
+
+    success(consortium.command(&["erase", returner.as_str(), added.as_str()]).await);
+    consortium.lose_entries(bystander).await;
+    // The second time, the outline has been filed.
+    for _ in 0..2 {
+        assert_fails_naming(consortium.ask_payroll(returner, &then).await, &["lost", "added again"]);
+        assert_fails_naming(consortium.ask_payroll(added, &then).await, &["lost", "may have added"]);
+        assert_eq!(consortium.payrolls_reasons(other, &then).await, before);
+        success(consortium.command(&["refresh"]).await);
+    }
+}
+
+/// R35.
+#[tokio::test]
+async fn a_members_later_answer_for_an_added_customer_does_not_pass_for_the_one_that_was_served() {
+    let consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
+    consortium.train().await;
+    let ([donor, bystander, _], risky) = consortium.safe_and_risky().await;
+    let [withdrawn, steady, unknown] = ["withdrawn", "steady", "unknown"].map(|it| it.parse().unwrap());
+    for customer in [withdrawn, steady, unknown] {
+        consortium.update_with("bank", customer, donor).await;
+    }
+    consortium.update_with("payroll", withdrawn, risky).await;
+    let revision = consortium.update_with("payroll", steady, risky).await.to_string();
+    let then = ["--position", "2", "--revision", &revision];
+    let explain = async || {
+        (consortium.payrolls_reasons(steady, &then).await, consortium.payrolls_reasons(unknown, &then).await)
+    };
+    let before = explain().await;
+    assert_eq!(consortium.payrolls_reasons(withdrawn, &then).await["no_record"], false);
+
+    consortium.withdraw("payroll", &[withdrawn]).await;
+    consortium.lose_entries(bystander).await;
+    eventually("payroll has answered", async || consortium.ask_payroll(steady, &then).await.status.success())
+        .await;
+    assert_eq!(explain().await, before);
+    // The new answer may have come before the row of nulls or after it.
+    let asked = consortium.ask_payroll(withdrawn, &then).await;
+    match asked.status.success() {
+        true => assert_eq!(consortium.payrolls_reasons(withdrawn, &then).await["no_record"], false),
+        false => assert_fails_naming(asked, &["nobody can tell"]),
+    }
+    assert_eq!(consortium.payrolls_reasons(withdrawn, &[]).await["no_record"], true);
+}
+
+/// R35.
+#[tokio::test]
+async fn a_member_that_has_not_answered_for_an_added_customer_is_not_said_to_have_no_record() {
+    let consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let (donor, added) = (consortium.customers()[1], "newcomer".parse().unwrap());
+    consortium.update_with("payroll", added, donor).await;
+    consortium.kill("payroll-embedder").await;
+    consortium.update_with("bank", added, donor).await;
+    assert_fails_naming(consortium.ask_payroll(added, &[]).await, &["lacks this member's answer"]);
+}
+
+/// R36.
+#[tokio::test]
+async fn entries_that_cannot_be_read_end_the_reasons_only_of_the_customers_in_doubt() {
+    let mut consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let [returner, other] = consortium.customers().as_chunks().0[0];
+    success(consortium.command(&["erase", returner.as_str()]).await);
+    let revision = consortium.update_with("bank", returner, returner).await.to_string();
+    let then = ["--version", "1", "--position", "0", "--revision", &revision];
+    let before = consortium.payrolls_reasons(other, &then).await;
+    success(consortium.command(&["refresh"]).await);
+
+    consortium.kill("coordinator").await;
+    let store = consortium.cluster.store("bank");
+    let disks = consortium.nodes("coordinator").into_iter().map(|it| it.data_dir.join("kept"));
+    disks.chain([store.clone()]).for_each(|it| _ = fs::remove_file(it.join("models/outlines/1")));
+    fs::remove_dir_all(store.join("overlay/entries")).unwrap();
+    for is_filed in [false, true] {
+        if is_filed {
+            consortium.start("coordinator");
+            success(consortium.command(&["refresh"]).await);
+            assert!(store.join("models/outlines/1").exists());
+        }
+        assert_eq!(consortium.payrolls_reasons(other, &then).await, before);
+        assert_fails_naming(consortium.ask_payroll(returner, &then).await, &["lost", "added again"]);
+    }
 }
 
 /// N47.
