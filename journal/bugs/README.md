@@ -13,6 +13,8 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | U40 | A journal that returns after the archive of swept rows has expired erases a returned customer, if the repair left that erasure out. |
 | D33 | If one of two customers whose keys begin alike gives way to the other in one night, with the same cells, `reasons` mistakes who was on the earlier rosters. |
 | N47 | Lost entries end a `replay` if the leader has lost its disk too, although a standby's has the peaks. |
+| R26 | What is left of R18: an embedder that the bank's store has forgotten too has no say at a new gateway. |
+| R27 | What is left of R19: an erasure is reported before two members have it. |
 
 Testers read these leads from the code, and had no time to try them:
 
@@ -119,8 +121,10 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [R20](R20-an-old-registration-could-not-be-read.md). After an upgrade, the first roll-out waited ten minutes.
 - [R21](R21-a-slow-clock-revived-overdue-rows.md). An embedder that restarted with a slow clock made overdue updates look fresh.
 - [R22](R22-an-old-leave-deleted-a-live-embedder.md). An old leave took a live embedder out of the bank's copy of the directory.
-- [R23](R23-a-retired-embedder-stays-in-the-copy.md). An embedder that has retired can stay in the bank's copy of the directory.
+- [R23](R23-a-retired-embedder-stays-in-the-copy.md). An embedder that had retired could stay in the bank's copy of the directory.
 - [R25](R25-a-leader-outran-the-gateways-floors.md). After a restore, the leader gave out revisions again before the gateways had registered.
+- [R26](R26-an-embedder-that-both-records-forgot.md). A new gateway does not allow for an embedder that the ledger and the bank's store have both forgotten.
+- [R27](R27-an-erasure-that-one-member-heard-of.md). An erasure is reported when only one other member has heard of it.
 - [R30](R30-reasons-believed-a-restored-ledger.md). Slopes that were exported just after a restore of the ledger lacked the latest returns.
 
 ## Tables, updates and clocks
@@ -194,10 +198,10 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [V42](V42-a-record-from-an-old-release.md). A restored record from two releases before was refused by everyone.
 - [V37](V37-a-gateway-answers-before-it-has-read-the-pulse.md). A gateway could answer from an older version before it had read the leader's pulse.
 - [V38](V38-the-wait-for-a-leader-had-no-end.md). A gateway's wait for a leader had no end while its connection to the ledger kept breaking.
-- [V39](V39-two-forgotten-draws-count-as-one.md). The draws of two forgotten histories are counted as one.
+- [V39](V39-two-forgotten-draws-count-as-one.md). The draws of two forgotten histories were counted as one.
 - [V46](V46-a-roll-out-waited-for-a-lost-version.md). A roll-out waited for a version that a member's store had lost.
 - [V47](V47-a-rollback-without-a-member.md). A rollback to a version that a member's store has lost does without that member.
-- [V48](V48-an-idle-leader-that-is-cut-off.md). Between runs, a leader that is cut off from a member is not replaced.
+- [V48](V48-an-idle-leader-that-is-cut-off.md). Between runs, a leader that was cut off from a member was not replaced.
 
 ## The decision log
 - [L1](L1-a-lost-disk-lost-answers.md). A gateway's lost disk lost answers that clients held.
