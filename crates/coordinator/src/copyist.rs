@@ -242,6 +242,26 @@ mod tests {
     }
 
     #[test]
+    fn a_late_leave_ends_no_other_stay_even_if_the_ledger_has_lost_its_own() {
+        assert_eq!(compared(&mut Embedders::default(), &[2], &after(&[(2, false), (1, true)])), [2]);
+        let mut stays = Stays::default();
+        stays.note((digest_of("b:1"), 1), true, &[1, 2]);
+        assert_eq!(compared(&mut Embedders::default(), &[1, 2], &stays), [2]);
+    }
+
+    /// This is R40. Nothing tells a late call to enlist from the first call of a new process.
+    #[test]
+    #[should_panic(expected = "the live embedder has left the copy")]
+    fn a_late_enlistment_and_leave_end_no_later_stay_when_the_ledger_has_lost_theirs() {
+        let stays = after(&[(2, false), (1, false), (1, true)]);
+        assert_eq!(
+            compared(&mut Embedders::default(), &[2], &stays),
+            [2],
+            "the live embedder has left the copy"
+        );
+    }
+
+    #[test]
     fn a_member_cannot_fill_the_store_with_addresses() {
         let mut copy = DirectoryCopy::default();
         copy.stays = (0..100).map(|port| (digest_of(&format!("a:{port}")), 1)).collect();

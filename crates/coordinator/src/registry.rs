@@ -3,7 +3,7 @@
 //!
 //! No call touches the ledger itself. Each member and role has one [`Writer`], which gathers the calls
 //! that are waiting and serves them all with one read and at most one write. For embedders it is twice that, and
-//! three times if one is leaving. So the load that a member puts on the ledger does not grow with the number of its calls.
+//! a few more if one starts or leaves. So the load that a member puts on the ledger does not grow with the number of its calls.
 
 use std::{
     collections::BTreeMap,
@@ -15,6 +15,7 @@ use charter::{Charter, Role, RunId};
 use cluster::{
     Node,
     identity::Peer,
+    ledger::LedgerError,
     quota::{Account, Exceeded, MAX_ADDRESSES, Resource},
     wire::{self, EnlistRequest, directory_server},
 };
@@ -175,19 +176,9 @@ impl Writer {
                 self.account.charge_address_changes(has_written.into());
             }
         }
-        let edit = |nodes: &mut Nodes| {
-            self.struck_off.expire(nodes, Instant::now());
-            let heard = self.heard.borrow().clone();
-            let mut edit = Edit { nodes, heard, account: &self.account, changes: 0 };
-            let outcomes: Vec<_> = calls.iter().map(|(request, _)| edit.apply(request)).collect();
-            edit.heard.retain(|address, _| edit.nodes.contains_key(address));
-            (outcomes, edit.heard, edit.changes, nodes.clone())
-        };
-        let Ok((outcomes, heard, changes, listed)) = self.directory.update(self.peer, edit).await else {
-            return;
-        };
+        let mut outcomes = Vec::from_iter(calls.iter().map(|_| Ok(())));
+        let Ok((changes, mut listed)) = self.edit(&calls, &mut outcomes).await else { return };
         self.account.charge_address_changes(changes);
-        self.heard.send_replace(heard);
         if self.peer.role == Role::Embedder {
             // A change of the list has paid for this write too. Any other that is refused comes again with the next call.
             let note = |stays: &mut Stays| {
@@ -208,6 +199,11 @@ impl Writer {
             };
             let Ok(is_written) = self.directory.update_stays(self.peer.member, note).await else { return };
             self.account.charge_address_changes((is_written && changes == 0).into());
+            // Until that write, another coordinator could still act on the leave of the process before.
+            if is_written {
+                let Ok((_, now)) = self.edit(&calls, &mut outcomes).await else { return };
+                listed = now;
+            }
         }
         for ((request, reply), outcome) in calls.into_iter().zip(outcomes) {
             if outcome.is_ok() && self.peer.role == Role::Embedder {
@@ -215,6 +211,36 @@ impl Writer {
             }
             reply.send(outcome.map_err(Status::from)).ok();
         }
+    }
+
+    /// Applies to the list the calls that have not been refused. Returns the number of changes, and the list.
+    async fn edit(
+        &mut self,
+        calls: &[Call],
+        outcomes: &mut Vec<Result<(), Exceeded>>,
+    ) -> Result<(usize, Nodes), LedgerError> {
+        let mut edit = |nodes: &mut Nodes, stays: &Stays| {
+            self.struck_off.expire(nodes, Instant::now());
+            let heard = self.heard.borrow().clone();
+            let mut edit = Edit { nodes, heard, account: &self.account, changes: 0 };
+            let apply = |((call, _), so_far): (&Call, &Result<(), Exceeded>)| {
+                so_far.clone()?;
+                let is_late = call.leaving && stays.has_another((digest_of(&call.address), call.stay));
+                if is_late { Ok(()) } else { edit.apply(call) }
+            };
+            let outcomes: Vec<_> = calls.iter().zip(&*outcomes).map(apply).collect();
+            edit.heard.retain(|address, _| edit.nodes.contains_key(address));
+            (outcomes, edit.heard, edit.changes, nodes.clone())
+        };
+        let (now, heard, changes, listed) =
+            if self.peer.role == Role::Embedder && calls.iter().any(|it| it.0.leaving) {
+                self.directory.update_given_stays(self.peer, edit).await?
+            } else {
+                self.directory.update(self.peer, |nodes| edit(nodes, &Stays::default())).await?
+            };
+        *outcomes = now;
+        self.heard.send_replace(heard);
+        Ok((changes, listed))
     }
 }
 

@@ -81,6 +81,26 @@ impl Directory {
         self.change(self.key(peer), change).await
     }
 
+    /// The same, for a change that rests on the stays of `peer`'s member. It is written only while they are as it saw them.
+    pub async fn update_given_stays<T>(
+        &self,
+        peer: Peer,
+        mut change: impl FnMut(&mut Nodes, &Stays) -> T,
+    ) -> Result<T, LedgerError> {
+        let (key, stays_key) = (self.key(peer), self.stays_key(peer.member));
+        let revision = |entry: Option<Entry>| entry.map_or(Revision::ABSENT, |entry| entry.revision);
+        loop {
+            let (entry, stays) = (self.ledger.get(&key).await?, self.ledger.get(&stays_key).await?);
+            let before: Nodes = read(&key, entry.as_slice());
+            let mut after = before.clone();
+            let outcome = change(&mut after, &read(&stays_key, stays.as_slice()));
+            let unchanged = [(key.as_str(), revision(entry)), (stays_key.as_str(), revision(stays))];
+            if after == before || self.ledger.put(&key, wire::json(&after), &unchanged).await?.is_some() {
+                return Ok(outcome);
+            }
+        }
+    }
+
     /// The stays of the embedders, by member.
     pub async fn stays(&self) -> Result<Vec<Stays>, LedgerError> {
         let entries = self.ledger.list(STAYS).await?;

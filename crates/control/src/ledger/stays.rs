@@ -38,8 +38,13 @@ impl Stays {
         self.0.iter().find(|it| it.address == address)
     }
 
+    /// Whether the latest process at this address is another. This one's leave must then not strike the address off.
+    pub fn has_another(&self, (address, number): Stay) -> bool {
+        self.at(address).is_some_and(|it| it.latest != number)
+    }
+
     /// Takes in an embedder's call. `stored` are the stays that the bank's store had at that address before the call
-    /// came, which the caller has therefore followed.
+    /// came, which a caller that enlists has therefore followed. A leave may be served late, so it ends no stay but its own.
     pub fn note(&mut self, (address, number): Stay, is_leaving: bool, stored: &[u64]) {
         let first = AtAddress { address, latest: number, ..AtAddress::default() };
         let mut now = self.at(address).cloned().unwrap_or(first);
@@ -47,15 +52,21 @@ impl Stays {
         if number != 0 && now.earlier.contains(&number) {
             return;
         }
-        let before = std::mem::replace(&mut now.latest, number);
-        now.earlier.retain(|&it| it != number);
-        for &other in std::iter::once(&before).chain(stored) {
-            if !now.has(other) {
-                now.earlier.push(other);
+        if !is_leaving {
+            let before = std::mem::replace(&mut now.latest, number);
+            now.earlier.retain(|&it| it != number);
+            for &other in std::iter::once(&before).chain(stored) {
+                if !now.has(other) {
+                    now.earlier.push(other);
+                }
             }
+        } else if !now.has(number) {
+            now.earlier.push(number);
         }
         now.earlier.drain(..now.earlier.len().saturating_sub(KEPT_STAYS));
-        now.has_left = is_leaving;
+        if now.latest == number {
+            now.has_left = is_leaving;
+        }
         if self.at(address) != Some(&now) {
             self.0.retain(|it| it.address != address);
             self.0.push(now);

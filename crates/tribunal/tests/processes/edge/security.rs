@@ -213,3 +213,25 @@ async fn a_member_can_reach_only_the_directory_and_speaks_there_only_for_itself(
     enlist("127.0.0.1:1", false).await.unwrap();
     assert!(matches!(&listed("127.0.0.1:1").await[..], [key] if key.ends_with("embedder/telecom")));
 }
+
+/// Each call goes to every coordinator, and one that was paused serves its copy late.
+#[tokio::test]
+async fn a_late_leave_does_not_strike_off_the_process_that_came_next() {
+    let consortium = Consortium::up_with(small_world(), |settings| settings.replicas = 1).await;
+    let directory = DirectoryClient::new(line(&consortium, "telecom-embedder", "coordinator"));
+    let operator = consortium.operator();
+    let is_listed_after = async |address: &str, stay, leaving| {
+        let request = wire::EnlistRequest { address: address.into(), stay, leaving, ..Default::default() };
+        eventually("the call is served", async || directory.clone().enlist(request.clone()).await.is_ok())
+            .await;
+        operator.enlisted().await.unwrap().iter().any(|it| it.1 == address)
+    };
+    assert!(is_listed_after("127.0.0.1:1", 1, false).await);
+    assert!(!is_listed_after("127.0.0.1:1", 1, true).await);
+    // At the second address, the ledger has lost its record of the first process.
+    for address in ["127.0.0.1:1", "127.0.0.1:2"] {
+        assert!(is_listed_after(address, 2, false).await);
+        assert!(is_listed_after(address, 1, true).await, "the live embedder was struck off");
+        assert!(!is_listed_after(address, 2, true).await, "its own leave does not count");
+    }
+}
