@@ -15,6 +15,7 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | N47 | Lost entries end a `replay` if the leader has lost its disk too, although a standby's has the peaks. |
 | R26 | What is left of R18: an embedder that the bank's store has forgotten too has no say at a new gateway. |
 | R27 | What is left of R19: an erasure is reported before two members have it. |
+| R40 | What is left of R39: if the ledger has lost a process's stay, its late enlistment and leave together end the next one's. |
 
 Testers read these leads from the code, and had no time to try them:
 
@@ -103,6 +104,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [U85](U85-a-refresh-turned-withheld-rows-into-nulls.md). `refresh --accept-data-change` turned withheld rows into nulls.
 - [U86](U86-a-trainer-signed-its-way-past-the-guard.md). A trainer on a folder that was not mounted got its embedder past the guard of U61.
 - [U87](U87-an-update-was-held-to-the-replaced-version.md). An update that came just after `train` was held to the columns of the replaced version.
+- [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.
@@ -126,6 +128,8 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [R26](R26-an-embedder-that-both-records-forgot.md). A new gateway does not allow for an embedder that the ledger and the bank's store have both forgotten.
 - [R27](R27-an-erasure-that-one-member-heard-of.md). An erasure is reported when only one other member has heard of it.
 - [R30](R30-reasons-believed-a-restored-ledger.md). Slopes that were exported just after a restore of the ledger lacked the latest returns.
+- [R39](R39-a-late-leave-struck-off-a-live-embedder.md). A leave that was served late struck off the embedder that had come back.
+- [R40](R40-a-late-enlistment-passes-for-a-new-process.md). A late call to enlist passes for a new process, if the ledger has lost the old one.
 
 ## Tables, updates and clocks
 - [N1](N1-a-date-taken-as-proof.md). A table's date was taken as proof that it contained an update.

@@ -22,7 +22,7 @@ The rule is in `commit::presence`. Each presence remembers how far the list must
 
 **Attacked.** An independent tester found [U32](U32-added-customers-stopped-the-backlog.md) and [U34](U34-a-listed-erasure-was-scored-again.md).
 
-**What still stops scoring.** Two members whose feeds both outrun the list, at about 32,000 rows a second, or as few as 1,000 if the bank has added over 100,000 customers and the feed has rows for some who are off the sealed roster.
+**What still stops scoring.** Two members whose feeds both outrun the list, at about 32,000 rows a second. Added customers once slowed it far more ([U96](U96-a-large-backlog-was-listed-too-slowly.md)).
 So do two whose embedders have not loaded the roster, or no longer hold the entries, while their stores are down.
 
 **Cost.** The protocol has one more call, and pings have three more fields. A gateway holds up to two bits for each row and member, which is 10 MB for 40 million customers, and twice that while it extends a list.

@@ -34,6 +34,8 @@ pub enum Lie {
     Bereft,
     /// It has overdue updates, which erase every customer with an even row, and rows that do not exist.
     Erasing,
+    /// It lists its backlog for the sealed roster, and answers no question about the added customers.
+    Reticent,
     /// It remembers a later version and revision than have been served, and has forged the bank's signatures on both.
     Remembering,
     Garbled,
@@ -89,7 +91,7 @@ impl Embedder for Service {
         let lie = *self.told.borrow();
         let mut reply = self.honest.clone().ping(request.into_inner()).await?.into_inner();
         match lie {
-            None => {}
+            None | Some(Lie::Reticent) => {}
             Some(Lie::Disowning) => reply.stands_by.fill(false),
             Some(Lie::Ahead) => reply.head_json = wire::json(&Link { height: u64::MAX, ..Link::default() }),
             Some(Lie::Endless) => reply.head = u64::MAX,
@@ -110,6 +112,9 @@ impl Embedder for Service {
         if *self.told.borrow() == Some(Lie::Erasing) {
             let erased = (0..4096).map(|it| 2 * it).chain([u32::MAX]).collect();
             return Ok(Response::new(BacklogReply { through: u64::MAX, erased, ..BacklogReply::default() }));
+        }
+        if *self.told.borrow() == Some(Lie::Reticent) && !request.get_ref().added.is_empty() {
+            return Err(Status::unavailable("not yet"));
         }
         self.honest.clone().backlog(request.into_inner()).await
     }

@@ -2,28 +2,71 @@
 //!
 //! Like a ping, the call has nothing to do with who applies. It names only the customers whom the bank has added, of
 //! whom the members are told anyway.
+//!
+//! The sealed roster comes first, as far as the log goes. If some updates are for others, the added customers follow, a
+//! page at a time, each for that whole stretch of the log. So the two numbers of calls add up, and do not multiply.
 
 use std::{
     convert::Infallible,
+    ops::Range,
     sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bundle::Snapshot;
 use charter::{MemberId, Role, Row, Version};
 use cluster::{
     identity::Peer,
     net,
-    wire::{BacklogRequest, MAX_ASKED_CUSTOMERS, embedder_client::EmbedderClient},
+    wire::{BacklogReply, BacklogRequest, MAX_ASKED_CUSTOMERS, embedder_client::EmbedderClient},
 };
 use commit::presence::{Applied, Backlog, Listing};
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::watch,
+    time::{Interval, timeout},
+};
 
-use super::Members;
+use super::{Members, Presence};
 use crate::limits;
 
-/// A version, and the position after which an update will soon be overdue, as a reply last gave them.
-pub type Due = Option<(Version, u64)>;
+/// What an embedder last said of the updates that a version lacks.
+#[derive(Clone, Copy)]
+pub struct Waiting {
+    pub version: Version,
+    /// How far the backlog reached when it was asked.
+    pub listed: u64,
+    /// How long the next update had waited.
+    pub unlisted: Duration,
+}
+
+/// Puts the questions to one member. If an embedder fails, another goes on with the draft.
+pub struct Lister {
+    turns: Interval,
+    /// With the version and the snapshot that it was begun for.
+    draft: Option<(Arc<Presence>, Arc<Snapshot>, Draft)>,
+}
+
+/// A backlog that has yet to be asked for in full.
+struct Draft {
+    applied: Applied,
+    backlog: Backlog,
+    /// The updates after this position are new in it.
+    since: u64,
+    /// Where the log ended, unless the list of the sealed rows has come that far.
+    goal: Option<u64>,
+    /// Some of the new updates are for customers off the sealed roster.
+    has_others: bool,
+    /// The added rows that may be asked about.
+    added: Range<u32>,
+    /// The first of them that is not yet known in full, and the position up to which its page is known.
+    next: (u32, u64),
+}
+
+enum Question {
+    Sealed { since: u64, head: u64 },
+    Added { rows: Range<u32>, since: u64, through: u64 },
+}
 
 pub fn applied(snapshot: &Snapshot, place: MemberId) -> Applied {
     let position = snapshot.positions[place.index()];
@@ -34,71 +77,245 @@ pub async fn keep_listing(
     members: &Members,
     member: MemberId,
     address: &str,
-    due: &watch::Sender<Due>,
+    waiting: &watch::Sender<Option<Waiting>>,
 ) -> Infallible {
-    let (mut replies, mut failing) = (due.subscribe(), false);
+    let (mut replies, mut failing) = (waiting.subscribe(), false);
     loop {
         replies.changed().await.ok();
-        let Some((version, since)) = *replies.borrow_and_update() else { continue };
-        if let Err(error) = extend(members, member, address, version, since).await.map(|()| failing = false)
-            && !std::mem::replace(&mut failing, true)
-        {
-            let (member, error) = (members.node.charter.name(member), cluster::quote(format!("{error:#}")));
-            tracing::warn!("cannot learn which customers the waiting updates of {member} are for: {error}");
+        // The member's other embedders wait, and may then find that the work is done.
+        let mut lister = members.pools[member.index()].allowance.listings.lock().await;
+        loop {
+            let Some(waiting) = *replies.borrow_and_update() else { break };
+            match lister.ask(members, member, address, waiting).await {
+                Ok(true) => failing = false,
+                Ok(false) => break,
+                Err(error) => {
+                    if !std::mem::replace(&mut failing, true) {
+                        let (member, error) =
+                            (members.node.charter.name(member), cluster::quote(format!("{error:#}")));
+                        tracing::warn!(
+                            "cannot learn which customers the waiting updates of {member} are for: {error}"
+                        );
+                    }
+                    break;
+                }
+            }
         }
     }
 }
 
-async fn extend(
-    members: &Members,
-    member: MemberId,
-    address: &str,
-    version: Version,
-    since: u64,
-) -> Result<()> {
-    // The member's other embedders wait, and may then find that the work is done.
-    let mut turns = members.pools[member.index()].allowance.listings.lock().await;
-    let Some(presence) = members.versions.lock().get(&version).cloned() else { return Ok(()) };
-    let Some((place, snapshot)) = presence.place_of(member).zip(presence.applied.borrow().clone()) else {
-        return Ok(());
-    };
-    let (applied, held) = (applied(&snapshot, place), &presence.backlogs[place.index()]);
-    if held.lock().reach(applied) != since {
-        return Ok(());
+impl Lister {
+    pub fn new(turns: Interval) -> Self {
+        Self { turns, draft: None }
     }
-    let channel = net::channel(&members.node.identity, address, Peer { member, role: Role::Embedder })?;
-    let mut embedder =
-        EmbedderClient::new(channel).max_decoding_message_size(limits::MAX_BACKLOG_REPLY_BYTES);
-    // A claim to have listed updates that are yet to come would outlast the liar.
-    let mut listing =
-        Listing { through: members.logs[member.index()].head.load(SeqCst), ..Listing::default() };
-    let sealed = snapshot.bundle.roster.len() as u32;
-    let (mut page, mut has_others) = (sealed..sealed, false);
-    // Asking about every one of very many added customers would take until the updates were overdue for everyone.
-    let pages = members.timers.staleness.div_duration_f32(8 * limits::BACKLOG_SPACING).ceil() as u32;
-    let last = applied.rows.min(sealed.saturating_add(pages * MAX_ASKED_CUSTOMERS as u32));
-    loop {
-        turns.tick().await;
-        let added = page.clone().filter_map(|row| Some(snapshot.fingerprint(Row(row))?.stable())).collect();
-        let version = Some((&presence.signed[place.index()]).into());
-        let call = embedder.backlog(BacklogRequest { version, since, first_added: page.start, added });
-        let reply = timeout(limits::BACKLOG_TIMEOUT, call).await.context("no reply")??.into_inner();
-        listing.through = listing.through.min(reply.through);
-        has_others |= reply.has_others;
-        // Every reply repeats the sealed rows. Leaving those out bounds the listing.
-        let is_new = |row: &u32| page.is_empty() || page.contains(row);
-        listing.changed.extend(reply.changed.into_iter().filter(is_new));
-        listing.erased.extend(reply.erased.into_iter().filter(is_new));
-        page = page.end..last.min(page.end.saturating_add(MAX_ASKED_CUSTOMERS as u32));
-        if !has_others || page.is_empty() {
-            break;
+
+    /// Puts the next question, if there is one, and returns whether the reply took the list further.
+    async fn ask(
+        &mut self,
+        members: &Members,
+        member: MemberId,
+        address: &str,
+        waiting: Waiting,
+    ) -> Result<bool> {
+        let staleness = members.timers.staleness;
+        // The backlog is fetched early, so that it is there when it is needed.
+        let is_due = waiting.unlisted > staleness / 2;
+        if !is_due && self.draft.is_none() {
+            return Ok(false);
+        }
+        let Some(presence) = members.versions.lock().get(&waiting.version).cloned() else { return Ok(false) };
+        let Some((place, snapshot)) = presence.place_of(member).zip(presence.applied.borrow().clone()) else {
+            return Ok(false);
+        };
+        let (applied, held) = (applied(&snapshot, place), &presence.backlogs[place.index()]);
+        let reach = held.lock().reach(applied);
+        // A claim to have listed updates that are yet to come would outlast the liar.
+        let head = members.logs[member.index()].head.load(SeqCst);
+        self.draft
+            .take_if(|(begun_for, _, draft)| !Arc::ptr_eq(begun_for, &presence) || !draft.is_of_use(applied));
+        if self.draft.is_none() && is_due && waiting.listed == reach {
+            let sealed = snapshot.bundle.roster.len() as u32;
+            // Asking about every one of very many added customers would take until the updates were overdue.
+            let pages = staleness.div_duration_f32(8 * limits::BACKLOG_SPACING).ceil() as u32;
+            let added = sealed..applied.rows.min(sealed.saturating_add(pages * MAX_ASKED_CUSTOMERS as u32));
+            // Requests go on reading the old list meanwhile.
+            let before = held.lock().clone();
+            self.draft =
+                Some((presence.clone(), snapshot, Draft::new(Backlog::clone(&before), applied, added, head)));
+        }
+        let Some((_, snapshot, draft)) = &mut self.draft else { return Ok(false) };
+        let publish = |draft: &Draft| {
+            let backlog = Arc::new(draft.so_far());
+            *held.lock() = backlog;
+        };
+        // When time is short, it is better for the member to be missing for the added customers than for everyone.
+        if waiting.unlisted > staleness * 3 / 4 && waiting.listed == reach {
+            if draft.through() > reach {
+                publish(draft);
+            } else if head > draft.through() {
+                draft.goal.get_or_insert(head);
+            }
+        }
+
+        let question = draft.question();
+        let mut request =
+            BacklogRequest { version: Some((&presence.signed[place.index()]).into()), ..<_>::default() };
+        match question {
+            Question::Sealed { since, .. } => request.since = since,
+            Question::Added { ref rows, since, through } => {
+                (request.since, request.added_through, request.first_added) = (since, through, rows.start);
+                request.added =
+                    rows.clone().filter_map(|row| Some(snapshot.fingerprint(Row(row))?.stable())).collect();
+            }
+        }
+        self.turns.tick().await;
+        let channel = net::channel(&members.node.identity, address, Peer { member, role: Role::Embedder })?;
+        let mut embedder =
+            EmbedderClient::new(channel).max_decoding_message_size(limits::MAX_BACKLOG_REPLY_BYTES);
+        let reply =
+            timeout(limits::BACKLOG_TIMEOUT, embedder.backlog(request)).await.context("no reply")??;
+        let has_advanced = draft.take_in(question, reply.into_inner())?;
+        if draft.is_finished() {
+            publish(draft);
+            self.draft = None;
+        }
+        Ok(has_advanced)
+    }
+}
+
+impl Draft {
+    fn new(backlog: Backlog, applied: Applied, added: Range<u32>, head: u64) -> Self {
+        let since = backlog.reach(applied);
+        Self {
+            applied,
+            backlog,
+            since,
+            goal: Some(head),
+            has_others: false,
+            next: (added.start, since),
+            added,
         }
     }
-    listing.unasked_from = has_others.then_some(last);
-    // Requests go on reading the old list meanwhile.
-    let before = held.lock().clone();
-    let mut backlog = Backlog::clone(&before);
-    backlog.extend(applied, &listing);
-    *held.lock() = Arc::new(backlog);
-    Ok(())
+
+    fn through(&self) -> u64 {
+        self.backlog.reach(self.applied)
+    }
+
+    /// Whether it still follows on from what is applied, and goes beyond it.
+    fn is_of_use(&self, now: Applied) -> bool {
+        now.numbering == self.applied.numbering
+            && (self.applied.position..self.through()).contains(&now.position)
+    }
+
+    fn is_finished(&self) -> bool {
+        !self.has_others || self.next.0 >= self.added.end
+    }
+
+    fn question(&self) -> Question {
+        let (first, since) = self.next;
+        let rows = first..self.added.end.min(first.saturating_add(MAX_ASKED_CUSTOMERS as u32));
+        match self.goal {
+            Some(head) => Question::Sealed { since: self.through(), head },
+            None => Question::Added { rows, since, through: self.through() },
+        }
+    }
+
+    /// Returns whether the reply took the list further.
+    fn take_in(&mut self, question: Question, reply: BacklogReply) -> Result<bool> {
+        let mut listing = Listing { changed: reply.changed, erased: reply.erased, ..Listing::default() };
+        match question {
+            Question::Sealed { since, head } => {
+                listing.through = reply.through.min(head);
+                self.backlog.extend(self.applied, &listing);
+                let has_advanced = listing.through > since;
+                self.goal.take_if(|_| !(has_advanced && reply.has_more && listing.through < head));
+                // The pages that are known so far say nothing of these updates.
+                if has_advanced && reply.has_others {
+                    (self.has_others, self.next) = (true, (self.added.start, self.since));
+                }
+                Ok(has_advanced)
+            }
+            Question::Added { rows, since, through } => {
+                ensure!(reply.through > since, "it cannot read its log beyond position {since}");
+                listing.changed.retain(|row| rows.contains(row));
+                listing.erased.retain(|row| rows.contains(row));
+                self.backlog.extend(self.applied, &listing);
+                self.next = if reply.through < through {
+                    (rows.start, reply.through)
+                } else {
+                    (rows.end, self.since)
+                };
+                Ok(true)
+            }
+        }
+    }
+
+    /// Any of the updates may be for an added customer who has not been asked about.
+    fn so_far(&self) -> Backlog {
+        let mut backlog = self.backlog.clone();
+        let unasked_from = self.has_others.then_some(self.next.0);
+        backlog.extend(self.applied, &Listing { unasked_from, ..Listing::default() });
+        backlog
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SEALED: u32 = 1000;
+    const PAGES: u32 = 30;
+    const ROWS: u32 = SEALED + PAGES * MAX_ASKED_CUSTOMERS as u32;
+    const APPLIED: Applied = Applied { position: 0, rows: ROWS, numbering: 0 };
+
+    /// The update at each position is for one sealed customer and one added one.
+    fn rows_at(position: u64) -> [u32; 2] {
+        [position as u32, SEALED + position as u32 * 2999]
+    }
+
+    /// Answers until the draft is finished, or `calls` have been made, and returns how many were. One reply has room for
+    /// the sealed rows of one position, and time for `span` positions. The list must be safe to use after each.
+    fn answer(draft: &mut Draft, span: u64, calls: u32) -> u32 {
+        for call in 1..=calls {
+            let question = draft.question();
+            let (rows, since, through) = match &question {
+                Question::Sealed { since, .. } => (0..SEALED, *since, since + 1),
+                Question::Added { rows, since, through } => {
+                    (rows.clone(), *since, (since + span).min(*through))
+                }
+            };
+            let changed = (since + 1..=through).flat_map(rows_at).filter(|it| rows.contains(it)).collect();
+            let reply =
+                BacklogReply { through, changed, erased: Vec::new(), has_others: true, has_more: true };
+            assert!(draft.take_in(question, reply).unwrap());
+            let backlog = draft.so_far();
+            assert!((1..=backlog.reach(APPLIED)).flat_map(rows_at).all(|row| backlog.concerns(Row(row))));
+            if draft.is_finished() {
+                return call;
+            }
+        }
+        calls
+    }
+
+    fn concerned(draft: &Draft) -> usize {
+        let backlog = draft.so_far();
+        (0..ROWS).filter(|&row| backlog.concerns(Row(row))).count()
+    }
+
+    #[test]
+    fn the_added_customers_are_asked_about_once_however_long_the_backlog_is() {
+        let mut draft = Draft::new(Backlog::default(), APPLIED, SEALED..ROWS, 40);
+        assert_eq!(answer(&mut draft, 40, 10_000), 40 + PAGES);
+        assert_eq!((draft.through(), concerned(&draft)), (40, 80));
+    }
+
+    #[test]
+    fn a_page_counts_only_once_it_covers_every_update_that_is_listed() {
+        let mut draft = Draft::new(Backlog::default(), APPLIED, SEALED..ROWS, 10);
+        answer(&mut draft, 3, 10 + 4 * (PAGES - 1));
+        // Later updates are nearly overdue, and some are for the pages that are done.
+        draft.goal = Some(40);
+        answer(&mut draft, 3, 10_000);
+        assert_eq!((draft.through(), concerned(&draft)), (40, 80));
+    }
 }

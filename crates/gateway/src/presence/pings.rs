@@ -23,7 +23,7 @@ use tokio::{
 
 use super::{
     Members,
-    backlogs::{self, Due},
+    backlogs::{self, Lister, Waiting},
 };
 use crate::limits;
 
@@ -35,7 +35,7 @@ pub struct Allowance {
     next_ping: parking_lot::Mutex<Instant>,
     ping_spacing: Duration,
     dials: Mutex<Interval>,
-    pub listings: Mutex<Interval>,
+    pub listings: Mutex<Lister>,
 }
 
 impl Allowance {
@@ -44,7 +44,7 @@ impl Allowance {
             next_ping: Instant::now().into(),
             ping_spacing: timers.ping / limits::FULLY_PINGED_EMBEDDERS,
             dials: ticks(limits::DIAL_SPACING).into(),
-            listings: ticks(limits::BACKLOG_SPACING).into(),
+            listings: Lister::new(ticks(limits::BACKLOG_SPACING)).into(),
         }
     }
 
@@ -61,10 +61,10 @@ impl Allowance {
 }
 
 pub async fn keep_pinging(members: Arc<Members>, member: MemberId, address: String) {
-    let due = watch::Sender::default();
+    let waiting = watch::Sender::default();
     tokio::join!(
-        keep_connected(&members, member, &address, &due),
-        backlogs::keep_listing(&members, member, &address, &due)
+        keep_connected(&members, member, &address, &waiting),
+        backlogs::keep_listing(&members, member, &address, &waiting)
     );
 }
 
@@ -72,10 +72,10 @@ async fn keep_connected(
     members: &Members,
     member: MemberId,
     address: &str,
-    due: &watch::Sender<Due>,
+    waiting: &watch::Sender<Option<Waiting>>,
 ) -> Infallible {
     let (timers, allowance) = (members.timers, &members.pools[member.index()].allowance);
-    let ping = |connection| ping(members, member, address, connection, due);
+    let ping = |connection| ping(members, member, address, connection, waiting);
     // The first ping has to connect, and takes no turn from the embedders that are answering.
     let dial = async || {
         allowance.dials.lock().await.tick().await;
@@ -138,7 +138,7 @@ async fn ping(
     member: MemberId,
     address: &str,
     mut connection: Connection,
-    due: &watch::Sender<Due>,
+    waiting: &watch::Sender<Option<Waiting>>,
 ) -> Option<()> {
     let ((request, asked), sent) = (members.ping_for(member, address), clock::now());
     let listed = request.listed;
@@ -151,11 +151,8 @@ async fn ping(
         asked.iter().zip(&waits).filter(|&(_, &waited)| waited > staleness).map(|(&it, _)| (it, listed));
     let stands_by = asked.iter().zip(reply.stands_by).filter_map(|(&version, yes)| yes.then_some(version));
     let (overdue, stands_by) = (overdue.collect(), stands_by.collect());
-    // The backlog is fetched early, so that it is there when it is needed.
-    let is_due = Duration::from_millis(reply.unlisted_ms) > staleness / 2;
-    if let Some(&version) = asked.first().filter(|_| is_due) {
-        due.send_replace(Some((version, listed)));
-    }
+    let unlisted = Duration::from_millis(reply.unlisted_ms);
+    waiting.send_replace(asked.first().map(|&version| Waiting { version, listed, unlisted }));
     let unseen = Duration::from_millis(reply.unseen_ms);
     let waited = waits.first().copied().max(Some(unseen).filter(|&it| it > recovery)).unwrap_or_default();
     members.metrics.of(member).update_wait_seconds.set(waited.as_secs_f64());

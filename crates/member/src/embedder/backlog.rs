@@ -1,9 +1,13 @@
 //! Tells a gateway which of its customers have updates that it lacks. See [`commit::presence::Backlog`].
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Result;
-use charter::{CustomerKey, SignedVersion};
+use charter::SignedVersion;
 use cluster::{
     on_own_thread,
     wire::{BacklogReply, BacklogRequest, MAX_ASKED_CUSTOMERS},
@@ -34,47 +38,50 @@ impl Home {
     }
 
     /// The bank must not hear of a customer whom it does not have, so the reply holds rows, and no keys.
+    /// Nobody knows whose rows a loss held, so no list goes past one.
     async fn list(&self, signed: &SignedVersion, request: &BacklogRequest) -> Result<BacklogReply> {
         let (_, roster) = self.versions.with_roster(signed).await?;
-        let (through, waiting) = self.waiting_after(request.since).await?;
-        let mut reply = BacklogReply { through, ..BacklogReply::default() };
-        let (mut rows, mut by_prefix) = (Vec::new(), HashMap::new());
-        for (key, erases) in waiting {
-            *by_prefix.entry(key.prefix()).or_default() |= erases;
-            match roster.row_of_key(&key) {
-                Some(row) => rows.push((row.0, erases)),
-                None => reply.has_others = true,
+        let (began, has_sealed) = (Instant::now(), request.added_through == 0);
+        let end = self.log.head().min(if has_sealed { u64::MAX } else { request.added_through });
+        let mut reply = BacklogReply { through: request.since, ..BacklogReply::default() };
+        // For each customer who has an update, whether one erases them.
+        let mut sealed = BTreeMap::<u32, bool>::new();
+        let mut added: HashMap<u64, Option<bool>> = request.added.iter().map(|&it| (it, None)).collect();
+        let is_late = |through| through > request.since && began.elapsed() >= TURN;
+        'log: while reply.through < end
+            && let Some(segment) = self.log.segment(reply.through + 1).await?
+        {
+            let first = reply.through + 1;
+            for entry in segment.entries().iter().filter(|entry| entry.position >= first) {
+                if entry.loss().is_some() || reply.through >= end {
+                    break 'log;
+                }
+                let rows = roster.rows_of_keys(&Vec::from_iter(entry.keys().filter(|_| has_sealed)));
+                // Customers who are not on the roster take no room in the reply.
+                let is_full = !sealed.is_empty() && sealed.len() + rows.iter().flatten().count() > ENTRY_ROWS;
+                if is_full || is_late(reply.through) {
+                    reply.has_more = true;
+                    break 'log;
+                }
+                reply.has_others |= rows.contains(&None);
+                rows.iter().flatten().for_each(|row| *sealed.entry(row.0).or_default() |= entry.erases);
+                for key in entry.keys() {
+                    if let Some(erases) = added.get_mut(&key.prefix()) {
+                        *erases.get_or_insert_default() |= entry.erases;
+                    }
+                }
+                reply.through = entry.position;
+            }
+            reply.through = segment.last().max(first);
+            if reply.through < end && is_late(reply.through) {
+                reply.has_more = true;
+                break;
             }
         }
-        let added = (request.first_added..=u32::MAX).zip(&request.added);
-        rows.extend(added.filter_map(|(row, prefix)| Some((row, *by_prefix.get(prefix)?))));
-        rows.sort_unstable();
-        for (row, erases) in rows {
+        let asked = (request.first_added..=u32::MAX).zip(&request.added);
+        for (row, erases) in sealed.into_iter().chain(asked.filter_map(|(row, it)| Some((row, added[it]?)))) {
             if erases { &mut reply.erased } else { &mut reply.changed }.push(row);
         }
         Ok(reply)
-    }
-
-    /// The customers in the next few entries, each with whether one erases them, and the position where those end.
-    /// Nobody knows whose rows a loss held, so no list goes past one.
-    async fn waiting_after(&self, since: u64) -> Result<(u64, HashMap<CustomerKey, bool>)> {
-        let (began, head, mut through, mut waiting) =
-            (Instant::now(), self.log.head(), since, HashMap::new());
-        while through < head
-            && (through == since || began.elapsed() < TURN)
-            && let Some(segment) = self.log.segment(through + 1).await?
-        {
-            let first = through + 1;
-            for entry in segment.entries().iter().filter(|entry| entry.position >= first) {
-                let is_full = !waiting.is_empty() && waiting.len() + entry.keys().len() > ENTRY_ROWS;
-                if is_full || entry.loss().is_some() {
-                    return Ok((through, waiting));
-                }
-                entry.keys().for_each(|key| *waiting.entry(key).or_default() |= entry.erases);
-                through = entry.position;
-            }
-            through = segment.last().max(first);
-        }
-        Ok((through, waiting))
     }
 }

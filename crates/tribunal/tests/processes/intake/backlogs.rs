@@ -125,6 +125,39 @@ async fn however_many_customers_were_added_a_waiting_update_stops_no_scoring() {
     .await;
 }
 
+/// The questions about the added customers take as long as the test likes, as they would if there were very many.
+#[tokio::test]
+async fn the_sealed_roster_does_not_wait_for_the_questions_about_added_customers() {
+    let world = synth::Settings { customers: 10_000, ..world() };
+    let mut consortium = Consortium::up_with(world, |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let sealed = consortium.customers();
+    let rows_for = |customers: &[CustomerId]| Vec::from_iter(customers.iter().map(|&it| (it, sealed[0])));
+    let added = Vec::from_iter((0..5000).map(|it| format!("added {it}").parse::<CustomerId>().unwrap()));
+    let newcomers = consortium.lend("bank", &rows_for(&added));
+    success(consortium.command(&["update", "--member", "bank", text(&newcomers)]).await);
+    eventually("all have answered", async || consortium.lacks(added[4999], &[], true).await).await;
+    let liar = Liar::stand_before(&mut consortium.cluster, "payroll-embedder-0").await.unwrap();
+    liar.tell(Some(Lie::Reticent));
+
+    // One reply cannot hold this. Its first and last parts each have a customer from both pages of the added ones.
+    consortium.kill("coordinator").await;
+    let waiting = [&[added[1], added[4998]], &sealed[..9000], &[added[2], added[4997]]].concat();
+    let (intake, rows) = (consortium.intake("payroll"), consortium.lent("payroll", &rows_for(&waiting)));
+    eventually("it is taken", async || intake.update("waiting", rows.clone()).await.is_ok()).await;
+    let sample = [&sealed[..20], &sealed[8980..9020], &added[..20], &added[4980..]].concat();
+    let lacks_only = async |lacking: &[CustomerId]| {
+        let answers = consortium.client().score_all(&sample, false).await.unwrap_or_default();
+        let expected = sample.iter().map(|it| Vec::from_iter(lacking.contains(it).then_some("payroll")));
+        answers.len() == sample.len()
+            && answers.iter().zip(expected).all(|(it, missing)| it.missing == missing)
+    };
+    let unasked = [&waiting[..], &added].concat();
+    eventually("the rest of the sealed roster is scored in full", async || lacks_only(&unasked).await).await;
+    liar.tell(None);
+    eventually("so are the other added customers", async || lacks_only(&waiting).await).await;
+}
+
 #[tokio::test]
 async fn an_overdue_update_that_a_journal_puts_back_is_still_overdue() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
