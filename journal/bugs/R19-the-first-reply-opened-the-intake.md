@@ -16,7 +16,7 @@ Those replies might all come from stale embedders. So an embedder also writes th
 `a_site_that_has_reached_no_other_member_names_no_version_and_takes_no_position` and `embedders_that_were_down_during_an_erasure_learn_of_it_from_their_members_stores`.
 
 **The limit.** Suppose that one member is away, and that every other has lost its word of the erasure, or has it only at embedders that are away too. Every node that can be reached then holds what it would
-if there had been no erasure. To wait would let any one member stop all updates after a restart. That an erasure can be reported when only one member has ever heard of it is no limit. It is [R27](R27-an-erasure-that-one-member-heard-of.md).
+if there had been no erasure. To wait would let any one member stop all updates after a restart. That an erasure could be reported when only one member had ever heard of it was no limit. It was [R27](R27-an-erasure-that-one-member-heard-of.md), which is fixed.
 
 **Cost.** If the gateways restart while two members are away, an embedder that restarts too takes no updates until one of those is back. Refusals then name no version, and those gateways do not vouch for the one in `status`.
 Each embedder reads one more small object every 3 s, and writes it at most once a second while the bank sends updates.

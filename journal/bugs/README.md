@@ -13,7 +13,6 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | N47 | Lost entries end a `replay` if the leader has lost its disk too, although a standby's has the peaks. |
 | U77 | Behind the fix of U47, a write that is held up across a restore can still take the position of a lost entry that no journal has, and hide that loss. |
 | R26 | What is left of R18: an embedder that the bank's store has forgotten too has no say at a new gateway. |
-| R27 | What is left of R19: an erasure is reported before two members have it. |
 | R40 | What is left of R39: if the ledger has lost a process's stay, its late enlistment and leave together end the next one's. |
 
 Testers read these leads from the code, and had no time to try them:
@@ -130,7 +129,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [R23](R23-a-retired-embedder-stays-in-the-copy.md). An embedder that had retired could stay in the bank's copy of the directory.
 - [R25](R25-a-leader-outran-the-gateways-floors.md). After a restore, the leader gave out revisions again before the gateways had registered.
 - [R26](R26-an-embedder-that-both-records-forgot.md). A new gateway does not allow for an embedder that the ledger and the bank's store have both forgotten.
-- [R27](R27-an-erasure-that-one-member-heard-of.md). An erasure is reported when only one other member has heard of it.
+- [R27](R27-an-erasure-that-one-member-heard-of.md). An erasure was reported when only one other member had heard of it.
 - [R34](R34-a-rebuilt-outline-hid-a-return.md). An outline that was rebuilt after a restore hid a return, so `reasons` cited an erased row.
 - [R35](R35-a-later-answer-passed-for-the-served-one.md). A member's later answer, or the lack of one, passed for "no record".
 - [R36](R36-an-unreadable-entry-ended-all-reasons.md). One unreadable entry ended all the reasons of a version.

@@ -65,6 +65,22 @@ impl Declaration {
         key.has_signed_declaration(self.digest(charter), &self.signature)
     }
 
+    pub fn position(&self, member: &str) -> u64 {
+        self.positions.get(member).copied().unwrap_or(0)
+    }
+
+    /// Given how far each member besides the bank has kept the declaration of the bank's log, how far the bank may report
+    /// that log as served. A restored site waits for all members but one, so it hears one of any two. But no single member
+    /// may hold a report back, so fewer must do if there are only two others.
+    pub fn kept_by_enough(mut kept: Vec<u64>) -> u64 {
+        kept.sort_unstable();
+        match kept[..] {
+            [] | [_] => u64::MAX,
+            [_, highest] => highest,
+            [.., second_highest, _] => second_highest,
+        }
+    }
+
     /// Of two declarations, the later has the higher rank.
     pub fn rank(&self) -> (Version, Revision) {
         (self.version, self.revision)

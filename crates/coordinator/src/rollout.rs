@@ -87,7 +87,9 @@ impl Gateways {
             // A declaration holds for one version, and under one key.
             let (version, charter) = (leader.record().serving.version(), leader.hub.charter());
             let is_old = |it: Declaration| Some(it.version) < version || !it.is_by_the_bank(charter);
-            if head == served && declaration.is_some_and(is_old) {
+            // A head that was declared while no version was active has none, and the bank's reports wait for one.
+            let is_lacking = version.is_some() && served.revision.0 > 0;
+            if head == served && declaration.map_or(is_lacking, is_old) {
                 leader.put(SERVED, declared(leader, served), revision).await?;
             }
             return Ok(false);

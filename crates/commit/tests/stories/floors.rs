@@ -195,3 +195,16 @@ fn a_gateways_wait_for_a_leader_ends_even_if_its_connection_to_the_ledger_keeps_
         assert_eq!(is_over, [false, false, false, true]);
     }
 }
+
+#[test]
+fn a_report_waits_for_two_members_but_never_for_any_one() {
+    let reported = |kept: &[u64]| Declaration::kept_by_enough(kept.into());
+    assert_eq!(reported(&[0, 7, 0, 0]), 0);
+    assert_eq!(reported(&[0, 7, 0, 5]), 5);
+    assert_eq!(reported(&[u64::MAX, 0, 0]), 0, "one liar is not enough");
+    for others in 1..6 {
+        let mut kept = vec![7; others];
+        kept[0] = 0;
+        assert!(reported(&kept) >= 7, "one of {others} holds it back");
+    }
+}

@@ -21,7 +21,7 @@ use bundle::Snapshot;
 use charter::{Digest, MAX_MEMBERS, MemberId, MemberSet, Publication, Role, SignedVersion, Version};
 use cluster::{FloorFile, Node, store::Store, wire};
 use commit::{
-    Floor, Floors, Moment, Record,
+    Declaration, Floor, Floors, Moment, Record,
     presence::{self, Absence, Backlog, Reply, Timers},
 };
 use control::{
@@ -205,6 +205,8 @@ struct Pool {
     /// As the bank's store last had them, once that has been read.
     copy: Mutex<Option<DirectoryCopy>>,
     allowance: Allowance,
+    /// The furthest position in the bank's log whose declaration one of them has had on its disk.
+    kept: AtomicU64,
 }
 
 impl Members {
@@ -216,6 +218,7 @@ impl Members {
             allowance: Allowance::new(timers),
             listed: Mutex::default(),
             copy: Mutex::default(),
+            kept: AtomicU64::default(),
         };
         Self {
             machine: watch::Sender::new(presence::Presence::new(node.charter.members.len(), timers)),
@@ -407,6 +410,12 @@ impl Members {
                 ..Default::default()
             }
         };
+        if member == self.node.charter.bank() {
+            let seated = versions.values().next().map_or(self.node.charter.everyone(), |it| it.needed);
+            let others = seated.iter().filter(|&it| it != member);
+            let kept = others.map(|it| self.pools[it.index()].kept.load(Relaxed));
+            ping.kept = Declaration::kept_by_enough(kept.collect());
+        }
         let mut asked = Vec::new();
         for presence in versions.values() {
             let place = presence.place_of(member);
@@ -435,6 +444,7 @@ impl Members {
         let announced = self.announced.borrow().get(self.node.charter.name(member)).copied().unwrap_or(0);
         let head = reply.head.min(announced.saturating_add(limits::LONGEST_BACKLOG));
         log.head.fetch_max(head, SeqCst);
+        self.pools[member.index()].kept.fetch_max(reply.kept, Relaxed);
         log.lost_through.fetch_max(reply.lost_through.min(head), SeqCst);
         let remembered = reply.served.take().map(|floor| self.checked(floor.parse(&self.node.charter)));
         self.floors.send_if_modified(|floors| {

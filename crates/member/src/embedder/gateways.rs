@@ -53,6 +53,10 @@ pub struct Gateways {
     /// The latest that a ping has said is served, with this member's position. What the disk remembers does not count,
     /// since the member may have been admitted anew, with a new log.
     served: Option<(Version, Revision, u64)>,
+    /// At the bank, how far enough of the other members have kept the declaration of its log.
+    kept_by_others: u64,
+    /// The position in the bank's log that the declaration on this node's disk names.
+    kept: watch::Sender<u64>,
     /// The highest floor that any gateway has sent, which this node remembers on the bank's behalf.
     floor: watch::Sender<Floor>,
 }
@@ -71,6 +75,20 @@ impl Gateways {
             *floor != before
         });
         Some(self.floor.borrow().clone()).filter(|floor| floor != told)
+    }
+
+    /// Takes in a ping's word on what the other members have kept. It counts only as far as that ping says is served.
+    pub fn hear_of_keepers(&mut self, kept: u64, served: u64) {
+        self.kept_by_others = self.kept_by_others.max(kept.min(served));
+    }
+
+    /// Whether the other members would know of this position in the bank's log, if its whole site were put back.
+    pub fn outlasts_the_bank(&self, position: u64) -> bool {
+        position <= self.kept_by_others
+    }
+
+    pub fn kept(&self) -> u64 {
+        *self.kept.borrow()
     }
 
     pub fn remembered(&self) -> Floor {
@@ -107,8 +125,13 @@ impl Gateways {
     }
 
     /// Writes the floor to the disk whenever it has risen.
-    pub fn keep_floor(&self, file: FloorFile) -> impl Future<Output = Infallible> + use<> {
+    pub fn keep_floor(&self, file: FloorFile, bank: &str) -> impl Future<Output = Infallible> + use<> {
         let (mut floor, mut failing) = (self.floor.subscribe(), false);
+        let (kept, bank) = (self.kept.clone(), bank.to_owned());
+        // The declaration may have come from the store, and not be on this disk yet.
+        if floor.borrow().declaration.is_some() {
+            floor.mark_changed();
+        }
         async move {
             loop {
                 if !failing {
@@ -120,6 +143,9 @@ impl Gateways {
                     tracing::warn!("cannot remember what has been served: {error:#}");
                 }
                 failing = written.is_err();
+                if !failing {
+                    kept.send_replace(newest.declaration.map_or(0, |it| it.position(&bank)));
+                }
                 sleep(FLOOR_WRITE_SPACING).await;
             }
         }
@@ -153,9 +179,7 @@ impl Gateways {
     pub fn share_declarations(&self, store: &Store, bank: &str) -> impl Future<Output = Infallible> + use<> {
         let (floor, store, bank) = (self.floor.clone(), store.clone(), bank.to_owned());
         async move {
-            let position = |it: &Option<Declaration>| {
-                it.as_ref().and_then(|it| it.positions.get(&bank).copied()).unwrap_or(0)
-            };
+            let position = |it: &Option<Declaration>| it.as_ref().map_or(0, |it| it.position(&bank));
             let (mut floors, series) = (floor.subscribe(), store.series(DECLARED));
             loop {
                 let share = async {

@@ -560,7 +560,8 @@ impl Intake {
         let served = async {
             loop {
                 let revision = self.home.gateways().revision_serving(position);
-                match revision {
+                let is_safe = !self.home.is_bank || self.home.gateways().outlasts_the_bank(position);
+                match revision.filter(|_| is_safe) {
                     Some(revision) => return revision,
                     None => sleep(SERVED_POLL).await,
                 }

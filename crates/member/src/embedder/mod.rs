@@ -103,8 +103,9 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     let _loading = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
         home.clone().load_ahead(config.intake.is_some()),
     )));
-    let _remembering =
-        AbortOnDropHandle::new(tokio::spawn(cluster::vital(home.gateways().keep_floor(floor_file))));
+    let _remembering = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
+        home.gateways().keep_floor(floor_file, &node.charter.label_holder),
+    )));
     let tending = on_own_thread(home.clone().tend_log());
     let tend = async {
         node.stopping.run_until_cancelled(tending).await;
@@ -289,9 +290,13 @@ impl embedder_server::Embedder for Embedder {
     async fn ping(&self, request: Request<PresenceRequest>) -> Result<Response<PresenceReply>, Status> {
         let home = &self.0;
         home.admit(&request, Role::Gateway, request.get_ref().versions.len())?;
-        let PresenceRequest { versions, positions, gateway, floor, served, listed, own, .. } =
+        let PresenceRequest { versions, positions, gateway, floor, served, listed, own, kept, .. } =
             request.into_inner();
         let told = served.map(|served| served.parse(&home.node.charter));
+        if let Some(told) = told.as_ref().filter(|_| home.is_bank) {
+            home.gateways().hear_of_keepers(kept, told.position(home.node.identity.name()));
+        }
+        let kept = home.gateways().kept();
         let remembered = told.and_then(|told| home.gateways().hear(&told, home.node.identity.name()));
         if let Some(own) = own.filter(|_| home.is_bank && !gateway.is_empty()) {
             home.gateways().hear_own(own.parse(&home.node.charter));
@@ -300,6 +305,7 @@ impl embedder_server::Embedder for Embedder {
             served: remembered.as_ref().map(Into::into),
             head_json: wire::json(&*home.head.borrow()),
             head: home.log.head(),
+            kept,
             lost_through: home.gateways().lost_through,
             unseen_ms: home.log_unseen_for().as_millis() as u64,
             ..PresenceReply::default()

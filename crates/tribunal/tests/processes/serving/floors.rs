@@ -712,24 +712,34 @@ async fn a_new_gateway_allows_for_an_embedder_that_the_ledger_and_the_banks_stor
     outage.end().unwrap();
 }
 
-/// R27, a known issue.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the erased customer is scored")]
-async fn an_erasure_that_was_reported_while_only_one_member_could_hear_of_it_outlasts_the_banks_site() {
+async fn an_erasure_is_reported_only_once_two_members_have_it_and_so_outlasts_the_banks_site() {
     let mut scene = Scene::with_short_leases().await;
-    let (other, erased, ledger) =
-        (scene.world.customer(0), scene.world.customer(1), scene.back_up_the_bank());
+    let (erased, ledger) = (scene.world.customer(1), scene.back_up_the_bank());
     for member in &MEMBERS[2..] {
         scene.kill(&format!("{member}-embedder")).await;
     }
-    success(scene.command(&["erase", erased.as_str()]).await);
+    let intake = local::intake_in(&scene.cluster.dir, "bank").unwrap();
+    let position = intake.erase("erasure", &[erased]).await.unwrap().position;
+    let is_declared = |it: Floor| it.declaration.is_some_and(|it| it.positions["bank"] >= position);
+    scene.until_remembered(&format!("{}-embedder", MEMBERS[1]), is_declared).await;
+    let is_reported = async || {
+        matches!(tokio::time::timeout(Duration::from_secs(5), intake.served(position)).await, Ok(Ok(_)))
+    };
+    assert!(!is_reported().await, "it is reported while only one member has it");
+    scene.start(&format!("{}-embedder-0", MEMBERS[2]));
+    eventually("it is reported with two members away", is_reported).await;
 
     scene.kill("").await;
     scene.wipe("bank-");
     scene.put_the_bank_back(ledger);
     MEMBERS.into_iter().filter(|&it| it != MEMBERS[1]).for_each(|member| scene.start(&format!("{member}-")));
     let is_scored = async |customer| scene.ask(0, customer).await.is_some_and(|it| it.risk.is_some());
-    eventually("scoring goes on without one member", async || is_scored(other).await).await;
+    eventually("the loss is noticed", async || {
+        assert!(!is_scored(erased).await, "the erased customer is scored");
+        intake.lost().await.is_ok_and(|lost| lost.is_some())
+    })
+    .await;
     for _ in 0..100 {
         assert!(!is_scored(erased).await, "the erased customer is scored");
         tokio::time::sleep(Duration::from_millis(200)).await;
