@@ -11,6 +11,6 @@ A leave ends no stay but its own.
 
 **Tests.** `a_late_leave_does_not_strike_off_the_process_that_came_next`, in `edge/security.rs`, and `a_late_leave_ends_no_other_stay_even_if_the_ledger_has_lost_its_own`, in `coordinator/src/copyist.rs`.
 
-**What is left** is [R40](R40-a-late-enlistment-passes-for-a-new-process.md).
+**What was left** is [R40](R40-a-late-enlistment-passes-for-a-new-process.md), whose fix has replaced the notion of the latest stay.
 
 **Cost.** An embedder's start takes one more read of the ledger, and its leave three. If the one before it crashed, and a process leaves before the ledger has heard of it, the address stays listed, as it would after the crash alone.

@@ -13,7 +13,6 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | N47 | Lost entries end a `replay` if the leader has lost its disk too, although a standby's has the peaks. |
 | U77 | Behind the fix of U47, a write that is held up across a restore can still take the position of a lost entry that no journal has, and hide that loss. |
 | R26 | What is left of R18: an embedder that the bank's store has forgotten too has no say at a new gateway. |
-| R40 | What is left of R39: if the ledger has lost a process's stay, its late enlistment and leave together end the next one's. |
 
 Testers read these leads from the code, and had no time to try them:
 
@@ -135,7 +134,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [R36](R36-an-unreadable-entry-ended-all-reasons.md). One unreadable entry ended all the reasons of a version.
 - [R30](R30-reasons-believed-a-restored-ledger.md). Slopes that were exported just after a restore of the ledger lacked the latest returns.
 - [R39](R39-a-late-leave-struck-off-a-live-embedder.md). A leave that was served late struck off the embedder that had come back.
-- [R40](R40-a-late-enlistment-passes-for-a-new-process.md). A late call to enlist passes for a new process, if the ledger has lost the old one.
+- [R40](R40-a-late-enlistment-passes-for-a-new-process.md). A late call to enlist passed for a new process, if the ledger had lost the old one.
 
 ## Tables, updates and clocks
 - [N1](N1-a-date-taken-as-proof.md). A table's date was taken as proof that it contained an update.

@@ -8,5 +8,7 @@ The log is as long as the gateways expect, so nobody reports that the erasure is
 **Cause.** Gateways and the ledger remember how far a log has come, and not what stood there. The writer cannot tell either, since a gateway that names its position may have heard of it from a peer that read this very write.
 
 **The fix to try.** Have the gateways remember the stamp of the entry at that position, and have an embedder that finds another there report a loss. That changes the pings and the floors.
+It also needs a new kind of mark. A loss is now a range of positions that hold nothing, and here the position holds another entry, which may have been acknowledged and served.
+A writer that reported a loss whenever a gateway had named its position first would be simpler, but a slow reply from the store would then be enough to make the member missing until a repair.
 
 **Test.** `u77_a_write_that_is_held_up_across_a_restore_hides_no_loss`, in `updates`, is expected to fail.

@@ -109,14 +109,18 @@ impl Embedders {
     /// The stays that the copy must have.
     fn present(&self, copy: &DirectoryCopy, listed: &Nodes, stays: &Stays) -> BTreeSet<Stay> {
         let listed = BTreeSet::from_iter(listed.keys().map(|it| digest_of(it)));
-        let latest = listed.iter().filter_map(|&address| match stays.at(address) {
-            Some(known) => Some((address, known.latest)),
-            None => copy.at(address).is_empty().then_some((address, 0)),
-        });
+        let at = |&address: &Digest| {
+            let numbers = match stays.at(address) {
+                Some(known) if !known.open.is_empty() => known.open.clone(),
+                Some(known) => Vec::from_iter(known.ended.last().copied()),
+                None => Vec::from_iter(copy.at(address).is_empty().then_some(0)),
+            };
+            numbers.into_iter().map(move |number| (address, number))
+        };
         let is_forgotten = |&(address, number): &Stay| {
             !listed.contains(&address) && stays.at(address).is_none_or(|known| !known.has(number))
         };
-        latest.chain(self.callers.clone().into_iter().filter(is_forgotten)).collect()
+        listed.iter().flat_map(at).chain(self.callers.clone().into_iter().filter(is_forgotten)).collect()
     }
 
     /// The stays that the copy can do without, once it has those that are present.
@@ -127,10 +131,13 @@ impl Embedders {
         self.unlisted_since = copy.beyond(&live).into_iter().map(since).collect();
 
         let unlisted = copy.beyond(listed);
-        let has_ended = |&(address, number): &Stay| match stays.at(address) {
-            Some(known) if unlisted.contains(&address) => known.has_left && known.has(number),
-            Some(known) => known.earlier.contains(&number),
-            None => false,
+        let has_ended = |&(address, number): &Stay| {
+            stays.at(address).is_some_and(|known| {
+                // An address keeps one stay for as long as it is listed, or a process may be there.
+                let is_spare =
+                    if unlisted.contains(&address) { known.open.is_empty() } else { !known.open.is_empty() };
+                is_spare && known.ended.contains(&number)
+            })
         };
         let (mut ended, open): (BTreeSet<Stay>, BTreeSet<Stay>) =
             copy.stays.iter().copied().partition(has_ended);
@@ -170,7 +177,7 @@ mod tests {
         let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
         let compare = async |listed: &[&str], retired, left: &[&str]| {
             let (copy, listed, mut stays) = (read(&store).await, nodes(listed), Stays::default());
-            left.iter().for_each(|it| stays.note((digest_of(it), 0), true, &[]));
+            left.iter().for_each(|it| stays.note((digest_of(it), 0), true, &[], &[]));
             let present = Embedders::default().present(&copy, &listed, &stays);
             let gone = Embedders::default().gone(&copy, &listed, &stays, Instant::now());
             copy.update(&store, "payroll", (&present, retired), &gone).await.unwrap();
@@ -207,11 +214,12 @@ mod tests {
         (&(&copy.stays | &present) - &gone).iter().map(|it| it.1).collect()
     }
 
+    /// Processes are numbered in the order of their lives, and each has been told of those before it.
     fn after(calls: &[(u64, bool)]) -> Stays {
         let mut stays = Stays::default();
-        calls
-            .iter()
-            .for_each(|&(number, is_leaving)| stays.note((digest_of("b:1"), number), is_leaving, &[]));
+        for &(number, is_leaving) in calls {
+            stays.note((digest_of("b:1"), number), is_leaving, &Vec::from_iter(1..number), &[]);
+        }
         stays
     }
 
@@ -236,8 +244,8 @@ mod tests {
         assert_eq!(remaining(&[1], &after(&[(1, false), (1, true), (2, false)])), 1, "it came back");
         assert_eq!(remaining(&[2], &after(&[(1, false), (2, false), (1, true)])), 1, "the leave came late");
         let mut stays = Stays::default();
-        stays.note((digest_of("b:1"), 2), false, &[0, 1]);
-        stays.note((digest_of("b:1"), 2), true, &[]);
+        stays.note((digest_of("b:1"), 2), false, &[], &[0, 1]);
+        stays.note((digest_of("b:1"), 2), true, &stays.before((digest_of("b:1"), 2)), &[]);
         assert_eq!(remaining(&[0, 1, 2], &stays), 0, "the ledger had lost the earlier stays");
     }
 
@@ -245,20 +253,40 @@ mod tests {
     fn a_late_leave_ends_no_other_stay_even_if_the_ledger_has_lost_its_own() {
         assert_eq!(compared(&mut Embedders::default(), &[2], &after(&[(2, false), (1, true)])), [2]);
         let mut stays = Stays::default();
-        stays.note((digest_of("b:1"), 1), true, &[1, 2]);
+        stays.note((digest_of("b:1"), 1), true, &[], &[1, 2]);
         assert_eq!(compared(&mut Embedders::default(), &[1, 2], &stays), [2]);
     }
 
-    /// This is R40. Nothing tells a late call to enlist from the first call of a new process.
     #[test]
-    #[should_panic(expected = "the live embedder has left the copy")]
     fn a_late_enlistment_and_leave_end_no_later_stay_when_the_ledger_has_lost_theirs() {
-        let stays = after(&[(2, false), (1, false), (1, true)]);
-        assert_eq!(
-            compared(&mut Embedders::default(), &[2], &stays),
-            [2],
-            "the live embedder has left the copy"
-        );
+        let address = digest_of("b:1");
+        for stored in [&[][..], &[2]] {
+            for has_enlisted_again in [false, true] {
+                let mut stays = Stays::default();
+                if has_enlisted_again {
+                    stays.note((address, 2), false, &[], stored);
+                }
+                stays.note((address, 1), false, &[], stored);
+                assert_eq!(stays.has_another((address, 1), &[]), has_enlisted_again || !stored.is_empty());
+                stays.note((address, 1), true, &[], stored);
+                let copied = compared(&mut Embedders::default(), &[2], &stays);
+                assert_eq!(copied, [2], "the live embedder has left the copy");
+                assert!(!stays.has_another((address, 2), &[]), "its own leave would not count");
+            }
+        }
+    }
+
+    #[test]
+    fn a_crashed_process_leaves_the_copy_once_the_next_has_been_told_of_it() {
+        let (address, listed, mut stays) = (digest_of("b:1"), nodes(&["b:1"]), Stays::default());
+        let mut copy = DirectoryCopy::default();
+        copy.stays = [(address, 1), (address, 2)].into();
+        let gone = |stays: &Stays| Embedders::default().gone(&copy, &listed, stays, Instant::now());
+        [1, 2].into_iter().for_each(|number| stays.note((address, number), false, &[], &[]));
+        assert_eq!([1, 2].map(|number| stays.before((address, number))), [vec![], vec![1]]);
+        assert_eq!(gone(&stays), [].into());
+        stays.note((address, 2), false, &[1], &[1, 2]);
+        assert_eq!(gone(&stays), [(address, 1)].into());
     }
 
     #[test]

@@ -16,8 +16,8 @@ use cluster::{
     Node,
     identity::Peer,
     ledger::LedgerError,
-    quota::{Account, Exceeded, MAX_ADDRESSES, Resource},
-    wire::{self, EnlistRequest, directory_server},
+    quota::{Account, Exceeded, MAX_ADDRESSES, MAX_OPEN_STAYS, Resource},
+    wire::{EnlistReply, EnlistRequest, directory_server},
 };
 use control::ledger::{
     directory::{Directory, Nodes, STRUCK_OFF, STRUCK_OFF_FOR},
@@ -43,7 +43,7 @@ const MAX_NAME_CHARS: usize = 64;
 
 /// When each listed node last called this coordinator, by its address.
 type Heard = BTreeMap<String, Instant>;
-type Call = (EnlistRequest, oneshot::Sender<Result<(), Status>>);
+type Call = (EnlistRequest, oneshot::Sender<Result<EnlistReply, Status>>);
 
 pub struct Registry {
     charter: Arc<Charter>,
@@ -101,7 +101,7 @@ impl Registry {
 
 #[tonic::async_trait]
 impl directory_server::Directory for Registry {
-    async fn enlist(&self, request: Request<EnlistRequest>) -> Result<Response<wire::Empty>, Status> {
+    async fn enlist(&self, request: Request<EnlistRequest>) -> Result<Response<EnlistReply>, Status> {
         let (peer, mut request) = (Peer::of(&request)?, request.into_inner());
         let address = &request.address;
         let plain = address.len() <= 255
@@ -111,6 +111,7 @@ impl directory_server::Directory for Registry {
         }
         request.name =
             request.name.chars().filter(|&c| !cluster::is_control(c)).take(MAX_NAME_CHARS).collect();
+        request.follows = request.follows.iter().copied().take(MAX_OPEN_STAYS).collect();
 
         if peer.role == Role::Trainer {
             self.hearsay.note(peer.member, RunId(request.last_run), request.unix_ms);
@@ -119,8 +120,7 @@ impl directory_server::Directory for Registry {
         let writer = writer.ok_or_else(|| Status::permission_denied("only trainers and embedders enlist"))?;
         let (reply, outcome) = oneshot::channel();
         writer.calls.send((request, reply)).await.ok();
-        outcome.await.map_err(|_| Status::unavailable("the ledger is unavailable"))??;
-        Ok(Response::new(wire::Empty {}))
+        outcome.await.map_err(|_| Status::unavailable("the ledger is unavailable"))?.map(Response::new)
     }
 }
 
@@ -179,21 +179,22 @@ impl Writer {
         let mut outcomes = Vec::from_iter(calls.iter().map(|_| Ok(())));
         let Ok((changes, mut listed)) = self.edit(&calls, &mut outcomes).await else { return };
         self.account.charge_address_changes(changes);
+        let mut noted = Stays::default();
         if self.peer.role == Role::Embedder {
             // A change of the list has paid for this write too. Any other that is refused comes again with the next call.
             let note = |stays: &mut Stays| {
-                let mut noted = stays.clone();
+                noted = stays.clone();
                 for ((call, _), _) in calls.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok()) {
                     let address = digest_of(&call.address);
                     // The leave of an address that was never there is no news.
                     if !call.leaving || noted.at(address).is_some() || !stored.at(address).is_empty() {
-                        noted.note((address, call.stay), call.leaving, &stored.at(address));
+                        noted.note((address, call.stay), call.leaving, &call.follows, &stored.at(address));
                     }
                 }
                 let is_written =
                     noted != *stays && (changes > 0 || self.account.may_change_addresses().is_ok());
                 if is_written {
-                    *stays = noted;
+                    stays.clone_from(&noted);
                 }
                 is_written
             };
@@ -209,7 +210,8 @@ impl Writer {
             if outcome.is_ok() && self.peer.role == Role::Embedder {
                 self.copyist.note(self.peer.member, &request, &listed);
             }
-            reply.send(outcome.map_err(Status::from)).ok();
+            let before = noted.before((digest_of(&request.address), request.stay));
+            reply.send(outcome.map(|()| EnlistReply { before }).map_err(Status::from)).ok();
         }
     }
 
@@ -225,7 +227,8 @@ impl Writer {
             let mut edit = Edit { nodes, heard, account: &self.account, changes: 0 };
             let apply = |((call, _), so_far): (&Call, &Result<(), Exceeded>)| {
                 so_far.clone()?;
-                let is_late = call.leaving && stays.has_another((digest_of(&call.address), call.stay));
+                let is_late =
+                    call.leaving && stays.has_another((digest_of(&call.address), call.stay), &call.follows);
                 if is_late { Ok(()) } else { edit.apply(call) }
             };
             let outcomes: Vec<_> = calls.iter().zip(&*outcomes).map(apply).collect();

@@ -7,6 +7,7 @@ use cluster::{
     LastRun, Node, clock,
     config::EnlistConfig,
     net::{self, Channel},
+    quota::MAX_OPEN_STAYS,
     wire::{EnlistRequest, directory_client::DirectoryClient},
 };
 use futures::future::select_ok;
@@ -21,6 +22,8 @@ pub struct Enlistment {
     name: String,
     address: String,
     stay: u64,
+    /// The stays that were at this address before this one, as the coordinators have named them.
+    follows: Vec<u64>,
     coordinators: Vec<DirectoryClient<Channel>>,
     last_run: Option<Arc<LastRun>>,
     unseen: Box<dyn Fn() -> Duration + Send + Sync>,
@@ -40,6 +43,7 @@ impl Enlistment {
             address: config.advertise.clone(),
             stay: getrandom::u64().map_err(|error| anyhow::anyhow!("cannot get random numbers: {error}"))?,
             coordinators: coordinators.collect::<Result<_, _>>()?,
+            follows: Vec::new(),
             last_run: None,
             unseen: Box::new(Duration::default),
         })
@@ -57,12 +61,20 @@ impl Enlistment {
 
     /// Keeps this node in the directory until it is told to stop, and then takes it out. It first waits for
     /// `last_position`, beyond which the node will never have acknowledged an update.
-    pub async fn keep(self, node: &Node, on_enlisted: impl Fn(), last_position: impl Future<Output = u64>) {
+    pub async fn keep(
+        mut self,
+        node: &Node,
+        on_enlisted: impl Fn(),
+        last_position: impl Future<Output = u64>,
+    ) {
         let stay = async {
             let mut failing = false;
             loop {
                 match self.tell(None).await {
-                    Ok(()) => {
+                    Ok(before) => {
+                        self.follows.retain(|it| !before.contains(it));
+                        self.follows.splice(..0, before);
+                        self.follows.truncate(MAX_OPEN_STAYS);
                         failing = false;
                         on_enlisted();
                     }
@@ -80,11 +92,12 @@ impl Enlistment {
         }
     }
 
-    async fn tell(&self, leaving_at: Option<u64>) -> Result<(), String> {
+    async fn tell(&self, leaving_at: Option<u64>) -> Result<Vec<u64>, String> {
         let calls = self.coordinators.iter().cloned().map(|mut coordinator| {
             let request = EnlistRequest {
                 address: self.address.clone(),
                 stay: self.stay,
+                follows: self.follows.clone(),
                 leaving: leaving_at.is_some(),
                 position: leaving_at.unwrap_or(0),
                 name: self.name.clone(),
@@ -95,6 +108,6 @@ impl Enlistment {
             Box::pin(async move { coordinator.enlist(request).await })
         });
         let first = timeout(PATIENCE, select_ok(calls)).await.map_err(|_| "no answer")?;
-        first.map(drop).map_err(|status| cluster::explain(&status))
+        first.map(|(reply, _)| reply.into_inner().before).map_err(|status| cluster::explain(&status))
     }
 }

@@ -2,14 +2,18 @@
 //!
 //! A *stay* is one process's time at one address, and has a random number. That a stay has ended remains true for ever.
 //! So a ledger that is put back cannot bring back the leave of an embedder which has returned: that is another stay.
+//!
+//! Calls may be served late, so their order proves nothing. A stay ends only by its own leave, or by the word of a
+//! process that was told of it while that process had the address.
 
 use charter::Digest;
-use cluster::quota::MAX_ADDRESSES;
+use cluster::quota::{MAX_ADDRESSES, MAX_OPEN_STAYS};
 use serde::{Deserialize, Serialize};
 
 /// What is forgotten only makes gateways wary for a while.
 const KEPT_ADDRESSES: usize = 2 * MAX_ADDRESSES;
-const KEPT_STAYS: usize = 8;
+/// It is more than one call can name, so that a call which is repeated changes nothing.
+const KEPT_ENDED: usize = 2 * MAX_OPEN_STAYS;
 
 /// The digest of an address, and the number of a stay there, which is 0 if it is not known.
 pub type Stay = (Digest, u64);
@@ -21,15 +25,21 @@ pub struct Stays(Vec<AtAddress>);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AtAddress {
     address: Digest,
-    /// The stays that the latest has followed, oldest first.
-    pub earlier: Vec<u64>,
-    pub latest: u64,
-    pub has_left: bool,
+    /// The stays that are not known to have ended, in the order of their coming.
+    pub open: Vec<u64>,
+    pub ended: Vec<u64>,
 }
 
 impl AtAddress {
     pub fn has(&self, number: u64) -> bool {
-        self.latest == number || self.earlier.contains(&number)
+        self.open.contains(&number) || self.ended.contains(&number)
+    }
+
+    fn end(&mut self, number: u64) {
+        self.open.retain(|&it| it != number);
+        if !self.ended.contains(&number) {
+            self.ended.push(number);
+        }
     }
 }
 
@@ -38,35 +48,46 @@ impl Stays {
         self.0.iter().find(|it| it.address == address)
     }
 
-    /// Whether the latest process at this address is another. This one's leave must then not strike the address off.
-    pub fn has_another(&self, (address, number): Stay) -> bool {
-        self.at(address).is_some_and(|it| it.latest != number)
+    /// Whether a process that this one has not followed may be at this address. Its leave must then not strike that off.
+    pub fn has_another(&self, (address, number): Stay, follows: &[u64]) -> bool {
+        self.at(address).is_some_and(|it| it.open.iter().any(|it| *it != number && !follows.contains(it)))
     }
 
-    /// Takes in an embedder's call. `stored` are the stays that the bank's store had at that address before the call
-    /// came, which a caller that enlists has therefore followed. A leave may be served late, so it ends no stay but its own.
-    pub fn note(&mut self, (address, number): Stay, is_leaving: bool, stored: &[u64]) {
-        let first = AtAddress { address, latest: number, ..AtAddress::default() };
-        let mut now = self.at(address).cloned().unwrap_or(first);
+    /// The open stays that came before this one.
+    pub fn before(&self, (address, number): Stay) -> Vec<u64> {
+        let open = self.at(address).map_or(&[][..], |it| &it.open);
+        open[..open.iter().position(|&it| it == number).unwrap_or(0)].to_vec()
+    }
+
+    /// Takes in an embedder's call. `stored` are the stays that the bank's store has at that address, which the ledger may
+    /// have lost.
+    pub fn note(&mut self, (address, number): Stay, is_leaving: bool, follows: &[u64], stored: &[u64]) {
+        let mut now = self.at(address).cloned().unwrap_or(AtAddress { address, ..AtAddress::default() });
         // A call may be served after those of the process that came next.
-        if number != 0 && now.earlier.contains(&number) {
+        if number != 0 && now.ended.contains(&number) {
             return;
         }
-        if !is_leaving {
-            let before = std::mem::replace(&mut now.latest, number);
-            now.earlier.retain(|&it| it != number);
-            for &other in std::iter::once(&before).chain(stored) {
-                if !now.has(other) {
-                    now.earlier.push(other);
+        follows.iter().filter(|&&it| it != number).for_each(|&it| now.end(it));
+        if is_leaving {
+            now.end(number);
+        } else {
+            for &other in stored.iter().filter(|&&it| it != number) {
+                match other {
+                    // It only stood in for a number that had yet to be recorded.
+                    0 => now.end(0),
+                    _ if now.has(other) => {}
+                    _ => now.open.insert(0, other),
                 }
             }
-        } else if !now.has(number) {
-            now.earlier.push(number);
+            if !now.open.contains(&number) {
+                now.ended.retain(|&it| it != number);
+                now.open.push(number);
+            }
         }
-        now.earlier.drain(..now.earlier.len().saturating_sub(KEPT_STAYS));
-        if now.latest == number {
-            now.has_left = is_leaving;
+        while now.open.len() > MAX_OPEN_STAYS {
+            now.end(now.open[0]);
         }
+        now.ended.drain(..now.ended.len().saturating_sub(KEPT_ENDED));
         if self.at(address) != Some(&now) {
             self.0.retain(|it| it.address != address);
             self.0.push(now);

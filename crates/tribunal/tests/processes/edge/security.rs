@@ -234,4 +234,9 @@ async fn a_late_leave_does_not_strike_off_the_process_that_came_next() {
         assert!(is_listed_after(address, 1, true).await, "the live embedder was struck off");
         assert!(!is_listed_after(address, 2, true).await, "its own leave does not count");
     }
+    // At the third, the first process's last call to enlist comes late too.
+    assert!(is_listed_after("127.0.0.1:3", 2, false).await);
+    assert!(is_listed_after("127.0.0.1:3", 1, false).await);
+    assert!(is_listed_after("127.0.0.1:3", 1, true).await, "a late enlistment passed for a new process");
+    assert!(!is_listed_after("127.0.0.1:3", 2, true).await, "its own leave does not count");
 }
