@@ -56,3 +56,15 @@ fn footer_start(bytes: &[u8]) -> Option<usize> {
     let (rest, trailer) = bytes.split_last_chunk::<TRAILER_BYTES>()?;
     rest.len().checked_sub(u32::from_le_bytes(*trailer.first_chunk()?) as usize)
 }
+
+#[test]
+fn a_file_counts_as_signed_only_by_its_own_streams_key() {
+    let [(stream, own), (_, another)] = [(); 2].map(|()| Stream::new("a", Default::default()).unwrap());
+    let is_signed = |secret| {
+        // Its footer is empty.
+        let mut bytes = b"PAR1\0\0\0\0PAR1".to_vec();
+        sign_parquet(&mut bytes, 0, secret);
+        is_signed_parquet(&bytes, 0, &stream)
+    };
+    assert_eq!([is_signed(&own), is_signed(&another)], [true, false]);
+}
