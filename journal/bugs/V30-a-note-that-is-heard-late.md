@@ -9,7 +9,9 @@ The members that hold the note are away from the next two exports, and the label
 It is counted with those draws on top. That also covers a backup from before the first version, which naming each history by its first draw would not have.
 
 **Tests.** `a_forgotten_draw_is_counted_even_if_its_note_is_heard_late` and the two after it, in `commit/src/record/draws.rs`.
+Those cannot see the coordinator's half of the fix, which says whether a term has heard everyone. So a later tester wrote the process test `a_forgotten_draw_is_counted_once_the_member_with_its_note_is_back`,
+in `training::labels`, and saw it fail with either half undone.
 
 **Cost.** The record lists up to 64 notes while a member is away. If the backup itself was made during that absence and after a new draw, the count can be too high, which is the safe side.
 
-**Attacked.** An independent tester found V39, which is open. Their run on real processes passed without this fix too, so only the unit tests confirm it.
+**Attacked.** An independent tester found V39, which is open. Their run on real processes passed without this fix too, because its table shrank between the exports. The labelled customers must grow, or the note's serial does not rise.

@@ -395,3 +395,32 @@ async fn a_restore_does_not_take_back_the_verdict_that_a_draw_is_stale() {
     bank.restore(&backup).await;
     assert_fails_naming(bank.consortium.command(&export).await, &["stale"]);
 }
+
+/// Each export labels more customers, so the record's own notes pass the one that the telecom holds.
+#[tokio::test]
+async fn a_forgotten_draw_is_counted_once_the_member_with_its_note_is_back() {
+    let mut bank = Bank::up().await;
+    let file = bank.consortium.cluster.dir.join("labels.parquet");
+    let export = ["export", "labels", "--out", text(&file)];
+    let (ledger, store) = bank.back_up().await;
+    bank.consortium.kill("insurer-trainer").await;
+    success(bank.consortium.command(&export).await);
+    bank.while_down(|it| {
+        fs::write(it.cluster.store("ledger.redb"), &ledger).unwrap();
+        store.restore();
+        empty(&it.nodes("coordinator")[0].data_dir);
+    })
+    .await;
+
+    bank.consortium.kill("telecom-trainer").await;
+    let newcomers =
+        Vec::from_iter(bank.consortium.customers().into_iter().filter(|it| !bank.regulars.contains_key(it)));
+    for labelled in [0, 10, 20] {
+        bank.label_newcomers(|it| newcomers[..labelled].contains(&it).then_some(false));
+        success(bank.consortium.command(&export).await);
+    }
+    assert_eq!(bank.draws().await, 1, "nobody who is up has the note");
+    bank.consortium.start("telecom-trainer");
+    bank.consortium.train().await;
+    assert_eq!(bank.draws().await, 2);
+}
