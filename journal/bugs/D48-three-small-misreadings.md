@@ -9,3 +9,6 @@ Found by an independent tester, with `doctor --table`. Each test is in `misreadi
   and passing over it would score its customers as having no record. A fix that did so was undone. The page now says so (`a_parquet_part_that_an_export_left_empty_is_refused`).
 
 **Cost.** A model that was trained on such amounts as categories needs a `train`, since a `refresh` halts when a column changes its type.
+
+A later tester found a second cost. If a Parquet table is partitioned by a label in words, its folder `outcome=NA` no longer means that those customers have no label. The table is refused, and the error says to list the word under `unknown`.
+That is kept, since the same word is refused inside a Parquet file, and nothing shows what its owner meant by it. A label of 0 and 1 is not affected.
