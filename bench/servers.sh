@@ -97,12 +97,15 @@ serve_s3() {
   count || return
   for volume in volumes/*.dat; do [ -s "$volume" ] || rm -f "${volume%.dat}".{dat,idx,vif}; done
   weed fix volumes || return
-  while sleep 5; do count || true; done &
   weed server -dir=volumes -ip="$host" -ip.bind=0.0.0.0 -master.telemetry=false \
     -master.peers="$(each @:9333.9334)" -master.electionTimeout=2s -master.defaultReplication=001 \
     -master.volumeSizeLimitMB=1024 -master.port.grpc=9334 -volume.max=1000 -volume.port.grpc=8081 \
     -filer -filer.port.grpc=8889 -s3 -s3.port.grpc=8334 -s3.port.iceberg=0 -s3.port.lance=0 \
-    -s3.config="$keys/access.json" -s3.cert.file="$keys/etcd.pem" -s3.key.file="$keys/etcd.key" || true
+    -s3.config="$keys/access.json" -s3.cert.file="$keys/etcd.pem" -s3.key.file="$keys/etcd.key" &
+  local server=$!
+  # A server that runs on without its etcd makes writes hang at the other two.
+  while sleep 5; do count || count || kill -9 $server; done &
+  wait $server || true
   kill $!
 }
 

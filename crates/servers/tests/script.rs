@@ -8,7 +8,16 @@ use std::{
     time::Duration,
 };
 
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process_group, test_kill_process};
+
+const SCRIPT: &str = concat!("exec ", env!("CARGO_MANIFEST_DIR"), "/../../bench/servers.sh s3 . a,b,c a .");
+
+/// The document's `start.sh`, with its folder in the working directory.
+fn recipe() -> String {
+    let recipe =
+        include_str!("../../../docs/etcd-and-s3.md").split("```sh\n").find(|it| it.starts_with("set -e"));
+    recipe.unwrap().split("```").next().unwrap().replace("/var/lib/seaweedfs", "volumes")
+}
 
 #[test]
 fn the_script_mends_and_starts_a_store_server_again_when_it_dies() {
@@ -35,11 +44,7 @@ fn the_script_mends_and_starts_a_store_server_again_when_it_dies() {
 
 #[test]
 fn neither_the_script_nor_the_recipe_starts_a_store_server_from_an_old_folder() {
-    let recipe =
-        include_str!("../../../docs/etcd-and-s3.md").split("```sh\n").find(|it| it.starts_with("set -e"));
-    let recipe = recipe.unwrap().split("```").next().unwrap().replace("/var/lib/seaweedfs", "volumes");
-    let script = concat!("exec ", env!("CARGO_MANIFEST_DIR"), "/../../bench/servers.sh s3 . a,b,c a .");
-    for start in [&recipe[..], script] {
+    for start in [&recipe()[..], SCRIPT] {
         let dir = tempfile::tempdir().unwrap();
         let (dir, volumes) = (dir.path(), dir.path().join("volumes"));
         let etcdctl = r#"case "$*" in
@@ -79,4 +84,59 @@ fn neither_the_script_nor_the_recipe_starts_a_store_server_from_an_old_folder() 
         fs::remove_file(volumes.join("1.dat")).unwrap();
         assert_eq!(first_words(), "started");
     }
+}
+
+fn a_store_server_runs_only_while_its_etcd_answers(supervised: &str) {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    // The file `blip` fails one read, and `down` fails them all.
+    let etcdctl = r#"case "$*" in *"get count."*)
+        if [ -e down ] || rm blip 2>/dev/null; then echo failed >>calls; exit 1; fi; echo read >>calls;;
+        esac"#;
+    let weed = "[ $1 = fix ] || { echo $$ >pid; echo started >>calls; exec sleep 600; }";
+    for (program, script) in [("etcd", "true"), ("etcdctl", etcdctl), ("weed", weed)] {
+        fs::write(dir.join(program), format!("#!/bin/sh\n{script}\n")).unwrap();
+        fs::set_permissions(dir.join(program), fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    fs::create_dir(dir.join("volumes")).unwrap();
+    fs::write(dir.join("start.sh"), recipe()).unwrap();
+    let path = format!("{}:{}", dir.display(), env::var("PATH").unwrap());
+    let mut bash = Command::new("bash");
+    let mut bash =
+        bash.args(["-c", supervised]).current_dir(dir).process_group(0).env("PATH", path).spawn().unwrap();
+
+    let read = |file| fs::read_to_string(dir.join(file)).unwrap_or_default();
+    let starts = || read("calls").matches("started").count();
+    let is_running =
+        || test_kill_process(Pid::from_raw(read("pid").trim().parse().unwrap()).unwrap()).is_ok();
+    let wait = |what: &'static str, is_so: &dyn Fn() -> bool| {
+        (0..1200).inspect(|_| sleep(Duration::from_millis(100))).any(|_| is_so()).then_some(()).ok_or(what)
+    };
+    let story = || {
+        wait("it starts", &|| starts() == 1)?;
+        fs::write(dir.join("blip"), "").unwrap();
+        wait("it reads again", &|| read("calls").contains("failed\nread\n"))?;
+        (is_running() && starts() == 1).then_some(()).ok_or("it outlasts one failed read")?;
+        fs::write(dir.join("down"), "").unwrap();
+        wait("it stops", &|| !is_running())?;
+        let failed = read("calls").matches("failed").count();
+        wait("it tries again", &|| read("calls").matches("failed").count() > failed + 2)?;
+        (starts() == 1).then_some(()).ok_or("it stays down")?;
+        fs::remove_file(dir.join("down")).unwrap();
+        wait("it comes back", &|| starts() == 2)
+    };
+    let outcome = story();
+    kill_process_group(Pid::from_child(&bash), Signal::KILL).unwrap();
+    bash.wait().unwrap();
+    assert_eq!(outcome, Ok(()));
+}
+
+#[test]
+fn s13_the_recipe_runs_a_store_server_only_while_its_etcd_answers() {
+    a_store_server_runs_only_while_its_etcd_answers("while true; do bash start.sh; sleep 1; done");
+}
+
+#[test]
+fn s13_so_does_the_script() {
+    a_store_server_runs_only_while_its_etcd_answers(SCRIPT);
 }
