@@ -326,3 +326,4 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [S9](S9-a-proxys-404-was-an-absent-object.md). A proxy's 404 passed for an absent object.
 - [S10](S10-a-tables-error-quoted-a-token.md). An error in reading a table from S3 could quote the session's token.
 - [S13](S13-one-dead-etcd-stopped-the-store.md). One dead etcd server under SeaweedFS stopped all updates.
+- [S14](S14-test-servers-shared-their-sockets.md). The tests' SeaweedFS servers could lose their sockets to each other.

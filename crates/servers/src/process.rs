@@ -10,8 +10,7 @@ use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
 /// Becomes the server, and leaves behind a watcher that kills it when standard input closes. We hold
 /// the other end, and the kernel closes it however we die.
-const LEASH: &str =
-    r#"exec 3<&0; (trap '' HUP; read -r _ <&3; kill -9 $$; rm -f $LITTER) & exec "$@" </dev/null 3<&-"#;
+const LEASH: &str = r#"exec 3<&0; (trap '' HUP; read -r _ <&3; kill -9 $$) & exec "$@" </dev/null 3<&-"#;
 
 /// A server that can be killed, and started again on the same files and ports.
 pub struct Process {
@@ -40,7 +39,7 @@ impl Process {
         // A signal to the test's whole group must not reach the watcher.
         shell.process_group(0);
         // Both servers read settings and credentials from the environment.
-        shell.env_clear().env("PATH", "/usr/bin:/bin").env("LITTER", self.litter.join(" "));
+        shell.env_clear().env("PATH", "/usr/bin:/bin");
         self.child = Some(shell.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).spawn()?);
         Ok(())
     }
@@ -75,6 +74,8 @@ impl Process {
 impl Drop for Process {
     fn drop(&mut self) {
         self.kill();
+        // The watcher must not do this. It may run late, when the next server has made files of the same names.
+        self.litter.iter().for_each(|file| _ = fs::remove_file(file));
     }
 }
 

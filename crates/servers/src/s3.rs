@@ -61,7 +61,8 @@ impl S3 {
         // crash or replay each other's writes into it. Any four bytes tell them that it is shared.
         wait_for("etcd to take a write", || names.etcdctl(0, &["put", "filer.store.id", "trib"]))?;
 
-        let claim = |_| Ok(Ports { http: Port::claim()?, grpc: Port::claim()? });
+        // The parts of a server reach each other only through sockets in `/tmp`, which are named after the gRPC ports.
+        let claim = |_| Ok(Ports { http: Port::claim()?, grpc: Port::claim_in_tmp()? });
         let ports: Vec<Vec<_>> =
             (0..SERVERS).map(|_| PARTS.iter().map(claim).collect()).collect::<Result<_>>()?;
         let master = |ports: &Vec<Ports>| format!("{}.{}", ports[MASTER].http, ports[MASTER].grpc.number);
