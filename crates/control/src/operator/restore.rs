@@ -6,12 +6,12 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 use anyhow::{Context, ensure};
 use charter::{LabelPrivacy, Version};
 use cluster::{release::Release, wire};
-use commit::Record;
+use commit::{Order, Record};
 use tokio::time::timeout;
 
 use super::Operator;
 use crate::ledger::{
-    keys::{self, COPIED, PULSE, RECORD, ReadError},
+    keys::{self, COPIED, ORDER, PULSE, RECORD, ReadError},
     mirror,
 };
 
@@ -49,6 +49,9 @@ impl Operator {
             restored.release = None;
         }
         restored.sequence = restored.sequence.max(record.sequence + 1);
+        if is_behind {
+            self.drop_order_beyond(&restored).await?;
+        }
         if let Some(run) = restored.active_run() {
             self.ledger.put(COPIED, wire::json(&(run.id, run.committed_step())), &[]).await?;
         }
@@ -57,6 +60,17 @@ impl Operator {
         // The pulse still says that the leader refuses to work, but the write above has deposed that leader.
         self.ledger.delete(PULSE, &[]).await?;
         Ok(restored.serving.version())
+    }
+
+    /// An order for a run that the restored record lacks was given under the old ledger, and its command has failed.
+    /// The next leader would take it for a new one, so it must be gone before the record is written.
+    async fn drop_order_beyond(&self, restored: &Record) -> anyhow::Result<()> {
+        let (order, revision) = keys::read::<Order>(&self.ledger, ORDER).await?;
+        if order.is_some_and(|order| order.run > restored.last_run()) {
+            let is_gone = self.ledger.delete(ORDER, &[(ORDER, revision)]).await?;
+            ensure!(is_gone, "the ledger changed meanwhile; try again");
+        }
+        Ok(())
     }
 
     /// Has the next training run draw everyone's noisy label afresh. Returns the account as it will be then.

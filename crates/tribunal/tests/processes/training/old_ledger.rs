@@ -190,3 +190,33 @@ async fn members_remember_a_version_from_when_they_sign_it_and_none_answers_befo
         eventually("the members dispute the ledger", is_disputed).await;
     }
 }
+
+#[tokio::test]
+async fn r42_restoring_the_ledger_does_not_carry_out_an_order_that_has_failed() {
+    let mut trial = Trial::up().await;
+    trial.finish(trial.order()).await;
+    let (ledger, old) = (back_up_ledger(&mut trial).await, Backup::of(&trial.store("bank")));
+    trial.json::<control::operator::Published>(&["train", "--epochs", "1"]).await;
+
+    let bank = &["ledger", "coordinator", "bank-trainer"];
+    trial.crash(bank).await;
+    let newer = Backup::of(&trial.store("bank"));
+    fs::write(ledger_file(&trial), ledger).unwrap();
+    old.restore();
+    trial.forget_history();
+    trial.revive(bank).await;
+    // The second order's number is above that of every run in the newer copy.
+    for _ in 0..2 {
+        trial.halts(trial.order(), &["An old ledger"]).await;
+    }
+
+    trial.crash(&["coordinator", "bank-trainer"]).await;
+    trial.forget_history();
+    newer.restore();
+    success(trial.command(&["repair", "restore-ledger"]).await);
+    let training = trial.operator.status().await.unwrap().training;
+    assert_eq!((training.run, training.state), (Some(charter::RunId(2)), State::Idle));
+    trial.revive(&["coordinator", "bank-trainer"]).await;
+    eventually("version 2 is served again", async || versions(&trial).await == [2; 10]).await;
+    assert_eq!(trial.finish(trial.order()).await, Version(3));
+}
