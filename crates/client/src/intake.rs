@@ -25,12 +25,15 @@ const SLOWEST_BYTES_PER_S: usize = 2 << 20;
 const ROUND_PAUSE: Duration = Duration::from_millis(200);
 /// A call fails once no embedder has taken it for this long.
 const PERSISTENCE: Duration = Duration::from_secs(60);
+/// A call that has failed for this long says why, since that is more than an embedder's restart.
+const QUIET_FOR: Duration = Duration::from_secs(3);
 
 pub struct Intake {
     embedders: Vec<Endpoint>,
     /// The one that answered last. Two that append at once only get in each other's way.
     preferred: AtomicUsize,
     made_after: Option<u64>,
+    tell: fn(&str),
 }
 
 /// A submission that is durable.
@@ -81,7 +84,13 @@ impl<'a> Call<'a> {
 impl Intake {
     pub fn new(urls: Vec<String>, token: String, authority_pem: Option<String>) -> Result<Self> {
         let embedders = Endpoint::all(&Gateways { urls, token, authority_pem }, Http::One)?;
-        Ok(Self { embedders, preferred: 0.into(), made_after: None })
+        Ok(Self { embedders, preferred: 0.into(), made_after: None, tell: |_| {} })
+    }
+
+    /// Once in each call that keeps failing, `tell` is given what went wrong at every embedder.
+    #[must_use]
+    pub fn telling(self, tell: fn(&str)) -> Self {
+        Self { tell, ..self }
     }
 
     /// Vouches that no ID which this hands in was sent before the log had reached this position. For a while after the
@@ -178,6 +187,7 @@ impl Intake {
         );
         let bytes = call.body.as_ref().map_or(0, Bytes::len);
         let mut patience = SILENCE + Duration::from_secs((bytes / SLOWEST_BYTES_PER_S) as u64);
+        let mut has_told = false;
         loop {
             let mut failures = Vec::new();
             for at in (first..).take(self.embedders.len()) {
@@ -196,6 +206,9 @@ impl Intake {
                     Err(error) => format!("{error:#}"),
                 };
                 failures.push(format!("{}: {failure}", embedder.url));
+            }
+            if began.elapsed() > QUIET_FOR && !std::mem::replace(&mut has_told, true) {
+                (self.tell)(&failures.join("; "));
             }
             if began.elapsed() > PERSISTENCE {
                 let advice = call

@@ -104,7 +104,7 @@ impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Update(Update { submitting, member, file }) => {
-                let (intake, rows) = (local::intake_in(&submitting.dir, &member)?, read_rows(&file)?);
+                let (intake, rows) = (intake_in(&submitting.dir, &member)?, read_rows(&file)?);
                 submitting
                     .submit(intake, "updated", async |intake, id| intake.update(id, rows.into()).await)
                     .await
@@ -112,7 +112,7 @@ impl Command {
             Self::Erase(Erase { submitting, customers }) => {
                 let operator = cluster::config::OperatorConfig::in_folder(&submitting.dir)?;
                 let charter: Charter = cluster::config::read(&operator.identity.charter)?;
-                let intake = local::intake_in(&submitting.dir, &charter.label_holder)?;
+                let intake = intake_in(&submitting.dir, &charter.label_holder)?;
                 submitting
                     .submit(intake, "erased", async |intake, id| intake.erase(id, &customers).await)
                     .await
@@ -169,7 +169,7 @@ impl LostUpdates {
     pub async fn run(self) -> anyhow::Result<()> {
         let Self { dir, member, erase, in_table, give_up, files } = self;
         let in_table = in_table || (erase.is_empty() && files.is_empty());
-        let intake = local::intake_in(&dir, &member)?;
+        let intake = intake_in(&dir, &member)?;
         // A file that cannot be read must stop the repair before any of it is served.
         let files = files.iter().map(|file| read_rows(file)).collect::<anyhow::Result<Vec<_>>>()?;
         let Losses { lost, recovered, has_erasures } = intake.losses().await?;
@@ -225,10 +225,14 @@ impl LostUpdates {
 
 impl NewCustomers {
     pub async fn run(self) -> anyhow::Result<()> {
-        let customers = local::intake_in(&self.dir, &self.member)?.new_customers().await?;
+        let customers = intake_in(&self.dir, &self.member)?.new_customers().await?;
         let mut out = io::stdout().lock();
         Ok(customers.iter().try_for_each(|customer| writeln!(out, "{customer}"))?)
     }
+}
+
+fn intake_in(dir: &Path, member: &str) -> anyhow::Result<Intake> {
+    Ok(local::intake_in(dir, member)?.telling(|why| eprintln!("still trying the member's embedders ({why})")))
 }
 
 fn read_rows(file: &Path) -> anyhow::Result<Vec<u8>> {

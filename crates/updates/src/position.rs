@@ -46,8 +46,8 @@ pub enum PositionError {
     #[error(
         "cannot tell which updates its table contains. In the table's TOML file, add `contains_updates = {head}` if \
          it was exported after them all, `contains_updates = {since}` if it has none since that position, or else \
-         the position of the last that it has (see docs/updates.md). The table has changed, and {differing} of its \
-         rows differ from the latest updates"
+         the position of the last that it has (see docs/updates.md). The table has changed or its store has forgotten \
+         it, and {differing} of its rows differ from the latest updates"
     )]
     InDoubt { since: u64, head: u64, differing: usize },
     #[error(

@@ -93,3 +93,16 @@ fn state_and_parent(process: &Path) -> Option<(String, String)> {
     let mut fields = stat.rsplit_once(") ")?.1.split(' ').map(String::from);
     fields.next().zip(fields.next())
 }
+
+#[tokio::test]
+async fn r43_a_submission_that_no_embedder_takes_says_why_while_it_keeps_trying() {
+    use tokio::io::{AsyncBufReadExt, BufReader};
+
+    let consortium = Consortium::without_standbys().await;
+    consortium.kill("embedder").await;
+    let mut erase = tokio::process::Command::new(PROGRAM);
+    erase.args(["erase", "1", "--dir", text(&consortium.cluster.dir)]);
+    let mut erase = erase.stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let said = BufReader::new(erase.stderr.take().unwrap()).lines().next_line().await.unwrap().unwrap();
+    assert!(said.starts_with("still trying") && said.contains("127.0.0.1"), "{said}");
+}
