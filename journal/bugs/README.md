@@ -101,6 +101,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [U85](U85-a-refresh-turned-withheld-rows-into-nulls.md). `refresh --accept-data-change` turned withheld rows into nulls.
 - [U86](U86-a-trainer-signed-its-way-past-the-guard.md). A trainer on a folder that was not mounted got its embedder past the guard of U61.
 - [U87](U87-an-update-was-held-to-the-replaced-version.md). An update that came just after `train` was held to the columns of the replaced version.
+- [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.

@@ -7,7 +7,7 @@ Found by an independent review of the fix of [R7](R7-restore-loses-updates.md).
 **Cause.** A journal's files expired by the wall clock. An embedder also declined to copy its peer's entries if their dates looked old, so one wrong clock left a single copy.
 
 **Fix.** Each record of a journal holds its embedder's uptime, summed over its restarts by a clock that is never set, and files expire by that. An idle journal writes an empty record every ten minutes, so that restarts do not
-keep rows for ever. An entry that arrived within the last hour is copied whatever its date. An embedder that starts with a wrong clock may still decline to copy the entries that it finds.
+keep rows for ever. An entry that arrived within the last hour is copied whatever its date. An embedder that starts with a wrong clock could still decline to copy the entries that it found, until [U99](U99-a-fast-clock-left-a-journal-without-an-update.md).
 
 **Tests.** `a_journal_keeps_what_only_a_wrong_clock_calls_old` and `a_journal_copies_a_new_entry_whatever_its_date`, in `clocks` in `updates`, both of which were seen to fail.
 `a_journal_expires_although_its_embedder_never_runs_for_long` guards the other side.

@@ -64,7 +64,8 @@ impl Ages {
         self.older_than(SUBMISSIONS_KEPT)
     }
 
-    fn older_than(&self, age: Duration) -> u64 {
+    /// The entries up to this position have surely been in the log for so long.
+    pub fn older_than(&self, age: Duration) -> u64 {
         self.heads.iter().rfind(|&&(noted, _)| noted + age <= self.total).map_or(0, |&(_, head)| head)
     }
 }

@@ -153,19 +153,19 @@ fn for_archive(version: Version, dropped: &Segment) -> (String, Bytes, Option<Sw
 }
 
 /// What a copy of these positions must say in place of this note, with the object for each note that has a new one.
-/// That has only their rows, and none that was accepted before `oldest_ms`. For any other, the note stays.
+/// That has only their rows, and none that is old. For any other, the note stays.
 pub(crate) async fn copy_swept(
     store: &Store,
     note: Swept,
     range: Loss,
-    oldest_ms: u64,
+    is_old: impl Fn(&Entry) -> bool,
 ) -> Result<Vec<(Swept, Option<Bytes>)>> {
     let whole = match shelf::load::<Segment>(store, &note.name).await {
         Ok(Some(whole)) => whole,
         Err(error) if error.is::<StoreError>() => return Err(error),
         _ => return Ok(vec![(note, None)]),
     };
-    let old = whole.entries().iter().rfind(|it| it.accepted_ms < oldest_ms).map_or(0, |it| it.position);
+    let old = whole.entries().iter().rfind(|it| is_old(it)).map_or(0, |it| it.position);
     let left = note.positions.within(range.first, old).map(|positions| Swept { positions, ..note.clone() });
     let mut part = Segment::default();
     (part.index.first, part.index.last) = (whole.index.first.max(range.first), whole.last().min(range.last));

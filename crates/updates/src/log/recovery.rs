@@ -21,6 +21,7 @@ use tokio::time::Instant;
 
 use super::{Log, Submission, Submissions, rivals::Rivals, steady_ms};
 use crate::{
+    ages::Ages,
     compact,
     journal::{Journal, Lacking, Unwritable},
     losses::Losses,
@@ -115,9 +116,15 @@ impl Log {
             let segment = self.segment(first).await?.context("the log ends early")?;
             // Rows that have outlived the journal's term are not copied to a new disk, to begin another there.
             let oldest_ms = clock::unix_ms().saturating_sub(journal.kept_for().as_millis() as u64);
+            // Either this machine's date or the writer's may be wrong, so the log's own count of time must agree.
+            let may_be_old = !segment.index.swept.is_empty()
+                || segment.entries().iter().any(|it| it.accepted_ms < oldest_ms);
+            let aged =
+                if may_be_old { Ages::load(&self.store).await?.older_than(journal.kept_for()) } else { 0 };
+            let is_old = |entry: &Entry| entry.accepted_ms < oldest_ms && entry.position <= aged;
             // What has only just arrived is copied whatever the clocks say.
             let is_news = self.waited_ms(first - 1) < NEWS_MS;
-            let old = segment.entries().iter().take_while(|it| !is_news && it.accepted_ms < oldest_ms).last();
+            let old = segment.entries().iter().take_while(|it| !is_news && is_old(it)).last();
             let mut part = Segment::default();
             part.index.last = old.map_or(0, |entry| entry.position).max(first - 1);
             part.index.first = part.last() + 1;
@@ -126,7 +133,7 @@ impl Log {
             // A restore that loses these entries loses their part of the archive too.
             let range = Loss { first: part.index.first, last: part.last() };
             for note in mem::take(&mut part.index.swept) {
-                for (note, object) in compact::copy_swept(&self.store, note, range, oldest_ms).await? {
+                for (note, object) in compact::copy_swept(&self.store, note, range, is_old).await? {
                     if let Some(object) = object {
                         journal.keep_archived(note.clone(), object).await?;
                     }

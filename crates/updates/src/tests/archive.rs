@@ -31,10 +31,14 @@ impl Member {
 
     /// An old entry that has lost all of its rows does not stay in the log.
     async fn age_entries(&self) {
+        self.age_entries_by(Duration::from_hours(25)).await;
+    }
+
+    async fn age_entries_by(&self, time: Duration) {
         let mut stopwatch = Stopwatch::default();
         stopwatch.lap(&self.store, |_| false).await.unwrap();
         tokio::time::pause();
-        tokio::time::advance(Duration::from_hours(25)).await;
+        tokio::time::advance(time).await;
         tokio::time::resume();
         stopwatch.lap(&self.store, |_| false).await.unwrap();
     }
@@ -110,6 +114,7 @@ async fn a_journal_copies_no_archived_row_that_has_outlived_its_term() {
     let log = member.embedder().await;
     log.false_time_ms.store(1, Relaxed);
     member.send(&log, 1, 10).await;
+    member.age_entries_by(Duration::from_hours(8 * 24)).await;
     log.false_time_ms.store(0, Relaxed);
     member.send(&log, 1, 20).await;
     member.send(&log, 1, 30).await;

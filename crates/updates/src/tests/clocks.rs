@@ -206,3 +206,17 @@ async fn no_clock_matters_although_a_moved_entry_takes_a_position_that_a_gateway
     }
     assert_eq!(member.standing().await[&1], 2, "the older row stands");
 }
+
+/// It is the same to the reader whether its own date is ahead, or the writer's was behind.
+#[tokio::test]
+async fn u99_a_journal_copies_what_it_missed_although_the_dates_call_that_old() {
+    let member = Member::new();
+    member.back_up();
+    let writer = member.embedder().await;
+    writer.leap_by(-8 * 24 * HOUR);
+    append(&writer, erasure("erasure", 1)).await;
+    member.embedder_on("reader").await.copy_through(1).await.unwrap();
+    member.restore();
+    assert_eq!(member.embedder_on("reader").await.open_loss(), None);
+    assert_eq!(erased(&member.store).await.unwrap(), [key(1)].into());
+}
