@@ -3,7 +3,10 @@
 use std::{fs, path::PathBuf};
 
 use charter::Version;
-use control::operator::{State, Status};
+use control::{
+    ledger::mirror,
+    operator::{State, Status},
+};
 use lab::campaign::disk::StoreOutage;
 use rustix::process::Signal;
 
@@ -197,6 +200,9 @@ async fn r42_restoring_the_ledger_does_not_carry_out_an_order_that_has_failed() 
     trial.finish(trial.order()).await;
     let (ledger, old) = (back_up_ledger(&mut trial).await, Backup::of(&trial.store("bank")));
     trial.json::<control::operator::Published>(&["train", "--epochs", "1"]).await;
+    let store = cluster::store::Store::open(&trial.cluster.operator_config().unwrap().store).unwrap();
+    let is_copied = async || mirror::newest(&store).await.is_ok_and(|it| it.active_run().is_none());
+    eventually("the bank's store has the end of the run", is_copied).await;
 
     let bank = &["ledger", "coordinator", "bank-trainer"];
     trial.crash(bank).await;
