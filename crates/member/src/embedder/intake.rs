@@ -2,7 +2,7 @@
 //! `docs/updates.md` describes the calls.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -60,6 +60,8 @@ const PING_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The header that makes a submission part of a repair. It replaces nothing that the log has after this position.
 const REPAIR_AFTER: &str = "repair-after";
+/// The header that says at which position the rows of a repair were first acknowledged.
+const FIRST_AT: &str = "first-at";
 /// The header by which a caller vouches that it first sent this ID after the log had reached this position.
 const MADE_AFTER: &str = "made-after";
 const EXPORT_AFRESH: &str =
@@ -85,6 +87,8 @@ struct Intake {
 enum Kind {
     Rows,
     Erasures,
+    /// In a repair, the customers who were erased and then added again.
+    Returns,
     Repair,
 }
 
@@ -162,6 +166,7 @@ impl Intake {
         match (request.method().as_str(), request.uri().path(), position) {
             ("POST", "/v1/updates", _) => self.submit(request, caller, Kind::Rows).await,
             ("POST", "/v1/erasures", _) => self.submit(request, caller, Kind::Erasures).await,
+            ("POST", "/v1/returns", _) => self.submit(request, caller, Kind::Returns).await,
             ("POST", "/v1/repairs", _) => self.submit(request, caller, Kind::Repair).await,
             ("GET", "/v1/position", _) => self.position().await,
             ("GET", "/v1/lost", _) => self.lost().await,
@@ -201,11 +206,16 @@ impl Intake {
             ))
         });
         let (after, made_after) = (position_in(&request, REPAIR_AFTER)?, position_in(&request, MADE_AFTER)?);
+        let first_at = position_in(&request, FIRST_AT)?;
         // Nothing else is promised to be applied once, or could undo what followed it.
         let may_be_retry = id_of(&request).is_some() && after.is_none() && kind != Kind::Repair;
         let (body, _room) = self.read(request, caller).await?;
-        if kind == Kind::Erasures && !self.home.is_bank {
+        if matches!(kind, Kind::Erasures | Kind::Returns) && !self.home.is_bank {
             return Err(Refusal(StatusCode::FORBIDDEN, "only the bank can erase a customer".into()));
+        }
+        if kind == Kind::Returns {
+            after.ok_or_else(|| malformed("returns are handed in only as part of a repair"))?;
+            self.require_rows(body.clone()).await?;
         }
         if self.home.gateways().is_isolated() {
             return Err(unavailable("this embedder has not heard from the bank for an hour"));
@@ -230,17 +240,29 @@ impl Intake {
             }
             None => None,
         };
+        match (after.zip(sealed.as_ref()), first_at) {
+            (Some((after, (sealed, _))), None) => self.require_no_table_within(after, sealed.start).await?,
+            (Some((after, _)), Some(first_at)) if (1..=after).contains(&first_at) => {}
+            (_, Some(_)) => {
+                return Err(malformed(
+                    "only lost rows have an old position, and it cannot be beyond the loss",
+                ));
+            }
+            (None, None) => {}
+        }
         let home = self.home.clone();
         let erasures = (kind == Kind::Erasures).then(|| body.clone());
         let rows = (kind == Kind::Rows).then(|| body.clone());
         let parser = self.parsers.clone().acquire_owned().await;
         let submission = blocking(move || {
             let (_parser, digest) = (parser, Digest::of(&body));
-            if kind == Kind::Erasures {
+            if matches!(kind, Kind::Erasures | Kind::Returns) {
                 // Two clients may write the same list as different JSON.
                 let keys = Vec::from_iter(parse_erasures(&body)?.iter().map(CustomerId::key));
                 let digest = Digest::of(&Vec::from_iter(keys.iter().flat_map(|key| key.0)));
-                return Ok(Submission::of_erasures(id, digest, &keys));
+                let of =
+                    if kind == Kind::Erasures { Submission::of_erasures } else { Submission::of_returns };
+                return Ok(of(id, digest, &keys));
             }
             let Some((sealed, description)) = sealed else {
                 let repair = (!body.is_empty()).then(|| serde_json::from_slice(&body));
@@ -265,7 +287,9 @@ impl Intake {
             (submission, _) => submission?,
         };
         let submission = match after {
-            Some(position) => submission.older_than_all_after(position),
+            Some(position) => {
+                first_at.into_iter().fold(submission.older_than_all_after(position), Submission::first_at)
+            }
             None if kind == Kind::Erasures => submission.after_positions(&self.positions_served().await),
             None => submission,
         };
@@ -313,6 +337,39 @@ impl Intake {
             }
             None => Ok(Description::default()),
         }
+    }
+
+    /// Rows that come without their old position outrank every table from before the end of the loss.
+    async fn require_no_table_within(&self, after: u64, served: u64) -> Result<(), Refusal> {
+        let kept = self.home.kept_versions().await.map_err(unavailable)?;
+        let losses = self.home.log.customers().await.losses.clone();
+        let tables = kept.into_iter().map(|(_, start)| start).chain([served]);
+        let tables = BTreeSet::from_iter(tables.filter(|&it| it < after && losses.would_straddle(it)));
+        if tables.is_empty() {
+            return Ok(());
+        }
+        let tables = Vec::from_iter(tables.iter().map(u64::to_string)).join(" or ");
+        let advice = format!(
+            "a kept version's table contains the updates up to position {tables}, so it may be newer than these rows \
+             or older. Give the position at which each file was first acknowledged, with one `--first-at` for each, or \
+             the header `First-At`. If you no longer know it, give the position of the first table that was exported \
+             after the file was sent, or {after} if none of these was"
+        );
+        Err(Refusal(StatusCode::CONFLICT, advice))
+    }
+
+    /// A customer gets their new place from their row, so that must have been handed in first.
+    async fn require_rows(&self, returned: Bytes) -> Result<(), Refusal> {
+        self.home.log.catch_up().await.map_err(unavailable)?;
+        let customers = self.home.log.customers().await;
+        let is_unknown = move |key| customers.row(&key).is_none() && !customers.erasures.contains_key(&key);
+        let find =
+            move || parse_erasures(&returned).map(|ids| ids.into_iter().find(|it| is_unknown(it.key())));
+        blocking(find).await?.map_or(Ok(()), |customer| {
+            let advice =
+                format!("the log has no row for customer {customer}; hand in the file that added them again");
+            Err(Refusal(StatusCode::CONFLICT, advice))
+        })
     }
 
     async fn check_store(&self) -> Result<(), Refusal> {
@@ -466,6 +523,8 @@ impl Intake {
 
     async fn lost(&self) -> Result<Value, Refusal> {
         let log = &self.home.log;
+        // A repair may be needed before any gateway can speak, and must know what the journal has.
+        log.hear(self.home.gateways().highest_position);
         log.reread().await.map_err(unavailable)?;
         // An append also marks what was put back, which takes a position, and so must wait for a gateway's word.
         let is_told = self.home.served_version().is_some();

@@ -35,7 +35,10 @@ impl Home {
         let (mut failing, mut reported) = (false, None);
         for turn in (0..POLLS_PER_CATCH_UP).cycle() {
             sleep(POLL_EVERY).await;
+            let is_first_word =
+                self.served_version().is_some() && self.log.hear(self.gateways().highest_position);
             let followed = match turn {
+                _ if is_first_word => self.catch_up().await,
                 0 if self.log.is_moving() => self.log.inspect().await,
                 _ if self.log.is_moving() => Ok(()),
                 // A poll would miss a restore that came while this embedder was out of touch.
@@ -225,8 +228,11 @@ impl Home {
                 || (entry.position <= contained && is_in_every_table() && !returned.contains(key))
                 || overdue.has(key, entry.position)
         };
-        compact::sweep(store, Needs { version, served, contained, is_needless: Box::new(is_needless) })
-            .await?;
+        let needs = Needs { version, served, contained, is_needless: Box::new(is_needless) };
+        match self.is_bank {
+            true => compact::sweep_at_bank(store, needs).await?,
+            false => compact::sweep(store, needs).await?,
+        }
         self.versions.clear_disk();
         let mut told = self.told.lock().await;
         heard.iter().for_each(|key| _ = told.erased.remove(key));
@@ -234,7 +240,7 @@ impl Home {
     }
 
     /// The versions that the bank still keeps, each with the position that this member's table contains.
-    async fn kept_versions(&self) -> Result<Vec<(Contents, u64)>> {
+    pub async fn kept_versions(&self) -> Result<Vec<(Contents, u64)>> {
         let (store, mut kept) = (self.log.store(), Vec::new());
         for manifest in signed::manifests(store).await? {
             let contents = manifest.contents;

@@ -39,14 +39,7 @@ macro_rules! expected_to_fail {
     )*};
 }
 
-expected_to_fail! {
-    #[ignore = "it rests on fixed waits"]
-    u73_a_second_late_journal_drops_erasures,
-    #[ignore = "it needs root and nft"]
-    v48_an_idle_leader_that_is_cut_off_stays,
-    #[ignore = "it rests on fixed waits"]
-    r23_a_retired_embedder_stays_in_the_copy,
-}
+expected_to_fail! {}
 
 /// This bug is fixed. Its script stays, since no smaller test shows it on real processes.
 #[tokio::test]
@@ -69,11 +62,32 @@ async fn u74_swept_entries_come_back_without_their_rows() {
     check("u74_swept_entries_come_back_without_their_rows").await;
 }
 
+/// This bug is fixed too. Here the leader's packets are dropped, where the process test refuses its connections.
+#[tokio::test]
+#[ignore = "it needs root and nft"]
+async fn v48_an_idle_leader_that_is_cut_off_stays() {
+    check("v48_an_idle_leader_that_is_cut_off_stays").await;
+}
+
 /// This bug is fixed too.
 #[tokio::test]
 #[ignore = "it rests on fixed waits"]
 async fn u46_two_late_journals_leave_a_customer_erased() {
     check("u46_two_late_journals_leave_a_customer_erased").await;
+}
+
+/// This bug is fixed too, and `intake::journals` has a smaller test of it.
+#[tokio::test]
+#[ignore = "it rests on fixed waits"]
+async fn u73_a_second_late_journal_drops_erasures() {
+    check("u73_a_second_late_journal_drops_erasures").await;
+}
+
+/// This bug is fixed too, and `coordinator` has a smaller test of it.
+#[tokio::test]
+#[ignore = "it rests on fixed waits"]
+async fn r23_a_retired_embedder_stays_in_the_copy() {
+    check("r23_a_retired_embedder_stays_in_the_copy").await;
 }
 
 /// This bug is fixed too, and `model` has a smaller test of it.

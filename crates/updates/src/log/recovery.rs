@@ -19,7 +19,12 @@ use charter::{CustomerKey, Digest};
 use cluster::{blocking, clock, store::Store};
 use tokio::time::Instant;
 
-use super::{Log, Submission, Submissions, rivals::Rivals, steady_ms};
+use super::{
+    Log, Submission, Submissions,
+    renewals::{self, Moved},
+    rivals::{self, Rivals},
+    steady_ms,
+};
 use crate::{
     ages::Ages,
     compact,
@@ -48,6 +53,8 @@ pub(super) struct Doubts {
     pub is_stale: bool,
     /// The journal may have entries that the store lacks.
     is_uncompared: bool,
+    /// It has some that must be appended, which waits for [`Log::hear`].
+    awaits_word: bool,
     /// What this embedder has put back, and has yet to mark.
     pub recovered: Option<Loss>,
     /// The packs that had losses in them at the last inspection.
@@ -237,6 +244,9 @@ impl Log {
 
     /// Resolves every doubt. `afresh` is the log as it was read just now, which saves reading it under the lock.
     pub(super) async fn settle(&self, known: &mut Submissions, mut afresh: Option<Self>) -> Result<()> {
+        if self.heard.borrow().is_some() {
+            known.doubts.is_uncompared |= mem::take(&mut known.doubts.awaits_word);
+        }
         for _ in 0..ROUNDS {
             if known.doubts.is_stale {
                 let afresh = match afresh.take() {
@@ -281,6 +291,7 @@ impl Log {
             journal.rewind_to(position - 1);
         }
         found.doubts.is_uncompared = known.doubts.is_uncompared || changed.is_some();
+        found.doubts.awaits_word = known.doubts.awaits_word;
         found.doubts.recovered = known.doubts.recovered;
         let head = changed.and(known.stamps.at(self.head())).map(|stamp| (self.head(), stamp));
         let heads = head.into_iter().chain(known.doubts.former_heads.iter().copied());
@@ -349,6 +360,9 @@ impl Log {
                     is_mended || shelf::packed_through(&self.store).await? < span.last;
                 return Ok(());
             }
+            if known.last_moved > 0 && !self.copy_past_older_entries(known).await? {
+                return Ok(());
+            }
             // A loss that is given up keeps its mark, so nothing else would show that these have been appended again.
             let packs = shelf::packs(&self.store).await?;
             for Stray { object, has } in strays {
@@ -413,6 +427,28 @@ impl Log {
         Ok(copies)
     }
 
+    /// Putting an entry back does not move the head, so another journal may meanwhile append an older one of the same
+    /// customer. Each looks for that after it has written, so at least one finds it. Returns whether there was none.
+    async fn copy_past_older_entries(&self, known: &mut Submissions) -> Result<bool> {
+        let passed_over = rivals::passed_over(&self.store).await?;
+        if passed_over.is_empty() {
+            return Ok(true);
+        }
+        // This embedder's memory may still have those positions as lost.
+        let (afresh, mut copies) = (Self::open(self.store.clone()).await?, Vec::new());
+        for (position, keys) in passed_over {
+            let Some(segment) = afresh.segment(position).await? else { continue };
+            let found = segment.entries().iter().zip(&segment.cells).find(|(it, _)| it.position == position);
+            let Some((entry, cells)) = found else { continue };
+            let (mut copy, cells) = segment::retain(entry, cells, |key| keys.contains(key))?;
+            copy.origin.get_or_insert(Origin::Journal { position, accepted_ms: entry.accepted_ms });
+            copy.in_tables_from.get_or_insert(position);
+            let id = Digest::of_json(&("passed over", position, self.head()));
+            copies.push(Submission::new(id, Digest::default(), vec![(copy, cells)]));
+        }
+        self.append_own(known, &copies).await.map(|_| false)
+    }
+
     async fn load_strays(&self, known: &mut Submissions, losses: &Losses) -> Result<Copies> {
         let (mut loaded, mut copies) = (Vec::new(), Copies::default());
         let mut witnessed = BTreeSet::from_iter(known.doubts.former_heads.iter().copied());
@@ -462,7 +498,11 @@ impl Log {
     /// Appends what a recovery needs, and returns whether the store has it. Nobody waits for this to be acknowledged,
     /// so a journal that cannot take it is no failure.
     async fn append_own(&self, known: &mut Submissions, group: &[Submission]) -> Result<bool> {
-        match self.try_append(known, group, 0).await {
+        let Some(heard) = *self.heard.borrow() else {
+            (known.doubts.is_uncompared, known.doubts.awaits_word) = (false, true);
+            return Ok(false);
+        };
+        match self.try_append(known, group, heard).await {
             Err(error) if error.is::<Unwritable>() => {
                 Ok(group.iter().all(|it| known.known.contains_key(&it.id)))
             }
@@ -523,7 +563,7 @@ impl Log {
 
         // Each customer is left only in the newest entry that has them, so that none of these shields another.
         let mut entries = Vec::from_iter(lacking.entries.into_values());
-        entries.retain(|(entry, _)| entry.mark.is_none() && !entry.is_blank());
+        entries.retain(|(entry, _)| entry.mark.is_none() && !entry.is_blank() || entry.renewed().len() > 0);
         entries.sort_by_key(|(entry, _)| entry.birth().position);
         let (births, mut newest) = (Vec::from_iter(entries.iter().map(|it| it.0.birth())), HashMap::new());
         for (at, (entry, _)) in entries.iter().enumerate() {
@@ -540,6 +580,7 @@ impl Log {
         let erased: HashSet<_> = newest.keys().filter(|key| customers.stands_erased(key)).copied().collect();
         let losses = customers.losses.clone();
         drop(customers);
+        let mut outcomes = Vec::new();
         let returned: HashSet<_> = entries.iter().flat_map(|(entry, _)| entry.returns()).collect();
         for (at, (entry, cells)) in entries.iter().enumerate().rev() {
             let is_newest = |key: &CustomerKey| newest[key] == at && !rivals.outrank(entry, key);
@@ -555,12 +596,16 @@ impl Log {
             in_tables_from = in_tables_from.into_iter().chain(rivals.repeat_of(entry)).min();
             let left_to_table = losses.is_left_to_table(entry.place()).then_some(entry.position);
             newest.in_tables_from = entry.in_tables_from.or(left_to_table).or(in_tables_from);
-            newest.lost_at = entry.lost_at.or(is_lost(entry.position).then_some(entry.position));
+            let is_passed = is_lost(entry.position) || rivals.have_overtaken(entry);
+            newest.lost_at = entry.lost_at.or(is_passed.then_some(entry.position));
             // Of two copies of one submission, the second that is appended would be left out as a repeat.
             let name = entry.submission.filter(|(id, _)| ids.insert(*id)).unwrap_or_else(|| unnamed(entry));
             // Otherwise the retry would pass for the newer one after another restore.
             let dates_a_retry = entry.submission == Some(name) && rivals.have_only_a_retry_of(entry);
             group.push(Submission { dates_a_retry, ..again(&newest, cells, name, self.head()) });
+            let is_repeat = known.known.contains_key(&name.0) && !dates_a_retry;
+            // It will stand beyond every table.
+            outcomes.push(Moved { was: entry, now: Entry { position: u64::MAX, ..newest }, is_repeat });
         }
         group.reverse();
         // A version may have passed those positions while they held this journal's entries, and so lack the others.
@@ -581,6 +626,7 @@ impl Log {
                 }
             });
         }
+        group.extend(renewals::marks(&outcomes, &rivals));
         if !self.append_own(known, &group).await? {
             return Ok(());
         }

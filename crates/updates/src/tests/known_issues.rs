@@ -1,83 +1,20 @@
 //! Gaps that remain behind a fix. The README lists them, and each test is expected to fail.
 
-use charter::{Digest, Version};
-
-use super::{Member, append, erasure, key};
-use crate::{
-    Reach, Submission,
-    compact::{self, Needs},
-    erased,
-    position::Found,
-};
-
-fn repair() -> Submission {
-    Submission::of_repair(Digest::of(b"repair"), None)
-}
+use super::{Member, append, erasure};
+use crate::shelf::Object;
 
 #[tokio::test]
-#[should_panic(expected = "the journal's row outranks the table")]
-async fn u29_a_journal_that_comes_back_does_not_outrank_a_newer_table_in_an_idle_log() {
-    let member = Member::new();
+#[should_panic(expected = "the loss is hidden")]
+async fn u77_a_write_that_is_held_up_across_a_restore_hides_no_loss() {
+    let (member, elsewhere, name) = (Member::new(), Member::new(), Object::Loose { first: 1 }.name());
     member.back_up();
-    member.send(&member.embedder_on("away").await, 1, 1).await;
+    elsewhere.send(&elsewhere.embedder().await, 2, 2).await;
+    let held_up = elsewhere.store.get(&name).await.unwrap().unwrap();
+    // No journal that has this erasure survives.
+    let heard = append(&member.embedder().await, erasure("erasure", 1)).await;
     member.restore();
-    let other = member.embedder().await;
-    other.append(&[repair()], 1).await.unwrap();
-    // A table is exported now, with a newer row, and states no position.
-    let table = Reach { position: other.head(), stated: 0 };
-    member.embedder_on("away").await;
-    let row = compact::row_as_of(&member.store, (Version(1), table), key(1), table.position, u64::MAX).await;
-    assert!(row.unwrap().is_none(), "the journal's row outranks the table");
-}
-
-/// The same history, with the position found as a run finds it. A run that asked for a statement would pass.
-#[tokio::test]
-#[should_panic(expected = "the journal's row outranks the table")]
-async fn u29_a_run_takes_no_table_whose_newer_row_a_late_journal_would_outrank() {
-    let member = Member::new();
-    member.back_up();
-    member.send(&member.embedder_on("away").await, 1, 7).await;
-    member.restore();
-    member.embedder().await.append(&[repair()], 1).await.unwrap();
-    let Found { position, stated, .. } = match member.export("1,8", "", 0).await {
-        Ok(found) => found,
-        Err(halt) => {
-            assert!(halt.to_string().contains("contains_updates"), "{halt}");
-            member.export("1,8", "contains_updates = 2", 0).await.unwrap()
-        }
-    };
-    member.embedder_on("away").await;
-    let reader = (Version(1), Reach { position, stated });
-    let row = compact::row_as_of(&member.store, reader, key(1), position, u64::MAX).await;
-    assert!(row.unwrap().is_none(), "the journal's row outranks the table");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the customer is erased again")]
-async fn u40_a_journal_that_outlasts_the_archive_does_not_erase_a_returned_customer() {
-    let member = Member::new();
-    member.back_up();
-    append(&member.embedder_on("away").await, erasure("erasure", 1)).await;
-    member.restore();
-    let other = member.embedder().await;
-    other.append(&[repair()], 1).await.unwrap();
-    let served = member.send(&other, 1, 1).await;
-    compact::will_drop_through(&member.store, served).await.unwrap();
-    let needs = Needs { version: Version(1), served, contained: served, is_needless: Box::new(|_, _| true) };
-    compact::sweep(&member.store, needs).await.unwrap();
-    compact::expire(&member.store, Version(2)).await.unwrap();
-    member.embedder_on("away").await;
-    assert!(erased(&member.store).await.unwrap().is_empty(), "the customer is erased again");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the repair's row outranks the table")]
-async fn u57_a_repair_does_not_outrank_a_table_whose_position_is_inside_the_loss() {
-    let member = Member::new();
-    // The row was at position 1, and a table with a newer one was exported before the update at position 2.
-    let table = Reach { position: 1, stated: 1 };
-    let again = member.rows("again", &[(1, 1)]).older_than_all_after(2);
-    member.embedder().await.append(&[again, repair()], 2).await.unwrap();
-    let row = compact::row_as_of(&member.store, (Version(1), table), key(1), 1, u64::MAX).await;
-    assert!(row.unwrap().is_none(), "the repair's row outranks the table");
+    member.store.put_if_absent(&name, held_up).await.unwrap();
+    let log = member.embedder().await;
+    log.skip_to(heard).await.unwrap();
+    assert!(log.open_loss().is_some(), "the loss is hidden");
 }

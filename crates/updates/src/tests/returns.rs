@@ -1,5 +1,7 @@
 //! The bank's store is put back to a copy that has a customer's erasure, and lacks their return.
 
+use std::task::Poll;
+
 use charter::{Digest, Version};
 
 use super::{Member, append, erasure, key};
@@ -208,6 +210,37 @@ async fn a_journal_does_not_erase_a_returned_customer_whose_erasure_the_repair_l
 }
 
 #[tokio::test]
+async fn a_journal_that_outlasts_the_archive_erases_only_those_who_have_not_returned() {
+    for is_left_to_table in [false, true] {
+        let member = Member::new();
+        member.back_up();
+        let away = member.embedder_on("away").await;
+        for customer in 1..=2 {
+            append(&away, erasure(&format!("erasure of {customer}"), customer)).await;
+        }
+        member.restore();
+        let (other, id) = (member.embedder().await, Digest::of(b"repair"));
+        let repair = match is_left_to_table {
+            true => Submission::of_repair_by_table(id, crate::Loss { first: 1, last: 2 }),
+            false => Submission::of_repair(id, None),
+        };
+        other.append(&[member.rows("old", &[(2, 1)]).older_than_all_after(2), repair], 2).await.unwrap();
+        for night in 1..=3 {
+            let served = member.send(&other, 1, night).await;
+            compact::will_drop_through(&member.store, served).await.unwrap();
+            let is_needless = Box::new(|_: &_, _: &_| true);
+            let needs = Needs { version: Version(night), served, contained: served, is_needless };
+            compact::sweep_at_bank(&member.store, needs).await.unwrap();
+            compact::expire(&member.store, Version(night + 1)).await.unwrap();
+        }
+        let count = |names: &mut usize, entry: &crate::Entry| *names += entry.customers().count();
+        assert_eq!(crate::shelf::gather(&member.store, count).await.unwrap().0, 1, "one name stays");
+        member.embedder_on("away").await;
+        assert_eq!(erased(&member.store).await.unwrap(), [key(2)].into(), "{is_left_to_table}");
+    }
+}
+
+#[tokio::test]
 async fn only_a_swept_row_that_is_newer_ends_a_late_journals_erasure() {
     for is_left_to_table in [false, true] {
         let member = Member::new();
@@ -301,4 +334,40 @@ async fn a_row_that_a_journal_has_moved_beyond_a_decision_is_not_taken_for_no_ro
     let head = member.embedder().await.head();
     assert!(member.scored(2, head).await.unwrap() > Some(3));
     assert_eq!(member.standing().await, [(1, 2), (2, 2)].into());
+}
+
+/// One journal must append its erasure again, while the other puts the return back in its place. Either stands still at
+/// each of its waits in turn, for as long as the other takes.
+#[tokio::test]
+async fn two_journals_that_come_back_at_once_leave_no_returned_customer_erased() {
+    for [slow, quick] in [["erasure", "return"], ["return", "erasure"]] {
+        for steps in (0..).step_by(8) {
+            let member = Member::new();
+            member.back_up();
+            let log = member.embedder_on("erasure").await;
+            member.send(&log, 2, 1).await;
+            append(&log, erasure("erasure", 1)).await;
+            member.send(&member.embedder_on("return").await, 1, 1).await;
+            member.restore();
+            let ignorant = member.embedder().await;
+            member.send(&ignorant, 3, 1).await;
+            ignorant.append(&[member.rows("later", &[(3, 2)])], 3).await.unwrap();
+
+            let (mut opening, mut left) = (std::pin::pin!(member.embedder_on(slow)), steps);
+            let ended = std::future::poll_fn(|context| match opening.as_mut().poll(context) {
+                Poll::Pending if left > 0 => {
+                    left -= 1;
+                    Poll::Pending
+                }
+                polled => Poll::Ready(polled),
+            });
+            if ended.await.is_ready() {
+                break;
+            }
+            member.embedder_on(quick).await;
+            opening.await;
+            let customers = member.embedder().await.customers().await;
+            assert!(!customers.stands_erased(&key(1)), "`{slow}` stood still after {steps} steps");
+        }
+    }
 }
