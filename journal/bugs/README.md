@@ -107,6 +107,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U78](U78-a-repair-dropped-a-returned-customers-erasure.md). A repair by hand dropped the erasure of a customer who had been added again.
 - [U79](U79-a-row-taken-for-a-return-during-a-loss.md). A row that was taken for a return during a loss passed for one that every table contains.
 - [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.
+- [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.
@@ -135,6 +136,8 @@ and the log gives up a row once every kept table contains it. They are then like
 - [R30](R30-reasons-believed-a-restored-ledger.md). Slopes that were exported just after a restore of the ledger lacked the latest returns.
 - [R39](R39-a-late-leave-struck-off-a-live-embedder.md). A leave that was served late struck off the embedder that had come back.
 - [R40](R40-a-late-enlistment-passes-for-a-new-process.md). A late call to enlist passed for a new process, if the ledger had lost the old one.
+- [R42](R42-restore-ledger-ran-a-failed-order.md). `restore-ledger` had the cluster carry out an order that had already failed.
+- [R43](R43-silent-waits-and-false-steps.md). Submissions waited in silence, and two steps of the page on recovery were false.
 
 ## Tables, updates and clocks
 - [N1](N1-a-date-taken-as-proof.md). A table's date was taken as proof that it contained an update.
@@ -338,3 +341,5 @@ and the log gives up a row once every kept table contains it. They are then like
 - [S8](S8-a-late-put-hid-a-loss-of-entries.md). A late put could hide the second of two losses from a version's outline.
 - [S9](S9-a-proxys-404-was-an-absent-object.md). A proxy's 404 passed for an absent object.
 - [S10](S10-a-tables-error-quoted-a-token.md). An error in reading a table from S3 could quote the session's token.
+- [S13](S13-one-dead-etcd-stopped-the-store.md). One dead etcd server under SeaweedFS stopped all updates.
+- [S14](S14-test-servers-shared-their-sockets.md). The tests' SeaweedFS servers could lose their sockets to each other.
