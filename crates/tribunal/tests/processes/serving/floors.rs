@@ -740,8 +740,14 @@ async fn an_erasure_is_reported_only_once_two_members_have_it_and_so_outlasts_th
         intake.lost().await.is_ok_and(|lost| lost.is_some())
     })
     .await;
-    for _ in 0..100 {
+    assert!(!is_scored(erased).await, "the erased customer is scored");
+    let repair = ["repair", "lost-updates", "--member", "bank", "--erase", erased.as_str(), "--give-up"];
+    let repairing = tokio::spawn(scene.command(&repair));
+    eventually("scoring goes on without one member", async || {
         assert!(!is_scored(erased).await, "the erased customer is scored");
-        tokio::time::sleep(Duration::from_millis(200)).await;
-    }
+        is_scored(scene.world.customer(0)).await
+    })
+    .await;
+    success(repairing.await.unwrap());
+    assert!(!is_scored(erased).await, "the erased customer is scored");
 }
