@@ -12,4 +12,7 @@ The guide and the command's refusal ask for every lost erasure, under one option
 
 **Test.** `intake::journals::a_repair_keeps_the_erasure_of_a_customer_who_was_added_again`.
 
-**Cost.** One more option and call. A version whose table is inside the loss gives those customers a new place even if it contains their return. An erasure that the operator does not list is still given up, since nothing is left to show it.
+**Cost.** One more option and call. A version whose table is inside the loss gives those customers a new place even if it contains their return, unless it has their latest row too. An erasure that the operator does not list is still given up, since nothing is left to show it.
+
+**Attacked.** An independent tester found that `--returned` undid `--first-at`: a returned customer got the repair's row although the version's table was newer. A mark now passes over a customer whose latest row that table outranks.
+`a_repaired_return_puts_no_older_row_over_a_table_that_contains_it`, in `updates`, was seen to fail without that.

@@ -80,7 +80,8 @@ impl Log {
             let Some(at) = segment.entries().iter().position(|it| it.position == position) else { continue };
             let latest = &segment.entries()[at];
             let chosen = Vec::from_iter(latest.keys().map(|key| keys.contains(&key)));
-            if latest.has_rows() && chosen.contains(&true) {
+            // A repair puts its rows beyond every table, so one that has them may stand before them.
+            if latest.has_rows() && chosen.contains(&true) && !latest.is_outranked_by(table) {
                 renewals.erased.extend(latest.keys().filter(|key| keys.contains(key)));
                 if position < entry.position {
                     renewals.rows.push((position, segment.rows(at)?.filter(&chosen)));

@@ -803,3 +803,20 @@ async fn a_backup_that_a_sweep_overtakes_has_all_that_was_acknowledged_before_it
         assert_eq!(member.standing().await, [(2, 2)].into(), "with the sweep at step {sweep_at}");
     }
 }
+
+#[tokio::test]
+async fn a_repaired_return_puts_no_older_row_over_a_table_that_contains_it() {
+    let member = Member::new();
+    let log = member.embedder().await;
+    log.append(&[], 3).await.unwrap();
+    append(&log, member.rows("return", &[(1, 1)]).older_than_all_after(3).first_at(2)).await;
+    let returns = Submission::of_returns(id("returned"), id("list"), &[key(1)]);
+    let position = append(&log, returns.older_than_all_after(3)).await;
+    let segment = log.segment(position).await.unwrap().unwrap();
+    let mark = segment.entries().last().unwrap();
+    for (position, renewed) in [(1, 1), (2, 0)] {
+        let renewals =
+            log.renewals(mark, crate::Reach { position, stated: position }, |_| true).await.unwrap();
+        assert_eq!((renewals.erased.len(), renewals.rows.len()), (renewed, renewed), "at {position}");
+    }
+}
