@@ -7,7 +7,8 @@ use std::{io, ops::Deref};
 
 use bytes::Bytes;
 use charter::{
-    ChangesStatement, Cursor, Digest, Fingerprint, PublicKey, RosterChange, Row, Secret, Signature, Version,
+    ChangesStatement, Cursor, Digest, Fingerprint, MemberId, PublicKey, RosterChange, Row, Secret, Signature,
+    Version,
 };
 use cluster::wire;
 use schemars::JsonSchema;
@@ -46,6 +47,7 @@ pub struct Changes {
     pub until: Cursor,
     /// Only the bank makes these. They apply before the rows do.
     pub roster_changes: Vec<RosterChange>,
+    pub positions_before: PositionsBefore,
     /// In rising order.
     pub rows: Vec<Row>,
     /// One embedding for each of `rows`, end to end.
@@ -53,6 +55,62 @@ pub struct Changes {
     /// For each row, whether the member holds a record of the customer.
     pub records: Vec<bool>,
     pub salt_key: Secret,
+}
+
+/// For each of a list of roster changes, how far each member's log had come before that customer's latest erasure was
+/// acknowledged. An addition has this too, since the version that adds a customer again need not have erased them.
+///
+/// Neighbours mostly agree, so each item is the place of a change, and the positions that hold from there on.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct PositionsBefore(Vec<(usize, Vec<u64>)>);
+
+impl PositionsBefore {
+    /// Gives the positions, by member, for the change at this place. Places must come in rising order.
+    pub fn push(&mut self, place: usize, positions: &[u64]) {
+        if self.0.last().map_or(&[][..], |(_, last)| last) != positions {
+            self.0.push((place, positions.into()));
+        }
+    }
+
+    /// Adds those of further changes, which begin at this place.
+    pub fn extend(&mut self, first: usize, changes: &Changes) {
+        let runs = &changes.positions_before.0;
+        if !changes.roster_changes.is_empty() && runs.first().is_none_or(|&(place, _)| place > 0) {
+            self.push(first, &[]);
+        }
+        runs.iter().for_each(|(place, positions)| self.push(first + place, positions));
+    }
+
+    /// It is 0 if the customer was never erased, or if no position is known.
+    pub fn of(&self, place: usize, member: MemberId) -> u64 {
+        self.at(place).get(member.index()).copied().unwrap_or(0)
+    }
+
+    pub fn at(&self, place: usize) -> &[u64] {
+        let run = self.0[..self.0.partition_point(|&(first, _)| first <= place)].last();
+        run.map_or(&[], |(_, positions)| positions)
+    }
+
+    /// Each item is its place, the number of its positions, and those. All are 8 bytes, little-endian.
+    fn to_bytes(&self) -> Vec<u8> {
+        let numbers = self.0.iter().flat_map(|(place, positions)| {
+            [*place as u64, positions.len() as u64].into_iter().chain(positions.iter().copied())
+        });
+        numbers.flat_map(u64::to_le_bytes).collect()
+    }
+
+    fn parse(bytes: &[u8], changes: usize) -> Option<Self> {
+        let (mut numbers, []) = bytes.as_chunks::<8>() else { return None };
+        let (mut runs, mut least) = (Vec::new(), 0);
+        while let [place, count, rest @ ..] = numbers {
+            let [place, count] = [place, count].map(|&it| u64::from_le_bytes(it) as usize);
+            let (positions, rest) =
+                rest.split_at_checked(count).filter(|_| (least..changes).contains(&place))?;
+            runs.push((place, positions.iter().copied().map(u64::from_le_bytes).collect()));
+            (numbers, least) = (rest, place + 1);
+        }
+        numbers.is_empty().then_some(Self(runs))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -132,6 +190,7 @@ impl Changes {
                 .update(&[matches!(change, RosterChange::Erased(_)).into()])
                 .update(&change.key().0);
         }
+        roster_changes.update(&self.positions_before.to_bytes());
         Ok(ChangesStatement {
             version: self.version,
             manifest,
@@ -272,6 +331,7 @@ impl From<&SignedChanges> for wire::Changes {
             since: Some(changes.since.into()),
             until: Some(changes.until.into()),
             roster_changes: wire::RosterChange::list(&changes.roster_changes),
+            positions_before: changes.positions_before.to_bytes().into(),
             rows: changes.rows.iter().map(|row| row.0).collect(),
             embeddings: changes.embeddings.clone(),
             records: changes.records.chunks(8).map(byte).collect(),
@@ -291,12 +351,17 @@ impl TryFrom<wire::Changes> for SignedChanges {
                 "at most {MAX_ROWS} rows, with a record bit for each"
             )));
         }
+        let roster_changes = wire::RosterChange::parse_list(sent.roster_changes, MAX_ROWS)
+            .map_err(|status| BadChanges::Malformed(status.message().into()))?;
+        let positions_before = PositionsBefore::parse(&sent.positions_before, roster_changes.len())
+            .ok_or_else(|| BadChanges::Malformed("the positions do not fit the roster changes".into()))?;
         let parse = || {
             let changes = Changes {
                 version: Version(sent.version),
                 since: sent.since.unwrap_or_default().into(),
                 until: sent.until.unwrap_or_default().into(),
-                roster_changes: wire::RosterChange::parse_list(sent.roster_changes, MAX_ROWS)?,
+                roster_changes,
+                positions_before,
                 rows: sent.rows.into_iter().map(Row).collect(),
                 embeddings: sent.embeddings,
                 records: (0..rows).map(|at| sent.records[at / 8] >> (at % 8) & 1 == 1).collect(),
@@ -335,6 +400,7 @@ mod tests {
                 RosterChange::Added(99.into()),
                 RosterChange::Erased(CustomerId::from(7).key()),
             ],
+            positions_before: PositionsBefore(vec![(1, vec![5, 8])]),
             rows: (50..100).map(Row).collect(),
             embeddings: (0..100).collect(),
             records: (0..50).map(|at| at % 3 == 0).collect(),
@@ -353,7 +419,9 @@ mod tests {
             Some(Change { row: Row(59), embedding: &[18, 19], has_record: true })
         );
 
-        let forgeries: [fn(&mut wire::Changes); 10] = [
+        let forgeries: [fn(&mut wire::Changes); 12] = [
+            |it| it.positions_before.clear(),
+            |it| it.positions_before.truncate(24),
             |it| it.version += 1,
             |it| it.since.as_mut().unwrap().position += 1,
             |it| it.until.as_mut().unwrap().position += 1,
@@ -382,6 +450,15 @@ mod tests {
         ] {
             assert!(verify(sent(), other).is_err());
         }
+    }
+
+    #[test]
+    fn each_roster_change_keeps_its_own_positions() {
+        let (changes, mut all) =
+            (SignedChanges::try_from(sent()).unwrap().changes, PositionsBefore::default());
+        [0, 2].into_iter().for_each(|first| all.extend(first, &changes));
+        all.extend(4, &Changes { positions_before: PositionsBefore::default(), ..changes });
+        assert_eq!([0, 1, 2, 3, 4].map(|place| all.of(place, MemberId(1))), [0, 8, 0, 8, 0]);
     }
 
     #[test]

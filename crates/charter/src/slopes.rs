@@ -33,4 +33,8 @@ pub struct Addition {
     pub returned: Option<Revision>,
     /// If the member answered with no record, the position that it had reached. No row up to there was scored.
     pub no_record_through: Option<u64>,
+    /// A position that the member's log had reached before the customer was erased, or 0. No row from before it was
+    /// scored, even if a repair has handed it in again since.
+    #[serde(default)]
+    pub erased_after: u64,
 }

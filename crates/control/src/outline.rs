@@ -42,6 +42,9 @@ struct Added {
     returned: Option<Revision>,
     /// By member: the position at which it first answered, and whether that was with a record.
     answers: Vec<Option<(u64, bool)>>,
+    /// By member: see [`Addition::erased_after`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    erased_after: Vec<u64>,
 }
 
 impl Outline {
@@ -72,14 +75,14 @@ impl Outline {
         while let Some(entries) = reader.next(head).await? {
             for entry in entries {
                 for (member, changes) in &entry.changes {
-                    for change in
-                        changes.roster_changes.iter().filter(|it| matches!(it, RosterChange::Added(_)))
-                    {
+                    let all = changes.roster_changes.iter().enumerate();
+                    for (place, change) in all.filter(|(_, it)| matches!(it, RosterChange::Added(_))) {
                         let key = change.key();
                         let has_returned = !known.insert(key) || roster.row_of_key(&key).is_some();
                         let (returned, answers) =
                             (has_returned.then_some(entry.revision), vec![None; origin.members.len()]);
-                        outline.added.push(Added { key: Digest(key.0), returned, answers });
+                        let erased_after = changes.positions_before.at(place).to_vec();
+                        outline.added.push(Added { key: Digest(key.0), returned, answers, erased_after });
                     }
                     for (row, &has_record) in changes.rows.iter().zip(&changes.records) {
                         if let Some(at) = (row.0 as usize).checked_sub(roster.len()) {
@@ -126,10 +129,15 @@ impl Outline {
     /// Oldest first, without the returns that came after `revision`.
     pub fn additions(&self, member: MemberId, revision: Option<Revision>) -> impl Iterator<Item = Addition> {
         let added = self.added.iter().filter(move |it| revision.is_none() || it.returned <= revision);
-        added.map(move |Added { key, returned, answers }| {
+        added.map(move |Added { key, returned, answers, erased_after }| {
             let (position, has_record) =
                 answers.get(member.index()).copied().flatten().unwrap_or((u64::MAX, false));
-            Addition { key: *key, returned: *returned, no_record_through: (!has_record).then_some(position) }
+            Addition {
+                key: *key,
+                returned: *returned,
+                no_record_through: (!has_record).then_some(position),
+                erased_after: erased_after.get(member.index()).copied().unwrap_or(0),
+            }
         })
     }
 }

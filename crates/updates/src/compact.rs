@@ -22,7 +22,7 @@ use cluster::{
 use data::Rows;
 
 use crate::{
-    Customers, Entry, Loss, Reach, Segment,
+    Customers, Entry, Loss, Reach, Segment, Sent,
     ages::Ages,
     segment::{Origin, Swept, compress, encode},
     shelf::{self, ARCHIVE, DROPPED, EXPIRED, INDEXES, LOOSE, Object, PACKED, PACKS, Pack, Walk},
@@ -335,9 +335,22 @@ pub async fn row_as_of(
     since: u64,
     until: u64,
 ) -> Result<Option<(u64, Rows)>> {
+    row_since_erasure(store, (version, table), (customer, 0), since, until).await
+}
+
+/// The same for a customer who was erased when the log had reached the position `erased_after`, and then added again.
+pub async fn row_since_erasure(
+    store: &Store,
+    (version, table): (Version, Reach),
+    (customer, erased_after): (CustomerKey, u64),
+    since: u64,
+    until: u64,
+) -> Result<Option<(u64, Rows)>> {
     let place = |entries: &[Entry], after: u64| {
         let is_between = |entry: &&Entry| !entry.erases && after < entry.position && entry.position <= until;
-        let is_used = |entry: &&Entry| is_between(entry) && !entry.is_outranked_by(table);
+        let is_used = |entry: &&Entry| {
+            is_between(entry) && !entry.is_outranked_by(table) && !entry.is_ended_by(erased_after)
+        };
         let mut entries = entries.iter().enumerate().rev().filter(|(_, entry)| is_used(entry));
         entries
             .find_map(|(at, entry)| Some((entry.position, at, entry.keys().position(|it| it == customer)?)))
@@ -345,7 +358,8 @@ pub async fn row_as_of(
     let (mut walk, mut newest, mut row) = (Walk::after(store, 0), since, None);
     let mut read = |segment: Segment, newest: &mut u64| {
         if let Some((position, at, within)) = place(segment.entries(), *newest) {
-            (*newest, row) = (position, Some(segment.rows(at)?.slice(within, 1)));
+            (*newest, row) =
+                (position, Some((segment.entries()[at].clone(), segment.rows(at)?.slice(within, 1))));
         }
         anyhow::Ok(())
     };
@@ -387,7 +401,12 @@ pub async fn row_as_of(
              row was scored at position {until}"
         );
     }
-    Ok(row.map(|row| (newest, row)))
+    anyhow::ensure!(
+        row.as_ref().is_none_or(|(entry, _)| entry.sent(erased_after, &losses) == Sent::After),
+        "the row that a repair handed in at position {newest} may be from before the customer's erasure, so this member \
+         was missing for them, and has no reasons to give"
+    );
+    Ok(row.map(|(_, row)| (newest, row)))
 }
 
 /// One of these blank positions whose rows a journal has appended again beyond `until`. It has left out those that

@@ -9,6 +9,7 @@
 
 pub mod ages;
 pub mod compact;
+mod erasures;
 mod journal;
 mod log;
 mod losses;
@@ -25,6 +26,7 @@ use charter::CustomerKey;
 use cluster::store::Store;
 
 pub use self::{
+    erasures::Sent,
     log::{Appended, Customers, LONGEST_SKIP, Log, Submission},
     losses::Losses,
     segment::{ENTRY_ROWS, Entry, Loss, Reach, Segment},

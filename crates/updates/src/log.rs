@@ -112,6 +112,7 @@ pub struct Customers {
     pub losses: Losses,
     /// The log has no more rows and erasures than this.
     pub noted: usize,
+    pub(crate) dates: crate::erasures::Dates,
 }
 
 #[derive(Default)]
@@ -248,6 +249,7 @@ impl Customers {
 
     pub(crate) fn note(&mut self, entry: &Entry) {
         self.losses.note(entry);
+        self.dates.note(entry);
         self.noted += entry.keys().len();
         if entry.erases {
             return self.erasures.extend(entry.keys().map(|key| (key, entry.position)));

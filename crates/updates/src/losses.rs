@@ -18,6 +18,8 @@ pub struct Losses {
     in_table: Vec<Loss>,
     /// What repairs have left to a table, even if a journal has put it back since.
     once_in_table: Vec<Loss>,
+    /// The position of each repair, and the first that it stood for.
+    repairs: Vec<(u64, Option<u64>)>,
 }
 
 impl Losses {
@@ -29,6 +31,18 @@ impl Losses {
     /// Whether a repair has left any of these positions to the member's table.
     pub fn is_left_to_table(&self, loss: Loss) -> bool {
         self.in_table.iter().any(|range| range.within(loss.first, loss.last).is_some())
+    }
+
+    /// The first position that the files of a repair may go back to, if one of them stands at this position.
+    pub(crate) fn first_repaired_by(&self, position: u64) -> Option<u64> {
+        let repair = self.repairs.iter().find(|&&(mark, _)| mark > position);
+        repair.map_or_else(|| self.first_since_backup(self.open), |&(_, first)| first)
+    }
+
+    /// A repair has all since the backup, which includes what a journal has put back just before the loss.
+    fn first_since_backup(&self, lost: Option<Loss>) -> Option<u64> {
+        let first = lost?.first;
+        Some(self.recovered.filter(|it| it.last + 1 >= first).map_or(first, |it| it.first.min(first)))
     }
 
     /// It changes with each repair, and whenever a journal puts back what was left to a table.
@@ -59,6 +73,11 @@ impl Losses {
     }
 
     pub(crate) fn note(&mut self, entry: &Entry) {
+        if let Some(Mark::Replaced(ranges) | Mark::InTable(ranges)) = &entry.mark {
+            // A journal may have put back some of what the repair named.
+            let lost = self.open.into_iter().chain(Loss::spanning(ranges)).min_by_key(|it| it.first);
+            self.repairs.push((entry.position, self.first_since_backup(lost)));
+        }
         match &entry.mark {
             None => return,
             Some(Mark::Recovered(loss)) => self.recovered = Some(*loss),

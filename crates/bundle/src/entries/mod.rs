@@ -34,7 +34,9 @@ use self::shelf::{ALWAYS_LOOSE, Span};
 pub use self::shelf::{Shelf, Stored};
 use crate::{
     Bundle,
-    changes::{Author, BadChanges, Changes, Customers, MAX_ROWS, SignedChanges, VerifiedChanges},
+    changes::{
+        Author, BadChanges, Changes, Customers, MAX_ROWS, PositionsBefore, SignedChanges, VerifiedChanges,
+    },
 };
 
 const PACKS_AT_ONCE: usize = 4;
@@ -147,6 +149,7 @@ impl Base {
                 since: Cursor::default(),
                 until: Cursor { position: revision.0, roster_changes: 0 },
                 roster_changes: Vec::new(),
+                positions_before: PositionsBefore::default(),
                 rows: alerts.iter().map(|&(row, ..)| row).collect(),
                 embeddings: alerts
                     .iter()

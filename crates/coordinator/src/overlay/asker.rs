@@ -289,7 +289,7 @@ impl Embedder {
                 first_roster_change: first,
                 roster_changes: wire::RosterChange::list(&tally.roster_changes[relayed.clone()]),
                 positions_before: relayed
-                    .flat_map(|at| tally.position_before(at, question.member).to_le_bytes())
+                    .flat_map(|at| tally.positions_before.of(at, question.member).to_le_bytes())
                     .collect(),
                 floor: question.floor,
                 is_bank_behind: question.is_bank_behind,
@@ -323,12 +323,6 @@ fn verify(asked: Asked, reply: wire::ChangesReply) -> Result<Vec<Offer<VerifiedC
         let erasures =
             changes.roster_changes.iter().filter(|it| matches!(it, RosterChange::Erased(_))).count();
         let is_all = is_able && changes.until.position >= reply.head && erasures < FEW_ERASURES;
-        if question.member == track.base.origin.bank {
-            // While the bank is behind, a version replays old erasures, whose customers it may have yet to add again.
-            let positions = found.positions_before.as_chunks().0.iter().filter(|_| !question.is_bank_behind);
-            let made = changes.since.roster_changes as usize..changes.until.roster_changes as usize;
-            track.note_positions_before(made, positions.copied().map(u64::from_le_bytes).collect());
-        }
         let (since, until, whole_at) = (changes.since, changes.until, found.whole_at.min(furthest));
         Ok(Offer { question, since, until, changes: Some(changes), is_all, whole_at })
     };

@@ -3,7 +3,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     mem,
-    ops::Range,
     path::PathBuf,
     sync::{
         Arc, LazyLock,
@@ -14,7 +13,7 @@ use std::{
 
 use bundle::{
     Bundle, BundleError,
-    changes::{VerifiedChanges, is_withheld},
+    changes::{PositionsBefore, VerifiedChanges, is_withheld},
     entries::{Base, Bases, Peak, ReadError, Reader, Stored},
 };
 use charter::{
@@ -88,17 +87,7 @@ pub struct Tally {
     /// How many rows each member has sent.
     pub rows: BTreeMap<MemberId, u64>,
     bases: Bases,
-    /// For the roster changes from one index up to another, how far each member's log had come before any of their
-    /// erasures was acknowledged. Only the leader that collected them knows.
-    positions_before: BTreeMap<usize, (usize, Vec<u64>)>,
-}
-
-impl Tally {
-    /// A position in the member's log that is known to have come before this roster change.
-    pub fn position_before(&self, change: usize, member: MemberId) -> u64 {
-        let noted = self.positions_before.range(..=change).next_back().filter(|(_, (end, _))| change < *end);
-        noted.and_then(|(_, (_, positions))| positions.get(member.index())).copied().unwrap_or(0)
-    }
+    pub positions_before: PositionsBefore,
 }
 
 impl Replica {
@@ -231,11 +220,6 @@ impl Following {
             entries.retain(|entry| entry.revision > self.applied);
             let Some(last) = entries.last().map(|entry| entry.revision) else { continue };
             let (track, was_in_doubt) = (self.track.clone(), mem::replace(&mut self.in_doubt, true));
-            // Another leader has changed the roster, in the place of any reply that this one was given.
-            if entries.iter().flat_map(|entry| &entry.changes).any(|(_, it)| !it.roster_changes.is_empty()) {
-                let next = track.tally().roster_changes.len();
-                track.note_positions_before(next..next, Vec::new());
-            }
             let file = file.clone();
             blocking(move || {
                 for entry in entries {
@@ -366,15 +350,6 @@ impl Track {
         self.tally.read()
     }
 
-    /// See [`Tally::position_before`]. It replaces what was noted from these roster changes on.
-    pub fn note_positions_before(&self, changes: Range<usize>, positions: Vec<u64>) {
-        let noted = &mut self.tally.write().positions_before;
-        noted.split_off(&changes.start);
-        if !positions.is_empty() {
-            noted.insert(changes.start, (changes.end, positions));
-        }
-    }
-
     /// Takes in one entry's changes, the bank's first. Returns the rows that they add or change, and the peaks that move.
     fn apply(&self, changes: &[(MemberId, VerifiedChanges)], peaks: &[Peak]) -> (Vec<Row>, Vec<Rise>) {
         let (mut watch, mut touched) = (self.watch.lock(), Vec::new());
@@ -400,6 +375,8 @@ impl Track {
             touched.extend(&changes.rows);
 
             let mut tally = self.tally.write();
+            let place = tally.roster_changes.len();
+            tally.positions_before.extend(place, changes);
             tally.roster_changes.extend(&changes.roster_changes);
             tally.places.extend(added.iter().map(Fingerprint::stable).zip((first..).map(Row)));
             tally.added.extend(added);

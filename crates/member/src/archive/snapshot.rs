@@ -8,7 +8,7 @@ use cluster::{store::Store, wire};
 use data::{MISSING, Preprocessing, Record, Roster, RowBinner};
 use model::{Layout, Towers};
 use tokio::sync::OnceCell;
-use updates::{Reach, compact::row_as_of};
+use updates::{Reach, compact::row_since_erasure};
 
 use super::{
     is_lost,
@@ -98,7 +98,8 @@ impl Snapshot {
             let addition = added.get(&Digest(customer.key().0)).copied();
             let (since, mut update) = (addition.map_or(start, |it| it.no_record_through.unwrap_or(0)), None);
             let sealed = addition.is_none().then(|| sample.cells_of(customer)).transpose()?;
-            let find = |table| row_as_of(&self.store, (self.version, table), customer.key(), since, until);
+            let whose = (customer.key(), addition.map_or(0, |it| it.erased_after));
+            let find = |table| row_since_erasure(&self.store, (self.version, table), whose, since, until);
             if since < until {
                 update = find(if addition.is_none() { table } else { Reach::default() }).await?;
             }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bundle::changes::{Changes, MAX_ROWS, WITHHELD};
+use bundle::changes::{Changes, MAX_ROWS, PositionsBefore, WITHHELD};
 use charter::{Cursor, CustomerKey, Role, RosterChange, Row, SignedVersion, Version};
 use cluster::{on_own_thread, store::StoreError, wire};
 use data::{MISSING, Roster};
@@ -18,7 +18,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
-use updates::{Entry, Loss, Losses, Segment};
+use updates::{Entry, Loss, Losses, Segment, Sent};
 
 use super::{
     Home,
@@ -88,8 +88,6 @@ pub struct Followed {
     vetted_at: Option<(u64, u64)>,
     /// If the latest answer passes a loss and stops short of the rows that replace it, where those end.
     whole_at: u64,
-    /// If the latest answer has erasures from the log, the position of each member that came before all of them.
-    positions_before: Vec<u64>,
     /// The load carries on between questions, but only while they name this version, so that loads cannot pile up.
     loading: Option<Loading>,
 }
@@ -140,7 +138,7 @@ impl Home {
         let head = self.log.head();
         let mut versions = Vec::new();
         for followed in &mut told.versions {
-            (followed.whole_at, followed.positions_before) = (0, Vec::new());
+            followed.whole_at = 0;
             let (held, found) = (followed.roster_changes.len(), self.find(followed, head).await);
             followed.offered = head;
             let is_barred = found.as_ref().is_err_and(|it| it.is::<Barred>() || it.is::<Absent>());
@@ -152,15 +150,7 @@ impl Home {
                 Err(error) => (None, cluster::quote(format!("{error:#}"))),
             };
             let (roster_changes_held, whole_at) = (held as u64, followed.whole_at);
-            let positions_before = followed.positions_before.iter().flat_map(|it| it.to_le_bytes()).collect();
-            versions.push(wire::ChangesFound {
-                changes,
-                roster_changes_held,
-                problem,
-                whole_at,
-                is_barred,
-                positions_before,
-            });
+            versions.push(wire::ChangesFound { changes, roster_changes_held, problem, whole_at, is_barred });
         }
         let open_loss = self.log.open_loss().map(|loss| loss.to_string()).unwrap_or_default();
         wire::ChangesReply { versions, head, open_loss }
@@ -223,7 +213,7 @@ impl Home {
             ensure!(since.position >= dropped, Barred::Dropped(dropped));
         }
         blocking.filter(|_| draft.until == since).map_or(Ok(()), Err)?;
-        draft.sign()
+        draft.sign().await
     }
 }
 
@@ -252,7 +242,6 @@ impl Told {
                 offered: head,
                 vetted_at: None,
                 whole_at: 0,
-                positions_before: Vec::new(),
                 loading: None,
             });
             let (first, held) = (wanted.first_roster_change as usize, &mut followed.roster_changes);
@@ -262,13 +251,11 @@ impl Told {
                 let mut positions =
                     wanted.positions_before.as_chunks().0.iter().copied().map(u64::from_le_bytes);
                 for change in changes.into_iter().take(MAX_ROSTER_CHANGES - first) {
-                    held.push(&change);
-                    let before = positions.next().unwrap_or(0).min(head);
-                    match change {
-                        RosterChange::Erased(_) if before == 0 || self.erased.len() == MAX_ROSTER_CHANGES => {
-                        }
-                        RosterChange::Erased(key) => _ = self.erased.insert(key, before),
-                        RosterChange::Added(customer) => _ = self.erased.remove(&customer.key()),
+                    let before = positions.next().unwrap_or(0);
+                    // A position that the bank has never seen in this log says nothing of its rows.
+                    held.push(&change, if before <= head.max(wanted.floor) { before } else { 0 });
+                    if before > 0 && self.erased.len() < MAX_ROSTER_CHANGES {
+                        self.erased.insert(change.key(), before.min(head));
                     }
                 }
             }
@@ -299,6 +286,8 @@ struct Draft<'a> {
     rows: BTreeMap<Row, Option<Vec<u8>>>,
     /// How many added customers are withheld because the table's row for them was not kept.
     unkept: usize,
+    /// How many are withheld because their row may be from before their erasure.
+    undated: usize,
 }
 
 impl<'a> Draft<'a> {
@@ -314,11 +303,17 @@ impl<'a> Draft<'a> {
             roster_changes: Vec::new(),
             rows: BTreeMap::new(),
             unkept: 0,
+            undated: 0,
         }
     }
 
     fn row(&self, key: &CustomerKey) -> Option<Row> {
         self.followed.roster_changes.row(self.roster, key, self.until.roster_changes as usize)
+    }
+
+    /// The bank's own rows need no such position, since they are in one log with the erasures.
+    fn erased_after(&self, key: &CustomerKey) -> u64 {
+        if self.home.is_bank { 0 } else { self.followed.roster_changes.erased_after(key) }
     }
 
     fn room(&self) -> usize {
@@ -339,7 +334,7 @@ impl<'a> Draft<'a> {
 
     /// Only the bank's embedder changes the roster.
     fn change_roster(&mut self, change: RosterChange) {
-        self.followed.roster_changes.push(&change);
+        self.followed.roster_changes.push(&change, 0);
         self.roster_changes.push(change);
         self.until.roster_changes += 1;
     }
@@ -443,13 +438,6 @@ impl<'a> Draft<'a> {
     async fn take_entry(&mut self, segment: &Segment, at: usize) -> Result<()> {
         let entry = &segment.entries()[at];
         if !entry.has_rows() {
-            if entry.erases {
-                let (members, least) = (&self.sealed.contents.members, &mut self.followed.positions_before);
-                least.resize(members.len(), u64::MAX);
-                for (least, member) in least.iter_mut().zip(members) {
-                    *least = entry.positions_before.get(member).copied().unwrap_or(0).min(*least);
-                }
-            }
             for key in entry.keys() {
                 if let Some(row) = self.row(&key) {
                     self.rows.remove(&row);
@@ -473,7 +461,11 @@ impl<'a> Draft<'a> {
             }
             let is_in_table = |row: &Row| (row.0 as usize) < self.roster.len() && self.sealed.outranks(entry);
             if let Some(row) = self.row(&key).filter(|row| !is_in_table(row)) {
-                self.give(row, &key, cells, table);
+                match entry.sent(self.erased_after(&key), &customers.losses) {
+                    Sent::Before => {}
+                    Sent::InDoubt => self.withhold_undated(row),
+                    Sent::After => self.give(row, &key, cells, table),
+                }
             }
         }
         Ok(())
@@ -503,7 +495,13 @@ impl<'a> Draft<'a> {
         self.unkept += 1;
     }
 
+    fn withhold_undated(&mut self, row: Row) {
+        self.rows.insert(row, None);
+        self.undated += 1;
+    }
+
     /// Gives each customer who was added the row that stood for them at the new cursor, or else a row of nulls.
+    /// A row from before their erasure counts as swept, since a restore or a repair can bring it back at any time.
     async fn answer_additions(&mut self) -> Result<()> {
         let places = self.followed.since.roster_changes as usize..self.until.roster_changes as usize;
         let keys: Vec<_> = self.followed.roster_changes.additions(places).map(|it| it.key).collect();
@@ -514,21 +512,30 @@ impl<'a> Draft<'a> {
         let customers = self.home.log.customers().await;
         let (losses, positions) =
             (customers.losses.clone(), customers.rows_as_of(&keys, self.until.position));
+        let date = |(key, position): (&CustomerKey, Option<u64>)| {
+            position
+                .map(|it| (it, customers.sent(it, self.erased_after(key))))
+                .filter(|it| it.1 != Sent::Before)
+        };
+        let positions = positions.map(|all| Vec::from_iter(keys.iter().zip(all).map(date)));
         drop(customers);
         losses.open.filter(|loss| loss.first <= self.until.position).map_or(Ok(()), Err)?;
         let mut waiting = BTreeMap::<_, HashMap<_, _>>::new();
         let is_left_to_table =
             self.sealed.start > 0 && losses.is_left_to_table(Loss { first: 1, last: self.sealed.start });
-        for (key, position) in keys.into_iter().zip(positions.context("it is far behind its log")?) {
+        for (key, found) in keys.into_iter().zip(positions.context("it is far behind its log")?) {
             let row = self.row(&key).context("an added customer has no row")?;
             if !self.rows.contains_key(&row) {
                 let is_on_roster = self.roster.row_of_key(&key).is_some();
                 self.rows.insert(row, Some(vec![MISSING; self.columns()]));
-                // A table that contains the update has the newer row, if it has the customer at all.
-                if let Some(position) = position.filter(|&position| position <= self.sealed.start)
+                let position = found.map(|(position, _)| position);
+                if found.is_some_and(|(_, sent)| sent == Sent::InDoubt) {
+                    self.withhold_undated(row);
+                } else if let Some(position) = position.filter(|&position| position <= self.sealed.start)
                     && let Some(cells) =
                         self.home.versions.waiting(self.sealed).await?.cells(&key, position)?
                 {
+                    // A table that contains the update has the newer row, if it has the customer at all.
                     self.rows.insert(row, Some(cells.clone()));
                 } else if let Some(position) = position {
                     waiting.entry(position).or_default().insert(key, row);
@@ -566,7 +573,22 @@ impl<'a> Draft<'a> {
         self.sealed.binner.preprocessing.columns().len()
     }
 
-    fn sign(self) -> Result<Option<wire::Changes>> {
+    /// What the bank's log says of the erasure of each customer in these roster changes.
+    async fn positions_before(&self) -> PositionsBefore {
+        let (customers, mut all, mut last) =
+            (self.home.log.customers().await, PositionsBefore::default(), None);
+        for (place, change) in self.roster_changes.iter().enumerate() {
+            let erasure = customers.erasures.get(&change.key()).copied();
+            if std::mem::replace(&mut last, erasure) != erasure {
+                let positions =
+                    erasure.map(|it| customers.positions_before(it, &self.sealed.contents.members));
+                all.push(place, &positions.unwrap_or_default());
+            }
+        }
+        all
+    }
+
+    async fn sign(self) -> Result<Option<wire::Changes>> {
         let (Followed { version, signed, since, roster_changes, .. }, until) = (&*self.followed, self.until);
         if until == *since {
             return Ok(None);
@@ -578,6 +600,14 @@ impl<'a> Draft<'a> {
                 self.unkept
             );
         }
+        if self.undated > 0 {
+            tracing::warn!(
+                "this member counts as missing for {} customers who were added again in version {version}, since the rows \
+                 that a repair handed in may be from before their erasure; hand in their present rows, or rows of nulls",
+                self.undated
+            );
+        }
+        let positions_before = self.positions_before().await;
         let nulls = vec![MISSING; self.columns()];
         let cells: Vec<_> = self.rows.values().map(|cells| cells.as_deref().unwrap_or(&nulls)).collect();
         let mut embeddings = self.sealed.embed(&cells);
@@ -588,6 +618,7 @@ impl<'a> Draft<'a> {
             since: *since,
             until,
             roster_changes: self.roster_changes.clone(),
+            positions_before,
             rows: self.rows.keys().copied().collect(),
             embeddings: embeddings.into(),
             records: cells.iter().map(|cells| data::has_record(cells)).collect(),

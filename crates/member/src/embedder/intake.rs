@@ -19,7 +19,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use charter::{CustomerId, Digest, SignedVersion};
+use charter::{CustomerId, CustomerKey, Digest, SignedVersion};
 use cluster::{
     blocking,
     config::{IntakeConfig, Permission, Tokens},
@@ -34,7 +34,7 @@ use tokio::{
     sync::{Semaphore, SemaphorePermit, mpsc, oneshot},
     time::{sleep, timeout},
 };
-use updates::{Appended, ENTRY_ROWS, Entry, Loss, Submission};
+use updates::{Appended, ENTRY_ROWS, Entry, Loss, Sent, Submission};
 
 use super::{
     Home,
@@ -510,16 +510,19 @@ impl Intake {
         timeout(SERVED_PATIENCE, served).await.ok()
     }
 
-    /// The customers whom the bank has added to the served version, and of whom the log has no row.
+    /// The customers whom the bank has added to the served version, and of whom the log has no row that counts.
     async fn new_customers(&self) -> Result<Value, Refusal> {
         self.home.log.catch_up().await.map_err(unavailable)?;
         let (told, customers) = (self.home.told.clone().lock_owned().await, self.home.log.customers().await);
+        let is_bank = self.home.is_bank;
         blocking(move || {
             let active = told.active().filter(|it| it.roster_changes.len() as u64 >= it.since.roster_changes);
             let changes = &active
                 .ok_or_else(|| unavailable("the coordinator is not asking this embedder"))?
                 .roster_changes;
-            let new = changes.additions(0..changes.len()).filter(|it| customers.row(&it.key).is_none());
+            let counts = |key, row| is_bank || customers.sent(row, changes.erased_after(&key)) == Sent::After;
+            let has_row = |key: &CustomerKey| customers.row(key).is_some_and(|row| counts(*key, row));
+            let new = changes.additions(0..changes.len()).filter(|it| !has_row(&it.key));
             Ok(json!({ "customer_ids": new.map(|it| it.customer).collect::<Vec<_>>() }))
         })
         .await

@@ -23,6 +23,8 @@ struct Held {
     added: Option<Box<str>>,
     /// What `latest` held for the customer before.
     earlier: Option<u32>,
+    /// A position that this member's log had reached before the customer's latest erasure, or 0.
+    erased_after: u64,
 }
 
 /// A customer whom the bank has added, and has not erased since.
@@ -36,12 +38,12 @@ impl RosterChanges {
         self.changes.len()
     }
 
-    pub fn push(&mut self, change: &RosterChange) {
+    pub fn push(&mut self, change: &RosterChange, erased_after: u64) {
         let (key, place) = (change.key(), self.changes.len() as u32);
         let added =
             if let RosterChange::Added(customer) = change { Some(customer.as_str().into()) } else { None };
         self.additions.extend(added.is_some().then_some(place));
-        self.changes.push(Held { key, added, earlier: self.latest.insert(key, place) });
+        self.changes.push(Held { key, added, earlier: self.latest.insert(key, place), erased_after });
     }
 
     pub fn truncate(&mut self, len: usize) {
@@ -59,6 +61,16 @@ impl RosterChanges {
         let Some(&place) = self.latest.get(key) else { return roster.row_of_key(key) };
         let counts = (place as usize) < changes && self.changes[place as usize].added.is_some();
         counts.then(|| Row((roster.len() + self.additions_before(place as usize)) as u32))
+    }
+
+    /// Everyone who is in a change, with [`Self::erased_after`].
+    pub fn customers(&self) -> impl Iterator<Item = (CustomerKey, u64)> {
+        self.latest.iter().map(|(&key, &place)| (key, self.changes[place as usize].erased_after))
+    }
+
+    /// The customer's erasure has ended the rows that were first sent up to this position. It is 0 if there was none.
+    pub fn erased_after(&self, key: &CustomerKey) -> u64 {
+        self.latest.get(key).map_or(0, |&place| self.changes[place as usize].erased_after)
     }
 
     pub fn fingerprint(&self, roster: &Roster, row: Row) -> Option<Fingerprint> {
@@ -98,7 +110,7 @@ mod tests {
             |changes: &RosterChanges, counted| [old, new].map(|it| changes.row(&roster, &it.key(), counted));
         [RosterChange::Added(new), RosterChange::Erased(old.key()), RosterChange::Added(old)]
             .iter()
-            .for_each(|change| changes.push(change));
+            .for_each(|change| changes.push(change, 0));
         assert_eq!(rows(&changes, 3), [Some(Row(4)), Some(Row(3))]);
         assert_eq!(rows(&changes, 2), [None, Some(Row(3))]);
         assert_eq!(changes.fingerprint(&roster, Row(4)), Some(old.key().fingerprint(&roster.salt())));

@@ -192,8 +192,10 @@ impl Home {
         }
         let added: HashSet<_> = changes.additions(0..changes.len()).map(|addition| addition.key).collect();
         let heard: Vec<_> = erased.keys().copied().collect();
-        // A version that is catching up replays old erasures, and may have yet to add the customer again.
+        // Another version may have erased a customer whom this one still scores.
         erased.retain(|key, _| changes.row(&roster, key, changes.len()).is_none());
+        // A restore or a repair can bring back rows that an earlier sweep had dropped.
+        erased.extend(changes.customers().filter(|&(_, after)| after > 0 && !self.is_bank));
         drop(told);
 
         // A store that is empty, or an old copy, cannot say which versions are kept, or what they need.
@@ -221,7 +223,7 @@ impl Home {
         let overdue = stopwatch.lap(store, is_stranger).await?;
         let is_needless = move |key: &CustomerKey, entry: &Entry| {
             let is_in_every_table = || rosters.iter().all(|roster| roster.row_of_key(key).is_some());
-            erased.get(key).is_some_and(|&head| entry.position <= head)
+            erased.get(key).is_some_and(|&after| entry.is_ended_by(after))
                 || (entry.position <= contained && is_in_every_table() && !returned.contains(key))
                 || overdue.has(key, entry.position)
         };

@@ -38,7 +38,7 @@ impl Consortium {
         ([300, 301, 302].map(id), id(answers.len() - 1))
     }
 
-    async fn payrolls_reasons(&self, customer: CustomerId, options: &[&str]) -> Value {
+    pub(super) async fn payrolls_reasons(&self, customer: CustomerId, options: &[&str]) -> Value {
         let (file, trainer) = (self.cluster.dir.join("slopes.json"), &self.nodes("payroll-trainer")[0]);
         let export = ["export", "slopes", "--member", "payroll", "--out", text(&file)];
         success(self.command(&[&export, options].concat()).await);

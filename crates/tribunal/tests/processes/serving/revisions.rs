@@ -321,6 +321,7 @@ async fn plant_entry(scene: &Scene, bank: &str, payroll: Option<&str>) {
             since,
             until: *cursor,
             roster_changes: Vec::new(),
+            positions_before: bundle::changes::PositionsBefore::default(),
             rows: vec![Row(0)],
             embeddings: vec![0; 7].into(),
             records: vec![true],

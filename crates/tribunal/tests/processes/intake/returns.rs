@@ -1,0 +1,126 @@
+//! Which of a member's rows count for a customer who was erased and added again.
+
+use lab::campaign::disk;
+
+use super::*;
+
+impl Consortium {
+    async fn for_returns() -> Self {
+        let consortium = Self::up_with(world(), |settings| {
+            settings.replicas = 1;
+            settings.amendments.push("privacy.label_epsilon = 'off'".into());
+        })
+        .await;
+        consortium.train().await;
+        consortium
+    }
+
+    async fn back_up_payroll(&mut self) {
+        self.kill("payroll-embedder").await;
+        disk::snapshot(&self.cluster.store("payroll").join("updates")).unwrap();
+        self.start("payroll-embedder");
+        self.ready("payroll-embedder").await;
+    }
+
+    async fn erase_and_sweep(&self, customer: CustomerId) {
+        success(self.command(&["erase", customer.as_str()]).await);
+        eventually("payroll sweeps", async || !self.has_in_its_log("payroll", customer).await).await;
+    }
+
+    async fn add_again(&self, customer: CustomerId) {
+        self.update_with("bank", customer, customer).await;
+        eventually("all have answered", async || self.lacks(customer, &[], true).await).await;
+    }
+
+    async fn repair_payroll(&self, rows: &[(CustomerId, CustomerId)]) {
+        let (intake, file) = (self.intake("payroll"), self.lend("payroll", rows));
+        eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
+        let repair = ["repair", "lost-updates", "--member", "payroll", "--give-up", text(&file)];
+        success(self.command(&repair).await);
+    }
+
+    async fn payrolls_part(&self, customer: CustomerId) -> Vec<String> {
+        self.held_from("payroll").await.remove(&customer.key()).unwrap()
+    }
+}
+
+/// U91. The version that erased `late` is no longer served when they return, and the coordinator is another process.
+#[tokio::test]
+async fn a_restore_brings_back_no_row_from_before_an_erasure() {
+    let mut consortium = Consortium::for_returns().await;
+    let ([early, late, waiting], blank) = (consortium.customers().as_chunks().0[0], "blank".parse().unwrap());
+    let [_, risky] = consortium.opposites().await;
+    for customer in [early, late] {
+        consortium.update_with("payroll", customer, risky).await;
+    }
+    consortium.back_up_payroll().await;
+    for customer in [early, late] {
+        consortium.erase_and_sweep(customer).await;
+    }
+    success(consortium.command(&["erase", waiting.as_str()]).await);
+    consortium.update_with("payroll", waiting, risky).await;
+    consortium.add_again(early).await;
+    consortium.state_position("bank", 0);
+    success(consortium.command(&["refresh"]).await);
+
+    consortium.kill("coordinator").await;
+    consortium.put_back("payroll", true).await;
+    consortium.start("coordinator");
+    consortium.update_with("bank", blank, risky).await;
+    for customer in [late, waiting, blank] {
+        consortium.update_with("bank", customer, risky).await;
+        eventually("all have answered", async || consortium.lacks(customer, &[], true).await).await;
+    }
+    for _ in 0..2 {
+        let held = consortium.held_from("payroll").await;
+        for customer in [early, late] {
+            assert_eq!(held[&customer.key()], held[&blank.key()], "an erased row is back");
+        }
+        assert_eq!(held[&waiting.key()], held[&risky.key()]);
+        success(consortium.command(&["refresh"]).await);
+    }
+    for customer in [early, late] {
+        eventually("it is swept again", async || !consortium.has_in_its_log("payroll", customer).await).await;
+    }
+}
+
+/// U91. The loss ends where the second erasure came, so it has positions on both sides of the first.
+#[tokio::test]
+async fn a_repair_brings_back_no_row_from_before_an_erasure() {
+    let mut consortium = Consortium::for_returns().await;
+    let [in_doubt, ended, later, other] = consortium.customers().as_chunks().0[0];
+    let [_, risky] = consortium.opposites().await;
+    success(consortium.command(&["erase", later.as_str()]).await);
+    consortium.update_with("payroll", other, other).await;
+    consortium.back_up_payroll().await;
+    consortium.update_with("payroll", in_doubt, risky).await;
+    consortium.erase_and_sweep(in_doubt).await;
+    for customer in [later, ended] {
+        consortium.update_with("payroll", customer, risky).await;
+    }
+    consortium.erase_and_sweep(ended).await;
+    for customer in [in_doubt, ended, later] {
+        consortium.add_again(customer).await;
+    }
+    let nulls = consortium.payrolls_part(ended).await;
+
+    consortium.put_back("payroll", false).await;
+    consortium.repair_payroll(&[in_doubt, ended, later].map(|it| (it, risky))).await;
+    consortium.update_with("payroll", other, other).await;
+    assert_eq!(consortium.payrolls_part(ended).await, nulls, "an erased row is back");
+    consortium.state_position("bank", 0);
+    for is_last in [false, true] {
+        assert_eq!(consortium.payrolls_reasons(ended, &[]).await["no_record"], true);
+        assert!(
+            consortium.lacks(ended, &[], true).await && consortium.lacks(in_doubt, &["payroll"], true).await
+        );
+        assert_eq!(consortium.payrolls_part(later).await, consortium.payrolls_part(risky).await);
+        if !is_last {
+            success(consortium.command(&["refresh"]).await);
+        }
+    }
+    let listed = success(consortium.command(&["export", "new-customers", "--member", "payroll"]).await);
+    assert!(listed.lines().any(|it| it == in_doubt.as_str()), "{listed}");
+    consortium.update_with("payroll", in_doubt, risky).await;
+    assert!(consortium.lacks(in_doubt, &[], true).await);
+}
