@@ -196,15 +196,19 @@ impl Home {
         erased.retain(|key, _| changes.row(&roster, key, changes.len()).is_none());
         // A restore or a repair can bring back rows that an earlier sweep had dropped.
         erased.extend(changes.customers().filter(|&(_, after)| after > 0 && !self.is_bank));
-        drop(told);
+        // One who stands erased may yet return, and must then find a row that has come since.
+        let customers = self.log.customers().await;
+        let changed = changes.customers().map(|(key, _)| key);
+        let displaced = changed.filter(|key| added.contains(key) || customers.row(key).is_some());
+        let displaced = Vec::from_iter(displaced.filter(|key| roster.row_of_key(key).is_some()));
+        drop((told, customers));
 
         // A store that is empty, or an old copy, cannot say which versions are kept, or what they need.
         let (store, kept) = (self.log.store(), self.kept_versions().await?);
         if !kept.iter().any(|(contents, _)| *contents == sealed.contents) {
             return Ok(None);
         }
-        let has_returned = |key: &&CustomerKey| roster.row_of_key(key).is_some();
-        note_returned(store, sealed.contents.run, added.iter().filter(has_returned)).await?;
+        note_returned(store, sealed.contents.run, displaced.iter()).await?;
         let (mut rosters, mut returned, mut contained) = (Vec::new(), HashSet::new(), served);
         for (contents, start) in &kept {
             match returned_under(store, contents.run).await? {
@@ -252,8 +256,8 @@ impl Home {
     }
 }
 
-/// The customers on a version's roster whom it has erased and added again. It answers for them from the log,
-/// whatever its table holds, and will again after a rollback. `None` if no sweep has noted them.
+/// The customers on a version's roster whom it has erased, and has added again or may yet. It answers for them from the
+/// log, whatever its table holds, and will again after a rollback. `None` if no sweep has noted them.
 async fn returned_under(store: &Store, run: RunId) -> Result<Option<HashSet<CustomerKey>>> {
     let noted: Option<Vec<Digest>> = store.get_json(&folders::sealed(run, RETURNED)).await?;
     Ok(noted.map(|keys| keys.into_iter().map(|key| CustomerKey(key.0)).collect()))

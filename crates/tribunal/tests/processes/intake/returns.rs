@@ -124,3 +124,45 @@ async fn a_repair_brings_back_no_row_from_before_an_erasure() {
     consortium.update_with("payroll", in_doubt, risky).await;
     assert!(consortium.lacks(in_doubt, &[], true).await);
 }
+
+/// U92.
+#[tokio::test]
+async fn a_row_that_came_after_an_erasure_waits_although_its_customer_is_on_every_kept_roster() {
+    let mut consortium = Consortium::up_with(world(), |settings| {
+        settings.replicas = 1;
+        settings.amendments.push("keep_versions = 0".into());
+    })
+    .await;
+    consortium.train().await;
+    let [erased, ordinary] = consortium.customers().as_chunks().0[0];
+    let [_, risky] = consortium.opposites().await;
+
+    // The run has made its roster, and has yet to read payroll's table.
+    consortium.kill("payroll-trainer").await;
+    let (refresh, operator) = (tokio::spawn(consortium.command(&["refresh"])), consortium.operator());
+    let has_roster =
+        async || operator.record().await.unwrap().active_run().is_some_and(|it| it.inputs.is_some());
+    eventually("there is a roster", has_roster).await;
+    success(consortium.command(&["erase", erased.as_str()]).await);
+    for customer in [erased, ordinary] {
+        consortium.update_with("payroll", customer, risky).await;
+    }
+    consortium.export("payroll", &[(erased, risky), (ordinary, risky)]);
+    consortium.state_position("payroll", 2);
+    consortium.start("payroll-trainer");
+    success(refresh.await.unwrap());
+
+    // The first sweep may come while the version before is still kept, so a restart stands in for the next day's.
+    let payroll = consortium.store_of("payroll");
+    let charter = cluster::folders::sealed(charter::RunId(1), "charter");
+    eventually("one version is kept", async || payroll.list(&charter).await.unwrap().is_empty()).await;
+    consortium.kill("payroll-embedder").await;
+    consortium.start("payroll-embedder");
+    eventually("payroll sweeps", async || !consortium.has_in_its_log("payroll", ordinary).await).await;
+    consortium.add_again(erased).await;
+    assert_eq!(
+        consortium.payrolls_part(erased).await,
+        consortium.payrolls_part(risky).await,
+        "the row is lost"
+    );
+}
