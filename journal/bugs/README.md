@@ -9,17 +9,14 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 
 | bug | what is left |
 |---|---|
-| U29 | A journal that returns after a repair can outrank the newer row of a table that states no position. |
-| U40 | A journal that returns after the archive of swept rows has expired erases a returned customer, if the repair left that erasure out. |
 | D33 | If one of two customers whose keys begin alike gives way to the other in one night, with the same cells, `reasons` mistakes who was on the earlier rosters. |
 | N47 | Lost entries end a `replay` if the leader has lost its disk too, although a standby's has the peaks. |
+| U77 | Behind the fix of U47, a write that is held up across a restore can still take the position of a lost entry that no journal has, and hide that loss. |
+| R26 | What is left of R18: an embedder that the bank's store has forgotten too has no say at a new gateway. |
+| R27 | What is left of R19: an erasure is reported before two members have it. |
 
 Testers read these leads from the code, and had no time to try them:
 
-- Gateways remember only how far a log has come. So a loss may go unreported if no journal has the lost entry, and its position goes to another before anyone marks it: to a write that was paused across the restore, or to an entry that a journal appends again as it starts ([U47](U47-a-journals-mark-hid-a-loss.md)).
-- A late journal's row may outrank a table that states a later position, if the row's own position went to another submission and no rows have followed ([U29](U29-a-returning-journal-outranked-a-newer-table.md)).
-- A customer whom the bank's table drops and an update adds again gets a member's row or its nulls, by whether a sweep has run. A tester's own checker saw that twice.
-- Two journals that come back at once may race, and leave a returned customer erased (U58).
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
 
 A member that has just been admitted does send nulls for an added customer whom its table has. That is no bug: every member answers for an added customer only if its log has a row for them, as [the documents say](../../docs/updates.md#new-customers).
@@ -27,6 +24,10 @@ The answer and `reasons` both say that it had no record, and `export new-custome
 
 A second `rollback` without `--to` does return to the version that the first one left. That is no bug: the command goes to the version that was served before this one, as `helm rollback` does, and that is how a mistaken rollback is undone.
 The help and the runbook now say so, and `a_second_rollback_that_names_no_version_undoes_the_first` holds it.
+
+A customer whom the bank's table drops and an update adds again does get a member's row or its nulls, by whether a sweep ran before the table dropped them. That is no bug either. A member answers for an added customer only if its log has a row for them,
+and the log gives up a row once every kept table contains it. They are then like any new customer whom the member's table has, and `export new-customers` lists them. The answer cannot change within a version, since a sweep keeps the row, for at least 30 days, once any kept roster lacks the customer.
+[The guide](../../docs/updates.md#new-customers) now says so.
 
 ## Updates and restores
 - [U1](U1-forked-log.md). After a store was put back, the log forked, and a repair was silently lost.
@@ -85,7 +86,7 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [U54](U54-a-retry-of-a-moved-entry-stood-for-good.md). A retry of an entry that a journal had moved undid a newer row for good.
 - [U55](U55-a-second-row-passed-for-a-return.md). A second row for a returning customer passed for a return that an older table contains.
 - [U56](U56-an-append-that-was-held-up-made-an-update-fresh.md). An append that was held up made an overdue update fresh again.
-- [U57](U57-a-repair-outranks-a-table-inside-the-loss.md). A repair outranks a table whose position is inside the loss.
+- [U57](U57-a-repair-outranks-a-table-inside-the-loss.md). A repair outranked a table whose position was inside the loss.
 - [U58](U58-a-late-journal-blanked-the-banks-history.md). A late journal with a return blanked the bank's history.
 - [U59](U59-returned-customers-lost-rows-that-were-left-to-a-table.md). After a repair by table, customers who were erased and added again were certified on a member's nulls.
 - [U60](U60-a-poll-missed-a-packed-update.md). An update that was packed between two polls was dated too late.
@@ -94,13 +95,18 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [U69](U69-a-repair-was-taken-for-a-new-row.md). A check took a repair for a new row, and so expected an erased row to return.
 - [U71](U71-a-journal-kept-a-gap-that-the-store-did-not-have.md). A journal kept a gap that the store did not have.
 - [U72](U72-a-restart-forgets-an-unmarked-recovery.md). A restart forgets a recovery that has no mark yet.
-- [U73](U73-a-second-late-journal-drops-erasures.md). A second late journal still drops erasures.
+- [U73](U73-a-second-late-journal-drops-erasures.md). A second late journal dropped erasures.
 - [U74](U74-swept-entries-come-back-without-their-rows.md). A journal puts swept entries back without their rows, and `reasons` explains other ones.
 - [U83](U83-a-standby-answered-from-a-swept-row.md). A standby embedder answered for a returned customer from a row that had been swept.
 - [U84](U84-one-unreadable-cell-spoiled-its-entry.md). One unreadable cell withheld every row of its entry, and `reasons` explained those.
 - [U85](U85-a-refresh-turned-withheld-rows-into-nulls.md). `refresh --accept-data-change` turned withheld rows into nulls.
 - [U86](U86-a-trainer-signed-its-way-past-the-guard.md). A trainer on a folder that was not mounted got its embedder past the guard of U61.
 - [U87](U87-an-update-was-held-to-the-replaced-version.md). An update that came just after `train` was held to the columns of the replaced version.
+- [U75](U75-two-journals-at-once-left-a-customer-erased.md). Two journals that came back at once left a returned customer erased.
+- [U76](U76-a-moved-entry-hid-a-loss.md). An entry that a journal appended again hid the loss of another.
+- [U77](U77-a-held-up-write-can-hide-a-loss.md). A write that is held up across a restore can hide a loss.
+- [U78](U78-a-repair-dropped-a-returned-customers-erasure.md). A repair by hand dropped the erasure of a customer who had been added again.
+- [U79](U79-a-row-taken-for-a-return-during-a-loss.md). A row that was taken for a return during a loss passed for one that every table contains.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.
@@ -119,9 +125,11 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [R20](R20-an-old-registration-could-not-be-read.md). After an upgrade, the first roll-out waited ten minutes.
 - [R21](R21-a-slow-clock-revived-overdue-rows.md). An embedder that restarted with a slow clock made overdue updates look fresh.
 - [R22](R22-an-old-leave-deleted-a-live-embedder.md). An old leave took a live embedder out of the bank's copy of the directory.
-- [R23](R23-a-retired-embedder-stays-in-the-copy.md). An embedder that has retired can stay in the bank's copy of the directory.
+- [R23](R23-a-retired-embedder-stays-in-the-copy.md). An embedder that had retired could stay in the bank's copy of the directory.
 - [R25](R25-a-leader-outran-the-gateways-floors.md). After a restore, the leader gave out revisions again before the gateways had registered.
 - [R30](R30-reasons-believed-a-restored-ledger.md). Slopes that were exported just after a restore of the ledger lacked the latest returns.
+- [R26](R26-an-embedder-that-both-records-forgot.md). A new gateway does not allow for an embedder that the ledger and the bank's store have both forgotten.
+- [R27](R27-an-erasure-that-one-member-heard-of.md). An erasure is reported when only one other member has heard of it.
 
 ## Tables, updates and clocks
 - [N1](N1-a-date-taken-as-proof.md). A table's date was taken as proof that it contained an update.
@@ -194,10 +202,10 @@ The help and the runbook now say so, and `a_second_rollback_that_names_no_versio
 - [V42](V42-a-record-from-an-old-release.md). A restored record from two releases before was refused by everyone.
 - [V37](V37-a-gateway-answers-before-it-has-read-the-pulse.md). A gateway could answer from an older version before it had read the leader's pulse.
 - [V38](V38-the-wait-for-a-leader-had-no-end.md). A gateway's wait for a leader had no end while its connection to the ledger kept breaking.
-- [V39](V39-two-forgotten-draws-count-as-one.md). The draws of two forgotten histories are counted as one.
+- [V39](V39-two-forgotten-draws-count-as-one.md). The draws of two forgotten histories were counted as one.
 - [V46](V46-a-roll-out-waited-for-a-lost-version.md). A roll-out waited for a version that a member's store had lost.
 - [V47](V47-a-rollback-without-a-member.md). A rollback to a version that a member's store has lost does without that member.
-- [V48](V48-an-idle-leader-that-is-cut-off.md). Between runs, a leader that is cut off from a member is not replaced.
+- [V48](V48-an-idle-leader-that-is-cut-off.md). Between runs, a leader that was cut off from a member was not replaced.
 
 ## The decision log
 - [L1](L1-a-lost-disk-lost-answers.md). A gateway's lost disk lost answers that clients held.

@@ -84,6 +84,9 @@ pub struct LostUpdates {
     /// At the bank: a customer who must stay erased. Repeat it for each
     #[arg(long, value_name = "CUSTOMER", allow_negative_numbers = true)]
     erase: Vec<CustomerId>,
+    /// At the bank: a customer who was erased, and whom one of the files added again. Repeat it for each
+    #[arg(long, value_name = "CUSTOMER", allow_negative_numbers = true, requires = "files")]
+    returned: Vec<CustomerId>,
     // This spares the operator the lost files, which has no gain to measure. It is off by default when files are
     // given, since those are then taken for all that was lost. Give it if some lost rows are only in the table. See
     // `journal/bugs/R3-repair-without-files.md`.
@@ -96,6 +99,9 @@ pub struct LostUpdates {
     /// Go on although no embedder has a copy of what was lost, and give up whatever is not handed in here
     #[arg(long)]
     give_up: bool,
+    /// The position at which a file was first acknowledged. Give one for each file if the repair asks for them
+    #[arg(long, value_name = "POSITION")]
+    first_at: Vec<u64>,
     /// The files of rows, oldest first
     files: Vec<PathBuf>,
 }
@@ -167,7 +173,11 @@ impl Submitting {
 
 impl LostUpdates {
     pub async fn run(self) -> anyhow::Result<()> {
-        let Self { dir, member, erase, in_table, give_up, files } = self;
+        let Self { dir, member, erase, returned, in_table, give_up, first_at, files } = self;
+        ensure!(
+            first_at.is_empty() || (first_at.len() == files.len() && first_at.is_sorted()),
+            "give one `--first-at` for each file, oldest first"
+        );
         let in_table = in_table || (erase.is_empty() && files.is_empty());
         let intake = local::intake_in(&dir, &member)?;
         // A file that cannot be read must stop the repair before any of it is served.
@@ -179,7 +189,7 @@ impl LostUpdates {
         if let Some(Span { first, last }) = lost.filter(|_| !give_up && (has_erasures || !in_table)) {
             let at_stake = match has_erasures {
                 true => {
-                    "A lost erasure that you do not list is undone, and a customer whose return was lost stays erased until you add them again"
+                    "A lost erasure that you list with neither `--erase` nor `--returned` is undone, and a customer whose return was lost stays erased until you add them again"
                 }
                 false => "A lost row that is in none of your files is gone",
             };
@@ -194,8 +204,15 @@ impl LostUpdates {
         if !erase.is_empty() {
             intake.erase_again(&random_id()?, &erase, after).await?;
         }
-        for rows in files.into_iter().rev() {
-            intake.update_again(&random_id()?, rows.into(), after).await?;
+        for (at, rows) in files.into_iter().enumerate().rev() {
+            let (id, rows) = (random_id()?, rows.into());
+            match first_at.get(at).filter(|_| lost.is_some()) {
+                Some(&position) => intake.update_again_as_of(&id, rows, after, position).await?,
+                None => intake.update_again(&id, rows, after).await?,
+            };
+        }
+        if !returned.is_empty() && lost.is_some() {
+            intake.return_again(&random_id()?, &returned, after).await?;
         }
         match in_table {
             true => intake.repair_by_table(&random_id()?, span).await?,
@@ -213,7 +230,8 @@ impl LostUpdates {
             ),
             Some(_) => println!(
                 "Positions {first} to {last} of {member}'s log are replaced, and no version waits for them. \
-                 No embedder had a copy of them all, so whatever you left out is given up."
+                 No embedder had a copy of them all, so whatever you left out is given up. The next table that has \
+                 changed must state its `contains_updates`, unless one has already stated {last} or more."
             ),
             None => println!(
                 "The embedders had already put back positions {first} to {last} of {member}'s log from their journals."

@@ -27,7 +27,7 @@ use cluster::store::Store;
 
 pub use self::{
     erasures::Sent,
-    log::{Appended, Customers, LONGEST_SKIP, Log, Submission},
+    log::{Appended, Customers, LONGEST_SKIP, Log, Renewals, Submission},
     losses::Losses,
     segment::{ENTRY_ROWS, Entry, Loss, Reach, Segment},
 };

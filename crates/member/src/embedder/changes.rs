@@ -18,7 +18,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
-use updates::{Entry, Loss, Losses, Segment, Sent};
+use updates::{Entry, Loss, Losses, Renewals, Segment, Sent};
 
 use super::{
     Home,
@@ -316,11 +316,18 @@ impl<'a> Draft<'a> {
         if self.home.is_bank { 0 } else { self.followed.roster_changes.erased_after(key) }
     }
 
+    fn has_old_place(&self, key: &CustomerKey) -> bool {
+        self.row(key).is_some_and(|row| (row.0 as usize) < self.roster.len())
+    }
+
     fn room(&self) -> usize {
         MAX_ROSTER_CHANGES.saturating_sub(self.followed.roster_changes.len())
     }
 
     async fn has_room_for(&self, entry: &Entry) -> bool {
+        if entry.renewed().len() > 0 {
+            return 2 * entry.renewed().filter(|key| self.has_old_place(key)).count() <= self.room();
+        }
         if !self.home.is_bank || entry.keys().len() <= self.room() {
             return true;
         }
@@ -427,7 +434,7 @@ impl<'a> Draft<'a> {
                     return Ok(());
                 }
                 self.take_entry(&segment, at).await?;
-                (rows, entries) = (rows + entry.keys().len(), entries + 1);
+                (rows, entries) = (rows + entry.keys().len() + 2 * entry.renewed().len(), entries + 1);
                 self.until.position = entry.position;
             }
             self.until.position = segment.last().min(head);
@@ -437,13 +444,12 @@ impl<'a> Draft<'a> {
 
     async fn take_entry(&mut self, segment: &Segment, at: usize) -> Result<()> {
         let entry = &segment.entries()[at];
+        if entry.erases {
+            self.erase(entry.keys());
+        } else if entry.renewed().len() > 0 {
+            self.renew(entry).await?;
+        }
         if !entry.has_rows() {
-            for key in entry.keys() {
-                if let Some(row) = self.row(&key) {
-                    self.rows.remove(&row);
-                    self.change_roster(RosterChange::Erased(key));
-                }
-            }
             return Ok(());
         }
         let rows = segment.rows(at)?;
@@ -466,6 +472,33 @@ impl<'a> Draft<'a> {
                     Sent::InDoubt => self.withhold_undated(row),
                     Sent::After => self.give(row, &key, cells, table),
                 }
+            }
+        }
+        Ok(())
+    }
+
+    fn erase(&mut self, customers: impl IntoIterator<Item = CustomerKey>) {
+        for key in customers {
+            if let Some(row) = self.row(&key) {
+                self.rows.remove(&row);
+                self.change_roster(RosterChange::Erased(key));
+            }
+        }
+    }
+
+    /// Gives a new place to each customer whose erasure and return this version has missed.
+    async fn renew(&mut self, entry: &Entry) -> Result<()> {
+        let renewals = self.home.log.renewals(entry, self.sealed.reach(), |key| self.has_old_place(key));
+        let Renewals { erased, rows } = renewals.await?;
+        if !erased.is_empty() {
+            self.erase(erased);
+        }
+        for (position, rows) in rows {
+            let cells = self.sealed.cells(&rows, position);
+            for (customer, cells) in rows.customers().zip(cells) {
+                self.change_roster(RosterChange::Added(customer));
+                let row = self.row(&customer.key()).context("an added customer has no row")?;
+                self.rows.insert(row, cells);
             }
         }
         Ok(())
