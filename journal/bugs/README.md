@@ -102,6 +102,8 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U85](U85-a-refresh-turned-withheld-rows-into-nulls.md). `refresh --accept-data-change` turned withheld rows into nulls.
 - [U86](U86-a-trainer-signed-its-way-past-the-guard.md). A trainer on a folder that was not mounted got its embedder past the guard of U61.
 - [U87](U87-an-update-was-held-to-the-replaced-version.md). An update that came just after `train` was held to the columns of the replaced version.
+- [U91](U91-a-restore-brought-back-erased-rows.md). A restore of a member's store, or a repair, brought back rows that an erasure had removed.
+- [U92](U92-a-sweep-dropped-a-row-that-waited-for-a-return.md). A sweep dropped a row that came after an erasure, because its customer was on every kept roster.
 - [U75](U75-two-journals-at-once-left-a-customer-erased.md). Two journals that came back at once left a returned customer erased.
 - [U76](U76-a-moved-entry-hid-a-loss.md). An entry that a journal appended again hid the loss of another.
 - [U77](U77-a-held-up-write-can-hide-a-loss.md). A write that is held up across a restore can hide a loss.

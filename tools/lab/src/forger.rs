@@ -74,6 +74,7 @@ impl Forger {
         };
         let (rows, width) = (roster.len(), self.bundle.layout.embedding_bytes(self.member));
         let changes = Changes {
+            positions_before: bundle::changes::PositionsBefore::default(),
             version: publication.version,
             since,
             until,

@@ -125,6 +125,37 @@ async fn a_repair_brings_back_no_row_from_before_an_erasure() {
     assert!(consortium.lacks(in_doubt, &[], true).await);
 }
 
+/// U93. The standby has read the row, and still has it in memory when a new version replays the log.
+#[tokio::test]
+async fn a_standby_replays_no_row_that_its_peer_has_swept() {
+    let mut consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.kill("payroll-embedder-1").await;
+    consortium.train().await;
+    let [returned, other] = consortium.customers().as_chunks().0[0];
+    let [_, risky] = consortium.opposites().await;
+    consortium.update_with("payroll", returned, risky).await;
+    consortium.start("payroll-embedder-1");
+    consortium.ready("payroll-embedder-1").await;
+    consortium.erase_and_sweep(returned).await;
+    consortium.add_again(returned).await;
+    let nulls = consortium.payrolls_part(returned).await;
+
+    // The standby is first asked for the new version, so it has no time to sweep.
+    consortium.kill("payroll-trainer").await;
+    let (refresh, operator) = (tokio::spawn(consortium.command(&["refresh"])), consortium.operator());
+    eventually("it runs", async || operator.record().await.unwrap().active_run().is_some()).await;
+    consortium.start("payroll-trainer");
+    eventually("it rolls out", async || {
+        let record = operator.record().await.unwrap();
+        record.active_run().is_none_or(|run| run.ingested.iter().all(Option::is_some))
+    })
+    .await;
+    consortium.kill("payroll-embedder-0").await;
+    success(refresh.await.unwrap());
+    consortium.update_with("payroll", other, other).await;
+    assert_eq!(consortium.payrolls_part(returned).await, nulls, "an erased row is back");
+}
+
 /// U92.
 #[tokio::test]
 async fn a_row_that_came_after_an_erasure_waits_although_its_customer_is_on_every_kept_roster() {
