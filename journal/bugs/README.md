@@ -104,6 +104,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U87](U87-an-update-was-held-to-the-replaced-version.md). An update that came just after `train` was held to the columns of the replaced version.
 - [U91](U91-a-restore-brought-back-erased-rows.md). A restore of a member's store, or a repair, brought back rows that an erasure had removed.
 - [U92](U92-a-sweep-dropped-a-row-that-waited-for-a-return.md). A sweep dropped a row that came after an erasure, because its customer was on every kept roster.
+- [U93](U93-a-standby-replayed-a-swept-row.md). A standby that replayed the log for a new version gave a returned customer a swept row.
 - [U75](U75-two-journals-at-once-left-a-customer-erased.md). Two journals that came back at once left a returned customer erased.
 - [U76](U76-a-moved-entry-hid-a-loss.md). An entry that a journal appended again hid the loss of another.
 - [U77](U77-a-held-up-write-can-hide-a-loss.md). A write that is held up across a restore can hide a loss.

@@ -1,6 +1,7 @@
 //! Which of a member's rows count for a customer who was erased and added again.
 
 use lab::campaign::disk;
+use rustix::process::Signal;
 
 use super::*;
 
@@ -128,7 +129,8 @@ async fn a_repair_brings_back_no_row_from_before_an_erasure() {
 /// U93. The standby has read the row, and still has it in memory when a new version replays the log.
 #[tokio::test]
 async fn a_standby_replays_no_row_that_its_peer_has_swept() {
-    let mut consortium = Consortium::up_with(world(), |_| ()).await;
+    let mut consortium =
+        Consortium::up_with(world(), |it| it.amendments.push("privacy.label_epsilon = 'off'".into())).await;
     consortium.kill("payroll-embedder-1").await;
     consortium.train().await;
     let [returned, other] = consortium.customers().as_chunks().0[0];
@@ -140,18 +142,12 @@ async fn a_standby_replays_no_row_that_its_peer_has_swept() {
     consortium.add_again(returned).await;
     let nulls = consortium.payrolls_part(returned).await;
 
-    // The standby is first asked for the new version, so it has no time to sweep.
-    consortium.kill("payroll-trainer").await;
-    let (refresh, operator) = (tokio::spawn(consortium.command(&["refresh"])), consortium.operator());
-    eventually("it runs", async || operator.record().await.unwrap().active_run().is_some()).await;
-    consortium.start("payroll-trainer");
-    eventually("it rolls out", async || {
-        let record = operator.record().await.unwrap();
-        record.active_run().is_none_or(|run| run.ingested.iter().all(Option::is_some))
-    })
-    .await;
+    assert_ne!(nulls, consortium.payrolls_part(risky).await);
+
+    // By the time that the standby is asked, there is a new version, so it has no time to sweep.
+    consortium.signal("payroll-embedder-0", Signal::STOP);
+    success(consortium.command(&["refresh"]).await);
     consortium.kill("payroll-embedder-0").await;
-    success(refresh.await.unwrap());
     consortium.update_with("payroll", other, other).await;
     assert_eq!(consortium.payrolls_part(returned).await, nulls, "an erased row is back");
 }
@@ -161,7 +157,7 @@ async fn a_standby_replays_no_row_that_its_peer_has_swept() {
 async fn a_row_that_came_after_an_erasure_waits_although_its_customer_is_on_every_kept_roster() {
     let mut consortium = Consortium::up_with(world(), |settings| {
         settings.replicas = 1;
-        settings.amendments.push("keep_versions = 0".into());
+        settings.amendments.extend(["keep_versions = 0".into(), "privacy.label_epsilon = 'off'".into()]);
     })
     .await;
     consortium.train().await;
@@ -190,6 +186,7 @@ async fn a_row_that_came_after_an_erasure_waits_although_its_customer_is_on_ever
     consortium.kill("payroll-embedder").await;
     consortium.start("payroll-embedder");
     eventually("payroll sweeps", async || !consortium.has_in_its_log("payroll", ordinary).await).await;
+    assert!(consortium.has_in_its_log("payroll", erased).await, "the row is swept");
     consortium.add_again(erased).await;
     assert_eq!(
         consortium.payrolls_part(erased).await,
