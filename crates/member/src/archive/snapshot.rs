@@ -10,7 +10,10 @@ use cluster::{store::Store, wire};
 use data::{MISSING, Preprocessing, Record, Roster, RowBinner, has_record};
 use model::{Layout, Towers};
 use tokio::sync::OnceCell;
-use updates::{Reach, compact::row_as_of};
+use updates::{
+    Reach,
+    compact::{row_as_of, row_since_erasure},
+};
 
 use super::{
     is_lost,
@@ -114,7 +117,8 @@ impl Snapshot {
                 )?,
                 None => sealed?,
             };
-            let find = |table| row_as_of(&self.store, (self.version, table), customer.key(), since, until);
+            let whose = (customer.key(), addition.map_or(0, |it| it.erased_after));
+            let find = |table| row_since_erasure(&self.store, (self.version, table), whose, since, until);
             if since < until {
                 update = find(if addition.is_none() { table } else { Reach::default() }).await?;
             }

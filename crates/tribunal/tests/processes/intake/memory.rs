@@ -39,7 +39,7 @@ impl Consortium {
         ([300, 301, 302].map(id), id(answers.len() - 1))
     }
 
-    async fn payrolls_reasons(&self, customer: CustomerId, options: &[&str]) -> Value {
+    pub(super) async fn payrolls_reasons(&self, customer: CustomerId, options: &[&str]) -> Value {
         let printed = success(self.ask_payroll(customer, options).await);
         serde_json::from_str::<Value>(&printed).unwrap()["notices"][0].take()
     }
