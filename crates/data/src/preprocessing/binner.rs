@@ -74,6 +74,24 @@ impl RowBinner {
         transpose(&columns.collect::<Vec<_>>(), rows.len())
     }
 
+    /// What [`Self::bin`] gives for each row alone, and the first column that is [unreadable](Self::unreadable) in it.
+    /// Only a column that is there, and cannot be read as a whole, is read cell by cell.
+    pub fn bin_each(&self, rows: &Rows) -> (Vec<u8>, Vec<Option<&str>>) {
+        let (mut columns, mut unreadable) = (Vec::new(), vec![None; rows.len()]);
+        for (column, index) in self.preprocessing.columns.iter().zip(&self.indexes) {
+            let bin = |cells: &Cells| column.bin(cells, index, rows.may_have_bare_seconds()).ok();
+            let cells = rows.column(&column.name);
+            let alone = |at: usize| {
+                let byte = cells.as_ref().and_then(|it| bin(&it.slice(at, 1))).map(|bytes| bytes[0]);
+                unreadable[at] = unreadable[at].or(byte.is_none().then_some(column.name.as_str()));
+                byte.unwrap_or(MISSING)
+            };
+            columns
+                .push(cells.as_ref().and_then(bin).unwrap_or_else(|| (0..rows.len()).map(alone).collect()));
+        }
+        (transpose(&columns, rows.len()), unreadable)
+    }
+
     /// The columns that [`Self::bin`] would have to leave out.
     pub fn unreadable(&self, rows: &Rows) -> Vec<&str> {
         let columns = self.preprocessing.columns().zip(self.columns(rows, 1));

@@ -74,6 +74,14 @@ impl Cells {
         }
     }
 
+    pub fn slice(&self, start: usize, len: usize) -> Self {
+        match self {
+            Self::Typed(cells) => Self::Typed(cells.slice(start, len)),
+            Self::Text(cells, mark) => Self::Text(cells.slice(start, len), *mark),
+            Self::Folder(cells) => Self::Folder(cells.slice(start, len)),
+        }
+    }
+
     pub(super) fn is_null(&self, at: usize) -> bool {
         match self {
             Self::Text(cells, _) => unless_null(cells.value(at)).is_none(),

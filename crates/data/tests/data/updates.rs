@@ -49,3 +49,21 @@ fn a_large_f32_equals_the_digits_that_it_is_written_with() {
         assert_eq!(comparison.differing(&table).unwrap(), differing, "{debt}");
     }
 }
+
+#[test]
+fn each_row_of_an_update_is_binned_as_it_would_be_alone() {
+    let fit = |source: &Source| RowBinner::new(Preprocessing::fit(source, false).unwrap());
+    let binner = fit(&open("customer_id,age,bonus,debt\n0,1,1,1\n1,2,2,2\n2,3,3,3\n"));
+    for (update, expected) in [
+        (
+            "customer_id,age,bonus,debt\n0,3,2,1\n1,2,plenty,2\n2,1,,none\n",
+            [None, Some("bonus"), Some("debt")],
+        ),
+        ("customer_id,age,debt\n0,3,1\n1,old,2\n2,1,3\n", [Some("bonus"), Some("age"), Some("bonus")]),
+    ] {
+        let update = open(update);
+        let rows = &update.whole_rows(false, &fit(&update), 10).unwrap()[0];
+        let alone = Vec::from_iter((0..3).flat_map(|at| binner.bin(&rows.slice(at, 1))));
+        assert_eq!(binner.bin_each(rows), (alone, expected.to_vec()));
+    }
+}

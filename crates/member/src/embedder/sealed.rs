@@ -138,22 +138,19 @@ impl Sealed {
     /// The cells of each of the rows at this position, unless it must be withheld. Each is judged alone, as `reasons`
     /// judges it, so its cells do not depend on the rows that came with it.
     pub fn cells(&self, rows: &Rows, position: u64) -> Vec<Option<Vec<u8>>> {
-        let Some(&column) = self.binner.unreadable(rows).first() else {
-            let (all, width) = (self.binner.bin(rows), self.binner.preprocessing.columns().len());
-            return (0..rows.len()).map(|at| Some(all[at * width..][..width].to_vec())).collect();
-        };
-        let is_accepted = position <= self.nulls_through;
-        if !is_accepted {
+        let ((all, unreadable), is_accepted) = (self.binner.bin_each(rows), position <= self.nulls_through);
+        if !is_accepted && let Some(column) = unreadable.iter().flatten().next() {
             tracing::warn!(
                 "the version of run {} cannot read `{column}` in the update at position {position}, so this member \
                  counts as missing for some of its customers; hand their rows in again with that column",
                 self.contents.run
             );
         }
-        let alone = |row: Rows| {
-            (is_accepted || self.binner.unreadable(&row).is_empty()).then(|| self.binner.bin(&row))
+        let width = self.binner.preprocessing.columns().len();
+        let cells = |at: usize| {
+            (is_accepted || unreadable[at].is_none()).then(|| all[at * width..][..width].to_vec())
         };
-        (0..rows.len()).map(|at| alone(rows.slice(at, 1))).collect()
+        (0..rows.len()).map(cells).collect()
     }
 
     /// Exactly as a seal would embed these rows of cells.
