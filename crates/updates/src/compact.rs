@@ -180,11 +180,7 @@ pub(crate) async fn copy_swept(
     range: Loss,
     oldest_ms: u64,
 ) -> Result<Vec<(Swept, Option<Bytes>)>> {
-    let whole = match shelf::load::<Segment>(store, &note.name).await {
-        Ok(Some(whole)) => whole,
-        Err(error) if error.is::<StoreError>() => return Err(error),
-        _ => return Ok(vec![(note, None)]),
-    };
+    let Some(whole) = load_archived(store, &note.name).await? else { return Ok(vec![(note, None)]) };
     let old = whole.entries().iter().rfind(|it| it.accepted_ms < oldest_ms).map_or(0, |it| it.position);
     let left = note.positions.within(range.first, old).map(|positions| Swept { positions, ..note.clone() });
     let mut part = Segment::default();
@@ -196,6 +192,19 @@ pub(crate) async fn copy_swept(
     }
     let (_, bytes, copied) = blocking(move || for_archive(note.version, &part)).await;
     Ok(left.map(|it| (it, None)).into_iter().chain(copied.map(|it| (it, Some(bytes)))).collect())
+}
+
+/// Gives up on an object that a working store cannot give, since the journal must go on to the entries behind it.
+async fn load_archived(store: &Store, name: &str) -> Result<Option<Segment>> {
+    for _ in 0..shelf::LOOKS {
+        match shelf::load(store, name).await {
+            // This fails too if the whole store is out of reach, and the caller then tries again.
+            Err(error) if error.is::<StoreError>() => _ = store.get(EXPIRED).await?,
+            loaded => return Ok(loaded.ok().flatten()),
+        }
+    }
+    tracing::warn!("cannot read {name}, so the journal goes on without a copy of its rows");
+    Ok(None)
 }
 
 /// No table may have a position below this, since sweeps may have dropped the rows up to here as contained.

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use crate::{Customers, Entry, Losses, segment::Origin};
 
 /// When a row was first sent, as seen from its customer's erasure.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Sent {
     /// The erasure has ended it, even if the log has it still, or again.
     Before,

@@ -143,8 +143,6 @@ struct Objects {
     places: BTreeMap<(u64, u64), Object>,
     /// Those of the places at which the store had nothing.
     holes: Vec<Loss>,
-    /// The places when the log was last read from its start. Memory has no row that these lack.
-    read_afresh: Vec<Object>,
     loose: VecDeque<(Object, Arc<Segment>)>,
     packs: VecDeque<(Object, Arc<Segment>)>,
 }
@@ -332,9 +330,8 @@ impl Log {
             return Ok(None);
         }
         // A hole among the packs stays a hole, since the operator may yet find the pack.
-        let (packed, mut objects) = (shelf::packed_through(&log.store).await?, log.objects.lock().await);
+        let (packed, objects) = (shelf::packed_through(&log.store).await?, log.objects.lock().await);
         known.doubts.is_stale = objects.holes.iter().any(|hole| hole.first > packed);
-        objects.read_afresh = objects.places.values().copied().collect();
         log.note_followed(began);
         drop((known, objects, walk));
         Ok(Some(log))
@@ -434,30 +431,13 @@ impl Log {
         self.settle(&mut known, Some(afresh)).await
     }
 
-    /// Reads the log afresh if another embedder has swept a row that stood for one of these customers at this position.
-    pub async fn forget_swept(&self, customers: &[CustomerKey], position: u64) -> Result<()> {
-        let rows = self.customers().await.rows_as_of(customers, position).unwrap_or_default();
-        let mut rows: HashSet<_> =
-            rows.into_iter().zip(customers).filter_map(|(at, key)| Some((at?, *key))).collect();
-        if rows.is_empty() {
-            return Ok(());
-        }
-        let (mut packed, mut packs) = (Vec::new(), shelf::packs(&self.store).await?);
-        let objects = self.objects.lock().await;
-        packs.retain(|&pack| !objects.read_afresh.contains(&Object::Pack(pack)));
-        drop(objects);
-        for pack in packs {
-            let range = Loss { first: pack.first, last: pack.last };
-            if rows.iter().any(|&(at, _)| range.contains(at)) {
-                let index = Object::Pack(pack).index(&self.store).await?.ok_or(KeepsChanging)?;
-                for entry in &index.entries {
-                    entry.customers().for_each(|key| _ = rows.remove(&(entry.position, key)));
-                }
-                packed.push(range);
-            }
-        }
-        let is_swept = rows.iter().any(|&(at, _)| packed.iter().any(|range| range.contains(at)));
-        if is_swept { self.reread().await } else { Ok(()) }
+    /// Drops from the caches every object that a pack has replaced. After this, [`Self::segment`] gives no row that
+    /// any embedder had swept by now. [`Customers`] may still name such a row, so only its segment can vouch for it.
+    pub async fn forget_replaced(&self) -> Result<()> {
+        let (packs, mut objects) = (shelf::packs(&self.store).await?, self.objects.lock().await);
+        objects.loose.retain(|(object, _)| !object.is_replaced(&packs));
+        objects.packs.retain(|(object, _)| !object.is_replaced(&packs));
+        Ok(())
     }
 
     /// Where the submission with this ID ends, by the store's word. There is none if the store has lost it.
@@ -667,7 +647,8 @@ impl Log {
             let loaded = object.load(&self.store).await?;
             let is_current = match object {
                 Object::Loose { first } => shelf::packed_through(&self.store).await? < first,
-                Object::Pack(_) => true,
+                // A sweep deletes the packs that it has replaced only at its end, which it may never reach.
+                Object::Pack(_) => !object.is_replaced(&shelf::packs(&self.store).await?),
             };
             if let Some(segment) = loaded.filter(|_| is_current).map(Arc::new) {
                 self.objects.lock().await.cache(object, segment.clone());

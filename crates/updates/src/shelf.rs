@@ -96,6 +96,13 @@ impl Object {
         }
     }
 
+    pub fn is_replaced(self, packs: &[Pack]) -> bool {
+        packs.iter().any(|by| match self {
+            Self::Loose { first } => (by.first..=by.last).contains(&first),
+            Self::Pack(pack) => by.replaces(pack),
+        })
+    }
+
     pub async fn load(self, store: &Store) -> Result<Option<Segment>> {
         load(store, &self.name()).await
     }

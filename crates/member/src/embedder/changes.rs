@@ -177,6 +177,9 @@ impl Home {
             _ => error,
         })?;
         ensure!(since.position >= sealed.start, "the cursor is before the version's start");
+        if self.may_read_swept_rows(followed).await {
+            self.log.forget_replaced().await?;
+        }
 
         let (losses, mut draft) =
             (self.log.customers().await.losses.clone(), Draft::new(self, &sealed, &roster, followed));
@@ -214,6 +217,14 @@ impl Home {
         }
         blocking.filter(|_| draft.until == since).map_or(Ok(()), Err)?;
         draft.sign().await
+    }
+
+    /// A sweep drops nothing beyond the floor. A reply goes back before that only if its version is behind another, or
+    /// for the row that waits for an added customer.
+    async fn may_read_swept_rows(&self, Followed { since, floor, roster_changes, .. }: &Followed) -> bool {
+        let (first, customers) = (since.roster_changes as usize, self.log.customers().await);
+        let mut added = roster_changes.additions(first..roster_changes.len().min(first + REPLY_ROWS));
+        since.position < *floor || added.any(|it| customers.row(&it.key).is_some())
     }
 }
 
@@ -541,7 +552,6 @@ impl<'a> Draft<'a> {
         if keys.is_empty() {
             return Ok(());
         }
-        self.home.log.forget_swept(&keys, self.until.position).await?;
         let customers = self.home.log.customers().await;
         let (losses, positions) =
             (customers.losses.clone(), customers.rows_as_of(&keys, self.until.position));
@@ -553,50 +563,74 @@ impl<'a> Draft<'a> {
         let positions = positions.map(|all| Vec::from_iter(keys.iter().zip(all).map(date)));
         drop(customers);
         losses.open.filter(|loss| loss.first <= self.until.position).map_or(Ok(()), Err)?;
-        let mut waiting = BTreeMap::<_, HashMap<_, _>>::new();
-        let is_left_to_table =
-            self.sealed.start > 0 && losses.is_left_to_table(Loss { first: 1, last: self.sealed.start });
+        let mut by_position = BTreeMap::<_, HashMap<_, _>>::new();
         for (key, found) in keys.into_iter().zip(positions.context("it is far behind its log")?) {
             let row = self.row(&key).context("an added customer has no row")?;
             if !self.rows.contains_key(&row) {
-                let is_on_roster = self.roster.row_of_key(&key).is_some();
+                by_position.entry(found).or_default().insert(key, row);
+            }
+        }
+        let mut rowless = by_position.remove(&None).unwrap_or_default();
+        for ((position, sent), mut wanted) in by_position.into_iter().filter_map(|(at, it)| Some((at?, it))) {
+            self.give_waiting_rows(position, sent, &wanted, &losses).await?;
+            // The rest have been swept since this embedder read the log.
+            wanted.retain(|_, row| !self.rows.contains_key(row));
+            rowless.extend(wanted);
+        }
+        let is_left_to_table =
+            self.sealed.start > 0 && losses.is_left_to_table(Loss { first: 1, last: self.sealed.start });
+        for (key, row) in rowless {
+            let is_on_roster = self.roster.row_of_key(&key).is_some();
+            if is_left_to_table && self.home.versions.waiting(self.sealed).await?.may_have(&key, is_on_roster)
+            {
+                // Their update may be among the lost, and nulls would pass for it.
+                self.withhold(row);
+            } else {
                 self.rows.insert(row, Some(vec![MISSING; self.columns()]));
-                let position = found.map(|(position, _)| position);
-                if found.is_some_and(|(_, sent)| sent == Sent::InDoubt) {
+            }
+        }
+        Ok(())
+    }
+
+    /// Answers for those of these added customers whom the entry at this position still has.
+    async fn give_waiting_rows(
+        &mut self,
+        position: u64,
+        sent: Sent,
+        wanted: &HashMap<CustomerKey, Row>,
+        losses: &Losses,
+    ) -> Result<()> {
+        let segment = self.home.log.segment(position).await?.context("its log ends early")?;
+        // This embedder may be the first to find that the store has lost the row.
+        let mut lost = segment.entries().iter().filter_map(Entry::loss);
+        lost.find(|it| it.first <= position && position <= it.last && !losses.is_repaired(*it))
+            .map_or(Ok(()), Err)?;
+        let Ok(at) = segment.entries().binary_search_by_key(&position, |entry| entry.position) else {
+            return Ok(());
+        };
+        let (entry, mut chosen, mut logged) = (&segment.entries()[at], Vec::new(), Vec::new());
+        for key in entry.keys() {
+            let before = logged.len();
+            if let Some(&row) = wanted.get(&key) {
+                if sent == Sent::InDoubt {
                     self.withhold_undated(row);
-                } else if let Some(position) = position.filter(|&position| position <= self.sealed.start)
+                } else if position <= self.sealed.start
                     && let Some(cells) =
                         self.home.versions.waiting(self.sealed).await?.cells(&key, position)?
                 {
                     // A table that contains the update has the newer row, if it has the customer at all.
                     self.rows.insert(row, Some(cells.clone()));
-                } else if let Some(position) = position {
-                    waiting.entry(position).or_default().insert(key, row);
-                } else if is_left_to_table
-                    && self.home.versions.waiting(self.sealed).await?.may_have(&key, is_on_roster)
-                {
-                    // Their update may be among the lost, and nulls would pass for it.
-                    self.withhold(row);
+                } else {
+                    logged.push((key, row));
                 }
             }
+            chosen.push(logged.len() > before);
         }
-        for (position, wanted) in waiting {
-            let segment = self.home.log.segment(position).await?.context("its log ends early")?;
-            // This embedder may be the first to find that the store has lost the row.
-            let mut lost = segment.entries().iter().filter_map(Entry::loss);
-            lost.find(|it| it.first <= position && position <= it.last && !losses.is_repaired(*it))
-                .map_or(Ok(()), Err)?;
-            let Ok(at) = segment.entries().binary_search_by_key(&position, |entry| entry.position) else {
-                continue;
-            };
-            let found = segment.entries()[at].keys().map(|key| wanted.get_key_value(&key));
-            let (chosen, found): (Vec<_>, Vec<_>) = found.map(|row| (row.is_some(), row)).unzip();
-            if chosen.contains(&true) {
-                let cells = self.sealed.cells(&segment.rows(at)?.filter(&chosen), position);
-                let table = self.table_over(&segment.entries()[at], true).await?;
-                for ((key, &row), cells) in found.into_iter().flatten().zip(cells) {
-                    self.give(row, key, cells, table);
-                }
+        if !logged.is_empty() {
+            let cells = self.sealed.cells(&segment.rows(at)?.filter(&chosen), position);
+            let table = self.table_over(entry, true).await?;
+            for ((key, row), cells) in logged.into_iter().zip(cells) {
+                self.give(row, &key, cells, table);
             }
         }
         Ok(())

@@ -120,3 +120,43 @@ async fn a_journal_copies_no_archived_row_that_has_outlived_its_term() {
     assert_eq!(member.embedder_on("new").await.open_loss(), None);
     assert_eq!(member.debts_under(2).await, [None, Some(20), Some(30)]);
 }
+
+#[tokio::test]
+async fn u90_an_unreadable_archived_object_does_not_stop_the_journal() {
+    let member = Member::swept(true, false).await;
+    let (name, ..) = compact::archived(&member.store).await.unwrap().remove(0);
+    let path = member.folder.path().join("store").join(&name);
+    fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    assert!(member.store.get(&name).await.is_err());
+    member.embedder_on("late").await.copy_through(3).await.unwrap();
+    member.restore();
+    assert_eq!(member.embedder_on("late").await.open_loss(), None);
+    assert_eq!(member.debts_under(2).await, [Some(10), None, Some(30)]);
+}
+
+/// The standby may have the row in a loose segment or in a pack, and the sweep may have died before it deleted that.
+#[tokio::test]
+async fn u88_a_standby_reads_no_row_that_its_peer_has_swept() {
+    for (is_packed, is_tidied) in [(false, true), (true, true), (true, false)] {
+        let member = Member::new();
+        append(&member.embedder().await, member.rows("both", &[(1, 10), (2, 20)])).await;
+        if is_packed {
+            compact::pack(&member.store, 1).await.unwrap();
+        }
+        let standby = member.embedder().await;
+        assert_eq!(member.read(&standby).await[&1], [(1, 10), (2, 20)]);
+        let mut packs = Vec::new();
+        for name in member.store.list(shelf::PACKS).await.unwrap() {
+            packs.push((member.store.get(&name).await.unwrap().unwrap(), name));
+        }
+        let is_needless = Box::new(|customer: &_, _: &_| *customer == key(1));
+        let needs = Needs { version: Version(1), served: 1, contained: 0, is_needless };
+        compact::sweep(&member.store, needs).await.unwrap();
+        for (pack, name) in packs.into_iter().filter(|_| !is_tidied) {
+            member.store.put(&name, pack).await.unwrap();
+        }
+        standby.forget_replaced().await.unwrap();
+        assert_eq!(member.read(&standby).await[&1], [(2, 20)], "packed: {is_packed}, tidied: {is_tidied}");
+    }
+}
