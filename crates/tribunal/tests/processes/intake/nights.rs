@@ -286,6 +286,26 @@ async fn a_version_that_cannot_read_an_update_counts_its_member_as_missing_for_t
     assert!(consortium.ask_each(customer).await.iter().all(|it| it.missing.is_empty()));
 }
 
+#[tokio::test]
+async fn no_reasons_are_given_for_an_added_customer_whose_row_was_withheld() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    let (added, donor) = ("added".parse().unwrap(), consortium.customers()[0]);
+    let (file, narrow) = (consortium.file("payroll"), Records::read(&consortium.file("payroll")).unwrap());
+    let bonuses = Int32Array::from_iter_values((0..).take(narrow.customers().unwrap().len()));
+    narrow.with("bonus", Arc::new(bonuses)).unwrap().write(&file).unwrap();
+    consortium.train().await;
+    narrow.write(&file).unwrap();
+    consortium.train_accepting(&["payroll"]).await;
+    consortium.update_with("payroll", added, donor).await;
+    consortium.update_with("bank", added, donor).await;
+
+    success(consortium.command(&["rollback"]).await);
+    // Payroll answers for the added customer no later than it serves this.
+    consortium.update_with("payroll", donor, donor).await;
+    eventually("the rest have answered", async || consortium.lacks(added, &["payroll"], true).await).await;
+    assert_fails_naming(consortium.command(&["reasons", added.as_str()]).await, &["`bonus`"]);
+}
+
 /// The served version reads `bonus`. One update has a null there for the first customer, and a word for the second.
 async fn with_one_unreadable_cell() -> (Consortium, [CustomerId; 2]) {
     let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
