@@ -104,11 +104,13 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U87](U87-an-update-was-held-to-the-replaced-version.md). An update that came just after `train` was held to the columns of the replaced version.
 - [U91](U91-a-restore-brought-back-erased-rows.md). A restore of a member's store, or a repair, brought back rows that an erasure had removed.
 - [U92](U92-a-sweep-dropped-a-row-that-waited-for-a-return.md). A sweep dropped a row that came after an erasure, because its customer was on every kept roster.
+- [U93](U93-a-standby-replayed-a-swept-row.md). A standby that replayed the log for a new version gave a returned customer a swept row.
 - [U75](U75-two-journals-at-once-left-a-customer-erased.md). Two journals that came back at once left a returned customer erased.
 - [U76](U76-a-moved-entry-hid-a-loss.md). An entry that a journal appended again hid the loss of another.
 - [U77](U77-a-held-up-write-can-hide-a-loss.md). A write that is held up across a restore can hide a loss.
 - [U78](U78-a-repair-dropped-a-returned-customers-erasure.md). A repair by hand dropped the erasure of a customer who had been added again.
 - [U79](U79-a-row-taken-for-a-return-during-a-loss.md). A row that was taken for a return during a loss passed for one that every table contains.
+- [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.
@@ -132,6 +134,11 @@ and the log gives up a row once every kept table contains it. They are then like
 - [R30](R30-reasons-believed-a-restored-ledger.md). Slopes that were exported just after a restore of the ledger lacked the latest returns.
 - [R26](R26-an-embedder-that-both-records-forgot.md). A new gateway does not allow for an embedder that the ledger and the bank's store have both forgotten.
 - [R27](R27-an-erasure-that-one-member-heard-of.md). An erasure is reported when only one other member has heard of it.
+- [R34](R34-a-rebuilt-outline-hid-a-return.md). An outline that was rebuilt after a restore hid a return, so `reasons` cited an erased row.
+- [R35](R35-a-later-answer-passed-for-the-served-one.md). A member's later answer, or the lack of one, passed for "no record".
+- [R36](R36-an-unreadable-entry-ended-all-reasons.md). One unreadable entry ended all the reasons of a version.
+- [R42](R42-restore-ledger-ran-a-failed-order.md). `restore-ledger` had the cluster carry out an order that had already failed.
+- [R43](R43-silent-waits-and-false-steps.md). Submissions waited in silence, and two steps of the page on recovery were false.
 
 ## Tables, updates and clocks
 - [N1](N1-a-date-taken-as-proof.md). A table's date was taken as proof that it contained an update.
@@ -335,3 +342,5 @@ and the log gives up a row once every kept table contains it. They are then like
 - [S8](S8-a-late-put-hid-a-loss-of-entries.md). A late put could hide the second of two losses from a version's outline.
 - [S9](S9-a-proxys-404-was-an-absent-object.md). A proxy's 404 passed for an absent object.
 - [S10](S10-a-tables-error-quoted-a-token.md). An error in reading a table from S3 could quote the session's token.
+- [S13](S13-one-dead-etcd-stopped-the-store.md). One dead etcd server under SeaweedFS stopped all updates.
+- [S14](S14-test-servers-shared-their-sockets.md). The tests' SeaweedFS servers could lose their sockets to each other.
