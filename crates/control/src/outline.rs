@@ -9,7 +9,10 @@
 use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Result, ensure};
-use bundle::entries::{Base, ReadError, Reader, bank_keys};
+use bundle::{
+    changes::is_withheld,
+    entries::{Base, ReadError, Reader, bank_keys},
+};
 use charter::{
     Addition, Charter, Cursor, CustomerKey, Digest, Hindsight, MemberId, Publication, Revision, RosterChange,
     Version,
@@ -51,7 +54,7 @@ pub struct Lost(pub Version);
 struct Added {
     key: Digest,
     returned: Option<Revision>,
-    /// By member: the position at which it first answered, and whether that was with a record.
+    /// By member: the position at which it first answered, and whether that was with anything but nulls.
     answers: Vec<Option<(u64, bool)>>,
     /// By member: see [`Addition::erased_after`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -128,8 +131,12 @@ impl Outline {
                         let erased_after = changes.positions_before.at(place).to_vec();
                         outline.added.push(Added { key: Digest(key.0), returned, answers, erased_after });
                     }
-                    for (row, &has_record) in changes.rows.iter().zip(&changes.records) {
+                    let width = changes.embeddings.len() / changes.rows.len().max(1);
+                    for (place, (row, &has_record)) in changes.rows.iter().zip(&changes.records).enumerate() {
                         if let Some(at) = (row.0 as usize).checked_sub(roster.len()) {
+                            // A withheld row is signed as no record, but it is not an answer of nulls.
+                            let has_record =
+                                has_record || is_withheld(&changes.embeddings[place * width..][..width]);
                             outline.added[at].answers[member.index()]
                                 .get_or_insert((changes.until.position, has_record));
                         }
