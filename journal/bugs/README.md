@@ -102,6 +102,9 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U85](U85-a-refresh-turned-withheld-rows-into-nulls.md). `refresh --accept-data-change` turned withheld rows into nulls.
 - [U86](U86-a-trainer-signed-its-way-past-the-guard.md). A trainer on a folder that was not mounted got its embedder past the guard of U61.
 - [U87](U87-an-update-was-held-to-the-replaced-version.md). An update that came just after `train` was held to the columns of the replaced version.
+- [U88](U88-a-cache-outlived-a-sweep.md). An embedder's caches kept the rows that its peer had swept
+- [U89](U89-an-absent-column-was-judged-row-by-row.md). A version that caught up on updates without one of its columns held up the served version's updates
+- [U90](U90-an-unreadable-archive-object-stopped-a-journal.md). One unreadable object in the archive stopped a journal from copying
 - [U91](U91-a-restore-brought-back-erased-rows.md). A restore of a member's store, or a repair, brought back rows that an erasure had removed.
 - [U92](U92-a-sweep-dropped-a-row-that-waited-for-a-return.md). A sweep dropped a row that came after an erasure, because its customer was on every kept roster.
 - [U93](U93-a-standby-replayed-a-swept-row.md). A standby that replayed the log for a new version gave a returned customer a swept row.
@@ -134,6 +137,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [R30](R30-reasons-believed-a-restored-ledger.md). Slopes that were exported just after a restore of the ledger lacked the latest returns.
 - [R26](R26-an-embedder-that-both-records-forgot.md). A new gateway does not allow for an embedder that the ledger and the bank's store have both forgotten.
 - [R27](R27-an-erasure-that-one-member-heard-of.md). An erasure is reported when only one other member has heard of it.
+- [R31](R31-a-withheld-row-was-explained-as-no-record.md). `reasons` said that a member had no record of an added customer whose row was withheld
 - [R34](R34-a-rebuilt-outline-hid-a-return.md). An outline that was rebuilt after a restore hid a return, so `reasons` cited an erased row.
 - [R35](R35-a-later-answer-passed-for-the-served-one.md). A member's later answer, or the lack of one, passed for "no record".
 - [R36](R36-an-unreadable-entry-ended-all-reasons.md). One unreadable entry ended all the reasons of a version.

@@ -7,8 +7,8 @@ Another tester got a certified approval that way, which `reasons` could not expl
 
 **Cause.** Only the embedder that sweeps reads the log again afterwards. The standby still had the row in its memory.
 
-**Fix.** Before an embedder answers for added customers from its log, it checks their rows against the packs that are new to it. If one has gone, it reads the log afresh.
+**Fix.** At first, an embedder read the log afresh if an added customer's row had gone. That missed a replay of the log, and the fix of [U88](U88-a-cache-outlived-a-sweep.md) has replaced it.
 
 **Test.** `a_standby_does_not_answer_for_an_added_customer_from_a_row_that_its_peer_has_swept`, in `intake/memory.rs`, was seen to fail without the fix.
 
-**Cost.** Such an answer lists the packs, and reads the index of each new one that should have a row.
+**Cost.** See U88.

@@ -10,4 +10,4 @@ An independent tester read this from the fix of [N24](N24-a-rollback-reads-a-lac
 
 **Test.** `an_unreadable_cell_withholds_only_its_own_row`, in `intake/nights.rs`, was seen to fail without the fix.
 
-**Cost.** Such an entry is binned more slowly.
+**Cost.** Such an entry was binned much more slowly, until [U89](U89-an-absent-column-was-judged-row-by-row.md) was fixed.
