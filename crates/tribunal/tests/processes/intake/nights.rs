@@ -292,7 +292,8 @@ async fn no_reasons_are_given_for_an_added_customer_whose_row_was_withheld() {
     let (added, donor) = ("added".parse().unwrap(), consortium.customers()[0]);
     let (file, narrow) = (consortium.file("payroll"), Records::read(&consortium.file("payroll")).unwrap());
     let bonuses = Int32Array::from_iter_values((0..).take(narrow.customers().unwrap().len()));
-    narrow.with("bonus", Arc::new(bonuses)).unwrap().write(&file).unwrap();
+    let wide = narrow.with("bonus", Arc::new(bonuses)).unwrap();
+    wide.write(&file).unwrap();
     consortium.train().await;
     narrow.write(&file).unwrap();
     consortium.train_accepting(&["payroll"]).await;
@@ -300,6 +301,7 @@ async fn no_reasons_are_given_for_an_added_customer_whose_row_was_withheld() {
     consortium.update_with("bank", added, donor).await;
 
     success(consortium.command(&["rollback"]).await);
+    wide.write(&file).unwrap();
     // Payroll answers for the added customer no later than it serves this.
     consortium.update_with("payroll", donor, donor).await;
     eventually("the rest have answered", async || consortium.lacks(added, &["payroll"], true).await).await;
