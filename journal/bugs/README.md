@@ -13,7 +13,6 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | N47 | Lost entries end a `replay` if the leader has lost its disk too, although a standby's has the peaks. |
 | U77 | Behind the fix of U47, a write that is held up across a restore can still take the position of a lost entry that no journal has, and hide that loss. |
 | R26 | What is left of R18: an embedder that the bank's store has forgotten too has no say at a new gateway. |
-| R27 | What is left of R19: an erasure is reported before two members have it. |
 
 Testers read these leads from the code, and had no time to try them:
 
@@ -114,6 +113,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U78](U78-a-repair-dropped-a-returned-customers-erasure.md). A repair by hand dropped the erasure of a customer who had been added again.
 - [U79](U79-a-row-taken-for-a-return-during-a-loss.md). A row that was taken for a return during a loss passed for one that every table contains.
 - [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
+- [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.
@@ -134,15 +134,17 @@ and the log gives up a row once every kept table contains it. They are then like
 - [R22](R22-an-old-leave-deleted-a-live-embedder.md). An old leave took a live embedder out of the bank's copy of the directory.
 - [R23](R23-a-retired-embedder-stays-in-the-copy.md). An embedder that had retired could stay in the bank's copy of the directory.
 - [R25](R25-a-leader-outran-the-gateways-floors.md). After a restore, the leader gave out revisions again before the gateways had registered.
-- [R30](R30-reasons-believed-a-restored-ledger.md). Slopes that were exported just after a restore of the ledger lacked the latest returns.
 - [R26](R26-an-embedder-that-both-records-forgot.md). A new gateway does not allow for an embedder that the ledger and the bank's store have both forgotten.
-- [R27](R27-an-erasure-that-one-member-heard-of.md). An erasure is reported when only one other member has heard of it.
 - [R31](R31-a-withheld-row-was-explained-as-no-record.md). `reasons` said that a member had no record of an added customer whose row was withheld
+- [R27](R27-an-erasure-that-one-member-heard-of.md). An erasure was reported when only one other member had heard of it.
 - [R34](R34-a-rebuilt-outline-hid-a-return.md). An outline that was rebuilt after a restore hid a return, so `reasons` cited an erased row.
 - [R35](R35-a-later-answer-passed-for-the-served-one.md). A member's later answer, or the lack of one, passed for "no record".
 - [R36](R36-an-unreadable-entry-ended-all-reasons.md). One unreadable entry ended all the reasons of a version.
 - [R42](R42-restore-ledger-ran-a-failed-order.md). `restore-ledger` had the cluster carry out an order that had already failed.
 - [R43](R43-silent-waits-and-false-steps.md). Submissions waited in silence, and two steps of the page on recovery were false.
+- [R30](R30-reasons-believed-a-restored-ledger.md). Slopes that were exported just after a restore of the ledger lacked the latest returns.
+- [R39](R39-a-late-leave-struck-off-a-live-embedder.md). A leave that was served late struck off the embedder that had come back.
+- [R40](R40-a-late-enlistment-passes-for-a-new-process.md). A late call to enlist passed for a new process, if the ledger had lost the old one.
 
 ## Tables, updates and clocks
 - [N1](N1-a-date-taken-as-proof.md). A table's date was taken as proof that it contained an update.

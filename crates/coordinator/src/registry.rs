@@ -3,7 +3,7 @@
 //!
 //! No call touches the ledger itself. Each member and role has one [`Writer`], which gathers the calls
 //! that are waiting and serves them all with one read and at most one write. For embedders it is twice that, and
-//! three times if one is leaving. So the load that a member puts on the ledger does not grow with the number of its calls.
+//! a few more if one starts or leaves. So the load that a member puts on the ledger does not grow with the number of its calls.
 
 use std::{
     collections::BTreeMap,
@@ -15,8 +15,9 @@ use charter::{Charter, Role, RunId};
 use cluster::{
     Node,
     identity::Peer,
-    quota::{Account, Exceeded, MAX_ADDRESSES, Resource},
-    wire::{self, EnlistRequest, directory_server},
+    ledger::LedgerError,
+    quota::{Account, Exceeded, MAX_ADDRESSES, MAX_OPEN_STAYS, Resource},
+    wire::{EnlistReply, EnlistRequest, directory_server},
 };
 use control::ledger::{
     directory::{Directory, Nodes, STRUCK_OFF, STRUCK_OFF_FOR},
@@ -42,7 +43,7 @@ const MAX_NAME_CHARS: usize = 64;
 
 /// When each listed node last called this coordinator, by its address.
 type Heard = BTreeMap<String, Instant>;
-type Call = (EnlistRequest, oneshot::Sender<Result<(), Status>>);
+type Call = (EnlistRequest, oneshot::Sender<Result<EnlistReply, Status>>);
 
 pub struct Registry {
     charter: Arc<Charter>,
@@ -100,7 +101,7 @@ impl Registry {
 
 #[tonic::async_trait]
 impl directory_server::Directory for Registry {
-    async fn enlist(&self, request: Request<EnlistRequest>) -> Result<Response<wire::Empty>, Status> {
+    async fn enlist(&self, request: Request<EnlistRequest>) -> Result<Response<EnlistReply>, Status> {
         let (peer, mut request) = (Peer::of(&request)?, request.into_inner());
         let address = &request.address;
         let plain = address.len() <= 255
@@ -110,6 +111,7 @@ impl directory_server::Directory for Registry {
         }
         request.name =
             request.name.chars().filter(|&c| !cluster::is_control(c)).take(MAX_NAME_CHARS).collect();
+        request.follows = request.follows.iter().copied().take(MAX_OPEN_STAYS).collect();
 
         if peer.role == Role::Trainer {
             self.hearsay.note(peer.member, RunId(request.last_run), request.unix_ms);
@@ -118,8 +120,7 @@ impl directory_server::Directory for Registry {
         let writer = writer.ok_or_else(|| Status::permission_denied("only trainers and embedders enlist"))?;
         let (reply, outcome) = oneshot::channel();
         writer.calls.send((request, reply)).await.ok();
-        outcome.await.map_err(|_| Status::unavailable("the ledger is unavailable"))??;
-        Ok(Response::new(wire::Empty {}))
+        outcome.await.map_err(|_| Status::unavailable("the ledger is unavailable"))?.map(Response::new)
     }
 }
 
@@ -175,46 +176,74 @@ impl Writer {
                 self.account.charge_address_changes(has_written.into());
             }
         }
-        let edit = |nodes: &mut Nodes| {
-            self.struck_off.expire(nodes, Instant::now());
-            let heard = self.heard.borrow().clone();
-            let mut edit = Edit { nodes, heard, account: &self.account, changes: 0 };
-            let outcomes: Vec<_> = calls.iter().map(|(request, _)| edit.apply(request)).collect();
-            edit.heard.retain(|address, _| edit.nodes.contains_key(address));
-            (outcomes, edit.heard, edit.changes, nodes.clone())
-        };
-        let Ok((outcomes, heard, changes, listed)) = self.directory.update(self.peer, edit).await else {
-            return;
-        };
+        let mut outcomes = Vec::from_iter(calls.iter().map(|_| Ok(())));
+        let Ok((changes, mut listed)) = self.edit(&calls, &mut outcomes).await else { return };
         self.account.charge_address_changes(changes);
-        self.heard.send_replace(heard);
+        let mut noted = Stays::default();
         if self.peer.role == Role::Embedder {
             // A change of the list has paid for this write too. Any other that is refused comes again with the next call.
             let note = |stays: &mut Stays| {
-                let mut noted = stays.clone();
+                noted = stays.clone();
                 for ((call, _), _) in calls.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok()) {
                     let address = digest_of(&call.address);
                     // The leave of an address that was never there is no news.
                     if !call.leaving || noted.at(address).is_some() || !stored.at(address).is_empty() {
-                        noted.note((address, call.stay), call.leaving, &stored.at(address));
+                        noted.note((address, call.stay), call.leaving, &call.follows, &stored.at(address));
                     }
                 }
                 let is_written =
                     noted != *stays && (changes > 0 || self.account.may_change_addresses().is_ok());
                 if is_written {
-                    *stays = noted;
+                    stays.clone_from(&noted);
                 }
                 is_written
             };
             let Ok(is_written) = self.directory.update_stays(self.peer.member, note).await else { return };
             self.account.charge_address_changes((is_written && changes == 0).into());
+            // Until that write, another coordinator could still act on the leave of the process before.
+            if is_written {
+                let Ok((_, now)) = self.edit(&calls, &mut outcomes).await else { return };
+                listed = now;
+            }
         }
         for ((request, reply), outcome) in calls.into_iter().zip(outcomes) {
             if outcome.is_ok() && self.peer.role == Role::Embedder {
                 self.copyist.note(self.peer.member, &request, &listed);
             }
-            reply.send(outcome.map_err(Status::from)).ok();
+            let before = noted.before((digest_of(&request.address), request.stay));
+            reply.send(outcome.map(|()| EnlistReply { before }).map_err(Status::from)).ok();
         }
+    }
+
+    /// Applies to the list the calls that have not been refused. Returns the number of changes, and the list.
+    async fn edit(
+        &mut self,
+        calls: &[Call],
+        outcomes: &mut Vec<Result<(), Exceeded>>,
+    ) -> Result<(usize, Nodes), LedgerError> {
+        let mut edit = |nodes: &mut Nodes, stays: &Stays| {
+            self.struck_off.expire(nodes, Instant::now());
+            let heard = self.heard.borrow().clone();
+            let mut edit = Edit { nodes, heard, account: &self.account, changes: 0 };
+            let apply = |((call, _), so_far): (&Call, &Result<(), Exceeded>)| {
+                so_far.clone()?;
+                let is_late =
+                    call.leaving && stays.has_another((digest_of(&call.address), call.stay), &call.follows);
+                if is_late { Ok(()) } else { edit.apply(call) }
+            };
+            let outcomes: Vec<_> = calls.iter().zip(&*outcomes).map(apply).collect();
+            edit.heard.retain(|address, _| edit.nodes.contains_key(address));
+            (outcomes, edit.heard, edit.changes, nodes.clone())
+        };
+        let (now, heard, changes, listed) =
+            if self.peer.role == Role::Embedder && calls.iter().any(|it| it.0.leaving) {
+                self.directory.update_given_stays(self.peer, edit).await?
+            } else {
+                self.directory.update(self.peer, |nodes| edit(nodes, &Stays::default())).await?
+            };
+        *outcomes = now;
+        self.heard.send_replace(heard);
+        Ok((changes, listed))
     }
 }
 
