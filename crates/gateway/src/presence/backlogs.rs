@@ -253,8 +253,9 @@ impl Draft {
     /// Any of the updates may be for an added customer who has not been asked about.
     fn so_far(&self) -> Backlog {
         let mut backlog = self.backlog.clone();
-        let unasked_from = self.has_others.then_some(self.next.0);
-        backlog.extend(self.applied, &Listing { unasked_from, ..Listing::default() });
+        if self.has_others {
+            backlog.extend(self.applied, &Listing { unasked_from: Some(self.next.0), ..Listing::default() });
+        }
         backlog
     }
 }
