@@ -11,3 +11,5 @@ Found by an independent tester of the fix of [N24](N24-a-rollback-reads-a-lackin
 **Test.** `a_release_that_would_take_a_withheld_row_for_data_is_refused`, in `cluster`. `onboarding::upgrades` shows on real processes what such a refusal does.
 
 **Cost.** There is no rolling upgrade from 2.0.0. Every node stops first, as for 1.0.0.
+
+**It happened again.** An independent tester upgraded a cluster node by node from 3.0.0 to a later build of the same number. The older embedders called the newer log damaged, and a `refresh` hung. That build is now 4.0.0.

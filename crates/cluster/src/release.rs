@@ -80,6 +80,11 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_release_that_would_take_a_mark_of_returns_for_damage_is_refused() {
+        assert!("3.0.0".parse::<Release>().unwrap().check().is_err());
+    }
+
+    #[test]
     fn a_release_that_would_take_a_withheld_row_for_data_is_refused() {
         assert!("2.0.0".parse::<Release>().unwrap().check().is_err());
     }
