@@ -56,7 +56,7 @@ fn each_row_of_an_update_is_binned_as_it_would_be_alone() {
     let binner = fit(&open("customer_id,age,bonus,debt\n0,1,1,1\n1,2,2,2\n2,3,3,3\n"));
     for (update, expected) in [
         (
-            "customer_id,age,bonus,debt\n0,3,2,1\n1,2,plenty,2\n2,1,,none\n",
+            "customer_id,age,bonus,debt\n0,3,2,1\n1,2,plenty,2\n2,1,,much\n",
             [None, Some("bonus"), Some("debt")],
         ),
         ("customer_id,age,debt\n0,3,1\n1,old,2\n2,1,3\n", [Some("bonus"), Some("age"), Some("bonus")]),
