@@ -33,6 +33,8 @@ struct Desk {
     changes: usize,
     donor_of: BTreeMap<CustomerId, CustomerId>,
     erased: Vec<CustomerId>,
+    /// A member that has yet to give its updates under this version. Its rows may be old for as long as it is missing.
+    behind: Option<&'static str>,
 }
 
 impl Desk {
@@ -52,6 +54,7 @@ impl Desk {
             changes: 0,
             donor_of: BTreeMap::new(),
             erased: Vec::new(),
+            behind: None,
         }
     }
 
@@ -122,8 +125,10 @@ impl Desk {
             if pair[1].status == Status::Refused || awaits_the_bank {
                 return false;
             }
-            assert_eq!(panels(&pair[0], absent), panels(&pair[1], absent), "{pair:?}");
-            assert!(!panels(&pair[0], absent).is_empty());
+            let without =
+                absent.or(self.behind.filter(|&it| pair[0].missing.iter().any(|member| member == it)));
+            assert_eq!(panels(&pair[0], without), panels(&pair[1], without), "{pair:?}");
+            assert!(!panels(&pair[0], without).is_empty());
             pair[0].missing.iter().all(|member| Some(member.as_str()) == absent)
         })
     }
@@ -256,7 +261,9 @@ async fn updates_and_erasures_outlive_a_retrain_a_refresh_and_every_rollback() {
     scene.in_use("payroll-embedder-0").await;
     scene.sample(BOTH).await.assert_all(|it| it.missing == ["payroll"] || is_erased(it));
     scene.signal("coordinator", Signal::CONT);
+    desk.behind = Some("payroll");
     desk.verify().await;
+    desk.behind = None;
     desk.change().await;
     eventually("nobody lags", async || scene.status().await.lagging.is_empty()).await;
     scene.check().await;
