@@ -101,13 +101,19 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U85](U85-a-refresh-turned-withheld-rows-into-nulls.md). `refresh --accept-data-change` turned withheld rows into nulls.
 - [U86](U86-a-trainer-signed-its-way-past-the-guard.md). A trainer on a folder that was not mounted got its embedder past the guard of U61.
 - [U87](U87-an-update-was-held-to-the-replaced-version.md). An update that came just after `train` was held to the columns of the replaced version.
+- [U88](U88-a-cache-outlived-a-sweep.md). An embedder's caches kept the rows that its peer had swept
+- [U89](U89-an-absent-column-was-judged-row-by-row.md). A version that caught up on updates without one of its columns held up the served version's updates
+- [U90](U90-an-unreadable-archive-object-stopped-a-journal.md). One unreadable object in the archive stopped a journal from copying
+- [U91](U91-a-restore-brought-back-erased-rows.md). A restore of a member's store, or a repair, brought back rows that an erasure had removed.
+- [U92](U92-a-sweep-dropped-a-row-that-waited-for-a-return.md). A sweep dropped a row that came after an erasure, because its customer was on every kept roster.
+- [U93](U93-a-standby-replayed-a-swept-row.md). A standby that replayed the log for a new version gave a returned customer a swept row.
 - [U75](U75-two-journals-at-once-left-a-customer-erased.md). Two journals that came back at once left a returned customer erased.
 - [U76](U76-a-moved-entry-hid-a-loss.md). An entry that a journal appended again hid the loss of another.
 - [U77](U77-a-held-up-write-can-hide-a-loss.md). A write that is held up across a restore can hide a loss.
 - [U78](U78-a-repair-dropped-a-returned-customers-erasure.md). A repair by hand dropped the erasure of a customer who had been added again.
 - [U79](U79-a-row-taken-for-a-return-during-a-loss.md). A row that was taken for a return during a loss passed for one that every table contains.
-- [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.
 - [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
+- [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.
@@ -129,15 +135,16 @@ and the log gives up a row once every kept table contains it. They are then like
 - [R23](R23-a-retired-embedder-stays-in-the-copy.md). An embedder that had retired could stay in the bank's copy of the directory.
 - [R25](R25-a-leader-outran-the-gateways-floors.md). After a restore, the leader gave out revisions again before the gateways had registered.
 - [R26](R26-an-embedder-that-both-records-forgot.md). A new gateway does not allow for an embedder that the ledger and the bank's store have both forgotten.
+- [R31](R31-a-withheld-row-was-explained-as-no-record.md). `reasons` said that a member had no record of an added customer whose row was withheld
 - [R27](R27-an-erasure-that-one-member-heard-of.md). An erasure was reported when only one other member had heard of it.
 - [R34](R34-a-rebuilt-outline-hid-a-return.md). An outline that was rebuilt after a restore hid a return, so `reasons` cited an erased row.
 - [R35](R35-a-later-answer-passed-for-the-served-one.md). A member's later answer, or the lack of one, passed for "no record".
 - [R36](R36-an-unreadable-entry-ended-all-reasons.md). One unreadable entry ended all the reasons of a version.
+- [R42](R42-restore-ledger-ran-a-failed-order.md). `restore-ledger` had the cluster carry out an order that had already failed.
+- [R43](R43-silent-waits-and-false-steps.md). Submissions waited in silence, and two steps of the page on recovery were false.
 - [R30](R30-reasons-believed-a-restored-ledger.md). Slopes that were exported just after a restore of the ledger lacked the latest returns.
 - [R39](R39-a-late-leave-struck-off-a-live-embedder.md). A leave that was served late struck off the embedder that had come back.
 - [R40](R40-a-late-enlistment-passes-for-a-new-process.md). A late call to enlist passed for a new process, if the ledger had lost the old one.
-- [R42](R42-restore-ledger-ran-a-failed-order.md). `restore-ledger` had the cluster carry out an order that had already failed.
-- [R43](R43-silent-waits-and-false-steps.md). Submissions waited in silence, and two steps of the page on recovery were false.
 
 ## Tables, updates and clocks
 - [N1](N1-a-date-taken-as-proof.md). A table's date was taken as proof that it contained an update.

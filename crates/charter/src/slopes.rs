@@ -40,6 +40,10 @@ pub struct Addition {
     /// Present in place of that if the bank does not have the answer that was served.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hindsight: Option<Hindsight>,
+    /// A position that the member's log had reached before the customer was erased, or 0. No row from before it was
+    /// scored, even if a repair has handed it in again since.
+    #[serde(default)]
+    pub erased_after: u64,
 }
 
 /// All that the bank knows of a member's answer for an added customer, if it lacks the one that was served.

@@ -9,7 +9,10 @@
 use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Result, ensure};
-use bundle::entries::{Base, ReadError, Reader, bank_keys};
+use bundle::{
+    changes::is_withheld,
+    entries::{Base, ReadError, Reader, bank_keys},
+};
 use charter::{
     Addition, Charter, Cursor, CustomerKey, Digest, Hindsight, MemberId, Publication, Revision, RosterChange,
     Version,
@@ -51,8 +54,11 @@ pub struct Lost(pub Version);
 struct Added {
     key: Digest,
     returned: Option<Revision>,
-    /// By member: the position at which it first answered, and whether that was with a record.
+    /// By member: the position at which it first answered, and whether that was with anything but nulls.
     answers: Vec<Option<(u64, bool)>>,
+    /// By member: see [`Addition::erased_after`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    erased_after: Vec<u64>,
 }
 
 impl Outline {
@@ -116,17 +122,21 @@ impl Outline {
         while let Some(entries) = reader.next(head).await? {
             for entry in entries {
                 for (member, changes) in &entry.changes {
-                    for change in
-                        changes.roster_changes.iter().filter(|it| matches!(it, RosterChange::Added(_)))
-                    {
+                    let all = changes.roster_changes.iter().enumerate();
+                    for (place, change) in all.filter(|(_, it)| matches!(it, RosterChange::Added(_))) {
                         let key = change.key();
                         let has_returned = !known.insert(key) || roster.row_of_key(&key).is_some();
                         let (returned, answers) =
                             (has_returned.then_some(entry.revision), vec![None; origin.members.len()]);
-                        outline.added.push(Added { key: Digest(key.0), returned, answers });
+                        let erased_after = changes.positions_before.at(place).to_vec();
+                        outline.added.push(Added { key: Digest(key.0), returned, answers, erased_after });
                     }
-                    for (row, &has_record) in changes.rows.iter().zip(&changes.records) {
+                    let width = changes.embeddings.len() / changes.rows.len().max(1);
+                    for (place, (row, &has_record)) in changes.rows.iter().zip(&changes.records).enumerate() {
                         if let Some(at) = (row.0 as usize).checked_sub(roster.len()) {
+                            // A withheld row is signed as no record, but it is not an answer of nulls.
+                            let has_record =
+                                has_record || is_withheld(&changes.embeddings[place * width..][..width]);
                             outline.added[at].answers[member.index()]
                                 .get_or_insert((changes.until.position, has_record));
                         }
@@ -195,7 +205,7 @@ impl Outline {
     /// Oldest first, without the returns that came after `revision`.
     pub fn additions(&self, member: MemberId, revision: Option<Revision>) -> impl Iterator<Item = Addition> {
         let added = self.added.iter().filter(move |it| revision.is_none() || it.returned <= revision);
-        added.map(move |&Added { key, returned, ref answers }| {
+        added.map(move |&Added { key, returned, ref answers, ref erased_after }| {
             // No slopes explain a decision from before the loss for these, so their new answers are the ones that count.
             let has_moved = returned.is_some() || self.in_doubt.as_ref().is_some_and(|it| it.contains(&key));
             let (no_record_through, hindsight) = match answers.get(member.index()).copied().flatten() {
@@ -205,7 +215,8 @@ impl Outline {
                 }
                 Some((position, has_record)) => ((!has_record).then_some(position), None),
             };
-            Addition { key, returned, no_record_through, hindsight }
+            let erased_after = erased_after.get(member.index()).copied().unwrap_or(0);
+            Addition { key, returned, no_record_through, hindsight, erased_after }
         })
     }
 }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bundle::changes::{Changes, MAX_ROWS, WITHHELD};
+use bundle::changes::{Changes, MAX_ROWS, PositionsBefore, WITHHELD};
 use charter::{Cursor, CustomerKey, Role, RosterChange, Row, SignedVersion, Version};
 use cluster::{on_own_thread, store::StoreError, wire};
 use data::{MISSING, Roster};
@@ -18,7 +18,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
-use updates::{Entry, Loss, Losses, Renewals, Segment};
+use updates::{Entry, Loss, Losses, Renewals, Segment, Sent};
 
 use super::{
     Home,
@@ -88,8 +88,6 @@ pub struct Followed {
     vetted_at: Option<(u64, u64)>,
     /// If the latest answer passes a loss and stops short of the rows that replace it, where those end.
     whole_at: u64,
-    /// If the latest answer has erasures from the log, the position of each member that came before all of them.
-    positions_before: Vec<u64>,
     /// The load carries on between questions, but only while they name this version, so that loads cannot pile up.
     loading: Option<Loading>,
 }
@@ -140,7 +138,7 @@ impl Home {
         let head = self.log.head();
         let mut versions = Vec::new();
         for followed in &mut told.versions {
-            (followed.whole_at, followed.positions_before) = (0, Vec::new());
+            followed.whole_at = 0;
             let (held, found) = (followed.roster_changes.len(), self.find(followed, head).await);
             followed.offered = head;
             let is_barred = found.as_ref().is_err_and(|it| it.is::<Barred>() || it.is::<Absent>());
@@ -152,15 +150,7 @@ impl Home {
                 Err(error) => (None, cluster::quote(format!("{error:#}"))),
             };
             let (roster_changes_held, whole_at) = (held as u64, followed.whole_at);
-            let positions_before = followed.positions_before.iter().flat_map(|it| it.to_le_bytes()).collect();
-            versions.push(wire::ChangesFound {
-                changes,
-                roster_changes_held,
-                problem,
-                whole_at,
-                is_barred,
-                positions_before,
-            });
+            versions.push(wire::ChangesFound { changes, roster_changes_held, problem, whole_at, is_barred });
         }
         let open_loss = self.log.open_loss().map(|loss| loss.to_string()).unwrap_or_default();
         wire::ChangesReply { versions, head, open_loss }
@@ -187,6 +177,9 @@ impl Home {
             _ => error,
         })?;
         ensure!(since.position >= sealed.start, "the cursor is before the version's start");
+        if self.may_read_swept_rows(followed).await {
+            self.log.forget_replaced().await?;
+        }
 
         let (losses, mut draft) =
             (self.log.customers().await.losses.clone(), Draft::new(self, &sealed, &roster, followed));
@@ -223,7 +216,15 @@ impl Home {
             ensure!(since.position >= dropped, Barred::Dropped(dropped));
         }
         blocking.filter(|_| draft.until == since).map_or(Ok(()), Err)?;
-        draft.sign()
+        draft.sign().await
+    }
+
+    /// A sweep drops nothing beyond the floor. A reply goes back before that only if its version is behind another, or
+    /// for the row that waits for an added customer.
+    async fn may_read_swept_rows(&self, Followed { since, floor, roster_changes, .. }: &Followed) -> bool {
+        let (first, customers) = (since.roster_changes as usize, self.log.customers().await);
+        let mut added = roster_changes.additions(first..roster_changes.len().min(first + REPLY_ROWS));
+        since.position < *floor || added.any(|it| customers.row(&it.key).is_some())
     }
 }
 
@@ -252,7 +253,6 @@ impl Told {
                 offered: head,
                 vetted_at: None,
                 whole_at: 0,
-                positions_before: Vec::new(),
                 loading: None,
             });
             let (first, held) = (wanted.first_roster_change as usize, &mut followed.roster_changes);
@@ -262,13 +262,11 @@ impl Told {
                 let mut positions =
                     wanted.positions_before.as_chunks().0.iter().copied().map(u64::from_le_bytes);
                 for change in changes.into_iter().take(MAX_ROSTER_CHANGES - first) {
-                    held.push(&change);
-                    let before = positions.next().unwrap_or(0).min(head);
-                    match change {
-                        RosterChange::Erased(_) if before == 0 || self.erased.len() == MAX_ROSTER_CHANGES => {
-                        }
-                        RosterChange::Erased(key) => _ = self.erased.insert(key, before),
-                        RosterChange::Added(customer) => _ = self.erased.remove(&customer.key()),
+                    let before = positions.next().unwrap_or(0);
+                    // A position that the bank has never seen in this log says nothing of its rows.
+                    held.push(&change, if before <= head.max(wanted.floor) { before } else { 0 });
+                    if before > 0 && self.erased.len() < MAX_ROSTER_CHANGES {
+                        self.erased.insert(change.key(), before.min(head));
                     }
                 }
             }
@@ -299,6 +297,8 @@ struct Draft<'a> {
     rows: BTreeMap<Row, Option<Vec<u8>>>,
     /// How many added customers are withheld because the table's row for them was not kept.
     unkept: usize,
+    /// How many are withheld because their row may be from before their erasure.
+    undated: usize,
 }
 
 impl<'a> Draft<'a> {
@@ -314,11 +314,17 @@ impl<'a> Draft<'a> {
             roster_changes: Vec::new(),
             rows: BTreeMap::new(),
             unkept: 0,
+            undated: 0,
         }
     }
 
     fn row(&self, key: &CustomerKey) -> Option<Row> {
         self.followed.roster_changes.row(self.roster, key, self.until.roster_changes as usize)
+    }
+
+    /// The bank's own rows need no such position, since they are in one log with the erasures.
+    fn erased_after(&self, key: &CustomerKey) -> u64 {
+        if self.home.is_bank { 0 } else { self.followed.roster_changes.erased_after(key) }
     }
 
     fn has_old_place(&self, key: &CustomerKey) -> bool {
@@ -346,7 +352,7 @@ impl<'a> Draft<'a> {
 
     /// Only the bank's embedder changes the roster.
     fn change_roster(&mut self, change: RosterChange) {
-        self.followed.roster_changes.push(&change);
+        self.followed.roster_changes.push(&change, 0);
         self.roster_changes.push(change);
         self.until.roster_changes += 1;
     }
@@ -450,7 +456,7 @@ impl<'a> Draft<'a> {
     async fn take_entry(&mut self, segment: &Segment, at: usize) -> Result<()> {
         let entry = &segment.entries()[at];
         if entry.erases {
-            self.erase(entry, entry.keys());
+            self.erase(entry.keys());
         } else if entry.renewed().len() > 0 {
             self.renew(entry).await?;
         }
@@ -472,18 +478,17 @@ impl<'a> Draft<'a> {
             }
             let is_in_table = |row: &Row| (row.0 as usize) < self.roster.len() && self.sealed.outranks(entry);
             if let Some(row) = self.row(&key).filter(|row| !is_in_table(row)) {
-                self.give(row, &key, cells, table);
+                match entry.sent(self.erased_after(&key), &customers.losses) {
+                    Sent::Before => {}
+                    Sent::InDoubt => self.withhold_undated(row),
+                    Sent::After => self.give(row, &key, cells, table),
+                }
             }
         }
         Ok(())
     }
 
-    fn erase(&mut self, entry: &Entry, customers: impl IntoIterator<Item = CustomerKey>) {
-        let (members, least) = (&self.sealed.contents.members, &mut self.followed.positions_before);
-        least.resize(members.len(), u64::MAX);
-        for (least, member) in least.iter_mut().zip(members) {
-            *least = entry.positions_before.get(member).copied().unwrap_or(0).min(*least);
-        }
+    fn erase(&mut self, customers: impl IntoIterator<Item = CustomerKey>) {
         for key in customers {
             if let Some(row) = self.row(&key) {
                 self.rows.remove(&row);
@@ -497,7 +502,7 @@ impl<'a> Draft<'a> {
         let renewals = self.home.log.renewals(entry, self.sealed.reach(), |key| self.has_old_place(key));
         let Renewals { erased, rows } = renewals.await?;
         if !erased.is_empty() {
-            self.erase(entry, erased);
+            self.erase(erased);
         }
         for (position, rows) in rows {
             let cells = self.sealed.cells(&rows, position);
@@ -534,60 +539,98 @@ impl<'a> Draft<'a> {
         self.unkept += 1;
     }
 
+    fn withhold_undated(&mut self, row: Row) {
+        self.rows.insert(row, None);
+        self.undated += 1;
+    }
+
     /// Gives each customer who was added the row that stood for them at the new cursor, or else a row of nulls.
+    /// A row from before their erasure counts as swept, since a restore or a repair can bring it back at any time.
     async fn answer_additions(&mut self) -> Result<()> {
         let places = self.followed.since.roster_changes as usize..self.until.roster_changes as usize;
         let keys: Vec<_> = self.followed.roster_changes.additions(places).map(|it| it.key).collect();
         if keys.is_empty() {
             return Ok(());
         }
-        self.home.log.forget_swept(&keys, self.until.position).await?;
         let customers = self.home.log.customers().await;
         let (losses, positions) =
             (customers.losses.clone(), customers.rows_as_of(&keys, self.until.position));
+        let date = |(key, position): (&CustomerKey, Option<u64>)| {
+            position
+                .map(|it| (it, customers.sent(it, self.erased_after(key))))
+                .filter(|it| it.1 != Sent::Before)
+        };
+        let positions = positions.map(|all| Vec::from_iter(keys.iter().zip(all).map(date)));
         drop(customers);
         losses.open.filter(|loss| loss.first <= self.until.position).map_or(Ok(()), Err)?;
-        let mut waiting = BTreeMap::<_, HashMap<_, _>>::new();
-        let is_left_to_table =
-            self.sealed.start > 0 && losses.is_left_to_table(Loss { first: 1, last: self.sealed.start });
-        for (key, position) in keys.into_iter().zip(positions.context("it is far behind its log")?) {
+        let mut by_position = BTreeMap::<_, HashMap<_, _>>::new();
+        for (key, found) in keys.into_iter().zip(positions.context("it is far behind its log")?) {
             let row = self.row(&key).context("an added customer has no row")?;
             if !self.rows.contains_key(&row) {
-                let is_on_roster = self.roster.row_of_key(&key).is_some();
+                by_position.entry(found).or_default().insert(key, row);
+            }
+        }
+        let mut rowless = by_position.remove(&None).unwrap_or_default();
+        for ((position, sent), mut wanted) in by_position.into_iter().filter_map(|(at, it)| Some((at?, it))) {
+            self.give_waiting_rows(position, sent, &wanted, &losses).await?;
+            // The rest have been swept since this embedder read the log.
+            wanted.retain(|_, row| !self.rows.contains_key(row));
+            rowless.extend(wanted);
+        }
+        let is_left_to_table =
+            self.sealed.start > 0 && losses.is_left_to_table(Loss { first: 1, last: self.sealed.start });
+        for (key, row) in rowless {
+            let is_on_roster = self.roster.row_of_key(&key).is_some();
+            if is_left_to_table && self.home.versions.waiting(self.sealed).await?.may_have(&key, is_on_roster)
+            {
+                // Their update may be among the lost, and nulls would pass for it.
+                self.withhold(row);
+            } else {
                 self.rows.insert(row, Some(vec![MISSING; self.columns()]));
-                // A table that contains the update has the newer row, if it has the customer at all.
-                if let Some(position) = position.filter(|&position| position <= self.sealed.start)
+            }
+        }
+        Ok(())
+    }
+
+    /// Answers for those of these added customers whom the entry at this position still has.
+    async fn give_waiting_rows(
+        &mut self,
+        position: u64,
+        sent: Sent,
+        wanted: &HashMap<CustomerKey, Row>,
+        losses: &Losses,
+    ) -> Result<()> {
+        let segment = self.home.log.segment(position).await?.context("its log ends early")?;
+        // This embedder may be the first to find that the store has lost the row.
+        let mut lost = segment.entries().iter().filter_map(Entry::loss);
+        lost.find(|it| it.first <= position && position <= it.last && !losses.is_repaired(*it))
+            .map_or(Ok(()), Err)?;
+        let Ok(at) = segment.entries().binary_search_by_key(&position, |entry| entry.position) else {
+            return Ok(());
+        };
+        let (entry, mut chosen, mut logged) = (&segment.entries()[at], Vec::new(), Vec::new());
+        for key in entry.keys() {
+            let before = logged.len();
+            if let Some(&row) = wanted.get(&key) {
+                if sent == Sent::InDoubt {
+                    self.withhold_undated(row);
+                } else if position <= self.sealed.start
                     && let Some(cells) =
                         self.home.versions.waiting(self.sealed).await?.cells(&key, position)?
                 {
+                    // A table that contains the update has the newer row, if it has the customer at all.
                     self.rows.insert(row, Some(cells.clone()));
-                } else if let Some(position) = position {
-                    waiting.entry(position).or_default().insert(key, row);
-                } else if is_left_to_table
-                    && self.home.versions.waiting(self.sealed).await?.may_have(&key, is_on_roster)
-                {
-                    // Their update may be among the lost, and nulls would pass for it.
-                    self.withhold(row);
+                } else {
+                    logged.push((key, row));
                 }
             }
+            chosen.push(logged.len() > before);
         }
-        for (position, wanted) in waiting {
-            let segment = self.home.log.segment(position).await?.context("its log ends early")?;
-            // This embedder may be the first to find that the store has lost the row.
-            let mut lost = segment.entries().iter().filter_map(Entry::loss);
-            lost.find(|it| it.first <= position && position <= it.last && !losses.is_repaired(*it))
-                .map_or(Ok(()), Err)?;
-            let Ok(at) = segment.entries().binary_search_by_key(&position, |entry| entry.position) else {
-                continue;
-            };
-            let found = segment.entries()[at].keys().map(|key| wanted.get_key_value(&key));
-            let (chosen, found): (Vec<_>, Vec<_>) = found.map(|row| (row.is_some(), row)).unzip();
-            if chosen.contains(&true) {
-                let cells = self.sealed.cells(&segment.rows(at)?.filter(&chosen), position);
-                let table = self.table_over(&segment.entries()[at], true).await?;
-                for ((key, &row), cells) in found.into_iter().flatten().zip(cells) {
-                    self.give(row, key, cells, table);
-                }
+        if !logged.is_empty() {
+            let cells = self.sealed.cells(&segment.rows(at)?.filter(&chosen), position);
+            let table = self.table_over(entry, true).await?;
+            for ((key, row), cells) in logged.into_iter().zip(cells) {
+                self.give(row, &key, cells, table);
             }
         }
         Ok(())
@@ -597,7 +640,22 @@ impl<'a> Draft<'a> {
         self.sealed.binner.preprocessing.columns().len()
     }
 
-    fn sign(self) -> Result<Option<wire::Changes>> {
+    /// What the bank's log says of the erasure of each customer in these roster changes.
+    async fn positions_before(&self) -> PositionsBefore {
+        let (customers, mut all, mut last) =
+            (self.home.log.customers().await, PositionsBefore::default(), None);
+        for (place, change) in self.roster_changes.iter().enumerate() {
+            let erasure = customers.erasures.get(&change.key()).copied();
+            if std::mem::replace(&mut last, erasure) != erasure {
+                let positions =
+                    erasure.map(|it| customers.positions_before(it, &self.sealed.contents.members));
+                all.push(place, &positions.unwrap_or_default());
+            }
+        }
+        all
+    }
+
+    async fn sign(self) -> Result<Option<wire::Changes>> {
         let (Followed { version, signed, since, roster_changes, .. }, until) = (&*self.followed, self.until);
         if until == *since {
             return Ok(None);
@@ -609,6 +667,14 @@ impl<'a> Draft<'a> {
                 self.unkept
             );
         }
+        if self.undated > 0 {
+            tracing::warn!(
+                "this member counts as missing for {} customers who were added again in version {version}, since the rows \
+                 that a repair handed in may be from before their erasure; hand in their present rows, or rows of nulls",
+                self.undated
+            );
+        }
+        let positions_before = self.positions_before().await;
         let nulls = vec![MISSING; self.columns()];
         let cells: Vec<_> = self.rows.values().map(|cells| cells.as_deref().unwrap_or(&nulls)).collect();
         let mut embeddings = self.sealed.embed(&cells);
@@ -619,6 +685,7 @@ impl<'a> Draft<'a> {
             since: *since,
             until,
             roster_changes: self.roster_changes.clone(),
+            positions_before,
             rows: self.rows.keys().copied().collect(),
             embeddings: embeddings.into(),
             records: cells.iter().map(|cells| data::has_record(cells)).collect(),

@@ -195,17 +195,23 @@ impl Home {
         }
         let added: HashSet<_> = changes.additions(0..changes.len()).map(|addition| addition.key).collect();
         let heard: Vec<_> = erased.keys().copied().collect();
-        // A version that is catching up replays old erasures, and may have yet to add the customer again.
+        // Another version may have erased a customer whom this one still scores.
         erased.retain(|key, _| changes.row(&roster, key, changes.len()).is_none());
-        drop(told);
+        // A restore or a repair can bring back rows that an earlier sweep had dropped.
+        erased.extend(changes.customers().filter(|&(_, after)| after > 0 && !self.is_bank));
+        // One who stands erased may yet return, and must then find a row that has come since.
+        let customers = self.log.customers().await;
+        let changed = changes.customers().map(|(key, _)| key);
+        let displaced = changed.filter(|key| added.contains(key) || customers.row(key).is_some());
+        let displaced = Vec::from_iter(displaced.filter(|key| roster.row_of_key(key).is_some()));
+        drop((told, customers));
 
         // A store that is empty, or an old copy, cannot say which versions are kept, or what they need.
         let (store, kept) = (self.log.store(), self.kept_versions().await?);
         if !kept.iter().any(|(contents, _)| *contents == sealed.contents) {
             return Ok(None);
         }
-        let has_returned = |key: &&CustomerKey| roster.row_of_key(key).is_some();
-        note_returned(store, sealed.contents.run, added.iter().filter(has_returned)).await?;
+        note_returned(store, sealed.contents.run, displaced.iter()).await?;
         let (mut rosters, mut returned, mut contained) = (Vec::new(), HashSet::new(), served);
         for (contents, start) in &kept {
             match returned_under(store, contents.run).await? {
@@ -224,7 +230,7 @@ impl Home {
         let overdue = stopwatch.lap(store, is_stranger).await?;
         let is_needless = move |key: &CustomerKey, entry: &Entry| {
             let is_in_every_table = || rosters.iter().all(|roster| roster.row_of_key(key).is_some());
-            erased.get(key).is_some_and(|&head| entry.position <= head)
+            erased.get(key).is_some_and(|&after| entry.is_ended_by(after))
                 || (entry.position <= contained && is_in_every_table() && !returned.contains(key))
                 || overdue.has(key, entry.position)
         };
@@ -256,8 +262,8 @@ impl Home {
     }
 }
 
-/// The customers on a version's roster whom it has erased and added again. It answers for them from the log,
-/// whatever its table holds, and will again after a rollback. `None` if no sweep has noted them.
+/// The customers on a version's roster whom it has erased, and has added again or may yet. It answers for them from the
+/// log, whatever its table holds, and will again after a rollback. `None` if no sweep has noted them.
 async fn returned_under(store: &Store, run: RunId) -> Result<Option<HashSet<CustomerKey>>> {
     let noted: Option<Vec<Digest>> = store.get_json(&folders::sealed(run, RETURNED)).await?;
     Ok(noted.map(|keys| keys.into_iter().map(|key| CustomerKey(key.0)).collect()))
