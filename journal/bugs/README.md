@@ -164,6 +164,9 @@ and the log gives up a row once every kept table contains it. They are then like
 - [N45](N45-two-descriptions-of-one-table.md). The bank's coordinator and trainer could read one table by two descriptions.
 - [N46](N46-the-bank-alone-on-another-table.md). The report could measure the bank alone on another table.
 - [N47](N47-a-restart-and-a-loss-ended-an-alert.md). Lost entries ended a `replay` if the leader had restarted too.
+- [N48](N48-a-rollback-without-a-member-ended-its-alerts.md). A rollback without a member ended the alerts on its updates.
+- [N49](N49-a-second-loss-ended-an-added-customers-alert.md). A second loss of entries ended an added customer's alert.
+- [N50](N50-a-refresh-after-a-loss-ended-an-alert.md). A refresh after a loss of entries ended the alerts of a member that was away.
 - [N36](N36-an-order-failed-while-the-store-was-away.md). An order failed at once if the bank's store was a folder that was out of reach.
 
 ## Versions, training and the ledger

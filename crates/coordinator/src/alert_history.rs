@@ -5,9 +5,12 @@
 
 use std::collections::BTreeSet;
 
-use charter::{CustomerId, Manifest, Publication, Row};
+use charter::{CustomerId, Manifest, MemberSet, Publication, Revision, Row};
 use cluster::{blocking, store::unless_lost};
-use commit::{Clearance, Record};
+use commit::{
+    Clearance, Record,
+    overlay::{Head, Origin},
+};
 use data::Roster;
 use model::alerts::History;
 use rayon::prelude::*;
@@ -17,7 +20,11 @@ use super::{
     attempt::Attempt,
     error::RunError,
     labels::Pinned,
-    overlay::{self, Track},
+    overlay::{
+        self, Track,
+        peaks::{self, Peaks},
+        replaced,
+    },
 };
 
 pub const KIND: &str = "alert-history";
@@ -73,27 +80,59 @@ impl Attempt<'_> {
                 .update(move |record: &mut Record| record.run_mut().examined_through = Some(revision))
                 .await;
         }
-        if head.summary.firsts.get(&served.version).is_none_or(|&first| first > revision) {
-            return Ok(history);
+        let mut track = None;
+        if head.summary.firsts.get(&served.version).is_some_and(|&first| first <= revision) {
+            track = Track::at(&hub.overlay.cache, self.charter(), served, (revision, &head)).await?;
+            if track.is_none() {
+                let warning = "its store has lost the served version or its updates, so the alerts that those raised may end";
+                self.warn(self.charter().bank(), warning).await;
+            }
         }
-        let Some(track) = Track::at(&hub.overlay.cache, self.charter(), served, (revision, &head)).await?
-        else {
-            let warning = "its store has lost the served version or its updates, so the alerts that those raised may end";
-            self.warn(self.charter().bank(), warning).await;
-            return Ok(history);
-        };
+        let unsent = self.unsent_peaks(served, track.as_deref(), (revision, &head)).await?;
         let (charter, roster, customers) =
             (hub.node.charter.clone(), pinned.roster.clone(), pinned.customers.clone());
+        let contents = served.manifest.contents.clone();
         Ok(blocking(move || {
             let find = |stable| roster.rows_with(stable).map(|row| (customers.key(row), row)).collect();
             for member in charter.everyone().iter() {
-                for (row, trace) in track.traces(charter.name(member), find) {
+                for (row, trace) in track.iter().flat_map(|it| it.traces(charter.name(member), find)) {
                     history.take_in(member, row, trace);
+                }
+                let place = contents.place(charter.name(member));
+                for (&(_, stable), &peak) in unsent.iter().filter(|((of, _), _)| Some(*of) == place) {
+                    roster.rows_with(stable).for_each(|row| history.raise(member, row, peak));
                 }
             }
             history
         })
         .await)
+    }
+
+    /// The peaks that the served version has yet to take over, since a member has not sent it those rows after a loss or
+    /// a rollback. The next version is never sent them if its table contains them.
+    async fn unsent_peaks(
+        &self,
+        served: &Publication,
+        track: Option<&Track>,
+        (revision, head): (Revision, &Head),
+    ) -> Result<Peaks, RunError> {
+        let (hub, record) = (&self.leader.hub, self.leader.record());
+        let (folder, origin) = (peaks::folder(&hub.node), Origin::of(served, &self.charter().label_holder));
+        let first = head.summary.firsts.get(&served.version).copied().filter(|_| track.is_some());
+        let mut unsent = peaks::read(&folder, served, first.unwrap_or(revision.next())).await;
+        let behind: Option<MemberSet> = track.and_then(|it| it.tally().behind);
+        let behind = behind.unwrap_or_else(|| head.summary.below_floors(&origin, &origin.cursors));
+        if !behind.is_empty() {
+            for earlier in replaced::by_rollbacks(&record) {
+                let found =
+                    replaced::peaks_of((&hub.overlay.cache, self.charter(), &folder), (earlier, head), None);
+                peaks::merge(
+                    &mut unsent,
+                    found.await?.into_iter().filter(|((of, _), _)| behind.contains(*of)),
+                );
+            }
+        }
+        Ok(unsent)
     }
 
     async fn clear(&self, history: &mut History, clearance: Clearance, roster: &Roster) {

@@ -4,8 +4,9 @@
 //! seconds. The leader also has an [`Asker`] for each member, and one loop that writes their replies in entries.
 
 mod asker;
-mod peaks;
+pub mod peaks;
 pub mod recall;
+pub mod replaced;
 mod replica;
 
 use std::{
@@ -106,7 +107,7 @@ impl Overlay {
         let cache = Cache::open(&node.data_dir.join("versions"), store.clone())?;
         Ok(Self {
             cache: cache.clone(),
-            replica: Replica::new(cache, node.charter.clone(), node.data_dir.join("peaks")).into(),
+            replica: Replica::new(cache, node.charter.clone(), peaks::folder(node)).into(),
             stint: Weak::new().into(),
             waiting_since: Weak::new().into(),
         })
@@ -373,7 +374,7 @@ impl Stint {
             state.tracks = tracks;
             !is_same
         });
-        Ok(true)
+        Ok(!replica.awaits_peaks())
     }
 
     /// Returns the number of rows in the entry, if there was anything to write.

@@ -18,9 +18,11 @@ use std::{
     time::Duration,
 };
 
-use charter::{Digest, MemberId, Revision, Version};
+use charter::{Digest, MemberId, MemberSet, Publication, Revision, Version};
+use cluster::{Node, blocking};
 use model::alerts::Steps;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 /// How many entries' peaks may wait for the disk.
 const QUEUE: usize = 4096;
@@ -32,6 +34,8 @@ const RISE_BYTES: usize = 11;
 /// A member, a customer's stable key, and the new peak. [`Steps::MIN`] says that the customer has begun afresh.
 pub type Rise = (MemberId, u64, Steps);
 pub type Peaks = HashMap<(MemberId, u64), Steps>;
+/// Peaks, and the members whose rows take them over.
+pub type PeaksFor = (Arc<Peaks>, MemberSet);
 
 pub struct PeakFile {
     requests: SyncSender<Request>,
@@ -47,8 +51,7 @@ enum Request {
 impl PeakFile {
     /// Also deletes the files of versions before the `oldest`. A restore may give a number to another `manifest`.
     pub fn open(folder: &Path, (version, manifest): (Version, Digest), oldest: Version) -> Self {
-        let (path, (requests, inbox)) =
-            (folder.join(format!("{version}-{manifest}")), mpsc::sync_channel(QUEUE));
+        let (path, (requests, inbox)) = (path(folder, version, manifest), mpsc::sync_channel(QUEUE));
         let folder = folder.to_owned();
         thread::spawn(move || {
             if let Err(error) = make_room(&folder, oldest).and_then(|()| serve(path, &inbox)) {
@@ -58,10 +61,22 @@ impl PeakFile {
         Self { requests, lost: Mutex::default() }
     }
 
-    pub fn note(&self, revision: Revision, rises: Vec<Rise>) {
+    fn note(&self, revision: Revision, rises: Vec<Rise>) {
         if !rises.is_empty() {
             self.requests.try_send(Request::Note(revision, rises)).ok();
         }
+    }
+
+    /// The same, for entries that begin at `first`. A customer whom they add again after a loss has not begun afresh,
+    /// and a member may have yet to take the peak over. This blocks.
+    pub fn note_since(&self, first: Revision, revision: Revision, mut rises: Vec<Rise>) {
+        if rises.iter().any(|&(.., peak)| peak == Steps::MIN) {
+            let lost = self.lost_before(first);
+            rises.retain(|&(member, stable, peak)| {
+                peak != Steps::MIN || !lost.contains_key(&(member, stable))
+            });
+        }
+        self.note(revision, rises);
     }
 
     /// The peaks from before the revision at which the version's entries now begin. There are none unless entries have
@@ -75,6 +90,28 @@ impl PeakFile {
             (first, answer.recv_timeout(PATIENCE).unwrap_or_default().into())
         };
         lost.get_or_insert_with(recall).1.clone()
+    }
+}
+
+pub fn folder(node: &Node) -> PathBuf {
+    node.data_dir.join("peaks")
+}
+
+fn path(folder: &Path, version: Version, manifest: Digest) -> PathBuf {
+    folder.join(format!("{version}-{manifest}"))
+}
+
+/// The peaks that a version's file has from before this revision, for those who do not have it open.
+pub async fn read(folder: &Path, publication: &Publication, before: Revision) -> Peaks {
+    let path = path(folder, publication.version, publication.manifest.digest());
+    let read = blocking(move || recall(&File::open(path)?, before));
+    timeout(PATIENCE, read).await.ok().and_then(Result::ok).unwrap_or_default()
+}
+
+/// Keeps the higher of any two.
+pub fn merge(peaks: &mut Peaks, more: impl IntoIterator<Item = ((MemberId, u64), Steps)>) {
+    for (key, peak) in more {
+        peaks.entry(key).and_modify(|it| *it = peak.max(*it)).or_insert(peak);
     }
 }
 
@@ -145,7 +182,7 @@ fn recall(file: &File, first: Revision) -> io::Result<Peaks> {
             let key = (MemberId(member), u64::from_le_bytes(stable));
             match Steps::from_le_bytes([low, high]) {
                 Steps::MIN => _ = peaks.remove(&key),
-                peak => _ = peaks.entry(key).and_modify(|it| *it = peak.max(*it)).or_insert(peak),
+                peak => merge(&mut peaks, [(key, peak)]),
             }
         }
     }

@@ -18,8 +18,8 @@ use bundle::{
     entries::{Base, Bases, Peak, ReadError, Reader, Stored},
 };
 use charter::{
-    Charter, CustomerKey, Digest, Fingerprint, MemberId, Publication, Revision, RosterChange, Row, Secret,
-    SignedVersion, Version,
+    Charter, CustomerKey, Digest, Fingerprint, MemberId, MemberSet, Publication, Revision, RosterChange, Row,
+    Secret, SignedVersion, Version,
 };
 use cluster::{blocking, cache::Cache, wire};
 use commit::{
@@ -33,7 +33,10 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::peaks::{PeakFile, Peaks, Rise};
+use super::{
+    peaks::{PeakFile, PeaksFor, Rise},
+    replaced::{self, Replaced},
+};
 use crate::{alert_history, attachments, error::RunError};
 
 const LOAD_RETRY: Duration = Duration::from_secs(2);
@@ -53,6 +56,7 @@ pub struct Replica {
     /// They know the peaks too, and outlast a restart.
     peak_files: BTreeMap<Version, Arc<PeakFile>>,
     peak_folder: PathBuf,
+    replaced: Replaced,
     /// What each of those versions is. A restore may give its number to another.
     manifests: BTreeMap<Version, charter::Manifest>,
     /// Whether the version that is rolling out is a rollback.
@@ -85,6 +89,8 @@ pub struct Tally {
     pub added: Vec<Fingerprint>,
     /// Their rows, by their stable keys.
     places: BTreeSet<(u64, Row)>,
+    /// Who was behind at the revision that [`Track::at`] has read up to.
+    pub behind: Option<MemberSet>,
     /// How many rows each member has sent.
     pub rows: BTreeMap<MemberId, u64>,
     bases: Bases,
@@ -103,8 +109,19 @@ impl Tally {
 
 impl Replica {
     pub fn new(cache: Cache, charter: Arc<Charter>, peak_folder: PathBuf) -> Self {
-        let (loading, loaded, lost, peak_files, manifests) = Default::default();
-        Self { cache, charter, loading, loaded, lost, peak_files, peak_folder, manifests, is_rollback: false }
+        let (loading, loaded, lost, peak_files, replaced, manifests) = Default::default();
+        Self {
+            cache,
+            charter,
+            loading,
+            loaded,
+            lost,
+            peak_files,
+            peak_folder,
+            replaced,
+            manifests,
+            is_rollback: false,
+        }
     }
 
     /// Oldest first. The next version takes alerts over from the active one, so it waits unless that cannot be loaded.
@@ -114,6 +131,11 @@ impl Replica {
         ready.map(|(_, following)| following.track.clone()).collect()
     }
 
+    /// Whether no entry may be written yet. See [`Replaced::is_awaited`].
+    pub fn awaits_peaks(&self) -> bool {
+        self.replaced.is_awaited()
+    }
+
     pub fn clear(&mut self) {
         self.lost.extend(mem::take(&mut self.loaded).into_iter().map(|(version, it)| (version, it.track)));
     }
@@ -121,6 +143,18 @@ impl Replica {
     /// Brings the versions that are loaded up to the head, and loads the others in the background.
     pub async fn follow(&mut self, record: &Record, head: &Head) -> Result<(), ReadError> {
         self.is_rollback = record.active_run().is_some_and(|run| matches!(run.job, Job::Rollback { .. }));
+        let take_track = |version| {
+            let following = self.loaded.remove(&version).filter(|it| !it.in_doubt);
+            let (held, head) = (following.zip(self.peak_files.get(&version).cloned()), head.clone());
+            let catch_up = async move {
+                let (mut following, file) = held?;
+                // If its entries are lost, it still knows more than the store.
+                let has_failed = matches!(following.catch_up(&head, &file).await, Err(ReadError::Store(_)));
+                (!has_failed).then_some(following.track)
+            };
+            catch_up.boxed()
+        };
+        self.replaced.follow((&self.cache, &self.charter, &self.peak_folder), (record, head), take_track);
         self.manifests.retain(|&version, manifest| {
             record.serving.wanted().any(|it| it.version == version && it.manifest == *manifest)
         });
@@ -151,14 +185,13 @@ impl Replica {
             return;
         }
         self.manifests.entry(version).or_insert_with(|| publication.manifest.clone());
+        let needed = || record.serving.wanted().chain(replaced::by_rollbacks(record));
         self.peak_files.entry(version).or_insert_with(|| {
-            let oldest = record.serving.wanted().map(|it| it.version).fold(version, Version::min);
+            let oldest = needed().map(|it| it.version).fold(version, Version::min);
             PeakFile::open(&self.peak_folder, (version, publication.manifest.digest()), oldest).into()
         });
         let (loading, _) = self.loading.entry(version).or_insert_with(|| {
-            self.cache.keep_only(
-                record.serving.wanted().map(|it| bundle::folder(it.manifest.contents.run)).collect(),
-            );
+            self.cache.keep_only(needed().map(|it| bundle::folder(it.manifest.contents.run)).collect());
             let (cache, charter, publication) =
                 (self.cache.clone(), self.charter.clone(), publication.clone());
             let has_failed = Arc::new(AtomicBool::new(false));
@@ -203,16 +236,17 @@ impl Replica {
                 (following.applied, following.in_doubt) = (revision, true);
                 let first = summary.firsts.get(version).copied().unwrap_or(revision);
                 let file = self.peak_files[version].clone();
-                batches.push((following.track.clone(), changes, earlier.clone(), (file, first)));
+                let owed = self.replaced.owed_to(*version, self.is_rollback);
+                batches.push((following.track.clone(), changes, earlier.clone(), (file, first), owed));
             }
             earlier.push(following.track.clone());
         }
         let is_rollback = self.is_rollback;
         blocking(move || {
-            let parts = batches.iter().flat_map(|(track, changes, earlier, (file, first))| {
-                let lost = file.lost_before(*first);
+            let parts = batches.iter().flat_map(|(track, changes, earlier, (file, first), owed)| {
+                let lost = [(file.lost_before(*first), MemberSet::all(track.signed.len())), owed.clone()];
                 let (parts, rises) = track.examine(revision, changes, (earlier, &lost, is_rollback), &secret);
-                file.note(revision, rises);
+                file.note_since(*first, revision, rises);
                 parts
             });
             Stored::sign((revision, previous), summary, parts.collect(), &secret)
@@ -236,10 +270,11 @@ impl Following {
                 let next = track.tally().roster_changes.len();
                 track.note_positions_before(next..next, Vec::new());
             }
+            let first = head.summary.firsts.get(&track.base.origin.version).copied().unwrap_or(Revision(0));
             let file = file.clone();
             blocking(move || {
                 for entry in entries {
-                    file.note(entry.revision, track.apply(&entry.changes, &entry.peaks).1);
+                    file.note_since(first, entry.revision, track.apply(&entry.changes, &entry.peaks).1);
                 }
             })
             .await;
@@ -287,6 +322,9 @@ impl Track {
                 Err(_) => return Ok(None),
             };
             entries.retain(|entry| entry.revision <= revision);
+            if let Some(last) = entries.last() {
+                track.tally.write().behind = Some(last.behind);
+            }
             let track = track.clone();
             blocking(move || {
                 entries.iter().for_each(|entry| drop(track.apply(&entry.changes, &entry.peaks)))
@@ -308,6 +346,17 @@ impl Track {
             Some((found?.1, trace))
         };
         watch.traces(member).filter_map(carry).collect()
+    }
+
+    /// Every peak that a row would take over from this version, by its member and its customer's stable key.
+    pub fn leapt_from(&self) -> Vec<((MemberId, u64), Steps)> {
+        let (watch, tally) = (self.watch.lock(), self.tally());
+        let (customers, mut peaks) = (self.base.customers([&tally.added, &[]]), Vec::new());
+        for member in MemberSet::all(self.signed.len()).iter() {
+            let of = |(row, peak)| Some(((member, customers(row)?.stable()), peak));
+            peaks.extend(watch.all_leapt_from(member).filter_map(of));
+        }
+        peaks
     }
 
     /// The latest row of each customer who has this stable key.
@@ -345,14 +394,17 @@ impl Track {
         peaks
     }
 
-    /// The peaks that these changed rows had reached in entries that are lost, if they are higher than the present ones.
-    fn recalled(&self, changes: &[(MemberId, VerifiedChanges)], lost: &Peaks) -> Vec<Peak> {
+    /// The peaks that these changed rows had reached in entries that are lost, or under a version that is gone, if they are
+    /// higher than the present ones.
+    fn recalled(&self, changes: &[(MemberId, VerifiedChanges)], lost: &[PeaksFor]) -> Vec<Peak> {
         let (watch, tally) = (self.watch.lock(), self.tally());
         let customers = self.base.customers([&tally.added, &[]]);
         let rows =
             changes.iter().flat_map(|(member, changes)| changes.rows.iter().map(|&row| (*member, row)));
         let recall = |(member, row)| {
-            let peak = *lost.get(&(member, customers(row)?.stable()))?;
+            let (key, lost) =
+                ((member, customers(row)?.stable()), lost.iter().filter(|it| it.1.contains(member)));
+            let peak = *lost.filter_map(|(peaks, _)| peaks.get(&key)).max()?;
             (peak > watch.peak(member, row)).then_some((
                 member,
                 row,
@@ -420,12 +472,12 @@ impl Track {
     }
 
     /// This version's parts of a new entry. `earlier` has the active version, if this one is rolling out, and any track
-    /// whose entries are lost. `lost` has what the disk knows of those entries.
+    /// whose entries are lost. `lost` is for [`Self::recalled`].
     fn examine(
         &self,
         revision: Revision,
         changes: &[(MemberId, VerifiedChanges)],
-        (earlier, lost, is_rollback): (&[Arc<Self>], &Peaks, bool),
+        (earlier, lost, is_rollback): (&[Arc<Self>], &[PeaksFor], bool),
         secret: &Secret,
     ) -> (Vec<wire::EntryPart>, Vec<Rise>) {
         let (mut touched, mut rises) = self.apply(changes, &[]);

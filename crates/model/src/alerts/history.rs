@@ -122,11 +122,8 @@ impl History {
     /// Takes in what updates have said since the history was made. The next seal is measured against that too, whether
     /// or not its table contains them, since only the member's word says that it will send them again.
     pub fn take_in(&mut self, member: MemberId, row: Row, trace: Trace) {
+        self.raise(member, row, trace.peak);
         let (past, at, view) = (&mut self.members[member.index()], row.0 as usize, trace.view);
-        if trace.peak > past.peaks[at] {
-            past.sealed_peaks.entry(row).or_insert(past.peaks[at]);
-            past.peaks[at] = trace.peak;
-        }
         match past.ages.get_mut(&row).filter(|age| !age.has_ended()) {
             Some(age) if trace.is_replay && age.view.saturating_sub(view) <= past.threshold => {}
             _ if trace.is_replay => _ = past.ages.insert(row, Age { versions: 1, view }),
@@ -141,6 +138,15 @@ impl History {
             past.withdrawn.set(at, true);
         }
         past.updated.insert(row, Updated { view, record });
+    }
+
+    /// Takes in a peak that an update has set.
+    pub fn raise(&mut self, member: MemberId, row: Row, peak: Steps) {
+        let (past, at) = (&mut self.members[member.index()], row.0 as usize);
+        if peak > past.peaks[at] {
+            past.sealed_peaks.entry(row).or_insert(past.peaks[at]);
+            past.peaks[at] = peak;
+        }
     }
 
     /// Ends the member's `replay` and `anomaly` alerts on the rows that are chosen, and returns those that had one.

@@ -161,6 +161,16 @@ impl Watch {
         (may_leap || self.alerts(row).replay.contains(id)).then_some(past.peaks[at])
     }
 
+    /// The same, for every row that has one.
+    pub fn all_leapt_from(&self, id: MemberId) -> impl Iterator<Item = (Row, Steps)> {
+        let (sealed, changed) = (self.sealed.as_chunks().0, &self.pasts[id.index()].changed);
+        let may_have = move |&at: &usize| {
+            changed.holds(at) || sealed.get(at).is_some_and(|&it| Alerts::from_bytes(it).replay.contains(id))
+        };
+        let rows = (0..self.rows()).filter(may_have).map(|at| Row(at as u32));
+        rows.filter_map(move |row| Some((row, self.leapt_from(id, row)?)))
+    }
+
     /// What a row that has just been updated takes over from the same member and customer under an earlier version.
     pub fn inheritance(
         &self,

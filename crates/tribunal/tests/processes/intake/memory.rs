@@ -13,6 +13,12 @@ impl Consortium {
         alerts.iter().any(|it| it.kind == AlertKind::Replay && it.member.as_deref() == Some("payroll"))
     }
 
+    async fn lose_the_entries(&mut self) {
+        self.stop("coordinator").await;
+        fs::remove_dir_all(self.cluster.store("bank").join("overlay/entries")).unwrap();
+        self.start("coordinator");
+    }
+
     /// Hands in rows of nulls.
     async fn withdraw(&self, member: &str, customers: &[CustomerId]) {
         let file = self.lend(member, &Vec::from_iter(customers.iter().map(|&it| (it, it))));
@@ -130,6 +136,105 @@ async fn a_second_alert_outlasts_a_rollback_to_the_version_that_cleared_the_firs
     assert!(consortium.has_a_replay(customer).await);
     success(consortium.command(&clear).await);
     assert!(!consortium.has_a_replay(customer).await);
+}
+
+/// Payroll leaps under the second version, and its embedders then miss a rollback to the first.
+async fn rolled_back_without_payroll() -> (Consortium, [CustomerId; 2]) {
+    let consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
+    consortium.train().await;
+    success(consortium.command(&["refresh"]).await);
+    let ([leaper, honest, _], risky) = consortium.safe_and_risky().await;
+    consortium.update_with("payroll", leaper, risky).await;
+    consortium.update_with("payroll", leaper, leaper).await;
+    assert!(consortium.has_a_replay(leaper).await);
+    consortium.kill("payroll-embedder").await;
+    success(consortium.command(&["rollback"]).await);
+    (consortium, [leaper, honest])
+}
+
+impl Consortium {
+    async fn payroll_returns_to_its_alert(&self, [leaper, honest]: [CustomerId; 2]) {
+        self.ready("payroll-embedder").await;
+        self.update_with("payroll", honest, honest).await;
+        assert!(self.has_a_replay(leaper).await, "the alert has ended");
+        assert!(!self.has_a_replay(honest).await);
+    }
+
+    /// Refreshes on a table that contains payroll's two updates, which the new version is therefore never sent. Payroll's
+    /// embedders start only once that version has been made.
+    async fn refresh_past_the_leap(&mut self, leaper: CustomerId) {
+        self.export("payroll", &[(leaper, leaper)]);
+        self.state_position("payroll", 2);
+        let (operator, served) = (self.operator(), self.status().await.version);
+        let refresh = tokio::spawn(self.command(&["refresh"]));
+        let is_made =
+            async || operator.record().await.unwrap().serving.wanted().any(|it| Some(it.version) > served);
+        eventually("the next version is made", is_made).await;
+        self.start("payroll-embedder");
+        success(refresh.await.unwrap());
+    }
+}
+
+/// N48.
+#[tokio::test]
+async fn a_rollback_without_a_member_ends_none_of_its_alerts() {
+    let (mut consortium, customers) = rolled_back_without_payroll().await;
+    consortium.start("payroll-embedder");
+    consortium.payroll_returns_to_its_alert(customers).await;
+}
+
+/// N48.
+#[tokio::test]
+async fn nor_does_a_second_rollback_and_a_restart_of_the_coordinators() {
+    let (mut consortium, customers) = rolled_back_without_payroll().await;
+    success(consortium.command(&["rollback", "--to", "2"]).await);
+    consortium.stop("coordinator").await;
+    consortium.start("coordinator");
+    consortium.start("payroll-embedder");
+    consortium.payroll_returns_to_its_alert(customers).await;
+}
+
+/// N48.
+#[tokio::test]
+async fn nor_does_a_refresh_before_the_member_has_returned() {
+    let (mut consortium, customers) = rolled_back_without_payroll().await;
+    consortium.refresh_past_the_leap(customers[0]).await;
+    consortium.payroll_returns_to_its_alert(customers).await;
+}
+
+/// N50.
+#[tokio::test]
+async fn lost_entries_end_no_alert_if_a_refresh_comes_before_the_member_has_returned() {
+    let mut consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
+    consortium.train().await;
+    let ([leaper, honest, _], risky) = consortium.safe_and_risky().await;
+    consortium.update_with("payroll", leaper, risky).await;
+    consortium.update_with("payroll", leaper, leaper).await;
+    consortium.kill("payroll-embedder").await;
+    consortium.lose_the_entries().await;
+    consortium.update_with("bank", honest, honest).await;
+    consortium.refresh_past_the_leap(leaper).await;
+    consortium.payroll_returns_to_its_alert([leaper, honest]).await;
+}
+
+/// N49.
+#[tokio::test]
+async fn two_losses_without_a_member_end_no_alert_on_an_added_customer() {
+    let mut consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
+    consortium.train().await;
+    let ([safe, honest, _], risky) = consortium.safe_and_risky().await;
+    let added: CustomerId = "newcomer".parse().unwrap();
+    consortium.update_with("bank", added, safe).await;
+    consortium.update_with("payroll", added, risky).await;
+    consortium.update_with("payroll", added, safe).await;
+    assert!(consortium.has_a_replay(added).await);
+    consortium.kill("payroll-embedder").await;
+    for customer in [safe, risky] {
+        consortium.lose_the_entries().await;
+        consortium.update_with("bank", customer, customer).await;
+    }
+    consortium.start("payroll-embedder");
+    consortium.payroll_returns_to_its_alert([added, honest]).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,132 @@
+//! The peaks of the versions that rollbacks have replaced, for a member that has yet to catch up since.
+//!
+//! A rollback may switch without one member. When that member returns it sends only its latest rows, and the version
+//! that knew what they had fallen from is no longer served.
+
+use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
+
+use charter::{Charter, MemberSet, Publication, Revision, Version};
+use cluster::{blocking, cache::Cache};
+use commit::{
+    Job, Record,
+    overlay::{Head, Origin},
+};
+use futures::{FutureExt, future::BoxFuture};
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{
+    Track,
+    peaks::{self, Peaks, PeaksFor},
+};
+use crate::error::RunError;
+
+const RETRY: Duration = Duration::from_secs(2);
+/// How long entries may wait for the peaks. A rollback needs entries too, so the wait must end.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+/// The versions that rollbacks have replaced since a run last made the served one, as far as they are kept.
+pub fn by_rollbacks(record: &Record) -> Vec<&Publication> {
+    let line = Vec::from_iter(record.serving.past.iter().chain(&record.serving.active));
+    let is_rollback = |&at: &usize| {
+        let mut rollbacks = record.runs.iter().filter(|run| matches!(run.job, Job::Rollback { .. }));
+        rollbacks.any(|run| run.version == Some(line[at].version))
+            || line[..at].iter().any(|it| it.manifest.contents.run >= line[at].manifest.contents.run)
+    };
+    (1..line.len()).rev().take_while(is_rollback).map(|at| line[at - 1]).collect()
+}
+
+/// What a replaced version's rows had fallen from, by its `track` if that is at hand, and by this coordinator's disk.
+pub async fn peaks_of(
+    (cache, charter, folder): (&Cache, &Charter, &Path),
+    (publication, head): (&Publication, &Head),
+    mut track: Option<Arc<Track>>,
+) -> Result<Peaks, RunError> {
+    let version = publication.version;
+    if track.is_none() {
+        track = Track::at(cache, charter, publication, (head.revision, head)).await?;
+    }
+    let first = head.summary.firsts.get(&version).copied().filter(|_| track.is_some());
+    let mut found = peaks::read(folder, publication, first.unwrap_or(Revision(u64::MAX))).await;
+    match track {
+        Some(track) => peaks::merge(&mut found, blocking(move || track.leapt_from()).await),
+        None => {
+            tracing::error!(%version, "a replaced version or its updates are lost, so its alerts may end")
+        }
+    }
+    Ok(found)
+}
+
+#[derive(Default)]
+pub struct Replaced {
+    active: Option<Version>,
+    /// The members whose rows take the peaks over. No rollback changes a member's place.
+    owed: MemberSet,
+    /// Each version that has been asked for, and since when, for as long as it is still being read.
+    versions: BTreeMap<Version, Option<(Instant, AbortOnDropHandle<Peaks>)>>,
+    peaks: Arc<Peaks>,
+}
+
+impl Replaced {
+    /// `take_track` is asked for each version that is needed, and may save reading it again.
+    pub fn follow(
+        &mut self,
+        (cache, charter, folder): (&Cache, &Arc<Charter>, &Path),
+        (record, head): (&Record, &Head),
+        mut take_track: impl FnMut(Version) -> BoxFuture<'static, Option<Arc<Track>>>,
+    ) {
+        let replaced = by_rollbacks(record);
+        let Some(active) = record.serving.active.as_ref().filter(|_| !replaced.is_empty()) else {
+            return *self = Self::default();
+        };
+        let (origin, summary) = (Origin::of(active, &charter.label_holder), &head.summary);
+        let is_new = self.active.replace(active.version) != Some(active.version);
+        // A member that has reached its floor may still owe rows for the customers who have been added.
+        let unanswered = summary.unanswered(&origin, summary.roster_changes(&origin));
+        let unanswered = unanswered.iter().filter(|&member| is_new || self.owed.contains(member));
+        self.owed = summary.behind(&origin).iter().chain(unanswered).collect();
+        if is_new && self.owed.is_empty() {
+            (self.versions, self.peaks) = Default::default();
+        }
+        for publication in replaced.into_iter().filter(|_| !self.owed.is_empty()) {
+            self.versions.entry(publication.version).or_insert_with(|| {
+                let (cache, charter, folder) = (cache.clone(), charter.clone(), folder.to_owned());
+                let (track, publication, head) =
+                    (take_track(publication.version), publication.clone(), head.clone());
+                let read = async move {
+                    let track = track.await;
+                    loop {
+                        match peaks_of((&cache, &charter, &folder), (&publication, &head), track.clone())
+                            .await
+                        {
+                            Ok(peaks) => return peaks,
+                            Err(error) => {
+                                tracing::warn!(%error, "cannot read a replaced version's alerts yet")
+                            }
+                        }
+                        sleep(RETRY).await;
+                    }
+                };
+                Some((Instant::now(), AbortOnDropHandle::new(tokio::spawn(read))))
+            });
+        }
+        for reading in self.versions.values_mut() {
+            if let Some(read) = reading.as_mut().and_then(|(_, task)| task.now_or_never()) {
+                peaks::merge(Arc::make_mut(&mut self.peaks), read.unwrap_or_default());
+                *reading = None;
+            }
+        }
+    }
+
+    /// Whether a row that was examined now could miss its peak.
+    pub fn is_awaited(&self) -> bool {
+        !self.owed.is_empty() && self.versions.values().flatten().any(|(since, _)| since.elapsed() < PATIENCE)
+    }
+
+    /// The peaks for this version's rows. A version that a run has made since has
+    /// them in its history instead.
+    pub fn owed_to(&self, version: Version, is_rollback: bool) -> PeaksFor {
+        let is_heir = is_rollback || self.active == Some(version);
+        (self.peaks.clone(), if is_heir { self.owed } else { MemberSet::EMPTY })
+    }
+}
