@@ -10,4 +10,4 @@ Found by an independent tester of the clients and connectors.
 
 **Test.** `intake::unmounted::an_embedder_that_lacks_the_tables_description_reads_no_update_without_it` was seen to fail without the fix.
 
-**Cost.** An embedder with no TOML file reads the store once more for each update. A member that gives up its description must have a run read the plain table before its next update. The mark is first made by the training that follows an upgrade.
+**Cost.** An embedder with no TOML file reads the store once more for each update. A member that gives up its description must have a version made from the plain table before its next update, since [D57](D57-a-halted-run-deleted-the-mark.md). The mark is first made by the training that follows an upgrade.

@@ -324,6 +324,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [D54](D54-an-absent-description-passed-for-none.md). An embedder that lacked the table's description read updates without it.
 - [D55](D55-dates-and-bare-numbers-still-mixed.md). Dates and bare numbers could still stand in for each other.
 - [D56](D56-a-readme-in-a-partition.md). A README in a partition made a table unreadable.
+- [D57](D57-a-halted-run-deleted-the-mark.md). A run that halted let updates be read without the table's description.
 
 ## etcd and S3
 - [S1](S1-two-puts-of-one-name.md). Two puts took one name.

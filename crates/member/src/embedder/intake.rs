@@ -329,12 +329,10 @@ impl Intake {
         let file = self.data.join(format!("{}.toml", self.home.node.identity.name()));
         match blocking(move || file.exists().then(|| Description::at(&file))).await {
             Some(found) => found.map_err(|error| Refusal(StatusCode::CONFLICT, error.to_string())),
-            None if crate::described::is_marked(self.home.log.store()).await.map_err(unavailable)? => {
-                Err(unavailable(
-                    "the table was last read by a TOML file, and this embedder's `intake.data` has none; mount that folder, \
+            None if self.needs_description().await? => Err(unavailable(
+                "the table was last read by a TOML file, and this embedder's `intake.data` has none; mount that folder, \
                      or copy the file there. If the table has none any more, run `tribunal refresh`",
-                ))
-            }
+            )),
             None => Ok(Description::default()),
         }
     }
@@ -370,6 +368,14 @@ impl Intake {
                 format!("the log has no row for customer {customer}; hand in the file that added them again");
             Err(Refusal(StatusCode::CONFLICT, advice))
         })
+    }
+
+    async fn needs_description(&self) -> Result<bool, Refusal> {
+        let marked = crate::described::last_run(self.home.log.store()).await.map_err(unavailable)?;
+        let (Some(marked), Some(served)) = (marked, self.home.served_version()) else {
+            return Ok(marked.is_some());
+        };
+        Ok(self.home.versions.get(&served).await.map_err(unavailable)?.contents.run <= marked)
     }
 
     async fn check_store(&self) -> Result<(), Refusal> {

@@ -137,7 +137,9 @@ impl Home {
             Ok::<_, TrainerError>((turn, Arc::new(table), sorted, history, sources))
         };
         let (turn, table, current, history, sources) = blocking(read).await?;
-        described::mark(&store, table.source.needs_description()).await?;
+        if table.source.needs_description() {
+            described::mark(&store, wanted.run).await?;
+        }
         // This may read the table again, so it keeps the turn until it has ended, even if nobody waits for it.
         let (preprocessing, source) = (table.preprocessing.clone(), table.digest);
         let find = async move {

@@ -107,3 +107,26 @@ async fn an_embedder_that_lacks_the_tables_description_reads_no_update_without_i
     success(consortium.command(&["refresh"]).await);
     update().await.unwrap();
 }
+
+/// D57.
+#[tokio::test]
+async fn a_run_that_halts_without_the_tables_description_lets_no_update_be_read_without_it() {
+    let consortium = Consortium::up_with(world(), |settings| {
+        let description = "source = 'insurer.parquet'\ncsv = { delimiter = ';', decimal = ',' }";
+        fs::write(settings.data.join("insurer.toml"), description).unwrap();
+    })
+    .await;
+    consortium.train().await;
+    let customers = consortium.customers();
+    let rows = consortium.lent("insurer", &[(customers[0], customers[1])]);
+    fs::remove_file(consortium.settings.data.join("insurer.toml")).unwrap();
+    let reversed = Vec::from_iter(customers.iter().copied().zip(customers.iter().copied().rev()));
+    consortium.export("insurer", &reversed);
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["insurer", "resemble"]);
+
+    // The client keeps trying for a minute.
+    let second = consortium.second_intake("insurer");
+    eventually("it knows the version", async || second.position().await.is_ok()).await;
+    let taken = tokio::time::timeout(LEASE, second.update("row", rows)).await;
+    assert!(!matches!(taken, Ok(Ok(_))), "it has read the rows as plain ones");
+}
