@@ -11,3 +11,4 @@ Found by an independent tester of the clients and connectors.
 **Test.** `misreadings::dates_and_bare_numbers_never_stand_in_for_each_other_in_a_table_of_either_format`, in `data`, was seen to fail without the fix.
 
 **Cost.** A preprocessing has a new field for each column of numbers, and each CSV cell in one is looked at once more. Bins from before this fix do not have the field, and take dates as they did until the next training.
+That training halts if the log still has dates that an earlier release acknowledged for a column of bare numbers, until the table contains those updates.

@@ -325,6 +325,8 @@ and the log gives up a row once every kept table contains it. They are then like
 - [D55](D55-dates-and-bare-numbers-still-mixed.md). Dates and bare numbers could still stand in for each other.
 - [D56](D56-a-readme-in-a-partition.md). A README in a partition made a table unreadable.
 - [D57](D57-a-halted-run-deleted-the-mark.md). A run that halted let updates be read without the table's description.
+- [D58](D58-a-stray-date-made-a-column-of-dates.md). One stray date made a column of amounts count as dates.
+- [D62](D62-rows-named-like-a-licence-were-skipped.md). Files of rows that were named `license` or `success` were passed over.
 
 ## etcd and S3
 - [S1](S1-two-puts-of-one-name.md). Two puts took one name.

@@ -72,6 +72,9 @@ struct Column {
     /// Whether they are known to have been fitted to numbers that were none of those.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_no_times: bool,
+    /// Whether some dates had strayed among those numbers, as text. They are let through, or the table would be refused.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_stray_times: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -93,8 +96,9 @@ impl Preprocessing {
             .map(|(index, (values, name))| Column {
                 name: name.into(),
                 has_durations: values.has_durations,
-                has_times: values.numbers.is_some() && values.has_times,
-                has_no_times: values.numbers.is_some() && !values.has_times,
+                has_times: values.has_times(),
+                has_no_times: values.numbers.is_some() && !values.has_times(),
+                has_stray_times: values.numbers.is_some() && !values.has_times() && values.has_any_time,
                 bins: Bins::fit(values, sample.rows),
                 marks_missing: marked.contains(&index),
             })
@@ -219,6 +223,7 @@ impl Column {
                     return Err(Misfit(at));
                 }
                 if self.has_no_times
+                    && (!self.has_stray_times || cells.are_temporal())
                     && let Some(at) = cells.first_time()
                 {
                     return Err(Misfit(at));

@@ -23,7 +23,10 @@ pub(super) struct ColumnSample {
     pub numbers: Option<Vec<f64>>,
     pub categories: Vec<Category>,
     pub has_durations: bool,
-    pub has_times: bool,
+    has_typed_times: bool,
+    /// Whether any cell that was read is a date or a time, and how many of the sampled ones are.
+    pub has_any_time: bool,
+    times: usize,
     numbers_present: Presence,
     categories_present: Presence,
 }
@@ -61,7 +64,9 @@ impl ColumnSample {
             numbers: Some(Vec::new()),
             categories: Vec::new(),
             has_durations: false,
-            has_times: false,
+            has_typed_times: false,
+            has_any_time: false,
+            times: 0,
             numbers_present: Presence::default(),
             categories_present: Presence::default(),
         }
@@ -71,13 +76,23 @@ impl ColumnSample {
         if self.numbers.is_some() { self.numbers_present } else { self.categories_present }
     }
 
+    /// Text may have a stray date among its amounts, so there it goes by most of the cells.
+    pub fn has_times(&self) -> bool {
+        let is_mostly_times = |numbers: &Vec<f64>| self.times > 0 && 2 * self.times >= numbers.len();
+        self.numbers.as_ref().is_some_and(|numbers| self.has_typed_times || is_mostly_times(numbers))
+    }
+
     fn add(&mut self, cells: &Cells, picks: &[Pick]) {
         let positions = || picks.iter().map(|pick| pick.position);
         // A writer gives a column of nulls whatever type it likes.
         if matches!(cells, Cells::Typed(typed) if typed.null_count() < typed.len()) {
             self.has_durations |= cells.are_durations();
+            self.has_typed_times |= cells.are_temporal();
         }
-        self.has_times = self.has_times || cells.first_time().is_some();
+        self.has_any_time = self.has_any_time || cells.first_time().is_some();
+        if self.has_any_time {
+            self.times += positions().filter(|&at| cells.is_time(at)).count();
+        }
         self.numbers = self.numbers.take().and_then(|mut kept| {
             let numbers = cells.numbers().ok()?;
             let picked = positions().map(|at| Some(numbers[at]).filter(|number| !number.is_nan()));

@@ -91,14 +91,19 @@ impl Cells {
         matches!(self, Self::Typed(cells) if cells.data_type().is_temporal())
     }
 
-    /// The first cell that is a date, a time or a duration, among cells that all read as numbers.
-    pub fn first_time(&self) -> Option<usize> {
-        let is_date = |cell: &[u8]| matches!(cell.trim_ascii(), [b'0'..=b'9', _, _, _, b'-', _, _, b'-', ..]);
+    /// Whether a cell that reads as a number is a date, a time or a duration.
+    pub fn is_time(&self, at: usize) -> bool {
         match self {
-            Self::Text(cells, _) | Self::Folder(cells) => cells.iter().position(|it| it.is_some_and(is_date)),
-            Self::Typed(cells) if self.are_temporal() => (0..cells.len()).find(|&at| cells.is_valid(at)),
-            Self::Typed(_) => None,
+            Self::Text(cells, _) | Self::Folder(cells) => {
+                matches!(cells.value(at).trim_ascii(), [b'0'..=b'9', _, _, _, b'-', _, _, b'-', ..])
+            }
+            Self::Typed(cells) => self.are_temporal() && cells.is_valid(at),
         }
+    }
+
+    pub fn first_time(&self) -> Option<usize> {
+        let may_have = !matches!(self, Self::Typed(_)) || self.are_temporal();
+        may_have.then(|| (0..self.len()).find(|&at| self.is_time(at)))?
     }
 
     pub fn mark(&self) -> DecimalMark {

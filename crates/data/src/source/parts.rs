@@ -28,6 +28,8 @@ const PARQUET_EXTENSIONS: [&str; 3] = ["parquet", "parq", "pq"];
 /// What exports and people leave beside a table's files, by extension and by name.
 const COMPANION_EXTENSIONS: [&str; 4] = ["crc", "md", "metadata", "toml"];
 const COMPANION_NAMES: [&str; 4] = ["license", "manifest", "readme", "success"];
+/// Those that are passed over even where the rest of the name is that of a file of rows.
+const ROWLESS_NAMES: [&str; 2] = ["manifest", "readme"];
 /// JSON may as well hold rows, so it is passed over only if its name has one of these words.
 const COMPANION_JSON: [&str; 4] = ["manifest", "metadata", "schema", "summary"];
 /// How Hive and Spark write a null in a folder's name.
@@ -54,12 +56,16 @@ pub(super) fn list(storage: &dyn Storage) -> Result<Vec<Entry>, Problem> {
     // Hive and Athena give their files no extension. An empty one stands for a folder in S3.
     let is_parquet = |file: &Entry| match extension(&file.name) {
         Some(extension) => PARQUET_EXTENSIONS.contains(&extension.as_str()),
-        None => file.len > 0 && file.name.contains(|c: char| c.is_ascii_digit()) && !is_companion(&file.name),
+        None => {
+            file.len > 0
+                && file.name.contains(|c: char| c.is_ascii_digit())
+                && !is_named(&file.name, &ROWLESS_NAMES)
+        }
     };
     // Among CSV files, one that is named like a companion may as well hold rows.
     let has_parquet = files.iter().any(is_parquet);
     let is_csv = |file: &Entry| {
-        let is_passed_over = file.len == 0 || has_parquet && is_companion(&file.name);
+        let is_passed_over = file.len == 0 || has_parquet && is_named(&file.name, &ROWLESS_NAMES);
         extension(&file.name).is_some_and(|it| it == "csv") && !is_passed_over
     };
     match (has_parquet, files.iter().any(is_csv)) {
@@ -75,11 +81,18 @@ pub(super) fn list(storage: &dyn Storage) -> Result<Vec<Entry>, Problem> {
     }
 }
 
+fn stem(name: &str) -> String {
+    Path::new(name).file_stem().unwrap_or_default().to_string_lossy().to_lowercase()
+}
+
+fn is_named(name: &str, stems: &[&str]) -> bool {
+    stems.contains(&stem(name).as_str())
+}
+
 fn is_companion(name: &str) -> bool {
-    let stem = Path::new(name).file_stem().unwrap_or_default().to_string_lossy().to_lowercase();
-    COMPANION_NAMES.contains(&stem.as_str())
+    is_named(name, &COMPANION_NAMES)
         || extension(name).is_some_and(|it| match it.as_str() {
-            "json" => COMPANION_JSON.iter().any(|word| stem.contains(word)),
+            "json" => COMPANION_JSON.iter().any(|word| stem(name).contains(word)),
             other => COMPANION_EXTENSIONS.contains(&other),
         })
 }

@@ -82,6 +82,9 @@ fn no_file_of_a_folder_is_skipped_in_silence() {
     assert_refused(with("branch=31337/part-1.csv.gz").source(), &["branch=*/part-1.csv.gz"]);
     // D56.
     assert_eq!(["branch=1/README", "branch=1/manifest", "manifest.csv"].map(customers), [30; 3]);
+    // D62.
+    assert_eq!(["branch=2/license", "branch=2/success.c000"].map(customers), [40; 2]);
+    assert_refused(with("success.csv").source(), &["a mixture"]);
     assert_refused(with("data").source(), &["holds data,"]);
 }
 
@@ -236,6 +239,23 @@ fn dates_and_bare_numbers_never_stand_in_for_each_other_in_a_table_of_either_for
         updated(&numbers, file(column("x", arrow_array::Date32Array::new_null(3)))),
         [data::MISSING; 3]
     );
+}
+
+/// D58.
+#[test]
+fn a_stray_cell_does_not_decide_whether_a_column_holds_dates() {
+    let file = |cells| parquet_bytes(vec![ids(0..3), cells], 64);
+    let bare = file(column("x", arrow_array::Int64Array::from(vec![1, 2, 3])));
+    let typed = file(column("x", arrow_array::Date32Array::from(vec![1, 2, 3])));
+    let numbers = b"customer_id,x\n0,1\n1,2\n2,3\n3,1970-01-05\n".to_vec();
+    let dates = b"customer_id,x\n0,1970-01-02\n1,1970-01-03\n2,1970-01-04\n3,0\n".to_vec();
+    for (text, alike, unlike) in [(numbers, &bare, &typed), (dates, &typed, &bare)] {
+        let table = Export::of("bank.csv", &text);
+        assert_eq!(updated(&table, alike.clone()), updated(&table, text)[..3]);
+        let description = Description::find(table.0.path(), "bank").unwrap();
+        let rows = description.open_rows(Path::new("rows"), unlike.clone().into()).unwrap();
+        assert_refused(rows.whole_rows(true, &RowBinner::new(table.fit().unwrap()), 100).map(drop), &["`x`"]);
+    }
 }
 
 /// That release gave the rows no metadata.

@@ -1,0 +1,13 @@
+# D58. One stray date made a column of amounts count as dates
+
+Found by an independent tester. The fix of [D55](D55-dates-and-bare-numbers-still-mixed.md) had caused it.
+
+**How it showed.** A CSV column had one date among 3,900 amounts. Every Parquet update of that member was refused until the next training.
+
+**Cause.** The first cell that looked like a date decided for the column.
+
+**Fix.** Text counts as dates only if at least half of the sampled cells are. Bins of numbers that had stray dates refuse Parquet's dates and times, but take dates in text, since the table itself has some.
+
+**Test.** `misreadings::a_stray_cell_does_not_decide_whether_a_column_holds_dates`, in `data`, was seen to fail without the fix.
+
+**Cost.** A preprocessing has one more field for such a column.
