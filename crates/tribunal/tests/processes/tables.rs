@@ -86,7 +86,7 @@ async fn described_tables_train_the_same_model_as_plain_ones_and_outlast_an_outa
     fs::write(data.join("telecom.toml"), denying).unwrap();
     assert_fails_naming(consortium.command(&["train"]).await, &["telecom", "credentials"]);
     let told = consortium.status().await.training.reason.unwrap();
-    assert!(!told.contains(TOKEN), "{told}");
+    assert!(!told.contains(TOKEN) && !told.contains("403 Forbidden"), "{told}");
     let log = consortium.nodes("telecom-trainer-0")[0].log();
     assert!(log.contains("403 Forbidden") && !log.contains(TOKEN), "{log}");
     describe("exports/nightly/day=1/part-0.parquet", "");
