@@ -9,7 +9,8 @@ Found by an independent tester.
 **Fix.** While a member is behind in a version that a rollback made, each coordinator holds the peaks of the versions that were replaced (`coordinator/src/overlay/replaced.rs`). They come from its memory, or after a restart from the bank's store, and from its own disk if entries were lost.
 The member's rows take them over, and the entry records that. A run that begins meanwhile adds them to its history, since its version is never sent the rows that its table contains.
 
-**Limits.** A coordinator that restarts can read only the versions that the charter keeps, so more rollbacks than `keep_versions`, all within one absence, take it past the first.
+**What remains.** A run, or a coordinator that restarts, can read only the versions that the charter keeps. So more rollbacks than `keep_versions`, all within one absence, can still end an alert. No fix for that has been tried;
+the peaks that are owed could be written to the coordinators' disks. `nor_do_more_rollbacks_than_versions_are_kept_and_a_restart` is expected to fail.
 
 **Tests.** `intake::memory::a_rollback_without_a_member_ends_none_of_its_alerts`, and the two that follow it, were seen to fail without the fix.
 

@@ -139,8 +139,8 @@ async fn a_second_alert_outlasts_a_rollback_to_the_version_that_cleared_the_firs
 }
 
 /// Payroll leaps under the second version, and its embedders then miss a rollback to the first.
-async fn rolled_back_without_payroll() -> (Consortium, [CustomerId; 2]) {
-    let consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
+async fn rolled_back_without_payroll(terms: &[&str]) -> (Consortium, [CustomerId; 2]) {
+    let consortium = Consortium::under(world(), &[&["privacy.label_epsilon = 'off'"], terms].concat()).await;
     consortium.train().await;
     success(consortium.command(&["refresh"]).await);
     let ([leaper, honest, _], risky) = consortium.safe_and_risky().await;
@@ -178,7 +178,7 @@ impl Consortium {
 /// N48.
 #[tokio::test]
 async fn a_rollback_without_a_member_ends_none_of_its_alerts() {
-    let (mut consortium, customers) = rolled_back_without_payroll().await;
+    let (mut consortium, customers) = rolled_back_without_payroll(&[]).await;
     consortium.start("payroll-embedder");
     consortium.payroll_returns_to_its_alert(customers).await;
 }
@@ -186,7 +186,7 @@ async fn a_rollback_without_a_member_ends_none_of_its_alerts() {
 /// N48.
 #[tokio::test]
 async fn nor_does_a_second_rollback_and_a_restart_of_the_coordinators() {
-    let (mut consortium, customers) = rolled_back_without_payroll().await;
+    let (mut consortium, customers) = rolled_back_without_payroll(&[]).await;
     success(consortium.command(&["rollback", "--to", "2"]).await);
     consortium.stop("coordinator").await;
     consortium.start("coordinator");
@@ -197,8 +197,20 @@ async fn nor_does_a_second_rollback_and_a_restart_of_the_coordinators() {
 /// N48.
 #[tokio::test]
 async fn nor_does_a_refresh_before_the_member_has_returned() {
-    let (mut consortium, customers) = rolled_back_without_payroll().await;
+    let (mut consortium, customers) = rolled_back_without_payroll(&[]).await;
     consortium.refresh_past_the_leap(customers[0]).await;
+    consortium.payroll_returns_to_its_alert(customers).await;
+}
+
+/// What is left of N48, a known issue.
+#[tokio::test]
+#[should_panic(expected = "the alert has ended")]
+async fn nor_do_more_rollbacks_than_versions_are_kept_and_a_restart() {
+    let (mut consortium, customers) = rolled_back_without_payroll(&["keep_versions = 1"]).await;
+    success(consortium.command(&["rollback", "--to", "2"]).await);
+    consortium.stop("coordinator").await;
+    consortium.start("coordinator");
+    consortium.start("payroll-embedder");
     consortium.payroll_returns_to_its_alert(customers).await;
 }
 
