@@ -11,6 +11,7 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 |---|---|
 | D33 | If one of two customers whose keys begin alike gives way to the other in one night, with the same cells, `reasons` mistakes who was on the earlier rosters. |
 | N47 | Lost entries end a `replay` if the leader has lost its disk too, although a standby's has the peaks. |
+| N48 | A `replay` can end if its member misses more rollbacks than versions are kept. |
 | U77 | Behind the fix of U47, a write that is held up across a restore can still take the position of a lost entry that no journal has, and hide that loss. |
 | R26 | What is left of R18: an embedder that the bank's store has forgotten too has no say at a new gateway. |
 
@@ -179,6 +180,9 @@ and the log gives up a row once every kept table contains it. They are then like
 - [N45](N45-two-descriptions-of-one-table.md). The bank's coordinator and trainer could read one table by two descriptions.
 - [N46](N46-the-bank-alone-on-another-table.md). The report could measure the bank alone on another table.
 - [N47](N47-a-restart-and-a-loss-ended-an-alert.md). Lost entries ended a `replay` if the leader had restarted too.
+- [N48](N48-a-rollback-without-a-member-ended-its-alerts.md). A rollback without a member ended the alerts on its updates.
+- [N49](N49-a-second-loss-ended-an-added-customers-alert.md). A second loss of entries ended an added customer's alert.
+- [N50](N50-a-refresh-after-a-loss-ended-an-alert.md). A refresh after a loss of entries ended the alerts of a member that was away.
 - [N36](N36-an-order-failed-while-the-store-was-away.md). An order failed at once if the bank's store was a folder that was out of reach.
 
 ## Versions, training and the ledger
@@ -336,6 +340,9 @@ and the log gives up a row once every kept table contains it. They are then like
 - [D54](D54-an-absent-description-passed-for-none.md). An embedder that lacked the table's description read updates without it.
 - [D55](D55-dates-and-bare-numbers-still-mixed.md). Dates and bare numbers could still stand in for each other.
 - [D56](D56-a-readme-in-a-partition.md). A README in a partition made a table unreadable.
+- [D57](D57-a-halted-run-deleted-the-mark.md). A run that halted let updates be read without the table's description.
+- [D58](D58-a-stray-date-made-a-column-of-dates.md). One stray date made a column of amounts count as dates.
+- [D62](D62-rows-named-like-a-licence-were-skipped.md). Files of rows that were named `license` or `success` were passed over.
 
 ## etcd and S3
 - [S1](S1-two-puts-of-one-name.md). Two puts took one name.
