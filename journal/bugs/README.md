@@ -18,6 +18,19 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 Testers read these leads from the code, and had no time to try them:
 
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
+- A recovery may still go unmarked if sweeps had removed every lost entry (U72).
+- An erasure that the bank's repair hands in has no positions, so it may end none of the members' rows. Once the bank's table contains a return, a restored update from before the erasure counts like any other (U91).
+- If the bank's log has a gap as well as its entries, slopes without `--revision` only warn (R34). A member that answers while it is far behind its log, for a row that has expired, may be explained wrongly (R35).
+- A table's position may be proved by a last update that changed nothing, which could mislead after a fork (U29).
+- `updates/expired` could be too high when a late backup arrives (U74).
+- A refresh does not compare a member's digest of its preprocessing with the served one (N44), and an embedder may read updates by a stale TOML file (D54).
+- A token in an error that is not XML may reach a trainer's log (S10).
+- A damaged list of a day's streams is not repaired from the gateways' copies (L21). A tester saw that once.
+- Copying a newer backup over a forked store that has a higher sequence may defeat `restore-ledger`. Once, a score 15 s after that command named no version.
+- `update` does not fail over on a 4xx that one embedder alone gives, and the Rust client takes a proxy's 4xx for an answer.
+- `reproduce.py` seems to ignore durations and application fields.
+- After an upgrade, `reasons` may say that an unchanged file has changed.
+- A put of a run's list that failed may land after a run that wrote none (S7).
 
 A member that has just been admitted does send nulls for an added customer whom its table has. That is no bug: every member answers for an added customer only if its log has a row for them, as [the documents say](../../docs/updates.md#new-customers).
 The answer and `reasons` both say that it had no record, and `export new-customers` lists them. The runbook now tells the newcomer to hand those rows in.
@@ -115,6 +128,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U79](U79-a-row-taken-for-a-return-during-a-loss.md). A row that was taken for a return during a loss passed for one that every table contains.
 - [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
 - [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.
+- [U100](U100-a-test-compared-a-missing-members-panels.md). A test compared the panels of a member that was named as missing.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.
 - [R6](R6-revisions-were-used-twice-and-refusals-named-an-older-version.md). Revisions were used twice, and refusals named an older version.
@@ -146,6 +160,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [R30](R30-reasons-believed-a-restored-ledger.md). Slopes that were exported just after a restore of the ledger lacked the latest returns.
 - [R39](R39-a-late-leave-struck-off-a-live-embedder.md). A leave that was served late struck off the embedder that had come back.
 - [R40](R40-a-late-enlistment-passes-for-a-new-process.md). A late call to enlist passed for a new process, if the ledger had lost the old one.
+- [R45](R45-a-backup-lacked-the-older-tables.md). A backup that the tidying overtook had no table of any earlier version.
 
 ## Tables, updates and clocks
 - [N1](N1-a-date-taken-as-proof.md). A table's date was taken as proof that it contained an update.
@@ -289,6 +304,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [G17](G17-a-refused-batch-replaced-an-answered-one.md). Both clients let a refused batch replace one that was mostly answered.
 - [G18](G18-one-refusal-sent-calls-to-a-dead-gateway.md). One customer's refusal made the Rust client send others to a dead gateway.
 - [G30](G30-a-wrong-date-hid-breaches.md). A node whose date was wrong hid its breaches from `status`.
+- [G36](G36-the-python-client-preferred-a-dead-gateway.md). One customer's refusal made the Python client send others to a dead gateway.
 
 ## Data, labels and commands
 - [D1](D1-stale-noisy-labels.md). As the loan book turned over, the nights replaced good towers with noise.
@@ -342,6 +358,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [D56](D56-a-readme-in-a-partition.md). A README in a partition made a table unreadable.
 - [D57](D57-a-halted-run-deleted-the-mark.md). A run that halted let updates be read without the table's description.
 - [D58](D58-a-stray-date-made-a-column-of-dates.md). One stray date made a column of amounts count as dates.
+- [D61](D61-doctor-never-looked-at-a-real-members-store.md). Outside a trial, no `doctor` noticed that a member's store was too old.
 - [D62](D62-rows-named-like-a-licence-were-skipped.md). Files of rows that were named `license` or `success` were passed over.
 
 ## etcd and S3

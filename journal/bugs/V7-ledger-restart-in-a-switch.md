@@ -31,5 +31,6 @@ Scoring stopped for 0.4 s, except that it stopped for a lease when the coordinat
 **Cost.** None.
 
 **The witness's limit for an order.** On `no-coordinator`, with seed 380001, the witness ended two orders after 75 s, in which the coordinators had never been up for 5 s in a row. The same wait for forgotten leases takes 8.5 s there,
-and an independent check found that release 1.0.0 does no better. So the check was wrong. A copy keeps the 75 s, and extends them only until the coordinators have been up for 12.5 s in a row, or for 75 s in all.
-A second reviewer found that it still catches a lasting hang, but that it can end a sound training too early, and excuses an extended order that meets a restore. The copy was clean with seed 380012, and broke its time limits with seed 384001, on an overloaded machine.
+and an independent check found that release 1.0.0 does no better. So the check was wrong. P8 sets no time limit, and a second independent check agreed.
+[A copy](V7-witness.diff) keeps the 75 s. Under that family alone, an order that is in its roll-out by then gets longer, but only until the coordinators have since been up for 12.5 s in a row, or for 75 s in all.
+The reviewer injected a lasting hang, and the copy caught it 12.6 s after the last outage. It was clean with seed 400009. It can still end a sound training that has had too little time to reach its roll-out, as it did once on an overloaded machine, so it errs on the strict side.
