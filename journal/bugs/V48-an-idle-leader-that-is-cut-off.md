@@ -12,3 +12,6 @@ The rules against a member that snubs whoever leads are those of a pause: the st
 **Tests.** `between_runs_a_standby_takes_over_from_a_leader_that_alone_cannot_reach_a_members_embedders`, in `training/hostages.rs`, and the script `v48_an_idle_leader_that_is_cut_off_stays`, which was an expected failure. No test cuts only the leader off from the store between runs.
 
 **Cost.** While a member's embedders are all down, each coordinator calls every trainer and embedder up to twice a second. A dishonest member can now bring about takeovers through its embedders, and between runs, at the same falling rate as through its trainers.
+
+**A regression, since fixed.** An independent tester found that trainers were compared first even between runs. By refusing the leader's packets, one member could so hand the lead to a standby that could not reach an honest member's embedders, whose updates then stopped.
+Trainers now count only during a run or a pause. The test is `between_runs_a_member_cannot_hand_the_lead_to_a_standby_by_refusing_the_leaders_calls_to_its_trainers`, in `coordinator/src/reach.rs`.

@@ -69,11 +69,18 @@ async fn measure(hub: &Hub, pulse: &Pulse) -> Option<Reach> {
         hub.charter().members.len().min(members.len() + spared)
     };
     let table = record.active_run().is_none() || !hub.table.is_failing(record.last_run());
-    let mut reach = Reach { store, members: count(trainers), table, embedders: count(embedders) };
+    let needs_trainers = record.active_run().is_some() || pulse.pause.is_some();
+    let members = trainers_that_count(count(trainers), hub.charter().members.len(), needs_trainers);
+    let mut reach = Reach { store, members, table, embedders: count(embedders) };
     if !is_in_doubt && pulse.reach.is_none_or(|leaders| leaders < reach) {
         reach.store = takes_writes().await;
     }
     Some(reach)
+}
+
+/// Between runs every trainer can be done without, so that the embedders alone decide who leads.
+fn trainers_that_count(answering: usize, members: usize, needs_trainers: bool) -> usize {
+    if needs_trainers { answering } else { members }
 }
 
 /// The members that have an embedder which answers, given each one's addresses.
@@ -106,4 +113,21 @@ pub async fn answering(hub: &Hub, addresses: Vec<Vec<String>>) -> MemberSet {
         answered.unwrap_or(false).then_some(member)
     };
     join_all((0..).map(MemberId).zip(addresses).map(answers)).await.into_iter().flatten().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn between_runs_a_member_cannot_hand_the_lead_to_a_standby_by_refusing_the_leaders_calls_to_its_trainers()
+    {
+        let reach = |trainers, embedders, needs_trainers| {
+            let members = trainers_that_count(trainers, 5, needs_trainers);
+            Reach { store: true, members, table: true, embedders }
+        };
+        assert_eq!(reach(4, 4, false), reach(5, 4, false));
+        assert!(reach(5, 4, false) < reach(4, 5, false));
+        assert!(reach(4, 5, true) < reach(5, 4, true));
+    }
 }
