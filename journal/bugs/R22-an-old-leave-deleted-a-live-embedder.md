@@ -11,6 +11,6 @@ The embedder acknowledged an update, its peer lost payroll's store, and gateways
 
 **Test.** `a_leave_does_not_count_once_its_embedder_has_been_listed_again`, in `coordinator/src/copyist.rs`.
 
-**Since then,** the fix of [R23](R23-a-retired-embedder-stays-in-the-copy.md) has replaced this one. A leave now names one process, and no coordinator keeps it in memory.
+**Since then,** the fix of [R23](R23-a-retired-embedder-stays-in-the-copy.md) replaced this one, and that of [R41](R41-a-restored-leave-deleted-a-live-embedder.md) brought it back. A leave now also names one process.
 
 **Cost.** One digest for each listed embedder at each call.

@@ -12,6 +12,7 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | D33 | If one of two customers whose keys begin alike gives way to the other in one night, with the same cells, `reasons` mistakes who was on the earlier rosters. |
 | N47 | Lost entries end a `replay` if the leader has lost its disk too, although a standby's has the peaks. |
 | U77 | Behind the fix of U47, a write that is held up across a restore can still take the position of a lost entry that no journal has, and hide that loss. |
+| R23 | A leave that a coordinator only finds in the ledger takes two hours to clear the copy of the directory, since trusting it at once caused R41. |
 | R26 | What is left of R18: an embedder that the bank's store has forgotten too has no say at a new gateway. |
 
 Testers read these leads from the code, and had no time to try them:
@@ -132,7 +133,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [R20](R20-an-old-registration-could-not-be-read.md). After an upgrade, the first roll-out waited ten minutes.
 - [R21](R21-a-slow-clock-revived-overdue-rows.md). An embedder that restarted with a slow clock made overdue updates look fresh.
 - [R22](R22-an-old-leave-deleted-a-live-embedder.md). An old leave took a live embedder out of the bank's copy of the directory.
-- [R23](R23-a-retired-embedder-stays-in-the-copy.md). An embedder that had retired could stay in the bank's copy of the directory.
+- [R23](R23-a-retired-embedder-stays-in-the-copy.md). An embedder that has retired can stay in the bank's copy of the directory.
 - [R25](R25-a-leader-outran-the-gateways-floors.md). After a restore, the leader gave out revisions again before the gateways had registered.
 - [R26](R26-an-embedder-that-both-records-forgot.md). A new gateway does not allow for an embedder that the ledger and the bank's store have both forgotten.
 - [R31](R31-a-withheld-row-was-explained-as-no-record.md). `reasons` said that a member had no record of an added customer whose row was withheld
@@ -144,6 +145,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [R43](R43-silent-waits-and-false-steps.md). Submissions waited in silence, and two steps of the page on recovery were false.
 - [R30](R30-reasons-believed-a-restored-ledger.md). Slopes that were exported just after a restore of the ledger lacked the latest returns.
 - [R39](R39-a-late-leave-struck-off-a-live-embedder.md). A leave that was served late struck off the embedder that had come back.
+- [R41](R41-a-restored-leave-deleted-a-live-embedder.md). A leave in a ledger that was put back took a live embedder out of the copy.
 - [R40](R40-a-late-enlistment-passes-for-a-new-process.md). A late call to enlist passed for a new process, if the ledger had lost the old one.
 
 ## Tables, updates and clocks

@@ -36,6 +36,8 @@ struct Embedders {
     last_read: DirectoryCopy,
     /// The stay of each that has called since the copy was last brought up to date. The ledger may lose it before then.
     callers: BTreeMap<Digest, u64>,
+    /// The leaves that this coordinator has itself served since then, of those that it has not seen listed again.
+    left: BTreeMap<Digest, u64>,
     /// When each that is listed last read its member's store.
     store_read: BTreeMap<String, Instant>,
     /// When each address in the copy was first found to be struck off, or not to be listed at all.
@@ -70,6 +72,7 @@ impl Copyist {
 
     /// The ledger is read last. It then has the position of each that has left.
     async fn compare(&self, directory: &Directory, store: &Store) -> anyhow::Result<()> {
+        let left = Vec::from_iter(self.members.iter().map(|it| it.lock().left.clone()));
         let copies = DirectoryCopy::read(store, &directory.charter).await?;
         let (lists, stays) = (directory.nodes(Role::Embedder).await?, directory.stays().await?);
         for (at, member) in directory.charter.members.iter().enumerate() {
@@ -82,7 +85,9 @@ impl Copyist {
                 (embedders.callers.clone(), present, gone)
             };
             copies[at].update(store, &member.name, (&present, *retired), &gone).await?;
-            self.members[at].lock().callers.retain(|address, number| callers.get(address) != Some(&*number));
+            let mut embedders = self.members[at].lock();
+            embedders.callers.retain(|address, number| callers.get(address) != Some(&*number));
+            embedders.left.retain(|address, number| left[at].get(address) != Some(&*number));
         }
         Ok(())
     }
@@ -92,8 +97,14 @@ impl Embedders {
     /// Returns whether the copy may have to change.
     fn note(&mut self, call: &EnlistRequest, listed: &Nodes, now: Instant) -> bool {
         self.store_read.retain(|address, _| listed.contains_key(address));
+        for address in listed.keys() {
+            self.left.remove(&digest_of(address));
+        }
         let address = digest_of(&call.address);
         if call.leaving {
+            if !listed.contains_key(&call.address) && self.left.len() < 2 * MAX_ADDRESSES {
+                self.left.insert(address, call.stay);
+            }
             self.callers.retain(|&other, &mut number| (other, number) != (address, call.stay));
             return true;
         }
@@ -134,8 +145,14 @@ impl Embedders {
         let has_ended = |&(address, number): &Stay| {
             stays.at(address).is_some_and(|known| {
                 // An address keeps one stay for as long as it is listed, or a process may be there.
-                let is_spare =
-                    if unlisted.contains(&address) { known.open.is_empty() } else { !known.open.is_empty() };
+                let is_spare = if unlisted.contains(&address) {
+                    // A ledger that was put back has the leave, but not the return that followed it.
+                    let has_heard = self.left.get(&address).is_some_and(|it| known.ended.last() == Some(it));
+                    let mut others = copy.at(address).into_iter().chain(self.callers.get(&address).copied());
+                    known.open.is_empty() && (has_heard || others.any(|it| !known.has(it)))
+                } else {
+                    !known.open.is_empty()
+                };
                 is_spare && known.ended.contains(&number)
             })
         };
@@ -179,7 +196,8 @@ mod tests {
             let (copy, listed, mut stays) = (read(&store).await, nodes(listed), Stays::default());
             left.iter().for_each(|it| stays.note((digest_of(it), 0), true, &[], &[]));
             let present = Embedders::default().present(&copy, &listed, &stays);
-            let gone = Embedders::default().gone(&copy, &listed, &stays, Instant::now());
+            let left = left.iter().map(|it| (digest_of(it), 0)).collect();
+            let gone = Embedders { left, ..<_>::default() }.gone(&copy, &listed, &stays, Instant::now());
             copy.update(&store, "payroll", (&present, retired), &gone).await.unwrap();
             let copy = read(&store).await;
             (copy.stays.len(), copy.retired())
@@ -223,22 +241,56 @@ mod tests {
         stays
     }
 
+    /// A coordinator that has served the leave of this stay at `b:1`.
+    fn having_served(stay: u64) -> Embedders {
+        let mut embedders = Embedders::default();
+        let call = EnlistRequest { address: "b:1".into(), stay, leaving: true, ..<_>::default() };
+        embedders.note(&call, &Nodes::new(), Instant::now());
+        embedders
+    }
+
     /// The bank's store is down until the ledger has been lost or put back, so nothing is compared before then.
     #[test]
     fn a_leave_does_not_count_once_its_embedder_has_been_listed_again() {
         let left = after(&[(1, false), (1, true)]);
         assert_eq!(compared(&mut Embedders::default(), &[1], &Stays::default()), [1]);
-        let mut embedders = Embedders::default();
+        let mut embedders = having_served(1);
         let call = EnlistRequest { address: "b:1".into(), stay: 2, ..<_>::default() };
         embedders.note(&call, &nodes(&["b:1"]), Instant::now());
         assert_eq!(compared(&mut embedders, &[1], &left), [2]);
         assert_eq!(compared(&mut Embedders::default(), &[2], &left), [2], "the store was up");
+
+        // It comes back through another coordinator, and this one hears only from its peer.
+        for stays in [Stays::default(), left] {
+            let mut embedders = having_served(1);
+            let call = EnlistRequest { address: "a:1".into(), stay: 7, ..<_>::default() };
+            embedders.note(&call, &nodes(&["a:1", "b:1"]), Instant::now());
+            embedders.callers.clear();
+            assert_eq!(compared(&mut embedders, &[1], &stays), [1]);
+        }
     }
 
     #[test]
-    fn a_coordinator_that_never_heard_a_leave_finds_it_in_the_ledger() {
-        let remaining =
-            |stored: &[u64], stays: &Stays| compared(&mut Embedders::default(), stored, stays).len();
+    fn a_leave_that_is_only_found_in_the_ledger_does_not_take_the_last_stay_from_the_copy() {
+        let left = after(&[(1, false), (1, true)]);
+        assert_eq!(compared(&mut Embedders::default(), &[1], &left), [1]);
+        let left_again = after(&[(1, false), (1, true), (2, false), (2, true)]);
+        assert_eq!(compared(&mut having_served(1), &[1], &left_again), [1], "it served an earlier leave");
+    }
+
+    #[test]
+    #[should_panic(expected = "the retired embedder is still in the copy")]
+    fn r23_a_coordinator_that_never_heard_a_leave_finds_it_in_the_ledger() {
+        let remaining = compared(&mut Embedders::default(), &[1], &after(&[(1, false), (1, true)]));
+        assert!(remaining.is_empty(), "the retired embedder is still in the copy");
+    }
+
+    #[test]
+    fn the_coordinator_that_serves_the_last_leave_takes_the_address_from_the_copy() {
+        let remaining = |stored: &[u64], stays: &Stays| {
+            let last = *stays.at(digest_of("b:1")).unwrap().ended.last().unwrap();
+            compared(&mut having_served(last), stored, stays).len()
+        };
         assert_eq!(remaining(&[1], &after(&[(1, false), (1, true)])), 0);
         assert_eq!(remaining(&[1], &after(&[(1, false), (2, false), (2, true)])), 0, "it had crashed once");
         assert_eq!(remaining(&[1], &after(&[(1, false), (1, true), (2, false)])), 1, "it came back");
