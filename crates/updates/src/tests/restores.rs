@@ -256,6 +256,16 @@ async fn an_entry_that_a_journal_appends_again_does_not_hide_a_loss_that_a_gatew
 }
 
 #[tokio::test]
+async fn a_journal_puts_entries_back_in_their_places_before_any_gateway_has_spoken() {
+    let member = Member::new();
+    member.back_up();
+    member.send(&member.embedder_on("disk").await, 1, 1).await;
+    member.restore();
+    member.untold_embedder_on("disk").await;
+    assert_eq!(member.stored().await, (vec![(1, 1)], None));
+}
+
+#[tokio::test]
 async fn an_embedder_notices_what_a_peer_has_put_back_and_never_marked() {
     let member = Member::new();
     member.back_up();
