@@ -112,6 +112,8 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U77](U77-a-held-up-write-can-hide-a-loss.md). A write that is held up across a restore can hide a loss.
 - [U78](U78-a-repair-dropped-a-returned-customers-erasure.md). A repair by hand dropped the erasure of a customer who had been added again.
 - [U79](U79-a-row-taken-for-a-return-during-a-loss.md). A row that was taken for a return during a loss passed for one that every table contains.
+- [U80](U80-a-late-return-outranked-a-stated-table.md). A late journal's return outranked a table that stated its position.
+- [U81](U81-a-copied-return-ended-a-later-erasure.md). The copy of an earlier return ended a later erasure.
 - [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
 - [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.

@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Entry, Loss, Losses, Reach, Segment, compact,
+    order::Birth,
     segment::Origin,
     shelf::{self, Object, Walk},
 };
@@ -315,19 +316,27 @@ pub async fn contained(store: &Store, table: Reach) -> anyhow::Result<(HashSet<C
     Ok((customers, lost))
 }
 
-/// The customers whom the bank has erased, unless it had added them again by this position. A version that starts
+/// The customers whom the bank has erased, unless it had added them again before this table. A version that starts
 /// there may leave them off its roster, since its updates will add those who come back.
 ///
-/// It fails unless the store has the log up to that position, since a backup may have an erasure without the return.
-pub async fn erased_for(store: &Store, position: u64) -> anyhow::Result<HashSet<CustomerKey>> {
-    let note = |(erased, losses): &mut (HashSet<_>, Losses), entry: &Entry| {
+/// It fails unless the store has the log up to the table's position, since a backup may have an erasure without the return.
+pub async fn erased_for(store: &Store, table: Reach) -> anyhow::Result<HashSet<CustomerKey>> {
+    let position = table.position;
+    let note = |(erased, losses): &mut (HashMap<_, Option<Arc<Birth>>>, Losses), entry: &Entry| {
         losses.note(entry);
-        // A repair stands later than the return that it hands in again.
-        let is_contained = entry.position <= position || entry.repairs_what_is_in(position);
+        // A return that a repair or a journal has appended again stands later than it was sent.
+        let is_contained = entry.position <= position || entry.is_outranked_by(table);
         if entry.erases {
-            erased.extend(entry.keys());
+            let put_back = (entry.is_put_back && entry.origin.is_none()).then(|| Arc::new(entry.birth()));
+            erased.extend(entry.keys().map(|key| (key, put_back.clone())));
         } else if is_contained && !erased.is_empty() {
-            entry.customers().for_each(|key| _ = erased.remove(&key));
+            // An erasure may have been put back below the copy of an older row, which is then no return from it.
+            let is_copy = matches!(entry.origin, Some(Origin::Journal { .. }));
+            let is_later =
+                |erasure: &Birth| erasure.is_after(&entry.birth()) && !entry.birth().is_after(erasure);
+            let stays = |key: &_| is_copy && erased.get(key).and_then(Option::as_deref).is_some_and(is_later);
+            let staying = HashSet::<_>::from_iter(entry.keys().filter(stays));
+            entry.customers().filter(|key| !staying.contains(key)).for_each(|key| _ = erased.remove(&key));
         } else if !entry.returns.is_empty() {
             // Every kept table contains a return whose row is swept, wherever a journal has moved it.
             let swept = &HashSet::<_>::from_iter(entry.returns()) - &entry.keys().collect();
@@ -336,7 +345,8 @@ pub async fn erased_for(store: &Store, position: u64) -> anyhow::Result<HashSet<
     };
     let ((erased, losses), head) = shelf::gather(store, note).await?;
     let unmarked = (head < position).then(|| Loss { first: head + 1, last: position });
-    losses.open.filter(|loss| loss.first <= position).or(unmarked).map_or(Ok(erased), |loss| Err(loss.into()))
+    let loss = losses.open.filter(|loss| loss.first <= position).or(unmarked);
+    loss.map_or_else(|| Ok(erased.into_keys().collect()), |loss| Err(loss.into()))
 }
 
 /// A column that a version with this preprocessing would read as null in some customer's latest update after this

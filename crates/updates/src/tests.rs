@@ -67,6 +67,11 @@ impl Member {
     }
 }
 
+/// A table whose position rests on no statement.
+fn unstated(position: u64) -> crate::Reach {
+    crate::Reach { position, stated: 0 }
+}
+
 fn key(customer: u64) -> CustomerKey {
     CustomerId::from(customer).key()
 }
@@ -332,7 +337,7 @@ async fn no_reader_that_a_sweep_overtakes_sees_an_erasure_without_the_return() {
         let mut is_erased = std::pin::pin!(async {
             match reader {
                 0 => !erased(&member.store).await.unwrap().is_empty(),
-                1 => !position::erased_for(&member.store, 2).await.unwrap().is_empty(),
+                1 => !position::erased_for(&member.store, unstated(2)).await.unwrap().is_empty(),
                 _ => {
                     let customers = member.embedder().await.customers().await;
                     customers.is_erased_after(&key(1), customers.row(&key(1)).unwrap_or(0))

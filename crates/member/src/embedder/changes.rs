@@ -397,7 +397,8 @@ impl<'a> Draft<'a> {
             return Ok(HashSet::new());
         }
         // Their latest row need not be the one that added them.
-        Ok(&candidates & &updates::position::erased_for(self.home.log.store(), cursor).await?)
+        let table = updates::Reach { position: cursor, ..self.sealed.reach() };
+        Ok(&candidates & &updates::position::erased_for(self.home.log.store(), table).await?)
     }
 
     /// Takes the entries after the cursor, in order, each whole or not at all. It stops at a loss that is not repaired.

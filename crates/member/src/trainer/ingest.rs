@@ -227,7 +227,7 @@ impl Session {
                 return Err(TrainerError::TwoReadings);
             }
             self.require_readable_updates(order, &preprocessing, position).await?;
-            let current = self.require_one_reading(current, order.roster, position).await?;
+            let current = self.require_one_reading(current, order.roster, Reach { position, stated }).await?;
             let (current, waiting) = self.waiting(current, order.roster, Reach { position, stated }).await?;
             let cache = self.home.cache.for_shards(&preprocessing);
             let current = self.shard(current, order.roster, (&cache, &folders[0])).await?;
@@ -330,14 +330,13 @@ impl Session {
         &self,
         file: SortedFile,
         roster: Digest,
-        position: u64,
+        table: Reach,
     ) -> Result<SortedFile, TrainerError> {
-        if self.member() != self.charter().bank() || position == 0 {
+        if self.member() != self.charter().bank() || table.position == 0 {
             return Ok(file);
         }
         let roster = Roster::from_bytes(self.input(roster).await?)?;
-        let erased =
-            updates::position::erased_for(self.store(), position).await.map_err(TrainerError::Log)?;
+        let erased = updates::position::erased_for(self.store(), table).await.map_err(TrainerError::Log)?;
         let matching = move || file.matches(&roster, |key| erased.contains(key)).then_some(file);
         blocking(matching).await.ok_or(TrainerError::TwoReadings)
     }

@@ -62,7 +62,7 @@ struct History {
 impl Member {
     /// Collects a version's updates from its start, as the bank's embedder does after a rollback.
     async fn collect(&self, table: Reach, roster: BTreeMap<u64, u64>) -> BTreeMap<u64, Scored> {
-        let (log, gone) = (self.embedder().await, erased_for(&self.store, table.position).await.unwrap());
+        let (log, gone) = (self.embedder().await, erased_for(&self.store, table).await.unwrap());
         let customer = |wanted: &CustomerKey| (0..CUSTOMERS).find(|&it| key(it) == *wanted).unwrap();
         let listed = |(customer, debt)| (customer, Scored { debt, has_new_place: false });
         let (mut scored, mut cursor) = (BTreeMap::from_iter(roster.into_iter().map(listed)), table.position);
@@ -351,4 +351,9 @@ async fn every_kept_version_comes_to_what_was_acknowledged_once_the_journals_are
     for seed in (0..24).chain([26, 30, 35, 42, 48, 53, 65, 67, 138, 178, 301, 360, 378, 465, 855, 856]) {
         late_history(seed).await.unwrap_or_else(|report| panic!("{report}"));
     }
+}
+
+#[tokio::test]
+async fn the_copy_of_an_earlier_return_does_not_end_an_erasure_that_is_put_back_below_it() {
+    late_history(3624).await.unwrap_or_else(|report| panic!("{report}"));
 }

@@ -187,7 +187,8 @@ async fn a_sweep_keeps_what_shows_whether_a_table_contains_a_customers_return() 
     }
     let needs = Needs { version: Version(1), served: 4, contained: 1, is_needless: Box::new(|_, _| false) };
     compact::sweep(&member.store, needs).await.unwrap();
-    let is_erased = async |at| position::erased_for(&member.store, at).await.unwrap().contains(&key(1));
+    let is_erased =
+        async |at| position::erased_for(&member.store, super::unstated(at)).await.unwrap().contains(&key(1));
     assert_eq!([is_erased(1).await, is_erased(2).await], [true, false]);
 }
 
@@ -270,7 +271,8 @@ async fn a_table_whose_position_is_inside_a_loss_outranks_only_the_files_that_we
         member.embedder().await.append(&[again, repair], 2).await.unwrap();
         match (member.export("1,8", "contains_updates = 1", 0).await, first_at) {
             (Ok(found), Some(first_at)) => assert_eq!(member.takes_a_row(&found).await, first_at > 1),
-            (found, _) => {
+            (Err(error), Some(_)) => panic!("{error}"),
+            (found, None) => {
                 assert!(matches!(found, Err(PositionError::WithinARepair { position: 1, lost: 2 })))
             }
         }

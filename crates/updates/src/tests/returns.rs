@@ -4,7 +4,7 @@ use std::task::Poll;
 
 use charter::{Digest, Version};
 
-use super::{Member, append, erasure, key};
+use super::{Member, append, erasure, key, unstated};
 use crate::{
     Submission,
     compact::{self, Needs},
@@ -20,14 +20,18 @@ async fn a_store_that_lacks_a_return_does_not_say_that_the_customer_is_erased() 
     member.back_up();
     member.send(&log, 1, 0).await;
     member.restore();
-    assert!(erased_for(&member.store, 2).await.is_err(), "nobody has noticed the loss");
+    assert!(erased_for(&member.store, unstated(2)).await.is_err(), "nobody has noticed the loss");
     log.catch_up().await.unwrap();
-    assert!(erased_for(&member.store, 2).await.is_err(), "the loss is marked");
+    assert!(erased_for(&member.store, unstated(2)).await.is_err(), "the loss is marked");
 
     append(&log, member.rows("again", &[(1, 0)]).older_than_all_after(2)).await;
     append(&log, Submission::of_repair(Digest::of(b"repair"), None)).await;
-    assert_eq!(erased_for(&member.store, 1).await.unwrap(), [key(1)].into());
-    assert_eq!(erased_for(&member.store, 2).await.unwrap(), [].into(), "the return was lost at position 2");
+    assert_eq!(erased_for(&member.store, unstated(1)).await.unwrap(), [key(1)].into());
+    assert_eq!(
+        erased_for(&member.store, unstated(2)).await.unwrap(),
+        [].into(),
+        "the return was lost at position 2"
+    );
 }
 
 #[tokio::test]
@@ -59,7 +63,7 @@ async fn a_journal_that_has_only_the_swept_log_puts_a_return_back() {
         let said = [
             customers.is_erased_after(&key(1), customers.row(&key(1)).unwrap_or(0)),
             erased(&member.store).await.unwrap().contains(&key(1)),
-            erased_for(&member.store, 2).await.unwrap().contains(&key(1)),
+            erased_for(&member.store, unstated(2)).await.unwrap().contains(&key(1)),
         ];
         assert_eq!((said, log.open_loss()), ([is_erased_again; 3], None), "{goes_late} {is_displaced}");
     }
@@ -279,7 +283,7 @@ async fn only_the_first_of_two_rows_in_one_group_is_the_return() {
     let is_needless = Box::new(|_: &_, _: &_| false);
     let needs = Needs { version: Version(1), served, contained: table, is_needless };
     compact::sweep(&member.store, needs).await.unwrap();
-    assert_eq!(erased_for(&member.store, table).await.unwrap(), [key(1)].into());
+    assert_eq!(erased_for(&member.store, unstated(table)).await.unwrap(), [key(1)].into());
 }
 
 impl Member {
@@ -313,7 +317,7 @@ async fn a_late_journal_with_a_return_below_a_table_leaves_older_versions_their_
         }
         assert_eq!(member.scored(2, 1).await.unwrap(), Some(1), "{disks:?}");
         assert_eq!(member.scored(1, 3).await.unwrap(), Some(3), "{disks:?}");
-        assert_eq!(erased_for(&member.store, 2).await.unwrap(), [key(1)].into(), "{disks:?}");
+        assert_eq!(erased_for(&member.store, unstated(2)).await.unwrap(), [key(1)].into(), "{disks:?}");
         assert_eq!(erased(&member.store).await.unwrap(), [].into(), "{disks:?}");
     }
 }
@@ -370,4 +374,21 @@ async fn two_journals_that_come_back_at_once_leave_no_returned_customer_erased()
             assert!(!customers.stands_erased(&key(1)), "`{slow}` stood still after {steps} steps");
         }
     }
+}
+
+#[tokio::test]
+async fn a_table_that_states_its_position_contains_a_return_that_a_late_journal_appends_again() {
+    let member = Member::new();
+    let log = member.embedder_on("late").await;
+    append(&log, erasure("erasure", 1)).await;
+    member.back_up();
+    let position = member.send(&log, 1, 1).await;
+    drop(log);
+    member.restore();
+    let repair = Submission::of_repair(Digest::of(b"repair"), None);
+    member.embedder().await.append(&[repair], position).await.unwrap();
+    member.embedder_on("late").await;
+    let erased = async |stated| erased_for(&member.store, crate::Reach { position, stated }).await.unwrap();
+    assert_eq!(erased(position - 1).await, [key(1)].into(), "nobody has said that the table has the return");
+    assert_eq!(erased(position).await, [].into());
 }
