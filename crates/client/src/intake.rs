@@ -152,6 +152,11 @@ impl Intake {
         self.call("/v1/lost", Call::default()).await
     }
 
+    /// The same, as the first step of a repair. The embedder's journal then waits no longer for a gateway's word.
+    pub async fn losses_to_repair(&self) -> Result<Losses> {
+        self.call("/v1/lost", Call { body: Some(Bytes::new()), ..Call::default() }).await
+    }
+
     /// Says that what was lost at these positions has been handed in again, so that new versions may pass them.
     pub async fn repair(&self, id: &str, lost: Span) -> Result<Accepted> {
         self.call("/v1/repairs", Call::submit(id, json!(lost).to_string(), Some(lost.last))).await

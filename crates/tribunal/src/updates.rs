@@ -182,7 +182,7 @@ impl LostUpdates {
         let intake = intake_in(&dir, &member)?;
         // A file that cannot be read must stop the repair before any of it is served.
         let files = files.iter().map(|file| read_rows(file)).collect::<anyhow::Result<Vec<_>>>()?;
-        let Losses { lost, recovered, has_erasures } = intake.losses().await?;
+        let Losses { lost, recovered, has_erasures } = intake.losses_to_repair().await?;
         let span =
             lost.or(recovered).with_context(|| format!("{member} has lost no updates that it knows of"))?;
         // A table makes up for every lost row, but nothing can show that files or a list of erasures are complete.

@@ -170,6 +170,11 @@ impl Intake {
             ("POST", "/v1/repairs", _) => self.submit(request, caller, Kind::Repair).await,
             ("GET", "/v1/position", _) => self.position().await,
             ("GET", "/v1/lost", _) => self.lost().await,
+            ("POST", "/v1/lost", _) => {
+                // A repair may be needed before any gateway can speak, and must know what the journal has.
+                self.home.log.hear(self.home.gateways().highest_position);
+                self.lost().await
+            }
             ("GET", "/v1/new-customers", _) => self.new_customers().await,
             ("GET", _, Some(position)) => self.served_as(position, id_of(&request)).await,
             _ => Err(Refusal(StatusCode::NOT_FOUND, "there is no such call; see docs/updates.md".into())),
@@ -523,8 +528,6 @@ impl Intake {
 
     async fn lost(&self) -> Result<Value, Refusal> {
         let log = &self.home.log;
-        // A repair may be needed before any gateway can speak, and must know what the journal has.
-        log.hear(self.home.gateways().highest_position);
         log.reread().await.map_err(unavailable)?;
         // An append also marks what was put back, which takes a position, and so must wait for a gateway's word.
         let is_told = self.home.served_version().is_some();

@@ -548,3 +548,37 @@ async fn a_repair_keeps_the_erasure_of_a_customer_who_was_added_again() {
     let held = consortium.held_from("payroll").await;
     assert_eq!(held[&returned.key()], held[&new.key()], "payroll's row is from before the erasure");
 }
+
+#[tokio::test]
+async fn asking_what_is_lost_does_not_end_a_journals_wait_for_a_gateway_but_a_repair_does() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let customer = consortium.customers()[0];
+    consortium.update_with("payroll", customer, customer).await;
+    consortium.kill("payroll-embedder").await;
+    let (disk, folder) =
+        (consortium.nodes("payroll-embedder").remove(0).data_dir, consortium.cluster.store("payroll"));
+    let away = consortium.cluster.dir.join("away");
+    fs::rename(disk.join("updates"), &away).unwrap();
+    consortium.kill("gateway").await;
+    consortium.kill("coordinator").await;
+
+    // A repair has passed over the journal's entry, which must therefore move.
+    fs::remove_dir_all(&folder).unwrap();
+    fs::create_dir_all(&folder).unwrap();
+    let store = Store::open(&StoreConfig::folder(&folder)).unwrap();
+    let open = async || updates::Log::open(store.clone()).await.unwrap();
+    let repair = updates::Submission::of_repair(charter::Digest::of(b"repair"), None);
+    open().await.append(&[repair], 1).await.unwrap();
+    let head = open().await.head();
+    fs::remove_dir_all(&disk).unwrap();
+    fs::create_dir_all(&disk).unwrap();
+    fs::rename(away, disk.join("updates")).unwrap();
+    consortium.start("payroll-embedder");
+
+    let intake = consortium.intake("payroll");
+    intake.losses().await.unwrap();
+    assert_eq!(open().await.head(), head, "the entry may have taken a lost position");
+    intake.losses_to_repair().await.unwrap();
+    assert!(open().await.head() > head, "the journal still waits");
+}
