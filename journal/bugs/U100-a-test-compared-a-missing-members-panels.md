@@ -9,3 +9,5 @@ Found by a run of all the tests on two cores.
 **Fix.** At that one step, payroll's panels are compared only if the answer counts it as present. The test still waits for full answers, and compares every panel in those.
 
 **Cost.** None. The system has not changed.
+
+**Checked.** An independent reviewer found that the test was wrong, and that the new one is as strict about all that is promised.
