@@ -14,5 +14,7 @@ A restored site waits for all members but one, so it hears one of those two. The
 **The limit.** If the version has only two members besides the bank, one is enough, and if it has only one that is not expelled, none is needed. To want more would let one member stop every report. A member that lies about its disk counts as one of the two.
 The rest is the limit of R19.
 
-**Cost.** The report of each of the bank's submissions, rows too, waits for a write to two members' disks and two more pings. Those writes are at least 200 ms apart. The time has not been measured.
-While fewer than two other members can be reached, the change is applied but not reported, and nothing is scored then anyway. A ping and its reply each have a new field.
+**Cost.** The report of each of the bank's submissions, rows too, waits for a write to two members' disks and two more pings. Those writes are at least 200 ms apart. A tester's single updates at the bank took 0.2 to 0.5 s.
+While fewer than two other members can be reached, the change is applied but not reported, and nothing is scored then anyway. With three members, one that withholds its record while the other is away holds the report back, although scoring goes on. A ping and its reply each have a new field.
+
+**Attacked.** An independent tester restored the bank's whole site on real processes. The erased customer was scored before the fix, and not after it. A waiting `erase` still names only the coordinator and the gateways as what it waits for.
