@@ -13,3 +13,4 @@ Found by an independent tester of the fix of [N24](N24-a-rollback-reads-a-lackin
 **Cost.** There is no rolling upgrade from 2.0.0. Every node stops first, as for 1.0.0.
 
 **It happened again.** An independent tester upgraded a cluster node by node from 3.0.0 to a later build of the same number. The older embedders called the newer log damaged, and a `refresh` hung. That build is now 4.0.0.
+Two testers then found that the changelog's steps lacked `repair restore-ledger`, without which the new nodes refuse the old ledger, and say so. The steps now have it.

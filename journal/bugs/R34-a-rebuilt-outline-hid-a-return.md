@@ -16,3 +16,5 @@ If the log has lost or dropped entries since that table, everyone is in doubt. `
 
 **Cost.** A customer who was erased only once is refused too, for decisions from before the loss, since a sweep leaves only the latest erasure in the log. Outlines and slopes have a new optional field.
 Reading such an outline reads the indexes of the bank's log. If the store has lost the version's roster, the list cannot be cut down to it, so the slopes may hold the hash of an erased ID that the member had not been told of.
+
+**Attacked.** It held in an independent tester's random walks. They found one more cost: an outline that 3.0.0 filed after a loss does not say who is in doubt, and may hide a return, so every decision from before that loss is now refused.

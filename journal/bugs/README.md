@@ -27,6 +27,7 @@ Testers read these leads from the code, and had no time to try them:
 - A version that was trained before a late journal came back may add a returned customer on that journal's older row, although its table states a later position (U80).
 - A coordinator that served a leave still trusts it, if it heard from none of that member's embedders between the return and a restore of the ledger (R41).
 - One charged batch of calls to `Enlist` may cause eight times as many writes to the bank's store as before, and a crashed process's late first call may keep a retired address listed (R40).
+- A passing error that is not the store's may be taken for a lasting one, and file a blank outline (R36).
 - `updates/expired` could be too high when a late backup arrives (U74).
 - A refresh does not compare a member's digest of its preprocessing with the served one (N44), and an embedder may read updates by a stale TOML file (D54).
 - A token in an error that is not XML may reach a trainer's log (S10).

@@ -391,6 +391,9 @@ async fn lost_entries_end_no_alert_and_lead_to_no_guess_at_when_a_customer_retur
     let at_the_return = ["--position", "2", "--revision", &returned.to_string()];
     assert_fails_naming(consortium.ask_payroll(returner, &at_the_return).await, &["lost", "added again"]);
     consortium.payrolls_reasons(leaper, &at_the_return).await;
+    let file = consortium.cluster.dir.join("slopes.json");
+    let export = ["export", "slopes", "--member", "payroll", "--out", text(&file), "--position", "2"];
+    success(consortium.command(&export).await);
 }
 
 /// R34.
