@@ -11,3 +11,5 @@ Found by an independent tester. The fix of [D55](D55-dates-and-bare-numbers-stil
 **Test.** `misreadings::a_stray_cell_does_not_decide_whether_a_column_holds_dates`, in `data`, was seen to fail without the fix.
 
 **Cost.** A preprocessing has one more field for such a column.
+
+**Attacked.** An independent tester found one more cost: a CSV column in which most cells are `0` and the rest are dates counts as numbers, so Parquet dates are refused for it.

@@ -15,3 +15,5 @@ A coordinator that starts cannot tell this history from R23's, since both record
 **A lead, read from the code.** A coordinator that served the leave, and heard from none of the member's embedders between the return and the restore, still trusts that leave.
 
 **Cost.** R23 is open again. It degrades answers, and makes none wrong.
+
+**Checked.** A reviewer found that two tests of late leaves in `copyist.rs` would now pass even if such a leave ended the next stay, since a coordinator that served none keeps the last stay anyway. They have yet to assert that the stay is open.
