@@ -31,12 +31,11 @@ Testers read these leads from the code, and had no time to try them:
 - A passing error that is not the store's may be taken for a lasting one, and file a blank outline (R36).
 - A word for null that is shaped like a date may count as one (D58).
 - `updates/expired` could be too high when a late backup arrives (U74).
-- A refresh does not compare a member's digest of its preprocessing with the served one (N44), and an embedder may read updates by a stale TOML file (D54).
+- An embedder may read updates by a stale TOML file (D54).
 - A token in an error that is not XML may reach a trainer's log (S10).
 - A damaged list of a day's streams is not repaired from the gateways' copies (L21). A tester saw that once.
 - Copying a newer backup over a forked store that has a higher sequence may defeat `restore-ledger`. Once, a score 15 s after that command named no version.
 - `update` does not fail over on a 4xx that one embedder alone gives, and the Rust client takes a proxy's 4xx for an answer.
-- `reproduce.py` seems to ignore durations and application fields.
 - After an upgrade, `reasons` may say that an unchanged file has changed.
 - A put of a run's list that failed may land after a run that wrote none (S7).
 
@@ -373,6 +372,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [D58](D58-a-stray-date-made-a-column-of-dates.md). One stray date made a column of amounts count as dates.
 - [D61](D61-doctor-never-looked-at-a-real-members-store.md). Outside a trial, no `doctor` noticed that a member's store was too old.
 - [D62](D62-rows-named-like-a-licence-were-skipped.md). Files of rows that were named `license` or `success` were passed over.
+- [D67](D67-the-example-gave-other-risks.md). `reproduce.py` gave other risks than the gateways for some kinds of column.
 
 ## etcd and S3
 - [S1](S1-two-puts-of-one-name.md). Two puts took one name.

@@ -4,6 +4,7 @@
 
 WEIGHTS holds `heads.safetensors`, and for each member a folder from `tribunal export towers`. In a real
 consortium nobody has all of that: each member runs `embed`, and the bank runs `judge`.
+It reads one plain Parquet file for each member, and gives the risk of an application that has no fields.
 """
 
 import json
@@ -20,6 +21,26 @@ from xxhash import xxh3_64_intdigest
 MISSING, OTHER, FIRST_FREQUENT = 0, 1, 2
 # The sealed levels on each side of zero, for each `privacy.disclosure` and for the label holder.
 LEVELS, LABEL_HOLDER_LEVELS = {"scores": 7, "rich": 3}, 127
+NULLS = {b"", b"NA", b"N/A", b"#N/A", b"NULL", b"null", b"NaN", b"nan", b"\\N"}
+
+
+def as_numbers(cells):
+    """Dates are seconds since 1970, times of day are seconds since midnight, and durations are seconds."""
+    kind = pd.api.types.infer_dtype(cells)
+    if kind in ("datetime64", "datetime", "date"):
+        cells = (pd.to_datetime(cells, utc=True) - pd.Timestamp(0, tz="UTC")).dt.total_seconds()
+    elif kind == "time":
+        cells = pd.to_timedelta(cells.map(str, na_action="ignore")).dt.total_seconds()
+    elif kind in ("timedelta64", "timedelta"):
+        cells = pd.to_timedelta(cells).dt.total_seconds()
+    return cells.to_numpy("float64", na_value=np.nan)
+
+
+def category(name, frequent):
+    """A frequent name is taken as it is written. Any other is trimmed, and may then stand for null."""
+    tidied = name.strip(b" \t\n\f\r")
+    otherwise = MISSING if tidied in NULLS else frequent.get(xxh3_64_intdigest(tidied), OTHER)
+    return frequent.get(xxh3_64_intdigest(name), otherwise)
 
 
 def binned(cells, bins):
@@ -27,18 +48,14 @@ def binned(cells, bins):
     if bins == "nothing":
         return np.full(len(cells), MISSING)
     if "numbers" in bins:
-        if pd.api.types.infer_dtype(cells) in ("datetime64", "date"):
-            cells = (pd.to_datetime(cells, utc=True) - pd.Timestamp(0, tz="UTC")).dt.total_seconds()
-        numbers = cells.to_numpy("float64", na_value=np.nan)
+        numbers = as_numbers(cells)
         highest, steps = map(np.array, zip(*bins["numbers"]))
         return np.where(np.isnan(numbers), MISSING, steps[np.searchsorted(highest[:-1], numbers)])
     frequent = {
         name_hash: byte for byte, name_hash in enumerate(bins["categories"]["frequent"], FIRST_FREQUENT)
     }
-    names = cells.astype("string").fillna("")
-    return np.array(
-        [frequent.get(xxh3_64_intdigest(name.encode()), OTHER) if name else MISSING for name in names]
-    )
+    names = cells.astype("string")
+    return np.array([MISSING if name is pd.NA else category(name.encode(), frequent) for name in names])
 
 
 def preprocess(rows, preprocessing):
@@ -91,13 +108,16 @@ def judge(embeddings, heads):
     panels = list(combinations(everyone, len(everyone) - 2))
     trained = [*panels, everyone]
 
+    # A field that an application leaves out is read as the median loan's, whose input is 0.
+    fields = np.zeros((len(embeddings[0]), sum(name.startswith("application.") for name in heads)))
+
     scores = {}
     for number, panel in enumerate(trained):
         # A member has one tower for each panel that seats it, in the panels' order.
         towers = [
             embeddings[member][:, sum(member in earlier for earlier in trained[:number])] for member in panel
         ]
-        scores[panel] = network(heads, f"head.{number:02}", np.hstack(towers) / 127).ravel()
+        scores[panel] = network(heads, f"head.{number:02}", np.hstack([*towers, fields]) / 127).ravel()
 
     risks = {panel: 1 / (1 + np.exp(-scores[panel])) for panel in trained}
     without = np.array([[risks[panel] for panel in panels if member not in panel] for member in everyone])

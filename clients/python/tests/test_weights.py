@@ -1,7 +1,12 @@
 """Each owner exports its own weights, and NumPy gets from the raw files what the gateways serve."""
 
+import datetime
+
 import numpy as np
-from reproduce import reproduce
+import pandas as pd
+import pytest
+from reproduce import FIRST_FREQUENT, MISSING, OTHER, binned, judge, reproduce
+from xxhash import xxh3_64_intdigest
 
 
 def test_numpy_reproduces_the_served_risks(cluster, tmp_path):
@@ -22,6 +27,30 @@ def test_numpy_reproduces_the_served_risks(cluster, tmp_path):
     print(f"median {np.median(errors):.1e}, worst {errors.max():.1e}, {(errors > 1e-5).sum()} over 1e-5")
     # NumPy rounds its sums otherwise, so now and then one value of an embedding lands on the next byte.
     assert np.quantile(errors, 0.99) < 1e-5 and errors.max() < 0.01
+
+
+@pytest.mark.parametrize("of", [lambda hour: datetime.timedelta(hours=hour), datetime.time])
+def test_durations_and_times_of_day_are_binned_as_seconds(of):
+    bins = {"numbers": [[3600, -5], [7200, 1], [86_400, 5]]}
+    assert binned(pd.Series([of(1), of(2), None, of(3)]), bins).tolist() == [-5, 1, MISSING, 5]
+
+
+def test_a_rare_name_is_tidied_and_a_frequent_one_is_not():
+    bins = {"categories": {"frequent": [xxh3_64_intdigest(name) for name in (b"late", b"NA")]}}
+    read = binned(pd.Series(["late ", "NA", "N/A", None, "paid"]), bins)
+    assert read.tolist() == [FIRST_FREQUENT, FIRST_FREQUENT + 1, MISSING, MISSING, OTHER]
+
+
+def test_fields_that_are_left_out_add_nothing_to_the_heads():
+    random = np.random.default_rng(0)
+    embeddings = [random.integers(-127, 127, (6, 4, 2)) for _ in range(4)]
+    plain, with_a_field = {}, {"application.0.amount.quantiles": np.arange(33)}
+    for number, seats in enumerate([2] * 6 + [4]):
+        shapes = {"hidden.bias": (1, 3), "output.weight": (1, 3, 1), "output.bias": (1, 1)}
+        plain |= {f"head.{number:02}.{name}": random.normal(size=shape) for name, shape in shapes.items()}
+        name, weight = f"head.{number:02}.hidden.weight", random.normal(size=(seats * 2 + 1, 1, 3))
+        plain[name], with_a_field[name] = weight[:-1], weight
+    assert np.allclose(judge(embeddings, plain | with_a_field)[1], judge(embeddings, plain)[1])
 
 
 def test_what_cannot_be_exported(cluster, tmp_path):
