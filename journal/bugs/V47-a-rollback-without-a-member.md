@@ -10,4 +10,4 @@ and named the insurer, although no node was down. The witness counts that as a b
 **Why no fix is possible.** The towers existed only in that store. The other course is to refuse the rollback, but the bank cannot tell a real loss from a member's claim of one, and no member but the bank may be able to block a rollback.
 A training, or a rollback to a version that the store has, brings the member back.
 
-**The witness counts this against P47.** With `member-store,kill` and seed 420005, it rolled back to a version that the insurer's restored store had lost. The command warned of that, and the answers that followed were `degraded` and named the insurer. No answer was wrong.
+The witness met this again on `member-store,kill` with seed 420005, and counted it against P47 in the same way.
