@@ -31,7 +31,6 @@ Testers read these leads from the code, and had no time to try them:
 - A passing error that is not the store's may be taken for a lasting one, and file a blank outline (R36).
 - A word for null that is shaped like a date may count as one (D58).
 - `updates/expired` could be too high when a late backup arrives (U74).
-- An embedder may read updates by a stale TOML file (D54).
 - A token in an error that is not XML may reach a trainer's log (S10).
 - A damaged list of a day's streams is not repaired from the gateways' copies (L21). A tester saw that once.
 - Copying a newer backup over a forked store that has a higher sequence may defeat `restore-ledger`. Once, a score 15 s after that command named no version.
@@ -373,6 +372,8 @@ and the log gives up a row once every kept table contains it. They are then like
 - [D61](D61-doctor-never-looked-at-a-real-members-store.md). Outside a trial, no `doctor` noticed that a member's store was too old.
 - [D62](D62-rows-named-like-a-licence-were-skipped.md). Files of rows that were named `license` or `success` were passed over.
 - [D67](D67-the-example-gave-other-risks.md). `reproduce.py` gave other risks than the gateways for some kinds of column.
+- [D68](D68-dates-as-bare-numbers-in-csv.md). Dates that a CSV file wrote as bare numbers were read as seconds.
+- [D69](D69-a-stale-description-misread-updates.md). An embedder read updates by an old copy of the table's description.
 
 ## etcd and S3
 - [S1](S1-two-puts-of-one-name.md). Two puts took one name.

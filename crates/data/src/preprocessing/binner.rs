@@ -31,9 +31,12 @@ impl<'a> Binner<'a> {
     pub fn bin(&mut self, batch: &Batch) -> Result<Vec<Vec<u8>>, Problem> {
         let columns =
             self.0.par_iter_mut().zip(&batch.columns).map(|((column, index, evidence, mixture), cells)| {
-                let bytes = column
-                    .bin(cells, index, false)
-                    .map_err(|Misfit(at)| kind_changed(column, batch.row_number(at)))?;
+                let misfit = |Misfit(at)| kind_changed(column, batch.row_number(at));
+                let bytes = column.bin(cells, index, false).map_err(misfit)?;
+                // A table may have strays that the bins' sample missed, so one date vouches for its batch.
+                if column.has_times && cells.first_time().is_none() {
+                    column.refuse_numbers_for_dates(cells).map_err(misfit)?;
+                }
                 if let Bins::Categories(_) = column.bins {
                     evidence.weigh(batch, cells, &bytes);
                     mixture.add(cells, batch.row_number(0));
@@ -100,7 +103,11 @@ impl RowBinner {
 
     /// For rows that are not yet in the log. Fails if a column is absent, of another kind, or in an unknown unit.
     pub(crate) fn check(&self, rows: &Rows, first_row: u64) -> Result<(), Problem> {
-        self.columns(rows, first_row).try_for_each(|bytes| bytes.map(drop))
+        self.columns(rows, first_row).try_for_each(|bytes| bytes.map(drop))?;
+        self.preprocessing.columns.iter().filter(|column| column.has_times).try_for_each(|column| {
+            let checked = rows.column(&column.name).map_or(Ok(()), |it| column.refuse_numbers_for_dates(&it));
+            checked.map_err(|Misfit(at)| kind_changed(column, first_row + at as u64))
+        })
     }
 
     fn columns(&self, rows: &Rows, first_row: u64) -> impl Iterator<Item = Result<Vec<u8>, Problem>> {

@@ -75,6 +75,9 @@ struct Column {
     /// Whether some dates had strayed among those numbers, as text. They are let through, or the table would be refused.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_stray_times: bool,
+    /// The least and the greatest bare number that had strayed among dates, such as a 0 for "never".
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    stray_numbers: Option<[f64; 2]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -99,6 +102,7 @@ impl Preprocessing {
                 has_times: values.has_times(),
                 has_no_times: values.numbers.is_some() && !values.has_times(),
                 has_stray_times: values.numbers.is_some() && !values.has_times() && values.has_any_time,
+                stray_numbers: values.bare_numbers.filter(|_| values.has_times()),
                 bins: Bins::fit(values, sample.rows),
                 marks_missing: marked.contains(&index),
             })
@@ -205,6 +209,18 @@ impl Column {
         let took_seconds = is_from_2_0 && self.has_durations && !self.has_times;
         self.has_durations != cells.are_durations() && !took_seconds
             || self.has_times && matches!(cells, Cells::Typed(_)) && !cells.are_temporal()
+    }
+
+    /// Text may write a date as 20260131, or as ticks of any unit. So dates take only such numbers as their table had.
+    fn refuse_numbers_for_dates(&self, cells: &Cells) -> Result<(), Misfit> {
+        if !self.has_times || matches!(cells, Cells::Typed(_)) {
+            return Ok(());
+        }
+        let is_stray = |number| self.stray_numbers.is_some_and(|[low, high]| (low..=high).contains(&number));
+        cells
+            .bare(&cells.numbers()?)
+            .find(|&(_, number)| !is_stray(number))
+            .map_or(Ok(()), |(at, _)| Err(Misfit(at)))
     }
 
     /// A byte for each cell. `index` is built on first use, and kept for this column's later cells.

@@ -27,6 +27,8 @@ pub(super) struct ColumnSample {
     /// Whether any cell that was read is a date or a time, and how many of the sampled ones are.
     pub has_any_time: bool,
     times: usize,
+    /// The least and the greatest of the cells that were read, and are numbers but no dates.
+    pub bare_numbers: Option<[f64; 2]>,
     numbers_present: Presence,
     categories_present: Presence,
 }
@@ -67,6 +69,7 @@ impl ColumnSample {
             has_typed_times: false,
             has_any_time: false,
             times: 0,
+            bare_numbers: None,
             numbers_present: Presence::default(),
             categories_present: Presence::default(),
         }
@@ -95,6 +98,12 @@ impl ColumnSample {
         }
         self.numbers = self.numbers.take().and_then(|mut kept| {
             let numbers = cells.numbers().ok()?;
+            if !matches!(cells, Cells::Typed(_)) {
+                for (_, number) in cells.bare(&numbers) {
+                    let [least, greatest] = self.bare_numbers.unwrap_or([number; 2]);
+                    self.bare_numbers = Some([least.min(number), greatest.max(number)]);
+                }
+            }
             let picked = positions().map(|at| Some(numbers[at]).filter(|number| !number.is_nan()));
             self.numbers_present.keep(picks, picked, &mut kept);
             Some(kept)

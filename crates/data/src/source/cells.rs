@@ -114,6 +114,11 @@ impl Cells {
         may_have.then(|| (0..self.len()).find(|&at| self.is_time(at)))?
     }
 
+    /// Those of its [`Self::numbers`] that are finite and are no dates, with their positions.
+    pub fn bare(&self, numbers: &[f64]) -> impl Iterator<Item = (usize, f64)> {
+        numbers.iter().copied().enumerate().filter(|&(at, number)| number.is_finite() && !self.is_time(at))
+    }
+
     pub fn mark(&self) -> DecimalMark {
         if let Self::Text(_, mark) = self { *mark } else { DecimalMark::Point }
     }

@@ -219,7 +219,7 @@ impl Description {
     }
 
     /// A digest of all that decides which cells the bytes give. Where they are kept may differ from machine to machine.
-    pub(super) fn reading(&self) -> Digest {
+    pub fn reading(&self) -> Digest {
         let Label { bad, good, unknown, .. } = self.label.clone().unwrap_or_default();
         let lists = [bad, good, unknown].map(|words| BTreeSet::from_iter(words.into_iter().map(|it| it.0)));
         let dialect = (self.csv.delimiter.filter(|&it| it != ','), self.csv.decimal == DecimalMark::Comma);

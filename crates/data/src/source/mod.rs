@@ -207,6 +207,11 @@ impl Source {
         self.description.reading() != Description::default().reading()
     }
 
+    /// See [`Description::reading`].
+    pub fn reading(&self) -> Digest {
+        self.description.reading()
+    }
+
     pub fn has_labels(&self) -> bool {
         self.columns.contains_key(LABEL_COLUMN)
     }

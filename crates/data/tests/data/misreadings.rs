@@ -241,6 +241,30 @@ fn dates_and_bare_numbers_never_stand_in_for_each_other_in_a_table_of_either_for
     );
 }
 
+/// D68.
+#[test]
+fn dates_that_text_writes_as_bare_numbers_are_refused() {
+    let typed =
+        parquet_bytes(vec![ids(0..3), column("x", arrow_array::Date32Array::from(vec![1, 2, 3]))], 64);
+    let with_a_stray = b"customer_id,x\n0,1970-01-02\n1,1970-01-03\n2,1970-01-04\n3,0\n".to_vec();
+    let [bare, mixed] =
+        ["0,19700102\n1,19700103\n", "0,1970-01-02\n1,172800000\n"].map(|it| format!("customer_id,x\n{it}"));
+    for table in [Export::of("bank.parquet", &typed), Export::of("bank.csv", &with_a_stray)] {
+        let (description, bins) = (Description::find(table.0.path(), "bank").unwrap(), table.fit().unwrap());
+        for rows in [&bare, &mixed] {
+            let rows = description.open_rows(Path::new("rows"), rows.clone().into()).unwrap();
+            assert_refused(
+                rows.whole_rows(true, &RowBinner::new(bins.clone()), 100).map(drop),
+                &["`x`", "dates"],
+            );
+        }
+        let next = Export::of("bank.csv", bare.as_bytes());
+        let source = Description::find(next.0.path(), "bank").unwrap().open().unwrap();
+        let sorted = data::SortedFile::read(&source, &bins, next.0.path(), &Default::default());
+        assert_refused(sorted.map(drop), &["`x`", "dates"]);
+    }
+}
+
 /// D58.
 #[test]
 fn a_stray_cell_does_not_decide_whether_a_column_holds_dates() {

@@ -333,7 +333,12 @@ impl Intake {
     async fn description(&self) -> Result<Description, Refusal> {
         let file = self.data.join(format!("{}.toml", self.home.node.identity.name()));
         match blocking(move || file.exists().then(|| Description::at(&file))).await {
-            Some(found) => found.map_err(|error| Refusal(StatusCode::CONFLICT, error.to_string())),
+            Some(Err(error)) => Err(Refusal(StatusCode::CONFLICT, error.to_string())),
+            Some(Ok(found)) if self.is_out_of_date(&found).await? => Err(unavailable(
+                "a run has since read the table in another way than the TOML file in this embedder's `intake.data` says; \
+                 copy the table's file there, or delete this one if the table has none. If this one is right, run `tribunal refresh`",
+            )),
+            Some(Ok(found)) => Ok(found),
             None if self.needs_description().await? => Err(unavailable(
                 "the table was last read by a TOML file, and this embedder's `intake.data` has none; mount that folder, \
                      or copy the file there. If the table has none any more, run `tribunal refresh`",
@@ -373,6 +378,17 @@ impl Intake {
                 format!("the log has no row for customer {customer}; hand in the file that added them again");
             Err(Refusal(StatusCode::CONFLICT, advice))
         })
+    }
+
+    /// A description that no run has used is taken for a new one, since rows may follow it before the next run does.
+    async fn is_out_of_date(&self, description: &Description) -> Result<bool, Refusal> {
+        let mut superseded = crate::described::readings(self.home.log.store()).await.map_err(unavailable)?;
+        // A run that had lost the file, and was never served, supersedes nothing.
+        if superseded.last() == Some(&Description::default().reading()) && self.needs_description().await? {
+            superseded.rotate_right(1);
+        }
+        superseded.pop();
+        Ok(superseded.contains(&description.reading()))
     }
 
     async fn needs_description(&self) -> Result<bool, Refusal> {

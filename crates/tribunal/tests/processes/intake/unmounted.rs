@@ -108,6 +108,39 @@ async fn an_embedder_that_lacks_the_tables_description_reads_no_update_without_i
     update().await.unwrap();
 }
 
+/// D69.
+#[tokio::test]
+async fn an_embedder_reads_no_update_by_a_description_that_a_later_run_has_replaced() {
+    let [old, new] = ["'.'", "','"]
+        .map(|mark| format!("source = 'insurer.parquet'\ncsv = {{ delimiter = ';', decimal = {mark} }}"));
+    let mut consortium =
+        Consortium::up_with(world(), |settings| fs::write(settings.data.join("insurer.toml"), &old).unwrap())
+            .await;
+    let (node, own) = (consortium.nodes("insurer-embedder-1").remove(0), consortium.cluster.dir.join("own"));
+    fs::create_dir(&own).unwrap();
+    fs::write(own.join("insurer.toml"), &old).unwrap();
+    consortium.kill(&node.name).await;
+    edit_config(&node, |config| {
+        let RoleConfig::Embedder(embedder) = &mut config.role else { unreachable!() };
+        embedder.intake.as_mut().unwrap().data = own.clone();
+    });
+    consortium.start(&node.name);
+    consortium.train().await;
+    let [customer, donor] = consortium.customers().as_chunks().0[0];
+    let rows = consortium.lent("insurer", &[(customer, donor)]);
+    fs::write(consortium.settings.data.join("insurer.toml"), &new).unwrap();
+    consortium.update_with("insurer", donor, customer).await;
+    success(consortium.command(&["refresh"]).await);
+
+    // The client keeps trying for a minute.
+    let second = consortium.second_intake("insurer");
+    eventually("it knows the version", async || second.position().await.is_ok()).await;
+    let taken = tokio::time::timeout(LEASE, second.update("row", rows.clone())).await;
+    assert!(!matches!(taken, Ok(Ok(_))), "it has read the rows by the old description");
+    fs::write(own.join("insurer.toml"), &new).unwrap();
+    second.update("row", rows).await.unwrap();
+}
+
 /// D57.
 #[tokio::test]
 async fn a_run_that_halts_without_the_tables_description_lets_no_update_be_read_without_it() {
