@@ -1,15 +1,21 @@
 //! Named objects in an S3 bucket, which any of several servers can reach.
 
-use std::{collections::BTreeMap, error::Error, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    error::Error,
+    ops::Range,
+    time::Duration,
+};
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{TryFutureExt, TryStreamExt};
 use object_store::{
     Certificate, ClientOptions, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
     RetryConfig,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
     path::Path as Key,
 };
+use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -24,6 +30,10 @@ const SLOWEST_UPLOAD_BYTES_PER_S: u64 = 2 << 20;
 /// about 20 s after it loses its leading master.
 pub const PERSISTENCE: Duration = Duration::from_secs(45);
 const ROUND_PAUSE: Duration = Duration::from_millis(250);
+/// For this long a folder that was listed is believed to be there, unless a put to it fails.
+const FOLDER_TRUST: Duration = Duration::from_secs(10);
+/// Begins the name of an object that is put only to make its folder, and is then deleted.
+const FOLDER_MAKER: &str = "folder-maker-";
 
 pub type Failure = Box<dyn Error + Send + Sync>;
 
@@ -36,6 +46,8 @@ pub struct Bucket {
     servers: FailoverList<Server>,
     prefix: Key,
     persistence: Duration,
+    /// When each folder that has been written to was last seen in a listing.
+    listed: Mutex<HashMap<String, Instant>>,
 }
 
 struct Server {
@@ -78,7 +90,7 @@ impl Bucket {
         };
         let servers = endpoints.into_iter().map(server).collect::<Result<_, Failure>>()?;
         let servers = FailoverList::new(servers).ok_or("there is no endpoint")?;
-        Ok(Self { servers, prefix: Key::parse(prefix)?, persistence })
+        Ok(Self { servers, prefix: Key::parse(prefix)?, persistence, listed: Mutex::default() })
     }
 
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Failure> {
@@ -94,13 +106,46 @@ impl Bucket {
         let key = &self.key(name);
         let patience = SILENCE + Duration::from_secs(bytes.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_S);
         let (bytes, mode) = (&bytes, &mode);
-        self.ask(name, |server| async move {
-            match timeout(patience, server.put_opts(key, bytes.clone().into(), mode.clone().into())).await? {
-                Err(object_store::Error::AlreadyExists { .. }) if *mode == PutMode::Create => Ok(false),
-                written => Ok(written.map(|_| true)?),
+        let folder = name.rsplit_once('/').map_or("", |(folder, _)| folder);
+        let put = |server: &AmazonS3| {
+            let server = server.clone();
+            async move {
+                match timeout(patience, server.put_opts(key, bytes.clone().into(), mode.clone().into()))
+                    .await?
+                {
+                    Err(object_store::Error::AlreadyExists { .. }) if *mode == PutMode::Create => Ok(false),
+                    written => Ok(written.map(|_| true)?),
+                }
             }
+        };
+        let doubt = |_: &Failure| {
+            self.listed.lock().remove(folder);
+        };
+        let is_written = self.ask(name, |server| put(server).inspect_err(doubt)).await?;
+        self.have_listed(folder).await.map(|()| is_written)
+    }
+
+    /// SeaweedFS stores an object's name before its folder, and makes a folder only for a new name. So after a put that
+    /// died between the two, the next is acknowledged and is in no listing, until some new name is put beside it.
+    async fn have_listed(&self, folder: &str) -> Result<(), Failure> {
+        let is_recent = |at: &Instant| at.elapsed() < FOLDER_TRUST;
+        if self.listed.lock().get(folder).is_some_and(is_recent) {
+            return Ok(());
+        }
+        let key = &self.key(folder);
+        self.ask(folder, |server| async move {
+            if timeout(SILENCE, server.list(Some(key)).try_next()).await??.is_none() {
+                let maker = self.key(&format!("{folder}/{FOLDER_MAKER}{:016x}", getrandom::u64()?));
+                timeout(SILENCE, server.put(&maker, Bytes::new().into())).await??;
+                unless_absent(timeout(SILENCE, server.delete(&maker)).await?)?;
+            }
+            Ok(())
         })
-        .await
+        .await?;
+        let mut listed = self.listed.lock();
+        listed.retain(|_, at| is_recent(at));
+        listed.insert(folder.into(), Instant::now());
+        Ok(())
     }
 
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>, Failure> {
@@ -176,7 +221,10 @@ impl Bucket {
 
     /// The size of each object, by its name.
     pub async fn list(&self, prefix: &str) -> Result<BTreeMap<String, u64>, Failure> {
-        Ok(self.objects(prefix).await?.into_iter().map(|(name, object)| (name, object.size)).collect())
+        let mut objects = self.objects(prefix).await?;
+        objects
+            .retain(|(_, object)| !object.location.filename().is_some_and(|it| it.starts_with(FOLDER_MAKER)));
+        Ok(objects.into_iter().map(|(name, object)| (name, object.size)).collect())
     }
 
     async fn objects(&self, prefix: &str) -> Result<Vec<(String, ObjectMeta)>, Failure> {

@@ -23,6 +23,8 @@ struct Server {
     objects: Mutex<BTreeMap<String, Bytes>>,
     /// After so many more puts, one stalls between its look and its write.
     stall_after: Mutex<Option<usize>>,
+    /// Objects whose folder was never made. They are in no listing until a new name is put beside them.
+    unlisted: Mutex<Vec<String>>,
     stalled: Notify,
     woken: Notify,
 }
@@ -41,7 +43,11 @@ async fn answer(
         (Method::PUT, Some(_)) if headers.contains_key("if-none-match") => {
             (StatusCode::PRECONDITION_FAILED, Bytes::new())
         }
-        (Method::PUT, _) => {
+        (Method::PUT, found) => {
+            if found.is_none() {
+                let folder = |name: &str| name.rsplit_once('/').map(|(folder, _)| folder.to_owned());
+                server.unlisted.lock().retain(|it| folder(it) != folder(&name));
+            }
             let before = server.stall_after.lock().take();
             *server.stall_after.lock() = before.and_then(|puts| puts.checked_sub(1));
             if before == Some(0) {
@@ -58,7 +64,9 @@ async fn answer(
         _ if name.is_empty() => {
             let (prefix, objects) = (prefix.unwrap_or_default().replace("%2F", "/"), server.objects.lock());
             let rest = "<Size>0</Size><LastModified>2030-01-01T00:00:00Z</LastModified>";
-            let names = objects.keys().filter(|name| name.starts_with(&prefix));
+            let names = objects
+                .keys()
+                .filter(|name| name.starts_with(&prefix) && !server.unlisted.lock().contains(name));
             let list: String =
                 names.map(|it| format!("<Contents><Key>{it}</Key>{rest}</Contents>")).collect();
             (StatusCode::OK, format!("<ListBucketResult>{list}</ListBucketResult>").into())
@@ -103,6 +111,17 @@ async fn a_put_that_lands_late_does_not_overwrite_an_acknowledged_one() {
         assert_eq!([first.await.unwrap(), second], [read == "first", read == "second"], "put {after}");
         assert_eq!(store.get(NAME).await.unwrap().unwrap(), read);
     }
+}
+
+/// S15.
+#[tokio::test]
+async fn an_object_is_listed_although_an_earlier_put_of_it_died_before_it_made_the_folder() {
+    let (server, store) = start();
+    server.objects.lock().insert(NAME.into(), "first".into());
+    server.unlisted.lock().push(NAME.into());
+    store.put(NAME, "first".into()).await.unwrap();
+    assert_eq!(store.list("").await.unwrap(), [NAME]);
+    assert_eq!(server.objects.lock().len(), 1, "it has left something behind");
 }
 
 #[tokio::test]
