@@ -31,10 +31,7 @@ Testers read these leads from the code, and had no time to try them:
 - A passing error that is not the store's may be taken for a lasting one, and file a blank outline (R36).
 - A word for null that is shaped like a date may count as one (D58).
 - `updates/expired` could be too high when a late backup arrives (U74).
-- A token in an error that is not XML may reach a trainer's log (S10).
-- A damaged list of a day's streams is not repaired from the gateways' copies (L21). A tester saw that once.
 - Copying a newer backup over a forked store that has a higher sequence may defeat `restore-ledger`. Once, a score 15 s after that command named no version.
-- `update` does not fail over on a 4xx that one embedder alone gives, and the Rust client takes a proxy's 4xx for an answer.
 - After an upgrade, `reasons` may say that an unchanged file has changed.
 - A put of a run's list that failed may land after a run that wrote none (S7).
 
@@ -276,6 +273,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [L21](L21-a-restore-leaves-a-false-unlisted-day.md). After a restore, a day that is whole can stay an `unlisted` gap.
 - [L23](L23-a-silent-mirror-was-dialled-late.md). A gateway with no mirror waited up to 4 s before it dialled one again.
 - [L24](L24-a-forged-stream-drew-no-warning.md). `explain` gave no warning of a decision from a stream that was forged whole.
+- [L28](L28-a-damaged-list-was-not-replaced.md). A damaged list of a day's streams was never replaced.
 
 ## One dishonest member
 - [M1 and M10](M1-one-reply-header.md). One reply header panicked its caller.
@@ -316,6 +314,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [G18](G18-one-refusal-sent-calls-to-a-dead-gateway.md). One customer's refusal made the Rust client send others to a dead gateway.
 - [G30](G30-a-wrong-date-hid-breaches.md). A node whose date was wrong hid its breaches from `status`.
 - [G36](G36-the-python-client-preferred-a-dead-gateway.md). One customer's refusal made the Python client send others to a dead gateway.
+- [G37](G37-no-failover-on-one-servers-4xx.md). The Rust client and `update` did not fail over from a fault that one server gave as a 4xx.
 
 ## Data, labels and commands
 - [D1](D1-stale-noisy-labels.md). As the loan book turned over, the nights replaced good towers with noise.
@@ -374,6 +373,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [D67](D67-the-example-gave-other-risks.md). `reproduce.py` gave other risks than the gateways for some kinds of column.
 - [D68](D68-dates-as-bare-numbers-in-csv.md). Dates that a CSV file wrote as bare numbers were read as seconds.
 - [D69](D69-a-stale-description-misread-updates.md). An embedder read updates by an old copy of the table's description.
+- [D70](D70-rows-named-success.md). A file of rows that was named `success.tsv` was still passed over.
 
 ## etcd and S3
 - [S1](S1-two-puts-of-one-name.md). Two puts took one name.
@@ -388,3 +388,5 @@ and the log gives up a row once every kept table contains it. They are then like
 - [S10](S10-a-tables-error-quoted-a-token.md). An error in reading a table from S3 could quote the session's token.
 - [S13](S13-one-dead-etcd-stopped-the-store.md). One dead etcd server under SeaweedFS stopped all updates.
 - [S14](S14-test-servers-shared-their-sockets.md). The tests' SeaweedFS servers could lose their sockets to each other.
+- [S15](S15-an-object-in-no-listing.md). One crash of a SeaweedFS server left an acknowledged object out of every listing.
+- [S16](S16-a-proxys-error-quoted-a-token.md). An error that was not XML could quote the session's token.

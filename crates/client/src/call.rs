@@ -212,6 +212,18 @@ impl Shared {
     }
 }
 
+/// A proxy that has lost its gateway may say so with any status, and not only with one that has a call sent elsewhere.
+fn is_a_proxys((status, body): &Reply) -> bool {
+    if status.is_server_error() || *status == StatusCode::TOO_MANY_REQUESTS {
+        return false;
+    }
+    if status.is_success() {
+        return !body.trim_ascii_start().starts_with(b"{");
+    }
+    let fields = serde_json::from_slice::<serde_json::Value>(body).unwrap_or_default();
+    !fields["error"].is_string() && !fields["status"].is_string()
+}
+
 impl Slot {
     async fn attempt(
         mut self,
@@ -222,6 +234,8 @@ impl Slot {
         let gateway = self.gateway;
         let reply =
             self.shared.pools[gateway].send(Method::POST, PathAndQuery::from_static(path), body).await;
+        let reply =
+            reply.and_then(|it| if is_a_proxys(&it) { Err(Error::not_an_answer(&it)) } else { Ok(it) });
         let Tally { settled, unsettled } = reply.as_ref().map(|(_, body)| tally(body)).unwrap_or_default();
         let ending = match &reply {
             Ok((StatusCode::TOO_MANY_REQUESTS, _)) => Ending::Overloaded,

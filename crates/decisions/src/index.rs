@@ -52,18 +52,14 @@ pub async fn extend_list(
     store.save(LISTS, wire::json(&streams)).await
 }
 
-/// Keeps a copy of the `vouched` lists on a node's disk, and gives the store those that it has lost. The index cannot
+/// Keeps a copy of the `vouched` lists on a node's disk, and gives the store those that it has lost or damaged. The index cannot
 /// stand in for a list once the day has gained more streams, or if it was put back too.
 pub async fn reconcile_lists(store: &Store, disk: &Store, vouched: &[Digest]) -> Result<(), StoreError> {
-    let stored = BTreeSet::from_iter(store.list(LISTS).await?);
     for &digest in vouched {
-        let is_stored = stored.contains(&format!("{LISTS}/{digest}"));
-        match disk.load(LISTS, digest).await {
-            Ok(copy) if !is_stored => _ = store.save(LISTS, copy).await?,
-            Err(_) if is_stored => {
-                if let Some(list) = unless_lost(store.load(LISTS, digest).await)?
-                    && let Err(error) = disk.save(LISTS, list).await
-                {
+        match (unless_lost(store.load(LISTS, digest).await)?, disk.load(LISTS, digest).await) {
+            (None, Ok(copy)) => _ = store.save(LISTS, copy).await?,
+            (Some(list), Err(_)) => {
+                if let Err(error) = disk.save(LISTS, list).await {
                     tracing::warn!(%error, "cannot keep a copy of a day's list of streams");
                 }
             }

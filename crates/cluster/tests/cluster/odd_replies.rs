@@ -76,8 +76,10 @@ async fn a_failed_listing_of_a_table_shows_no_value_of_a_partition_and_no_token(
     let quotes = serve(|_| {
         (StatusCode::FORBIDDEN, "<Error><Code>ExpiredToken</Code><Token-0>hunter2</Token-0></Error>".into())
     });
+    // S16.
+    let echoes = serve(|_| (StatusCode::FORBIDDEN, "x-amz-security-token: hunter2".into()));
     for (address, words) in
-        [(quotes, "ExpiredToken"), (breaks_off, "broke off"), (odd_name, "an object's name")]
+        [(quotes, "ExpiredToken"), (echoes, "403"), (breaks_off, "broke off"), (odd_name, "an object's name")]
     {
         let dir = with_a_key();
         let s3 = format!("s3 = {{ endpoints = ['http://{address}'], credentials = 'key.toml' }}");

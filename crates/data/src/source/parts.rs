@@ -25,10 +25,9 @@ use crate::Problem;
 /// Where pandas leaves its row numbers. They would only teach the export's order.
 const INDEX_COLUMNS: [&str; 3] = ["", "Unnamed: 0", "__index_level_0__"];
 const PARQUET_EXTENSIONS: [&str; 3] = ["parquet", "parq", "pq"];
-/// What exports and people leave beside a table's files, by extension and by name.
+/// What exports and people leave beside a table's files.
 const COMPANION_EXTENSIONS: [&str; 4] = ["crc", "md", "metadata", "toml"];
-const COMPANION_NAMES: [&str; 4] = ["license", "manifest", "readme", "success"];
-/// Those that are passed over even where the rest of the name is that of a file of rows.
+/// Names that are passed over even where the rest of the name is that of a file of rows.
 const ROWLESS_NAMES: [&str; 2] = ["manifest", "readme"];
 /// JSON may as well hold rows, so it is passed over only if its name has one of these words.
 const COMPANION_JSON: [&str; 4] = ["manifest", "metadata", "schema", "summary"];
@@ -90,7 +89,9 @@ fn is_named(name: &str, stems: &[&str]) -> bool {
 }
 
 fn is_companion(name: &str) -> bool {
-    is_named(name, &COMPANION_NAMES)
+    let is_prose = extension(name).is_none_or(|it| it == "txt");
+    is_named(name, &ROWLESS_NAMES)
+        || is_prose && is_named(name, &["license"])
         || extension(name).is_some_and(|it| match it.as_str() {
             "json" => COMPANION_JSON.iter().any(|word| stem(name).contains(word)),
             other => COMPANION_EXTENSIONS.contains(&other),

@@ -85,6 +85,11 @@ fn no_file_of_a_folder_is_skipped_in_silence() {
     // D62.
     assert_eq!(["branch=2/license", "branch=2/success.c000"].map(customers), [40; 2]);
     assert_refused(with("success.csv").source(), &["a mixture"]);
+    // D70.
+    for name in ["branch=b/success", "branch=2/success.tsv", "branch=2/license.jsonl"] {
+        assert_refused(with(name).source(), &["holds branch=*/"]);
+    }
+    assert_eq!(["LICENSE", "license.txt"].map(customers), [30; 2]);
     assert_refused(with("data").source(), &["holds data,"]);
 }
 

@@ -34,6 +34,9 @@ async fn a_restore_that_loses_only_a_days_list_leaves_no_gap() {
 
     fs::remove_dir_all(site.path("store/decision-days")).unwrap();
     reconcile().await;
+    // L28.
+    site.files("store", "decision-days/").iter().for_each(|list| fs::write(list, "[").unwrap());
+    reconcile().await;
     assert!(search.vouches_for(&site.store, &first).await.unwrap());
     let (rows, gaps) = site.search(search).await;
     assert_eq!(rows.len(), 8);

@@ -125,3 +125,38 @@ async fn one_customers_refusal_sends_no_other_customer_to_a_gateway_that_cannot_
         }
     }
 }
+
+fn always(status: http::StatusCode, body: &'static str) -> String {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let answer = axum::Router::new().fallback(async move |_: axum::body::Bytes| (status, body));
+    tokio::spawn(axum::serve(TcpListener::from_std(listener).unwrap(), answer).into_future());
+    url
+}
+
+/// G37.
+#[tokio::test]
+async fn the_client_passes_over_a_proxy_that_has_lost_its_gateway() {
+    let well = Gateway::start(Health::Well);
+    for (status, body) in [(404, "404 page not found"), (404, r#"{"message": "no route"}"#), (200, "<html>")]
+    {
+        let mut both = gateways(&[&well]);
+        both.urls.insert(0, always(status.try_into().unwrap(), body));
+        let options = Options { deadline: Duration::from_secs(600), ..Options::default() };
+        let answer = Client::with_options(&both, options).unwrap().score(CustomerId::from(1), false).await;
+        assert_eq!(answer.unwrap().status, Status::Certified);
+    }
+}
+
+/// G37.
+#[tokio::test]
+async fn an_update_passes_over_an_embedder_that_alone_does_not_know_the_token() {
+    let stale = always(http::StatusCode::UNAUTHORIZED, r#"{"error": "unknown token"}"#);
+    let well = always(http::StatusCode::OK, r#"{"rows": 1, "position": 7}"#);
+    let update = async |urls| {
+        client::Intake::new(urls, "secret".into(), None).unwrap().update("id", "rows".into()).await
+    };
+    assert_eq!(update(vec![stale.clone(), well]).await.unwrap().position, 7);
+    assert_eq!(update(vec![stale]).await.unwrap_err().to_string(), "unknown token");
+}

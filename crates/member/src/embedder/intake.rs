@@ -333,7 +333,7 @@ impl Intake {
     async fn description(&self) -> Result<Description, Refusal> {
         let file = self.data.join(format!("{}.toml", self.home.node.identity.name()));
         match blocking(move || file.exists().then(|| Description::at(&file))).await {
-            Some(Err(error)) => Err(Refusal(StatusCode::CONFLICT, error.to_string())),
+            Some(Err(error)) => Err(unavailable(error.to_string())),
             Some(Ok(found)) if self.is_out_of_date(&found).await? => Err(unavailable(
                 "a run has since read the table in another way than the TOML file in this embedder's `intake.data` says; \
                  copy the table's file there, or delete this one if the table has none. If this one is right, run `tribunal refresh`",
