@@ -11,7 +11,10 @@ use bundle::{
     entries::{ReadError, Shelf, bank_keys},
 };
 use charter::{MemberSet, Publication, Version};
-use commit::overlay::Head;
+use commit::{
+    Moment,
+    overlay::{Head, Origin},
+};
 use control::{clock, ledger::keys};
 use tokio::time::{sleep, timeout};
 
@@ -39,8 +42,13 @@ impl Versions {
     async fn follow_updates(&self, bundle: Arc<Bundle>, presence: &Presence) {
         let (version, mut announced) = (bundle.version(), self.announced.subscribe());
         let (mut overlay, mut reread) = (Overlay::new(bundle.clone(), self.cache.store()), None);
+        let mut held_since = None;
         loop {
-            match async { anyhow::Ok(overlay.load(self.read_head().await?).await?) }.await {
+            let load = async {
+                let head = self.first_head(&bundle, &mut held_since).await?;
+                anyhow::Ok(overlay.follow(&head).await?)
+            };
+            match load.await {
                 Ok(_) => break,
                 Err(error) => self.pause_after(version, error).await,
             }
@@ -65,6 +73,28 @@ impl Versions {
                 }
                 Err(error) => self.pause_after(version, error.into()).await,
             }
+        }
+    }
+
+    /// The head to load. It is the store's newest if that is later than the ledger's, since a restored ledger may have
+    /// forgotten an erasure. But while updates are collected anew, the leader holds a head back until the members have
+    /// answered for the added customers again. So does this, and no longer than a leader would, since there may be none.
+    async fn first_head(&self, bundle: &Bundle, held_since: &mut Option<Moment>) -> anyhow::Result<Head> {
+        let origin = Origin::of(&bundle.publication, &bundle.charter.label_holder);
+        let (shelf, keys) =
+            (Shelf(self.cache.store().clone()), bank_keys(&bundle.charter, &self.node.charter));
+        loop {
+            let announced = self.read_head().await?;
+            let first = announced.summary.firsts.get(&origin.version).copied();
+            let head = shelf.later_than(announced, &keys).await?;
+            let (summary, now) = (&head.summary, clock::now());
+            let is_held = first.is_some_and(|first| summary.firsts.get(&origin.version) != Some(&first))
+                && !summary.unanswered(&origin, summary.roster_changes(&origin)).is_empty()
+                && now.since(*held_since.get_or_insert(now)) < limits::ANSWERS_TIMEOUT;
+            if !is_held {
+                return Ok(head);
+            }
+            sleep(limits::HEAD_POLL).await;
         }
     }
 

@@ -3,7 +3,12 @@
 //! The oracle needs no model. Once every member has given a customer a donor's row, every version must score the
 //! two alike. Each change picks another donor, so an update that is lost, or that comes back late, shows at once.
 
-use std::{collections::BTreeMap, fs, path::PathBuf};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use charter::CustomerId;
 use client::{Answer, Client, Status};
@@ -221,6 +226,28 @@ async fn updates_and_erasures_outlive_failovers_a_restored_ledger_and_lost_entri
         .heard(watch)
         .await
         .assert_all(|it| it.status.is_full() || desk.erased[0].as_str() == it.customer_id);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_that_starts_while_updates_are_collected_anew_waits_for_the_answers_like_the_others() {
+    let mut scene = Scene::up().await;
+    scene.kill("telecom-embedder-1").await;
+    let liar = Liar::stand_before(&mut scene.cluster, "telecom-embedder-0").await.unwrap();
+    let mut desk = Desk::new(&scene);
+    // Telecom hands in nothing, so it is never behind. It only has to answer for the newcomer.
+    desk.changes = TARGETS - 1;
+    let (newcomer, _) = desk.change_at(&MEMBERS[..4]).await;
+    let ask = async |at: usize| desk.gateways[at].score(newcomer, false).await.ok();
+    eventually("all have answered", async || ask(0).await.is_some_and(|it| it.status.is_full())).await;
+
+    liar.forge(Forgery::Amnesia, Forger::new(&scene.cluster, "telecom-trainer-0").await.unwrap());
+    scene.stop("gateway-1").await;
+    let began = Instant::now();
+    fs::remove_file(scene.cluster.store("bank").join(format!("overlay/entries/{:012}", 1))).unwrap();
+    scene.start("gateway-1");
+    // Telecom will not answer again, so this ends only when everyone's patience does.
+    eventually("the newcomer is scored", async || ask(1).await.is_some_and(|it| it.risk.is_some())).await;
+    assert!(began.elapsed() >= Duration::from_secs(6), "it did not wait for telecom: {:?}", ask(1).await);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
