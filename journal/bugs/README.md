@@ -139,7 +139,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U94](U94-an-old-erasure-ends-rows-in-a-new-log.md). An old erasure ends rows in the new log of a member that was admitted again.
 - [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
 - [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.
-- [U101](U101-a-starting-gateway-served-a-head-that-was-held-back.md). A gateway that started while updates were collected anew took back the answers for added customers.
+- [U101](U101-a-starting-gateway-served-a-head-that-was-held-back.md). A gateway that started while updates were collected anew refused an added customer.
 - [U100](U100-a-test-compared-a-missing-members-panels.md). A test compared the panels of a member that was named as missing.
 - [R3](R3-repair-without-files.md). The repair with no files freed versions that lacked the lost rows.
 - [R4](R4-one-position-twice.md). After a restore, two embedders acknowledged one position.

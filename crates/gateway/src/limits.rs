@@ -119,8 +119,8 @@ pub const PULSE_POLL: Duration = Duration::from_millis(25);
 /// The gateway warns if the bank's store takes this long to give its copy of the ledger's record.
 pub const SLOW_STORE_WARNING: Duration = Duration::from_secs(2);
 pub const LOAD_RETRY: Duration = Duration::from_millis(500);
-/// While updates are collected anew, a load waits this long for the members to answer for the added customers.
-pub const ANSWERS_TIMEOUT: Duration = Duration::from_secs(6);
+/// While updates are collected anew, a load waits this long for the members, as the leader does.
+pub const COLLECTION_TIMEOUT: Duration = Duration::from_secs(6);
 /// A gateway that has just started gives the embedders this long before it answers without some.
 pub const FIRST_PING_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a loaded version is checked for whether every member stands by it yet.

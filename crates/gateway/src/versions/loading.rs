@@ -13,7 +13,7 @@ use bundle::{
 use charter::{MemberSet, Publication, Version};
 use commit::{
     Moment,
-    overlay::{Head, Origin},
+    overlay::{Head, Origin, Summary},
 };
 use control::{clock, ledger::keys};
 use tokio::time::{sleep, timeout};
@@ -77,21 +77,17 @@ impl Versions {
     }
 
     /// The head to load. It is the store's newest if that is later than the ledger's, since a restored ledger may have
-    /// forgotten an erasure. But while updates are collected anew, the leader holds a head back until the members have
-    /// answered for the added customers again. So does this, and no longer than a leader would, since there may be none.
+    /// forgotten an erasure. But one that the leader holds back is passed over for a while. There may be no leader.
     async fn first_head(&self, bundle: &Bundle, held_since: &mut Option<Moment>) -> anyhow::Result<Head> {
         let origin = Origin::of(&bundle.publication, &bundle.charter.label_holder);
-        let (shelf, keys) =
-            (Shelf(self.cache.store().clone()), bank_keys(&bundle.charter, &self.node.charter));
+        let keys = bank_keys(&bundle.charter, &self.node.charter);
         loop {
             let announced = self.read_head().await?;
-            let first = announced.summary.firsts.get(&origin.version).copied();
-            let head = shelf.later_than(announced, &keys).await?;
-            let (summary, now) = (&head.summary, clock::now());
-            let is_held = first.is_some_and(|first| summary.firsts.get(&origin.version) != Some(&first))
-                && !summary.unanswered(&origin, summary.roster_changes(&origin)).is_empty()
-                && now.since(*held_since.get_or_insert(now)) < limits::ANSWERS_TIMEOUT;
-            if !is_held {
+            let head = Shelf(self.cache.store().clone()).later_than(announced.clone(), &keys).await?;
+            let now = clock::now();
+            if !is_half_collected(&head.summary, &announced.summary, &origin)
+                || now.since(*held_since.get_or_insert(now)) >= limits::COLLECTION_TIMEOUT
+            {
                 return Ok(head);
             }
             sleep(limits::HEAD_POLL).await;
@@ -224,5 +220,47 @@ impl Versions {
             snapshot.is_none_or(|it| !(known.overdue..announced.revision).contains(&it.revision))
                 && self.members.raise_floors(|floors| floors.pledge(&announced))
         });
+    }
+}
+
+/// Whether the version's updates are being collected anew since the announced head, and some member has yet to catch
+/// up, or to answer for an added customer.
+fn is_half_collected(stored: &Summary, announced: &Summary, origin: &Origin) -> bool {
+    let [before, after] = [announced, stored].map(|it| it.firsts.get(&origin.version));
+    let lacking = [stored.behind(origin), stored.unanswered(origin, stored.roster_changes(origin))];
+    before.is_some() && before != after && lacking.iter().any(|members| !members.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use charter::{Cursor, MemberId, Revision};
+
+    use super::*;
+
+    #[test]
+    fn a_new_collection_is_waited_for_until_every_member_has_caught_up_and_answered() {
+        let (version, members) = (Version(1), ["bank", "telecom"].map(String::from));
+        let origin = Origin {
+            version,
+            members: members.to_vec(),
+            bank: MemberId(0),
+            cursors: vec![Cursor::default(); 2],
+        };
+        let summary = |first, cursors: [(u64, u64); 2]| {
+            let cursors = cursors.map(|(position, roster_changes)| Cursor { position, roster_changes });
+            Summary {
+                floors: members.clone().map(|member| (member, 3)).into(),
+                firsts: [(version, Revision(first))].into(),
+                cursors: [(version, cursors.into())].into(),
+                ..Summary::default()
+            }
+        };
+        let announced = summary(1, [(3, 1), (3, 1)]);
+        let waits = |first, cursors| is_half_collected(&summary(first, cursors), &announced, &origin);
+        assert!(waits(9, [(0, 0), (0, 0)]), "nobody has caught up");
+        assert!(waits(9, [(3, 1), (2, 1)]), "telecom has not caught up");
+        assert!(waits(9, [(3, 1), (3, 0)]), "telecom has not answered");
+        assert!(!waits(9, [(3, 1), (3, 1)]));
+        assert!(!waits(1, [(4, 2), (3, 1)]), "an ordinary addition takes nothing back");
     }
 }
