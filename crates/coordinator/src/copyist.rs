@@ -303,10 +303,13 @@ mod tests {
 
     #[test]
     fn a_late_leave_ends_no_other_stay_even_if_the_ledger_has_lost_its_own() {
-        assert_eq!(compared(&mut Embedders::default(), &[2], &after(&[(2, false), (1, true)])), [2]);
+        let (address, stays) = (digest_of("b:1"), after(&[(2, false), (1, true)]));
+        assert_eq!(stays.at(address).unwrap().open, [2], "the live embedder's stay has ended");
+        assert_eq!(compared(&mut having_served(1), &[2], &stays), [2]);
         let mut stays = Stays::default();
-        stays.note((digest_of("b:1"), 1), true, &[], &[1, 2]);
-        assert_eq!(compared(&mut Embedders::default(), &[1, 2], &stays), [2]);
+        stays.note((address, 1), true, &[], &[1, 2]);
+        assert_eq!(stays.at(address).unwrap().ended, [1], "the live embedder's stay has ended");
+        assert_eq!(compared(&mut having_served(1), &[1, 2], &stays), [2]);
     }
 
     #[test]
@@ -321,7 +324,10 @@ mod tests {
                 stays.note((address, 1), false, &[], stored);
                 assert_eq!(stays.has_another((address, 1), &[]), has_enlisted_again || !stored.is_empty());
                 stays.note((address, 1), true, &[], stored);
-                let copied = compared(&mut Embedders::default(), &[2], &stays);
+                let known = stays.at(address).unwrap();
+                assert_eq!(known.ended, [1], "the live embedder's stay has ended");
+                assert_eq!(known.open.contains(&2), has_enlisted_again || !stored.is_empty());
+                let copied = compared(&mut having_served(1), &[2], &stays);
                 assert_eq!(copied, [2], "the live embedder has left the copy");
                 assert!(!stays.has_another((address, 2), &[]), "its own leave would not count");
             }
