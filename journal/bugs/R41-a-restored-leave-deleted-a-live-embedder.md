@@ -12,8 +12,8 @@ A coordinator that starts cannot tell this history from R23's, since both record
 
 **Tests.** `a_leave_that_is_only_found_in_the_ledger_does_not_take_the_last_stay_from_the_copy`, in `coordinator/src/copyist.rs`. `a_leave_does_not_count_once_its_embedder_has_been_listed_again` has its second case again, in which the embedder returns through another coordinator.
 
-**A lead, read from the code.** A coordinator that served the leave, and heard from none of the member's embedders between the return and the restore, still trusts that leave.
+**What was left** is [R50](R50-a-leave-was-trusted-across-a-restore.md). A coordinator that served the leave, and heard from none of the member's embedders between the return and the restore, still trusted that leave.
 
 **Cost.** R23 is open again. It degrades answers, and makes none wrong.
 
-**Checked.** A reviewer found that two tests of late leaves in `copyist.rs` would now pass even if such a leave ended the next stay, since a coordinator that served none keeps the last stay anyway. They have yet to assert that the stay is open.
+**Checked.** A reviewer found that two tests of late leaves in `copyist.rs` would now pass even if such a leave ended the next stay, since a coordinator that served none keeps the last stay anyway. They now assert that the stay has not ended, and compare the copy as the coordinator that served the leave.

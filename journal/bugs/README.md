@@ -26,7 +26,6 @@ Testers read these leads from the code, and had no time to try them:
 - If the bank's log has a gap as well as its entries, slopes without `--revision` only warn (R34). A member that answers while it is far behind its log, for a row that has expired, may be explained wrongly (R35).
 - A table's position may be proved by a last update that changed nothing, which could mislead after a fork (U29).
 - A version that was trained before a late journal came back may add a returned customer on that journal's older row, although its table states a later position (U80).
-- A coordinator that served a leave still trusts it, if it heard from none of that member's embedders between the return and a restore of the ledger (R41).
 - One charged batch of calls to `Enlist` may cause eight times as many writes to the bank's store as before, and a crashed process's late first call may keep a retired address listed (R40).
 - A passing error that is not the store's may be taken for a lasting one, and file a blank outline (R36).
 - A word for null that is shaped like a date may count as one (D58).
@@ -172,6 +171,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [R39](R39-a-late-leave-struck-off-a-live-embedder.md). A leave that was served late struck off the embedder that had come back.
 - [R41](R41-a-restored-leave-deleted-a-live-embedder.md). A leave in a ledger that was put back took a live embedder out of the copy.
 - [R40](R40-a-late-enlistment-passes-for-a-new-process.md). A late call to enlist passed for a new process, if the ledger had lost the old one.
+- [R50](R50-a-leave-was-trusted-across-a-restore.md). The coordinator that had served a leave trusted it across a restore of the ledger.
 - [R45](R45-a-backup-lacked-the-older-tables.md). A backup that the tidying overtook had no table of any earlier version.
 
 ## Tables, updates and clocks

@@ -8,6 +8,7 @@ use std::{
 
 use charter::{Digest, MemberId, Role};
 use cluster::{quota::MAX_ADDRESSES, store::Store, wire::EnlistRequest};
+use commit::Moment;
 use control::ledger::{
     directory::{Directory, Nodes, STRUCK_OFF, STRUCK_OFF_FOR},
     directory_copy::{DirectoryCopy, digest_of},
@@ -36,8 +37,9 @@ struct Embedders {
     last_read: DirectoryCopy,
     /// The stay of each that has called since the copy was last brought up to date. The ledger may lose it before then.
     callers: BTreeMap<Digest, u64>,
-    /// The leaves that this coordinator has itself served since then, of those that it has not seen listed again.
-    left: BTreeMap<Digest, u64>,
+    /// The leaves that this coordinator has itself served since then, of those that it has not seen listed again. Each is
+    /// a stay, and when the ledger was first asked to end it.
+    left: BTreeMap<Digest, (u64, Moment)>,
     /// When each that is listed last read its member's store.
     store_read: BTreeMap<String, Instant>,
     /// When each address in the copy was first found to be struck off, or not to be listed at all.
@@ -49,9 +51,9 @@ impl Copyist {
         Self { members: (0..members).map(|_| Mutex::default()).collect(), news: Notify::new() }
     }
 
-    /// Takes in a call that the ledger has taken, and the list as it is now.
-    pub fn note(&self, member: MemberId, call: &EnlistRequest, listed: &Nodes) {
-        if self.members[member.index()].lock().note(call, listed, Instant::now()) {
+    /// Takes in a call that the ledger has taken since `asked`, and the list as it is now.
+    pub fn note(&self, member: MemberId, call: &EnlistRequest, asked: Moment, listed: &Nodes) {
+        if self.members[member.index()].lock().note(call, asked, listed, Instant::now()) {
             self.news.notify_one();
         }
     }
@@ -80,6 +82,8 @@ impl Copyist {
             let (callers, present, gone) = {
                 let mut embedders = self.members[at].lock();
                 embedders.last_read.clone_from(&copies[at]);
+                // A ledger that was put back may lack a return, which only another coordinator has served.
+                embedders.left.retain(|_, (_, asked)| directory.ledger.unbroken_since() <= *asked);
                 let present = embedders.present(&copies[at], listed, &stays[at]);
                 let gone = embedders.gone(&copies[at], listed, &stays[at], Instant::now());
                 (embedders.callers.clone(), present, gone)
@@ -87,7 +91,7 @@ impl Copyist {
             copies[at].update(store, &member.name, (&present, *retired), &gone).await?;
             let mut embedders = self.members[at].lock();
             embedders.callers.retain(|address, number| callers.get(address) != Some(&*number));
-            embedders.left.retain(|address, number| left[at].get(address) != Some(&*number));
+            embedders.left.retain(|address, leave| left[at].get(address) != Some(&*leave));
         }
         Ok(())
     }
@@ -95,7 +99,7 @@ impl Copyist {
 
 impl Embedders {
     /// Returns whether the copy may have to change.
-    fn note(&mut self, call: &EnlistRequest, listed: &Nodes, now: Instant) -> bool {
+    fn note(&mut self, call: &EnlistRequest, asked: Moment, listed: &Nodes, now: Instant) -> bool {
         self.store_read.retain(|address, _| listed.contains_key(address));
         for address in listed.keys() {
             self.left.remove(&digest_of(address));
@@ -103,7 +107,7 @@ impl Embedders {
         let address = digest_of(&call.address);
         if call.leaving {
             if !listed.contains_key(&call.address) && self.left.len() < 2 * MAX_ADDRESSES {
-                self.left.insert(address, call.stay);
+                self.left.insert(address, (call.stay, asked));
             }
             self.callers.retain(|&other, &mut number| (other, number) != (address, call.stay));
             return true;
@@ -147,7 +151,8 @@ impl Embedders {
                 // An address keeps one stay for as long as it is listed, or a process may be there.
                 let is_spare = if unlisted.contains(&address) {
                     // A ledger that was put back has the leave, but not the return that followed it.
-                    let has_heard = self.left.get(&address).is_some_and(|it| known.ended.last() == Some(it));
+                    let has_heard =
+                        self.left.get(&address).is_some_and(|it| known.ended.last() == Some(&it.0));
                     let mut others = copy.at(address).into_iter().chain(self.callers.get(&address).copied());
                     known.open.is_empty() && (has_heard || others.any(|it| !known.has(it)))
                 } else {
@@ -196,7 +201,7 @@ mod tests {
             let (copy, listed, mut stays) = (read(&store).await, nodes(listed), Stays::default());
             left.iter().for_each(|it| stays.note((digest_of(it), 0), true, &[], &[]));
             let present = Embedders::default().present(&copy, &listed, &stays);
-            let left = left.iter().map(|it| (digest_of(it), 0)).collect();
+            let left = left.iter().map(|it| (digest_of(it), (0, Moment::default()))).collect();
             let gone = Embedders { left, ..<_>::default() }.gone(&copy, &listed, &stays, Instant::now());
             copy.update(&store, "payroll", (&present, retired), &gone).await.unwrap();
             let copy = read(&store).await;
@@ -217,7 +222,7 @@ mod tests {
             let now = began + Duration::from_mins(minutes);
             let call =
                 EnlistRequest { address: "a:1".into(), unseen_ms: unseen_minutes * 60_000, ..<_>::default() };
-            embedders.note(&call, &listed, now);
+            embedders.note(&call, Moment::default(), &listed, now);
             embedders.gone(&copy, &listed, &Stays::default(), now).len()
         });
         assert_eq!(gone, [0, 0, 0, 1]);
@@ -245,7 +250,7 @@ mod tests {
     fn having_served(stay: u64) -> Embedders {
         let mut embedders = Embedders::default();
         let call = EnlistRequest { address: "b:1".into(), stay, leaving: true, ..<_>::default() };
-        embedders.note(&call, &Nodes::new(), Instant::now());
+        embedders.note(&call, Moment::default(), &Nodes::new(), Instant::now());
         embedders
     }
 
@@ -256,7 +261,7 @@ mod tests {
         assert_eq!(compared(&mut Embedders::default(), &[1], &Stays::default()), [1]);
         let mut embedders = having_served(1);
         let call = EnlistRequest { address: "b:1".into(), stay: 2, ..<_>::default() };
-        embedders.note(&call, &nodes(&["b:1"]), Instant::now());
+        embedders.note(&call, Moment::default(), &nodes(&["b:1"]), Instant::now());
         assert_eq!(compared(&mut embedders, &[1], &left), [2]);
         assert_eq!(compared(&mut Embedders::default(), &[2], &left), [2], "the store was up");
 
@@ -264,7 +269,7 @@ mod tests {
         for stays in [Stays::default(), left] {
             let mut embedders = having_served(1);
             let call = EnlistRequest { address: "a:1".into(), stay: 7, ..<_>::default() };
-            embedders.note(&call, &nodes(&["a:1", "b:1"]), Instant::now());
+            embedders.note(&call, Moment::default(), &nodes(&["a:1", "b:1"]), Instant::now());
             embedders.callers.clear();
             assert_eq!(compared(&mut embedders, &[1], &stays), [1]);
         }

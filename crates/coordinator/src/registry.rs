@@ -165,7 +165,7 @@ impl Writer {
                 heard.entry(request.address.clone()).and_modify(|last| *last = Instant::now());
             }
         });
-        let stored = self.copyist.last_read(self.peer.member);
+        let (stored, asked) = (self.copyist.last_read(self.peer.member), control::clock::now());
         let retires = |(request, _): &Call| request.leaving && request.position > 0;
         if let Some(position) = calls.iter().filter(|it| retires(it)).map(|it| it.0.position).max() {
             if let Err(exceeded) = self.account.may_change_addresses() {
@@ -208,7 +208,7 @@ impl Writer {
         }
         for ((request, reply), outcome) in calls.into_iter().zip(outcomes) {
             if outcome.is_ok() && self.peer.role == Role::Embedder {
-                self.copyist.note(self.peer.member, &request, &listed);
+                self.copyist.note(self.peer.member, &request, asked, &listed);
             }
             let before = noted.before((digest_of(&request.address), request.stay));
             reply.send(outcome.map(|()| EnlistReply { before }).map_err(Status::from)).ok();

@@ -5,14 +5,19 @@ use client::Gateways;
 use cluster::{
     config::{Permission, RoleConfig, Token, Tokens},
     ledger::{Entry, Ledger},
+    store::Store,
     wire::{
         self, directory_client::DirectoryClient, embedder_client::EmbedderClient,
         trainer_client::TrainerClient,
     },
 };
-use control::ledger::directory::Nodes;
+use control::ledger::{
+    directory::Nodes,
+    directory_copy::{DirectoryCopy, digest_of},
+};
 use http_body_util::Full;
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use lab::campaign::disk::StoreOutage;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -239,4 +244,38 @@ async fn a_late_leave_does_not_strike_off_the_process_that_came_next() {
     assert!(is_listed_after("127.0.0.1:3", 1, false).await);
     assert!(is_listed_after("127.0.0.1:3", 1, true).await, "a late enlistment passed for a new process");
     assert!(!is_listed_after("127.0.0.1:3", 2, true).await, "its own leave does not count");
+}
+
+/// While the ledger is away from this coordinator, the embedder may return through another, and a restore undo that.
+#[tokio::test]
+async fn a_leave_from_before_a_break_with_the_ledger_does_not_take_its_address_from_the_copy() {
+    let mut consortium = untrained(false).await;
+    let directory = DirectoryClient::new(line(&consortium, "telecom-embedder", "coordinator"));
+    let store = Store::open(&consortium.cluster.operator_config().unwrap().store).unwrap();
+    let call = async |address: &str, leaving| {
+        let request = wire::EnlistRequest { address: address.into(), stay: 1, leaving, ..Default::default() };
+        eventually("the call is served", async || directory.clone().enlist(request.clone()).await.is_ok())
+            .await;
+    };
+    let is_copied = async |address: &str| {
+        let names = store.list("embedders").await.unwrap();
+        DirectoryCopy::among(&names, "telecom").at(digest_of(address)).contains(&1)
+    };
+    let enlist = async |address: &str| {
+        call(address, false).await;
+        eventually("it is in the copy", async || is_copied(address).await).await;
+    };
+    // Each address is copied by a later comparison than the one before it, which has therefore ended.
+    enlist("127.0.0.1:1").await;
+    enlist("127.0.0.1:2").await;
+
+    let outage = StoreOutage::begin(&consortium.cluster.store("bank").join("embedders")).unwrap();
+    call("127.0.0.1:1", true).await;
+    consortium.kill("ledger").await;
+    consortium.start("ledger");
+    call("127.0.0.1:2", false).await;
+    outage.end().unwrap();
+    enlist("127.0.0.1:3").await;
+    enlist("127.0.0.1:4").await;
+    assert!(is_copied("127.0.0.1:1").await, "an embedder that may have returned has left the copy");
 }
