@@ -8,6 +8,6 @@ An independent tester found this regression from the fix of [U84](U84-one-unread
 
 **Fix.** `RowBinner::bin_each` bins each readable column whole, and decides once that a column is absent. It goes cell by cell only through a column that has an unreadable cell.
 
-**Test.** No test asserts a speed, so the tester's script is the evidence. `each_row_of_an_update_is_binned_as_it_would_be_alone`, in `data/tests/data/updates.rs`, checks that the cells are as before.
+**Test.** No test asserts a speed, so `only_a_column_with_an_unreadable_cell_is_binned_cell_by_cell`, in `binner.rs`, counts the calls instead. Only the tester's script shows the wait. `each_row_of_an_update_is_binned_as_it_would_be_alone`, in `data/tests/data/updates.rs`, checks that the cells are as before.
 
 **Cost.** None.

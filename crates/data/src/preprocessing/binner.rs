@@ -80,14 +80,8 @@ impl RowBinner {
         let (mut columns, mut unreadable) = (Vec::new(), vec![None; rows.len()]);
         for (column, index) in self.preprocessing.columns.iter().zip(&self.indexes) {
             let bin = |cells: &Cells| column.bin(cells, index, rows.may_have_bare_seconds()).ok();
-            let cells = rows.column(&column.name);
-            let alone = |at: usize| {
-                let byte = cells.as_ref().and_then(|it| bin(&it.slice(at, 1))).map(|bytes| bytes[0]);
-                unreadable[at] = unreadable[at].or(byte.is_none().then_some(column.name.as_str()));
-                byte.unwrap_or(MISSING)
-            };
-            columns
-                .push(cells.as_ref().and_then(bin).unwrap_or_else(|| (0..rows.len()).map(alone).collect()));
+            let misfit = |at: usize| unreadable[at] = unreadable[at].or(Some(column.name.as_str()));
+            columns.push(whole_or_each(rows.column(&column.name).as_ref(), rows.len(), bin, misfit));
         }
         (transpose(&columns, rows.len()), unreadable)
     }
@@ -128,6 +122,23 @@ impl Evidence {
     }
 }
 
+/// Bins a column of `len` cells whole if it can, and otherwise each cell alone. `misfit` is told of those that fail.
+fn whole_or_each(
+    cells: Option<&Cells>,
+    len: usize,
+    bin: impl Fn(&Cells) -> Option<Vec<u8>>,
+    mut misfit: impl FnMut(usize),
+) -> Vec<u8> {
+    let alone = |at: usize| {
+        let byte = cells.and_then(|it| bin(&it.slice(at, 1))).map(|bytes| bytes[0]);
+        byte.unwrap_or_else(|| {
+            misfit(at);
+            MISSING
+        })
+    };
+    cells.and_then(&bin).unwrap_or_else(|| (0..len).map(alone).collect())
+}
+
 fn kind_changed(column: &Column, row: u64) -> Problem {
     let trained_on = match column.bins {
         Bins::Numbers(_) if column.has_durations => {
@@ -138,4 +149,28 @@ fn kind_changed(column: &Column, row: u64) -> Problem {
         Bins::Categories(_) | Bins::Nothing => "strings",
     };
     Problem::KindChanged { column: column.name.clone(), row, trained_on }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{cell::Cell, sync::Arc};
+
+    use arrow_array::Int32Array;
+
+    use super::*;
+
+    #[test]
+    fn only_a_column_with_an_unreadable_cell_is_binned_cell_by_cell() {
+        let column = Cells::Typed(Arc::new(Int32Array::from_iter_values(0..100)));
+        let calls = |cells, is_readable: bool| {
+            let calls = Cell::new(0);
+            let bin = |cells: &Cells| {
+                calls.set(calls.get() + 1);
+                is_readable.then(|| vec![0; cells.len()])
+            };
+            assert_eq!(whole_or_each(cells, 100, bin, drop).len(), 100);
+            calls.get()
+        };
+        assert_eq!([calls(Some(&column), true), calls(None, true), calls(Some(&column), false)], [1, 0, 101]);
+    }
 }
