@@ -6,6 +6,7 @@
 
 **Fix.** Before it refuses rows, an embedder whose store has a later version waits up to 2 s to be told of it. If it is, it answers 503, and the client sends them again.
 
-**Test.** That test, which shows the bug only by chance.
+**Tests.** That test shows the bug only by chance. `an_update_is_not_refused_at_once_for_a_column_that_a_later_version_has_dropped`, in `intake/nights.rs`, stops the gateways so that the ping is late.
+On a slow machine it shows only that the embedder waits.
 
 **Cost.** While a signed version waits to be served, such a refusal takes 2 s.

@@ -7,7 +7,10 @@ use std::{
 
 use arrow_array::Int32Array;
 use client::AlertKind;
-use cluster::config::RoleConfig;
+use cluster::{
+    config::RoleConfig,
+    store::{Store, StoreConfig},
+};
 use local::{Change, Lifetime};
 
 use super::*;
@@ -284,6 +287,38 @@ async fn a_version_that_cannot_read_an_update_counts_its_member_as_missing_for_t
     let payroll = consortium.intake("payroll");
     payroll.served(payroll.update("whole", whole).await.unwrap().position).await.unwrap();
     assert!(consortium.ask_each(customer).await.iter().all(|it| it.missing.is_empty()));
+}
+
+#[tokio::test]
+async fn an_update_is_not_refused_at_once_for_a_column_that_a_later_version_has_dropped() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    let customer = consortium.customers()[0];
+    let (file, narrow) = (consortium.file("payroll"), Records::read(&consortium.file("payroll")).unwrap());
+    let bonuses = Int32Array::from_iter_values((0..).take(narrow.customers().unwrap().len()));
+    narrow.with("bonus", Arc::new(bonuses)).unwrap().write(&file).unwrap();
+    consortium.train().await;
+    consortium.update_with("payroll", customer, customer).await;
+    // No ping names the next version until the update has come.
+    consortium.stop("gateway").await;
+    narrow.write(&file).unwrap();
+    let training = tokio::spawn(consortium.command(&["train", "--accept-data-change", "payroll"]));
+    let store = Store::open(&StoreConfig::folder(&consortium.cluster.store("payroll"))).unwrap();
+    let is_signed = async || store.series("signed").list().await.unwrap().iter().any(|it| it.0 == 2);
+    eventually("payroll has signed the next version", is_signed).await;
+
+    let (intake, rows) = (consortium.intake("payroll"), consortium.lent("payroll", &[(customer, customer)]));
+    let update = async {
+        let began = std::time::Instant::now();
+        (intake.update("narrow", rows).await, began.elapsed())
+    };
+    let start = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        consortium.start("gateway");
+    };
+    let ((outcome, took), ()) = tokio::join!(update, start);
+    // On a slow machine the gateway may outlast the embedder's patience.
+    assert!(outcome.is_ok() || took >= Duration::from_secs(2), "it is held to the old columns: {outcome:?}");
+    success(training.await.unwrap());
 }
 
 #[tokio::test]
