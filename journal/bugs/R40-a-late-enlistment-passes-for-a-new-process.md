@@ -12,7 +12,7 @@ A process that is gone can never have been told of its successor. A leave strike
 Ordering the stays by their clocks was rejected, since one wrong clock would void an embedder's later leaves.
 
 **Tests.** `a_late_enlistment_and_leave_end_no_later_stay_when_the_ledger_has_lost_theirs` and `a_crashed_process_leaves_the_copy_once_the_next_has_been_told_of_it`, in `coordinator/src/copyist.rs`.
-`a_late_leave_does_not_strike_off_the_process_that_came_next`, in `edge/security.rs`, now sends the late enlistment to a real coordinator too.
+`a_late_leave_does_not_strike_off_the_process_that_came_next`, in `edge/security.rs`, now sends the late enlistment to a real coordinator too. All three fail if a call to enlist ends the stays before it.
 
 **Cost.** `Enlist` has a new field and a reply, and the stays in the ledger have a new format. A start after a crash takes one more write to the ledger.
 If a process leaves before a reply has named the one that crashed before it, the address stays listed, as it would after the crash alone.
