@@ -15,7 +15,7 @@ Otherwise it goes only when it has been unlisted for two hours, and every listed
 **Tests.** `a_new_gateway_learns_from_the_banks_store_that_the_ledger_has_forgotten_an_embedder`, in `serving/floors.rs`, the story `a_new_gateway_allows_for_an_embedder_that_a_lost_ledger_has_forgotten`, and those in `coordinator/src/copyist.rs`.
 
 **What is left.** The copy is written just after the ledger, so that an outage of the bank's store stops no enlistment. If the store lacks the address too, because it was down or has been put back as well, the bank has no record of that embedder.
-Only the gateways that were running then allow for it, as in R16. The member could keep a record, so that is no limit. It is [R26](R26-an-embedder-that-both-records-forgot.md).
+Only the gateways that were running then allow for it, as in R16. The member could keep a record, so that is no limit, and it now does. That is [R26](R26-an-embedder-that-both-records-forgot.md).
 
 **Cost.** After the ledger has lost or dropped a dead embedder's entry, an outage of that member's store makes the member missing, for two hours. The same holds if an embedder has left while the bank's store was down, until that is back.
 Each gateway lists one folder of the bank's store every second, and each coordinator every 3 s. `EnlistRequest` has a new field.

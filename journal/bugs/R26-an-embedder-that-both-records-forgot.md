@@ -1,20 +1,27 @@
-# R26. A new gateway does not allow for an embedder that the ledger and the bank's store have both forgotten
+# R26. A new gateway did not allow for an embedder that the ledger and the bank's store had both forgotten
 
-Found by a developer, who checked whether the stated limit of [R18](R18-a-new-gateway-knows-no-forgotten-embedder.md) is one. It is not. **It is open. Two fixes have been worked through on paper, and neither has been built.**
+Found by a developer, who checked whether the stated limit of [R18](R18-a-new-gateway-knows-no-forgotten-embedder.md) is one. It is not. **It is fixed wherever a peer has heard of that embedder. The rest is open, and has no fix within the other promises.**
 
-**How it shows.** An embedder is cut off from the bank, and both of the bank's records are lost, or put back to before it enlisted. Its peer loses the member's store. A gateway that starts afterwards takes that peer's word for the member's,
-although the first embedder may go on taking updates for an hour.
+**How it showed.** An embedder is cut off from the bank, and both of the bank's records are lost, or put back to before it enlisted. Its peer loses the member's store. A gateway that started afterwards took that peer's word for the member's,
+although the first embedder might go on taking updates for an hour.
 
-**Cause.** Only the bank records which embedders there are.
+**Cause.** Only the bank recorded which embedders there are.
 
-**The fix to try.** An embedder writes its stay to its member's store before it takes an update. Its peers read those with the log, and name them in their replies, so a gateway knows whose word it lacks.
-The stay of one that dies for good must end too, or every later outage of that store makes the member missing.
+**Fix.** The member records them too, in `member/src/embedder/peers.rs`. Once it is listed, each embedder keeps an empty object in its member's store, under `peers/`, and deletes it when it stops in good order. Each reads that folder as it starts, and then every second.
+The reply to `Enlist` names the listed ones as well, which tells an embedder that is without its store of a newcomer. An embedder names all of these in its replies to pings, and forgets one only when a later listing of the store lacks it, and it has read the log since.
+A gateway takes the word of embedders that are without their store only if it also has the word of all that they name.
 
-**Why that is not enough.** Suppose that the peer has lost the store, and is cut off from the bank, before the other embedder first starts. Once both records are lost, every node that a new gateway can reach holds just what it would if that embedder had never existed.
+The object of one that dies for good is deleted by a peer, once the bank has not listed it for two hours. Those begin with `repair forget`, like the two hours for which it keeps its say anyway. If it is alive and still takes updates, it writes its object again.
+Names count only while none of the member's embedders has the store, and only against that member. So neither a dead embedder nor a lie stops scoring.
+
+**What was rejected.** Peers could repeat the names from `Enlist` to the coordinators, which would put them back in the bank's copy. But a peer that restarts would forget them, and one that had missed a leave would bring the retired embedder back, as in [R23](R23-a-retired-embedder-stays-in-the-copy.md).
+
+**What is left.** Suppose that the peer has lost the store, and is cut off from the coordinators, from before the other embedder starts until both records are lost. If no gateway reached it either, every node that a new gateway can reach holds just what it would if that embedder had never existed.
 In that other case the member must stay present, since an outage of its store alone may not make it missing. The two differ only if a new embedder takes no update until its peers have heard of it, and then one dead peer stops the member's updates.
-So no fix is complete within the other promises. The usual case, in which the peer once knew of the embedder, can still be closed.
+The same gap is open for a few seconds after an embedder starts, or after the member's store is put back to before that, until its object has been written and read.
 
-**A second fix to try.** The reply to `Enlist` names the member's other open stays. An embedder repeats them for an hour, or until it is told that they have ended, and a coordinator puts back in the copy those that both records lack, against the member's quota.
-This needs no new way to end a dead embedder's stay. But a peer that restarts forgets them, and one that has not yet heard of a leave when the ledger is lost brings the retired embedder back, as in [R23](R23-a-retired-embedder-stays-in-the-copy.md).
+**Tests.** `a_new_gateway_allows_for_an_embedder_that_the_ledger_and_the_banks_store_have_both_forgotten` and `an_embedder_that_starts_learns_of_a_forgotten_peer_from_its_members_store`, in `serving/floors.rs`, the story `an_embedder_has_a_say_for_as_long_as_a_peer_names_it`, and those in `peers.rs`.
+`a_new_gateway_allows_for_a_forgotten_embedder_of_which_its_peer_never_heard` shows what is left, and is expected to fail. They show whose word is taken, and hand in no update.
 
-**Test.** `a_new_gateway_allows_for_an_embedder_that_the_ledger_and_the_banks_store_have_both_forgotten`, in `serving/floors.rs`, is expected to fail. It shows that the peer's word is taken, and hands in no update.
+**Cost.** `EnlistReply` and `PresenceReply` each have a new field, and each embedder lists one folder of its store every second. If an embedder retires while its member's store is away, or that store is put back to before it retired, its object stays until a peer has run for two hours.
+An outage of that store then makes the member missing. An embedder whose store hangs takes up to 2 s to give up on the deletion as it stops.

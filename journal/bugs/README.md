@@ -16,7 +16,7 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | N51 | Since the fixes of N47 to N50, a recalled peak can outlast its customer's erasure. |
 | U77 | Behind the fix of U47, a write that is held up across a restore can still take the position of a lost entry that no journal has, and hide that loss. |
 | R23 | A leave that a coordinator only finds in the ledger takes two hours to clear the copy of the directory, since trusting it at once caused R41. |
-| R26 | What is left of R18: an embedder that the bank's store has forgotten too has no say at a new gateway. |
+| R26 | An embedder that both of the bank's records have forgotten has no say at a new gateway, if none of its peers ever heard of it. |
 
 Testers read these leads from the code, and had no time to try them:
 
@@ -159,7 +159,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [R22](R22-an-old-leave-deleted-a-live-embedder.md). An old leave took a live embedder out of the bank's copy of the directory.
 - [R23](R23-a-retired-embedder-stays-in-the-copy.md). An embedder that has retired can stay in the bank's copy of the directory.
 - [R25](R25-a-leader-outran-the-gateways-floors.md). After a restore, the leader gave out revisions again before the gateways had registered.
-- [R26](R26-an-embedder-that-both-records-forgot.md). A new gateway does not allow for an embedder that the ledger and the bank's store have both forgotten.
+- [R26](R26-an-embedder-that-both-records-forgot.md). A new gateway did not allow for an embedder that the ledger and the bank's store had both forgotten.
 - [R31](R31-a-withheld-row-was-explained-as-no-record.md). `reasons` said that a member had no record of an added customer whose row was withheld
 - [R27](R27-an-erasure-that-one-member-heard-of.md). An erasure was reported when only one other member had heard of it.
 - [R34](R34-a-rebuilt-outline-hid-a-return.md). An outline that was rebuilt after a restore hid a return, so `reasons` cited an erased row.

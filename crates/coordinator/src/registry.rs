@@ -19,6 +19,7 @@ use cluster::{
     quota::{Account, Exceeded, MAX_ADDRESSES, MAX_OPEN_STAYS, Resource},
     wire::{EnlistReply, EnlistRequest, directory_server},
 };
+use commit::presence::tag_of;
 use control::ledger::{
     directory::{Directory, Nodes, STRUCK_OFF, STRUCK_OFF_FOR},
     directory_copy::digest_of,
@@ -206,12 +207,16 @@ impl Writer {
                 listed = now;
             }
         }
+        let peers = listed.iter().filter(|(_, name)| self.peer.role == Role::Embedder && *name != STRUCK_OFF);
+        let peers = Vec::from_iter(peers.map(|(address, _)| tag_of(address)));
         for ((request, reply), outcome) in calls.into_iter().zip(outcomes) {
             if outcome.is_ok() && self.peer.role == Role::Embedder {
                 self.copyist.note(self.peer.member, &request, asked, &listed);
             }
             let before = noted.before((digest_of(&request.address), request.stay));
-            reply.send(outcome.map(|()| EnlistReply { before }).map_err(Status::from)).ok();
+            reply
+                .send(outcome.map(|()| EnlistReply { before, peers: peers.clone() }).map_err(Status::from))
+                .ok();
         }
     }
 

@@ -8,7 +8,7 @@ use cluster::{
     config::EnlistConfig,
     net::{self, Channel},
     quota::MAX_OPEN_STAYS,
-    wire::{EnlistRequest, directory_client::DirectoryClient},
+    wire::{EnlistReply, EnlistRequest, directory_client::DirectoryClient},
 };
 use futures::future::select_ok;
 use tokio::time::{sleep, timeout};
@@ -60,23 +60,24 @@ impl Enlistment {
     }
 
     /// Keeps this node in the directory until it is told to stop, and then takes it out. It first waits for
-    /// `last_position`, beyond which the node will never have acknowledged an update.
+    /// `last_position`, beyond which the node will never have acknowledged an update. `on_enlisted` is given the
+    /// tags of the embedders that are listed beside an embedder.
     pub async fn keep(
         mut self,
         node: &Node,
-        on_enlisted: impl Fn(),
+        on_enlisted: impl Fn(&[u64]),
         last_position: impl Future<Output = u64>,
     ) {
         let stay = async {
             let mut failing = false;
             loop {
                 match self.tell(None).await {
-                    Ok(before) => {
+                    Ok(EnlistReply { before, peers }) => {
                         self.follows.retain(|it| !before.contains(it));
                         self.follows.splice(..0, before);
                         self.follows.truncate(MAX_OPEN_STAYS);
                         failing = false;
-                        on_enlisted();
+                        on_enlisted(&peers);
                     }
                     Err(error) if !std::mem::replace(&mut failing, true) => {
                         tracing::warn!(error, "cannot enlist with any coordinator yet");
@@ -92,7 +93,7 @@ impl Enlistment {
         }
     }
 
-    async fn tell(&self, leaving_at: Option<u64>) -> Result<Vec<u64>, String> {
+    async fn tell(&self, leaving_at: Option<u64>) -> Result<EnlistReply, String> {
         let calls = self.coordinators.iter().cloned().map(|mut coordinator| {
             let request = EnlistRequest {
                 address: self.address.clone(),
@@ -108,6 +109,6 @@ impl Enlistment {
             Box::pin(async move { coordinator.enlist(request).await })
         });
         let first = timeout(PATIENCE, select_ok(calls)).await.map_err(|_| "no answer")?;
-        first.map(|(reply, _)| reply.into_inner().before).map_err(|status| cluster::explain(&status))
+        first.map(|(reply, _)| reply.into_inner()).map_err(|status| cluster::explain(&status))
     }
 }

@@ -15,9 +15,12 @@ mod backlog;
 mod doubt;
 mod memory;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use charter::{LONGEST_LEASE, MAX_MEMBERS, MemberId, MemberSet, ServingTerms, Version};
+use charter::{Digest, LONGEST_LEASE, MAX_MEMBERS, MemberId, MemberSet, ServingTerms, Version};
 
 pub use self::backlog::{Applied, Backlog, Listing};
 use self::{doubt::Doubt, memory::Memory};
@@ -28,6 +31,12 @@ pub const LONGEST_ISOLATION: Duration = Duration::from_hours(1);
 
 /// A gateway that has started waits this long for the last embedders to say what they remember.
 const PATIENCE_FOR_EMBEDDERS: Duration = Duration::from_secs(1);
+
+/// What stands for an embedder's address where its peers name it.
+pub fn tag_of(address: &str) -> u64 {
+    let digest = Digest::of(address.as_bytes());
+    u64::from_be_bytes(std::array::from_fn(|at| digest.0[at]))
+}
 
 /// Every time in the protocol. All but the last two follow from the charter's `serving.presence_ms`, and
 /// the figures here are for its default.
@@ -75,6 +84,8 @@ pub struct Reply {
     pub unseen: Duration,
     /// How far it had read or written that log.
     pub position: u64,
+    /// The [tags](tag_of) of the embedders that it takes its member to have.
+    pub peers: Vec<u64>,
 }
 
 /// Who is missing for one version at one moment.
@@ -225,17 +236,22 @@ impl Presence {
         let (embedders, silence) = (&self.embedders[member.index()], self.timers.silence);
         let store_read = embedders.values().map(|it| it.latest.sent.0.saturating_sub(it.latest.unseen)).max();
         let (mut sent, mut listed, mut reached) = (None::<Moment>, None, 0);
+        let (mut named, mut heard) = (BTreeSet::new(), BTreeSet::new());
         for (address, left) in &self.pinged[member.index()] {
             let Embedder { latest, last_reply, .. } = embedders.get(address)?;
             // One that has retired has no say, once another has read whatever it accepted last.
             if left.is_some_and(|left| store_read.map(Moment) > Some(left.max(*last_reply) + silence)) {
                 continue;
             }
+            named.extend(latest.peers.iter().copied());
+            heard.insert(tag_of(address));
             latest.stands_by.contains(&version).then_some(())?;
             sent = Some(sent.map_or(latest.sent, |sent| sent.min(latest.sent)));
             listed = listed.max(latest.overdue.get(&version).copied());
             reached = reached.max(latest.position);
         }
+        // The bank may have lost every record of one that its peers know of.
+        named.is_subset(&heard).then_some(())?;
         // One that retired before this gateway started may have accepted more than any of these has seen.
         let (position, learnt) = self.retired[member.index()];
         (reached >= position || store_read.map(Moment) > Some(learnt + silence)).then_some((sent?, listed))

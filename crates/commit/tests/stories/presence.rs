@@ -72,6 +72,35 @@ fn a_retired_embedder_has_no_say_once_another_has_read_the_store_since() {
     assert!(!outlasts_its_store(true, 6000, 5000), "it may have accepted an update last of all");
 }
 
+/// The first embedder lost its store at 5 s. The second left the directory at 1 s, and the third is in no record of the bank's.
+#[test]
+fn an_embedder_has_a_say_for_as_long_as_a_peer_names_it() {
+    let is_present = |named: &[&str], second_falls_silent_ms: u64| {
+        let (member, mut presence) = (MemberId(0), Presence::new(1, Timers::new(&ServingTerms::default())));
+        let (addresses, end_ms) = (["first".to_owned(), "second".to_owned()], 100_000);
+        presence.on_ledger(&[VERSION], Chain::default(), at(0));
+        for ms in (0..=end_ms).step_by(100) {
+            presence.on_directory(member, &addresses, &addresses[..if ms < 1000 { 2 } else { 1 }], at(ms));
+            let reply = |named: &[&str]| Reply {
+                sent: at(ms),
+                stands_by: vec![VERSION],
+                unseen: at(ms).since(at(5000)),
+                peers: named.iter().map(|it| commit::presence::tag_of(it)).collect(),
+                ..Reply::default()
+            };
+            presence.on_reply(member, "first", &reply(named), at(ms));
+            if ms < second_falls_silent_ms {
+                presence.on_reply(member, "second", &reply(&["first", "second"]), at(ms));
+            }
+        }
+        presence.absence(VERSION, MemberSet::only(member), at(end_ms)).missing.is_empty()
+    };
+    assert!(is_present(&["first"], 2000), "the last reply of one that has retired still counts");
+    assert!(is_present(&["first", "second"], u64::MAX), "all have given their word");
+    assert!(!is_present(&["first", "second"], 2000), "it may have returned, and been forgotten");
+    assert!(!is_present(&["first", "third"], u64::MAX), "one embedder's word is taken for the member's");
+}
+
 #[test]
 fn a_backlog_begins_afresh_when_it_no_longer_follows_on_from_what_is_applied() {
     let applied = |position| Applied { position, rows: 10, numbering: 1 };

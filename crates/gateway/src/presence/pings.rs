@@ -156,7 +156,8 @@ async fn ping(
     let unseen = Duration::from_millis(reply.unseen_ms);
     let waited = waits.first().copied().max(Some(unseen).filter(|&it| it > recovery)).unwrap_or_default();
     members.metrics.of(member).update_wait_seconds.set(waited.as_secs_f64());
-    members.hear(member, address, &Reply { sent, stands_by, head, overdue, unseen, position: reply.head });
+    let (position, peers) = (reply.head, reply.peers);
+    members.hear(member, address, &Reply { sent, stands_by, head, overdue, unseen, position, peers });
     Some(())
 }
 

@@ -119,6 +119,10 @@ impl Gateways {
         self.listed_at.is_some_and(|at| at.elapsed() > LONGEST_ISOLATION)
     }
 
+    pub fn was_listed_lately(&self) -> bool {
+        self.listed_at.is_some() && !self.is_isolated()
+    }
+
     /// If no gateway will answer without this position, a revision that all of them have reached.
     pub fn revision_serving(&self, position: u64) -> Option<u64> {
         self.served.filter(|&(.., served)| served >= position).map(|(_, revision, _)| revision.0)

@@ -13,6 +13,7 @@ mod headroom;
 mod intake;
 mod lack;
 mod mirror;
+mod peers;
 mod roster_changes;
 mod sealed;
 mod upkeep;
@@ -29,15 +30,19 @@ use cluster::{
     store::{Store, StoreError},
     wire::{self, PresenceReply, PresenceRequest, embedder_server},
 };
-use commit::{Declaration, Floor, Link};
+use commit::{Declaration, Floor, Link, presence::tag_of};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
-use tokio::{net::TcpListener, sync::watch, time::sleep};
+use tokio::{
+    net::TcpListener,
+    sync::watch,
+    time::{Instant, sleep},
+};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tonic::{Request, Response, Status, service::Routes};
 use updates::Log;
 
-use self::{changes::Told, gateways::Gateways, lack::Lack, sealed::Versions};
+use self::{changes::Told, gateways::Gateways, lack::Lack, peers::Peers, sealed::Versions};
 use crate::{enlist::Enlistment, witness};
 
 /// How often the member's memory of the ledger is read from its store. It is longer than a gateway
@@ -67,8 +72,12 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     }
     floor.take_if_later(declared);
     let lack = Lack::default();
-    while let Err(error) = lack.look(cache.store(), floor.version).await {
-        tracing::warn!("not answering until the member's store does: {error}");
+    let mut peers = Peers::default();
+    loop {
+        match tokio::try_join!(lack.look(cache.store(), floor.version), peers::stored(cache.store())) {
+            Ok((_, stored)) => break peers.find(&stored, Instant::now()),
+            Err(error) => tracing::warn!("not answering until the member's store does: {error}"),
+        }
         if node.stopping.run_until_cancelled(sleep(RECALL_EVERY / 3)).await.is_none() {
             return Ok(());
         }
@@ -89,6 +98,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         found_at_start: log.head(),
         log,
         lack,
+        peers: peers.into(),
         versions: Versions::new(cache, node.identity.name()),
         gateways: gateways.into(),
         told: Arc::default(),
@@ -119,14 +129,18 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     let admit = move |peer| callers.contains(&peer);
     let serve =
         async { Ok(net::serve(listener, &node.identity, admit, routes, node.stopping.clone()).await?) };
-    let (enlisted, following) = (home.clone(), home.clone());
+    let (enlisted, following, tag) = (home.clone(), home.clone(), tag_of(&config.enlist.advertise));
     let enlistment = enlistment.following(move || following.log_unseen_for());
     let enlist = async {
         let last_position = async {
             enlisted.closed.cancelled().await;
             enlisted.log.head()
         };
-        enlistment.keep(&node, || enlisted.gateways().note_listed(), last_position).await;
+        let on_enlisted = |peers: &[u64]| {
+            enlisted.gateways().note_listed();
+            enlisted.peers.lock().hear(peers, Instant::now());
+        };
+        tokio::join!(enlistment.keep(&node, on_enlisted, last_position), enlisted.clone().follow_peers(tag));
         Ok(())
     };
     let take_in = async {
@@ -189,6 +203,7 @@ struct Home {
     /// The head of the log when it was opened. Only wall clocks say how long the updates up to there have waited.
     found_at_start: u64,
     lack: Lack,
+    peers: Mutex<Peers>,
     versions: Versions,
     gateways: Mutex<Gateways>,
     /// Held while a question is answered, so that the bank can have only one worked on at a time.
@@ -308,6 +323,7 @@ impl embedder_server::Embedder for Embedder {
             kept,
             lost_through: home.gateways().lost_through,
             unseen_ms: home.log_unseen_for().as_millis() as u64,
+            peers: home.peers.lock().named(),
             ..PresenceReply::default()
         };
         // A gateway that can load no version may still be the only node to remember a position.

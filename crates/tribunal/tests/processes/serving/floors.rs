@@ -683,33 +683,81 @@ async fn a_new_gateway_learns_from_the_banks_store_that_the_ledger_has_forgotten
     the_ledger_forgets_an_embedder(true).await;
 }
 
-/// R26, a known issue.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "one embedder's word is taken for the member's")]
-async fn a_new_gateway_allows_for_an_embedder_that_the_ledger_and_the_banks_store_have_both_forgotten() {
-    let mut scene = Scene::with_short_leases().await;
-    let parts = ["ledger", "coordinator", "gateway"];
-    // No gateway can tell this from one that is cut off, and is still taking updates.
-    scene.kill("payroll-embedder-0").await;
-    for part in parts {
-        scene.kill(part).await;
+impl Scene {
+    /// Kills one of payroll's embedders, and takes it out of both of the bank's records.
+    async fn forget_an_embedder_twice(&mut self) {
+        let parts = ["ledger", "coordinator", "gateway"];
+        // No gateway can tell this from one that is cut off, and is still taking updates.
+        self.kill("payroll-embedder-0").await;
+        for part in parts {
+            self.kill(part).await;
+        }
+        fs::remove_file(self.cluster.store("ledger.redb")).unwrap();
+        fs::remove_dir_all(self.cluster.store("bank").join("embedders")).ok();
+        parts.into_iter().for_each(|part| self.start(part));
+        eventually("it is repaired", async || self.operator.restore_ledger().await.is_ok()).await;
     }
-    fs::remove_file(scene.cluster.store("ledger.redb")).unwrap();
-    fs::remove_dir_all(scene.cluster.store("bank").join("embedders")).ok();
-    parts.into_iter().for_each(|part| scene.start(part));
-    eventually("it is repaired", async || scene.operator.restore_ledger().await.is_ok()).await;
+
+    /// Payroll's store must be away.
+    async fn assert_wants_the_forgotten_embedders_word(&self) {
+        let serving = &self.operator.charter.serving;
+        tokio::time::sleep(serving.staleness() + 4 * serving.presence()).await;
+        for _ in 0..100 {
+            let is_full = self.ask(0, self.world.customer(0)).await.is_some_and(|it| it.status.is_full());
+            assert!(!is_full, "one embedder's word is taken for the member's");
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    }
+}
+
+async fn both_records_forget_an_embedder(restarts_its_peer: bool) {
+    let mut scene = Scene::with_short_leases().await;
+    let store = Store::open(&StoreConfig::folder(&scene.cluster.store("payroll"))).unwrap();
+    eventually("payroll's store has both", async || store.list("peers").await.unwrap().len() == 2).await;
+    scene.forget_an_embedder_twice().await;
+    if restarts_its_peer {
+        scene.kill("payroll-embedder-1").await;
+        scene.start("payroll-embedder-1");
+        scene.ready("payroll-embedder-1").await;
+    }
     scene.settle(&[0]).await;
-    let serving = &scene.operator.charter.serving;
-    tokio::time::sleep(4 * serving.presence()).await;
+    tokio::time::sleep(4 * scene.operator.charter.serving.presence()).await;
 
     let outage = StoreOutage::begin(&scene.cluster.store("payroll")).unwrap();
-    tokio::time::sleep(serving.staleness() + 4 * serving.presence()).await;
-    for _ in 0..100 {
-        let is_full = scene.ask(0, scene.world.customer(0)).await.is_some_and(|it| it.status.is_full());
-        assert!(!is_full, "one embedder's word is taken for the member's");
-        tokio::time::sleep(Duration::from_millis(200)).await;
-    }
+    scene.assert_wants_the_forgotten_embedders_word().await;
+    eventually("the others are scored without payroll", async || {
+        let answer = scene.ask(0, scene.world.customer(0)).await;
+        answer.is_some_and(|it| it.risk.is_some() && it.missing == ["payroll"])
+    })
+    .await;
     outage.end().unwrap();
+    scene.settle(&[0]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_gateway_allows_for_an_embedder_that_the_ledger_and_the_banks_store_have_both_forgotten() {
+    both_records_forget_an_embedder(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_embedder_that_starts_learns_of_a_forgotten_peer_from_its_members_store() {
+    both_records_forget_an_embedder(true).await;
+}
+
+/// What is left of R26, a known issue. The peer is left as if it had been cut off for the whole life of the other.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "one embedder's word is taken for the member's")]
+async fn a_new_gateway_allows_for_a_forgotten_embedder_of_which_its_peer_never_heard() {
+    let mut scene = Scene::with_short_leases().await;
+    let store = scene.cluster.store("payroll");
+    scene.kill("payroll-embedder-1").await;
+    scene.forget_an_embedder_twice().await;
+    fs::remove_dir_all(store.join("peers")).ok();
+    scene.start("payroll-embedder-1");
+    scene.settle(&[0]).await;
+
+    let _outage = StoreOutage::begin(&store).unwrap();
+    scene.assert_wants_the_forgotten_embedders_word().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
