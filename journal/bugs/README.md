@@ -16,7 +16,7 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | N51 | Since the fixes of N47 to N50, a recalled peak can outlast its customer's erasure. |
 | U77 | Behind the fix of U47, a write that is held up across a restore can still take the position of a lost entry that no journal has, and hide that loss. |
 | R23 | A leave that a coordinator only finds in the ledger takes two hours to clear the copy of the directory, since trusting it at once caused R41. |
-| R26 | What is left of R18: an embedder that the bank's store has forgotten too has no say at a new gateway. |
+| R26 | An embedder that both of the bank's records have forgotten has no say at a new gateway, if none of its peers ever heard of it. |
 
 Testers read these leads from the code, and had no time to try them:
 
@@ -26,7 +26,6 @@ Testers read these leads from the code, and had no time to try them:
 - If the bank's log has a gap as well as its entries, slopes without `--revision` only warn (R34). A member that answers while it is far behind its log, for a row that has expired, may be explained wrongly (R35).
 - A table's position may be proved by a last update that changed nothing, which could mislead after a fork (U29).
 - A version that was trained before a late journal came back may add a returned customer on that journal's older row, although its table states a later position (U80).
-- A coordinator that served a leave still trusts it, if it heard from none of that member's embedders between the return and a restore of the ledger (R41).
 - One charged batch of calls to `Enlist` may cause eight times as many writes to the bank's store as before, and a crashed process's late first call may keep a retired address listed (R40).
 - A passing error that is not the store's may be taken for a lasting one, and file a blank outline (R36).
 - A word for null that is shaped like a date may count as one (D58).
@@ -156,7 +155,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [R22](R22-an-old-leave-deleted-a-live-embedder.md). An old leave took a live embedder out of the bank's copy of the directory.
 - [R23](R23-a-retired-embedder-stays-in-the-copy.md). An embedder that has retired can stay in the bank's copy of the directory.
 - [R25](R25-a-leader-outran-the-gateways-floors.md). After a restore, the leader gave out revisions again before the gateways had registered.
-- [R26](R26-an-embedder-that-both-records-forgot.md). A new gateway does not allow for an embedder that the ledger and the bank's store have both forgotten.
+- [R26](R26-an-embedder-that-both-records-forgot.md). A new gateway did not allow for an embedder that the ledger and the bank's store had both forgotten.
 - [R31](R31-a-withheld-row-was-explained-as-no-record.md). `reasons` said that a member had no record of an added customer whose row was withheld
 - [R27](R27-an-erasure-that-one-member-heard-of.md). An erasure was reported when only one other member had heard of it.
 - [R34](R34-a-rebuilt-outline-hid-a-return.md). An outline that was rebuilt after a restore hid a return, so `reasons` cited an erased row.
@@ -168,6 +167,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [R39](R39-a-late-leave-struck-off-a-live-embedder.md). A leave that was served late struck off the embedder that had come back.
 - [R41](R41-a-restored-leave-deleted-a-live-embedder.md). A leave in a ledger that was put back took a live embedder out of the copy.
 - [R40](R40-a-late-enlistment-passes-for-a-new-process.md). A late call to enlist passed for a new process, if the ledger had lost the old one.
+- [R50](R50-a-leave-was-trusted-across-a-restore.md). The coordinator that had served a leave trusted it across a restore of the ledger.
 - [R45](R45-a-backup-lacked-the-older-tables.md). A backup that the tidying overtook had no table of any earlier version.
 
 ## Tables, updates and clocks
