@@ -9,7 +9,6 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 
 | bug | what is left |
 |---|---|
-| U94 | Since the fix of U91, an old erasure can end a row in the new log of a member that was admitted again. |
 | D33 | If one of two customers whose keys begin alike gives way to the other in one night, with the same cells, `reasons` mistakes who was on the earlier rosters. |
 | N47 | Lost entries end a `replay` if the leader has lost its disk too, although a standby's has the peaks. |
 | N48 | A `replay` can end if its member misses more rollbacks than versions are kept. |
@@ -136,7 +135,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U79](U79-a-row-taken-for-a-return-during-a-loss.md). A row that was taken for a return during a loss passed for one that every table contains.
 - [U80](U80-a-late-return-outranked-a-stated-table.md). A late journal's return outranked a table that stated its position.
 - [U81](U81-a-copied-return-ended-a-later-erasure.md). The copy of an earlier return ended a later erasure.
-- [U94](U94-an-old-erasure-ends-rows-in-a-new-log.md). An old erasure ends rows in the new log of a member that was admitted again.
+- [U94](U94-an-old-erasure-ends-rows-in-a-new-log.md). An old erasure ended rows in the new log of a member that was admitted again.
 - [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
 - [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.
 - [U100](U100-a-test-compared-a-missing-members-panels.md). A test compared the panels of a member that was named as missing.

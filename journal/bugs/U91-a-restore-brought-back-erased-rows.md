@@ -19,5 +19,7 @@ and `export new-customers` lists the customer. `reasons` follows the same rule, 
 **What it does not cover.** An erasure that the bank hands in by a repair has no position, so it ends no row, as before. Once the bank's table contains the return, the customer is scored from the members' tables like anyone else,
 and an update that is back in a log then outranks an older table's row, as anyone's does.
 
+This fix caused [U94](U94-an-old-erasure-ends-rows-in-a-new-log.md), which is fixed too.
+
 **Cost.** The bank's changes, the outline of a version and the slopes each have a new field, and the reply to the coordinator has lost one. The bank's embedders hold about 100 bytes for each entry of erasures.
 After a repair whose loss spans an erasure, the member is missing for that returned customer until it sends a row. A customer who returns before the sweep no longer gets their old rows.

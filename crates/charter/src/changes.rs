@@ -14,6 +14,27 @@ pub struct Cursor {
     pub roster_changes: u64,
 }
 
+/// How far one member's log had come before a customer was erased. The default ends no row.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ErasedAfter {
+    pub position: u64,
+    /// The version that was served then. The position says nothing of a row that was sent under a later one, since the
+    /// member may have been admitted again in between, with a new log.
+    pub version: Version,
+}
+
+impl ErasedAfter {
+    pub fn to_bytes(self) -> [u8; 16] {
+        (u128::from(self.version.0) << 64 | u128::from(self.position)).to_le_bytes()
+    }
+
+    pub fn from_bytes(bytes: [u8; 16]) -> Self {
+        let both = u128::from_le_bytes(bytes);
+        Self { position: both as u64, version: Version((both >> 64) as u64) }
+    }
+}
+
 impl Cursor {
     /// Where a member stands in a version that has had no changes.
     pub fn at_start(contents: &Contents, member: MemberId) -> Self {

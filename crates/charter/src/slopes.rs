@@ -1,6 +1,6 @@
 use serde::{Deserialize, Serialize};
 
-use crate::{Cursor, Digest, Revision, Version};
+use crate::{Cursor, Digest, ErasedAfter, Revision, Version};
 
 /// What the bank hands a member, so that the member can name its reasons against any customer. It holds for one
 /// version and one point in the member's updates, and says nothing of any customer that the member does not know.
@@ -40,10 +40,9 @@ pub struct Addition {
     /// Present in place of that if the bank does not have the answer that was served.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hindsight: Option<Hindsight>,
-    /// A position that the member's log had reached before the customer was erased, or 0. No row from before it was
-    /// scored, even if a repair has handed it in again since.
+    /// No row from before the customer's erasure was scored, even if a repair has handed it in again since.
     #[serde(default)]
-    pub erased_after: u64,
+    pub erased_after: ErasedAfter,
 }
 
 /// All that the bank knows of a member's answer for an added customer, if it lacks the one that was served.

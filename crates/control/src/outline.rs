@@ -14,8 +14,8 @@ use bundle::{
     entries::{Base, ReadError, Reader, bank_keys},
 };
 use charter::{
-    Addition, Charter, Cursor, CustomerKey, Digest, Hindsight, MemberId, Publication, Revision, RosterChange,
-    Version,
+    Addition, Charter, Cursor, CustomerKey, Digest, ErasedAfter, Hindsight, MemberId, Publication, Revision,
+    RosterChange, Version,
 };
 use cluster::{
     store::{Store, StoreError, unless_lost},
@@ -58,7 +58,7 @@ struct Added {
     answers: Vec<Option<(u64, bool)>>,
     /// By member: see [`Addition::erased_after`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    erased_after: Vec<u64>,
+    erased_after: Vec<ErasedAfter>,
 }
 
 impl Outline {
@@ -128,7 +128,7 @@ impl Outline {
                         let has_returned = !known.insert(key) || roster.row_of_key(&key).is_some();
                         let (returned, answers) =
                             (has_returned.then_some(entry.revision), vec![None; origin.members.len()]);
-                        let erased_after = changes.positions_before.at(place).to_vec();
+                        let erased_after = changes.positions_before.of_each(place).collect();
                         outline.added.push(Added { key: Digest(key.0), returned, answers, erased_after });
                     }
                     let width = changes.embeddings.len() / changes.rows.len().max(1);
@@ -215,7 +215,7 @@ impl Outline {
                 }
                 Some((position, has_record)) => ((!has_record).then_some(position), None),
             };
-            let erased_after = erased_after.get(member.index()).copied().unwrap_or(0);
+            let erased_after = erased_after.get(member.index()).copied().unwrap_or_default();
             Addition { key, returned, no_record_through, hindsight, erased_after }
         })
     }

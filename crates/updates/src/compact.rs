@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use charter::{CustomerKey, Digest, Version};
+use charter::{CustomerKey, Digest, ErasedAfter, Version};
 use cluster::{
     blocking,
     folders::{delete_where, number_at},
@@ -376,14 +376,14 @@ pub async fn row_as_of(
     since: u64,
     until: u64,
 ) -> Result<Option<(u64, Rows)>> {
-    row_since_erasure(store, (version, table), (customer, 0), since, until).await
+    row_since_erasure(store, (version, table), (customer, ErasedAfter::default()), since, until).await
 }
 
-/// The same for a customer who was erased when the log had reached the position `erased_after`, and then added again.
+/// The same for a customer who was erased when the log had come as far as `erased_after`, and then added again.
 pub async fn row_since_erasure(
     store: &Store,
     (version, table): (Version, Reach),
-    (customer, erased_after): (CustomerKey, u64),
+    (customer, erased_after): (CustomerKey, ErasedAfter),
     since: u64,
     until: u64,
 ) -> Result<Option<(u64, Rows)>> {

@@ -2,8 +2,12 @@
 //!
 //! An erasure names a position that each member's log had reached before it. A row's own position mostly says on which
 //! side of that it lies. But a row that a journal or a repair has appended again is older than its position suggests.
+//! And a member that is admitted again may begin a new log, so a row that was sent under a later version than the
+//! erasure's is newer, whatever its position.
 
 use std::collections::HashMap;
+
+use charter::{ErasedAfter, Version};
 
 use crate::{Customers, Entry, Losses, segment::Origin};
 
@@ -22,6 +26,8 @@ pub enum Sent {
 struct FirstPlace {
     at_most: u64,
     is_exact: bool,
+    /// See [`Entry::version`].
+    version: Version,
 }
 
 /// What [`Customers`] must remember of entries to judge their rows.
@@ -29,6 +35,8 @@ struct FirstPlace {
 pub(crate) struct Dates {
     /// By position, the entries that were appended again.
     first_places: HashMap<u64, FirstPlace>,
+    /// In rising order, the first entry's position and each at which [`Entry::version`] changes, with that version.
+    versions: Vec<(u64, Version)>,
     /// At the bank, by the position of each erasure, its [`Entry::positions_before`] in the order of `members`.
     positions_before: HashMap<u64, Box<[u64]>>,
     members: Vec<String>,
@@ -36,6 +44,9 @@ pub(crate) struct Dates {
 
 impl Dates {
     pub fn note(&mut self, entry: &Entry) {
+        if self.versions.last().is_none_or(|&(at, version)| at < entry.position && version != entry.version) {
+            self.versions.push((entry.position, entry.version));
+        }
         if entry.has_rows() && entry.origin.is_some() {
             self.first_places.insert(entry.position, entry.first_place());
         }
@@ -47,12 +58,19 @@ impl Dates {
             self.positions_before.insert(entry.position, positions.collect());
         }
     }
+
+    fn version_at(&self, position: u64) -> Version {
+        let earlier = &self.versions[..self.versions.partition_point(|&(at, _)| at <= position)];
+        earlier.last().map(|&(_, version)| version).unwrap_or_default()
+    }
 }
 
 impl FirstPlace {
-    fn sent(self, position: u64, erased_after: u64, losses: &Losses) -> Sent {
+    fn sent(self, position: u64, erasure: ErasedAfter, losses: &Losses) -> Sent {
+        let erased_after = erasure.position;
         match erased_after {
             0 => Sent::After,
+            _ if self.version > erasure.version => Sent::After,
             _ if self.at_most <= erased_after => Sent::Before,
             _ if self.is_exact => Sent::After,
             _ if losses.first_repaired_by(position).is_some_and(|first| first <= erased_after) => {
@@ -64,13 +82,13 @@ impl FirstPlace {
 }
 
 impl Entry {
-    /// `erased_after` is the position that the customer's erasure names, or 0.
-    pub fn sent(&self, erased_after: u64, losses: &Losses) -> Sent {
+    /// `erased_after` is what the customer's erasure says of this log.
+    pub fn sent(&self, erased_after: ErasedAfter, losses: &Losses) -> Sent {
         self.first_place().sent(self.position, erased_after, losses)
     }
 
     /// Whether that is [`Sent::Before`], which does not depend on the losses.
-    pub fn is_ended_by(&self, erased_after: u64) -> bool {
+    pub fn is_ended_by(&self, erased_after: ErasedAfter) -> bool {
         self.sent(erased_after, &Losses::default()) == Sent::Before
     }
 
@@ -80,25 +98,29 @@ impl Entry {
             Some(Origin::Journal { position, .. }) => (position, true),
             Some(Origin::Repair(end)) => (self.in_tables_from.unwrap_or(end).min(end), false),
         };
-        FirstPlace { at_most: at_most.min(self.position), is_exact }
+        FirstPlace { at_most: at_most.min(self.position), is_exact, version: self.version }
     }
 }
 
 impl Customers {
     /// [`Entry::sent`], for the entry at this position.
-    pub fn sent(&self, position: u64, erased_after: u64) -> Sent {
-        let place = self.dates.first_places.get(&position).copied();
-        place.unwrap_or(FirstPlace { at_most: position, is_exact: true }).sent(
-            position,
-            erased_after,
-            &self.losses,
-        )
+    pub fn sent(&self, position: u64, erased_after: ErasedAfter) -> Sent {
+        let own = FirstPlace { at_most: position, is_exact: true, version: self.dates.version_at(position) };
+        let place = self.dates.first_places.get(&position).copied().unwrap_or(own);
+        place.sent(position, erased_after, &self.losses)
     }
 
-    /// How far each of these members' logs had come before the erasure at this position. It is empty if nobody knows.
-    pub fn positions_before(&self, erasure: u64, members: &[String]) -> Vec<u64> {
-        let Some(positions) = self.dates.positions_before.get(&erasure) else { return Vec::new() };
+    /// A version that had been served before any of the rows that this log has lost were sent. It is 0 if the log
+    /// begins with a loss.
+    pub fn first_version(&self) -> Version {
+        self.dates.versions.first().map(|&(_, version)| version).unwrap_or_default()
+    }
+
+    /// How far each of these members' logs had come before the erasure at this position. That held under the version given.
+    pub fn positions_before(&self, erasure: u64, members: &[String]) -> Option<(Version, Vec<u64>)> {
+        let positions = self.dates.positions_before.get(&erasure)?;
         let of = |member| positions.get(self.dates.members.iter().position(|it| it == member)?);
-        members.iter().map(|it| of(it).copied().unwrap_or(0)).collect()
+        let positions = members.iter().map(|it| of(it).copied().unwrap_or(0));
+        Some((self.dates.version_at(erasure), positions.collect()))
     }
 }

@@ -16,7 +16,7 @@ use std::{
 
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
-use charter::{CustomerKey, Digest};
+use charter::{CustomerKey, Digest, Version};
 use cluster::{blocking, clock, store::Store};
 use data::Rows;
 use tokio::{
@@ -196,6 +196,13 @@ impl Submission {
     #[must_use]
     pub fn made_after(self, position: u64) -> Self {
         Self { made_after: position, ..self }
+    }
+
+    /// Names a version that had been served before it was first sent. No erasure under an earlier one ends its rows.
+    #[must_use]
+    pub fn under(mut self, version: Version) -> Self {
+        self.entries.iter_mut().for_each(|(entry, _)| entry.version = version);
+        self
     }
 
     /// Notes how far each member's log has come by now. An erasure drops no member's row that is later.

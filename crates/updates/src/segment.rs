@@ -56,6 +56,9 @@ pub struct Entry {
     /// It was lost, and a journal has put it back in its own place.
     #[serde(default)]
     pub(crate) is_put_back: bool,
+    /// A version that had been served before it was first sent, or 0. An erasure's positions are those under this one.
+    #[serde(default)]
+    pub(crate) version: Version,
 }
 
 /// How much of the log a table contains.

@@ -302,7 +302,7 @@ impl Embedder {
                 first_roster_change: first,
                 roster_changes: wire::RosterChange::list(&tally.roster_changes[relayed.clone()]),
                 positions_before: relayed
-                    .flat_map(|at| tally.positions_before.of(at, question.member).to_le_bytes())
+                    .flat_map(|at| tally.positions_before.of(at, question.member).to_bytes())
                     .collect(),
                 floor: question.floor,
                 is_bank_behind: question.is_bank_behind,

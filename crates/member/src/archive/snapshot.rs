@@ -117,7 +117,7 @@ impl Snapshot {
                 )?,
                 None => sealed?,
             };
-            let whose = (customer.key(), addition.map_or(0, |it| it.erased_after));
+            let whose = (customer.key(), addition.map(|it| it.erased_after).unwrap_or_default());
             let find = |table| row_since_erasure(&self.store, (self.version, table), whose, since, until);
             if since < until {
                 update = find(if addition.is_none() { table } else { Reach::default() }).await?;

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bundle::changes::{Changes, MAX_ROWS, PositionsBefore, WITHHELD};
-use charter::{Cursor, CustomerKey, Role, RosterChange, Row, SignedVersion, Version};
+use charter::{Cursor, CustomerKey, ErasedAfter, Role, RosterChange, Row, SignedVersion, Version};
 use cluster::{on_own_thread, store::StoreError, wire};
 use data::{MISSING, Roster};
 use tokio::{
@@ -45,7 +45,7 @@ pub struct Told {
     versions: Vec<Followed>,
     when: Option<Instant>,
     /// Erased customers whose rows may still be in the log, each with a position that came before the erasure.
-    pub erased: HashMap<CustomerKey, u64>,
+    pub erased: HashMap<CustomerKey, ErasedAfter>,
 }
 
 /// Why a version can never catch up.
@@ -260,13 +260,17 @@ impl Told {
                 held.truncate(first);
                 let changes = wire::RosterChange::parse_list(wanted.roster_changes.clone(), MAX_ROWS)?;
                 let mut positions =
-                    wanted.positions_before.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+                    wanted.positions_before.as_chunks().0.iter().copied().map(ErasedAfter::from_bytes);
                 for change in changes.into_iter().take(MAX_ROSTER_CHANGES - first) {
-                    let before = positions.next().unwrap_or(0);
+                    let before = positions.next().unwrap_or_default();
                     // A position that the bank has never seen in this log says nothing of its rows.
-                    held.push(&change, if before <= head.max(wanted.floor) { before } else { 0 });
-                    if before > 0 && self.erased.len() < MAX_ROSTER_CHANGES {
-                        self.erased.insert(change.key(), before.min(head));
+                    let is_seen = before.position <= head.max(wanted.floor);
+                    held.push(&change, if is_seen { before } else { ErasedAfter::default() });
+                    if before.position > 0 && self.erased.len() < MAX_ROSTER_CHANGES {
+                        self.erased.insert(
+                            change.key(),
+                            ErasedAfter { position: before.position.min(head), ..before },
+                        );
                     }
                 }
             }
@@ -323,8 +327,12 @@ impl<'a> Draft<'a> {
     }
 
     /// The bank's own rows need no such position, since they are in one log with the erasures.
-    fn erased_after(&self, key: &CustomerKey) -> u64 {
-        if self.home.is_bank { 0 } else { self.followed.roster_changes.erased_after(key) }
+    fn erased_after(&self, key: &CustomerKey) -> ErasedAfter {
+        if self.home.is_bank {
+            ErasedAfter::default()
+        } else {
+            self.followed.roster_changes.erased_after(key)
+        }
     }
 
     fn has_old_place(&self, key: &CustomerKey) -> bool {
@@ -352,7 +360,7 @@ impl<'a> Draft<'a> {
 
     /// Only the bank's embedder changes the roster.
     fn change_roster(&mut self, change: RosterChange) {
-        self.followed.roster_changes.push(&change, 0);
+        self.followed.roster_changes.push(&change, ErasedAfter::default());
         self.roster_changes.push(change);
         self.until.roster_changes += 1;
     }
@@ -648,9 +656,10 @@ impl<'a> Draft<'a> {
         for (place, change) in self.roster_changes.iter().enumerate() {
             let erasure = customers.erasures.get(&change.key()).copied();
             if std::mem::replace(&mut last, erasure) != erasure {
-                let positions =
-                    erasure.map(|it| customers.positions_before(it, &self.sealed.contents.members));
-                all.push(place, &positions.unwrap_or_default());
+                let members = &self.sealed.contents.members;
+                let (version, positions) =
+                    erasure.and_then(|it| customers.positions_before(it, members)).unwrap_or_default();
+                all.push(place, version, &positions);
             }
         }
         all

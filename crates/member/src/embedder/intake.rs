@@ -19,7 +19,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use charter::{CustomerId, CustomerKey, Digest, SignedVersion};
+use charter::{CustomerId, CustomerKey, Digest, SignedVersion, Version};
 use cluster::{
     blocking,
     config::{IntakeConfig, Permission, Tokens},
@@ -293,10 +293,15 @@ impl Intake {
         };
         let submission = match after {
             Some(position) => {
+                // These rows were first sent long ago, but not before the log began.
+                let submission = submission.under(self.home.log.customers().await.first_version());
                 first_at.into_iter().fold(submission.older_than_all_after(position), Submission::first_at)
             }
-            None if kind == Kind::Erasures => submission.after_positions(&self.positions_served().await),
-            None => submission,
+            None if kind == Kind::Erasures => {
+                let (version, positions) = self.positions_served().await;
+                submission.under(version).after_positions(&positions)
+            }
+            None => submission.under(version.as_ref().map(|it| it.version).unwrap_or_default()),
         };
         let submission =
             if may_be_retry { submission.made_after(made_after.unwrap_or(0)) } else { submission };
@@ -390,10 +395,11 @@ impl Intake {
 
     /// How far the gateways have come in each member's log. The members drop an erased customer's rows only up to there,
     /// so an old answer loses nothing, and only keeps a row for longer.
-    async fn positions_served(&self) -> BTreeMap<String, u64> {
+    async fn positions_served(&self) -> (Version, BTreeMap<String, u64>) {
         let mut furthest = self.home.gateways().furthest.subscribe();
         timeout(PING_PATIENCE, furthest.changed()).await.ok();
-        furthest.borrow().positions.clone()
+        let floor = furthest.borrow();
+        (floor.version, floor.positions.clone())
     }
 
     /// Returns where the submission ends, once it is durable.

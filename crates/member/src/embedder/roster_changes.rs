@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use charter::{CustomerKey, Fingerprint, RosterChange, Row};
+use charter::{CustomerKey, ErasedAfter, Fingerprint, RosterChange, Row};
 use data::Roster;
 
 /// This bounds what the bank can make an embedder hold for one version, at about 600 MB.
@@ -23,8 +23,8 @@ struct Held {
     added: Option<Box<str>>,
     /// What `latest` held for the customer before.
     earlier: Option<u32>,
-    /// A position that this member's log had reached before the customer's latest erasure, or 0.
-    erased_after: u64,
+    /// How far this member's log had come before the customer's latest erasure.
+    erased_after: ErasedAfter,
 }
 
 /// A customer whom the bank has added, and has not erased since.
@@ -38,7 +38,7 @@ impl RosterChanges {
         self.changes.len()
     }
 
-    pub fn push(&mut self, change: &RosterChange, erased_after: u64) {
+    pub fn push(&mut self, change: &RosterChange, erased_after: ErasedAfter) {
         let (key, place) = (change.key(), self.changes.len() as u32);
         let added =
             if let RosterChange::Added(customer) = change { Some(customer.as_str().into()) } else { None };
@@ -64,13 +64,13 @@ impl RosterChanges {
     }
 
     /// Everyone who is in a change, with [`Self::erased_after`].
-    pub fn customers(&self) -> impl Iterator<Item = (CustomerKey, u64)> {
+    pub fn customers(&self) -> impl Iterator<Item = (CustomerKey, ErasedAfter)> {
         self.latest.iter().map(|(&key, &place)| (key, self.changes[place as usize].erased_after))
     }
 
-    /// The customer's erasure has ended the rows that were first sent up to this position. It is 0 if there was none.
-    pub fn erased_after(&self, key: &CustomerKey) -> u64 {
-        self.latest.get(key).map_or(0, |&place| self.changes[place as usize].erased_after)
+    /// The customer's erasure has ended the rows that were first sent up to here. It is the default if there was none.
+    pub fn erased_after(&self, key: &CustomerKey) -> ErasedAfter {
+        self.latest.get(key).map(|&place| self.changes[place as usize].erased_after).unwrap_or_default()
     }
 
     pub fn fingerprint(&self, roster: &Roster, row: Row) -> Option<Fingerprint> {
@@ -110,7 +110,7 @@ mod tests {
             |changes: &RosterChanges, counted| [old, new].map(|it| changes.row(&roster, &it.key(), counted));
         [RosterChange::Added(new), RosterChange::Erased(old.key()), RosterChange::Added(old)]
             .iter()
-            .for_each(|change| changes.push(change, 0));
+            .for_each(|change| changes.push(change, ErasedAfter::default()));
         assert_eq!(rows(&changes, 3), [Some(Row(4)), Some(Row(3))]);
         assert_eq!(rows(&changes, 2), [None, Some(Row(3))]);
         assert_eq!(changes.fingerprint(&roster, Row(4)), Some(old.key().fingerprint(&roster.salt())));

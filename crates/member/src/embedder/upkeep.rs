@@ -181,7 +181,7 @@ impl Home {
         let Some(signed) = self.served_version().filter(|_| self.log.head() > 0) else { return Ok(None) };
         let (sealed, roster) = self.versions.with_roster(&signed).await?;
         let (mut told, customers) = (self.told.lock().await, self.log.customers().await);
-        told.erased.retain(|key, head| customers.row(key).is_some_and(|position| position <= *head));
+        told.erased.retain(|key, after| customers.row(key).is_some_and(|row| row <= after.position));
         drop(customers);
         let Some(active) = told.active().filter(|it| it.is_settled && it.signed == signed) else {
             return Ok(None);
@@ -189,7 +189,7 @@ impl Home {
         let (version, served, changes) = (active.version, active.since.position, &active.roster_changes);
         let is_due = last.is_none_or(|(under, when)| under != version || when.elapsed() > SWEEP_EVERY);
         let mut erased = told.erased.clone();
-        erased.retain(|_, head| *head <= served);
+        erased.retain(|_, after| after.position <= served);
         if !is_due && erased.is_empty() {
             return Ok(None);
         }
@@ -198,7 +198,7 @@ impl Home {
         // Another version may have erased a customer whom this one still scores.
         erased.retain(|key, _| changes.row(&roster, key, changes.len()).is_none());
         // A restore or a repair can bring back rows that an earlier sweep had dropped.
-        erased.extend(changes.customers().filter(|&(_, after)| after > 0 && !self.is_bank));
+        erased.extend(changes.customers().filter(|&(_, after)| after.position > 0 && !self.is_bank));
         // One who stands erased may yet return, and must then find a row that has come since.
         let customers = self.log.customers().await;
         let changed = changes.customers().map(|(key, _)| key);

@@ -1,6 +1,7 @@
 //! Which of a member's rows count for a customer who was erased and added again.
 
 use lab::campaign::disk;
+use local::{Change, Lifetime};
 use rustix::process::Signal;
 
 use super::*;
@@ -38,6 +39,22 @@ impl Consortium {
         eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
         let repair = ["repair", "lost-updates", "--member", "payroll", "--give-up", text(&file)];
         success(self.command(&repair).await);
+    }
+
+    /// Makes a version without payroll, and then one with it.
+    async fn readmit_payroll(&mut self, has_lost_all: bool) {
+        let disks = self.nodes("payroll").into_iter().map(|node| node.data_dir);
+        let folders = Vec::from_iter(disks.chain([self.cluster.store("payroll")]));
+        let expel = Change { expel: Some("payroll".into()), ..Change::default() };
+        self.cluster.amend(&expel, Lifetime::Tethered).await.unwrap();
+        self.train().await;
+        if has_lost_all {
+            folders.iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
+            fs::create_dir(self.cluster.store("payroll")).unwrap();
+        }
+        let admit = Change { admit: Some("payroll".into()), ..Change::default() };
+        self.cluster.amend(&admit, Lifetime::Tethered).await.unwrap();
+        self.train().await;
     }
 
     async fn payrolls_part(&self, customer: CustomerId) -> Vec<String> {
@@ -124,6 +141,50 @@ async fn a_repair_brings_back_no_row_from_before_an_erasure() {
     assert!(listed.lines().any(|it| it == in_doubt.as_str()), "{listed}");
     consortium.update_with("payroll", in_doubt, risky).await;
     assert!(consortium.lacks(in_doubt, &[], true).await);
+}
+
+/// U94. The erasure names position 4 of the former log, and both rows come before that in the new one.
+#[tokio::test]
+async fn an_erasure_ends_no_row_in_the_new_log_of_a_member_that_was_admitted_again() {
+    let mut consortium = Consortium::for_returns().await;
+    let [sent, repaired, other] = consortium.customers().as_chunks().0[0];
+    let [_, risky] = consortium.opposites().await;
+    for _ in 0..4 {
+        consortium.update_with("payroll", other, other).await;
+    }
+    success(consortium.command(&["erase", sent.as_str(), repaired.as_str()]).await);
+    consortium.readmit_payroll(true).await;
+
+    consortium.update_with("payroll", sent, risky).await;
+    consortium.back_up_payroll().await;
+    consortium.update_with("payroll", repaired, risky).await;
+    consortium.put_back("payroll", false).await;
+    consortium.repair_payroll(&[(repaired, risky)]).await;
+    consortium.update_with("payroll", other, other).await;
+    for customer in [sent, repaired] {
+        consortium.add_again(customer).await;
+    }
+    let held = consortium.held_from("payroll").await;
+    let is_kept = [sent, repaired].map(|it| held[&it.key()] == held[&risky.key()]);
+    assert_eq!(is_kept, [true; 2], "a row is lost");
+    for customer in [sent, repaired] {
+        assert_eq!(consortium.payrolls_reasons(customer, &[]).await["no_record"], false);
+    }
+}
+
+/// U94. Payroll never heard of the erasure, so its log still has the row.
+#[tokio::test]
+async fn an_erasure_still_ends_the_rows_of_a_member_that_was_admitted_again_with_its_old_log() {
+    let mut consortium = Consortium::for_returns().await;
+    let [erased] = consortium.customers().as_chunks().0[0];
+    let [_, risky] = consortium.opposites().await;
+    consortium.update_with("payroll", erased, risky).await;
+    consortium.kill("payroll-embedder").await;
+    success(consortium.command(&["erase", erased.as_str()]).await);
+    consortium.readmit_payroll(false).await;
+    consortium.add_again(erased).await;
+    assert_eq!(consortium.payrolls_reasons(erased, &[]).await["no_record"], true);
+    assert_ne!(consortium.payrolls_part(erased).await, consortium.payrolls_part(risky).await);
 }
 
 /// U93. The standby has read the row, and still has it in memory when a new version replays the log.

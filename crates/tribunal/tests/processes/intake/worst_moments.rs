@@ -264,7 +264,10 @@ async fn a_replayed_erasure_drops_no_row(consortium: &mut Consortium, [returned,
             ),
             is_bank_behind: false,
             floor: 0,
-            positions_before: position.to_le_bytes().to_vec().into(),
+            positions_before: charter::ErasedAfter { position, version: served.version }
+                .to_bytes()
+                .to_vec()
+                .into(),
         };
         let versions = [(0, erased), (1, returned)].map(wanted).into();
         client.changes(wire::ChangesRequest { versions }).await.unwrap();
