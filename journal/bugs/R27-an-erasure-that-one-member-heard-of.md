@@ -17,4 +17,4 @@ The rest is the limit of R19.
 **Cost.** The report of each of the bank's submissions, rows too, waits for a write to two members' disks and two more pings. Those writes are at least 200 ms apart. A tester's single updates at the bank took 0.2 to 0.5 s.
 While fewer than two other members can be reached, the change is applied but not reported, and nothing is scored then anyway. With three members, one that withholds its record while the other is away holds the report back, although scoring goes on. A ping and its reply each have a new field.
 
-**Attacked.** An independent tester restored the bank's whole site on real processes. The erased customer was scored before the fix, and not after it. A waiting `erase` still names only the coordinator and the gateways as what it waits for.
+**Attacked.** An independent tester restored the bank's whole site on real processes. The erased customer was scored before the fix, and not after it. A waiting `erase` named only the coordinator and the gateways, which is [R46](R46-a-waiting-erasure-did-not-name-the-members.md).

@@ -167,6 +167,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [R36](R36-an-unreadable-entry-ended-all-reasons.md). One unreadable entry ended all the reasons of a version.
 - [R42](R42-restore-ledger-ran-a-failed-order.md). `restore-ledger` had the cluster carry out an order that had already failed.
 - [R43](R43-silent-waits-and-false-steps.md). Submissions waited in silence, and two steps of the page on recovery were false.
+- [R46](R46-a-waiting-erasure-did-not-name-the-members.md). A waiting erasure did not say that it waits for other members.
 - [R30](R30-reasons-believed-a-restored-ledger.md). Slopes that were exported just after a restore of the ledger lacked the latest returns.
 - [R39](R39-a-late-leave-struck-off-a-live-embedder.md). A leave that was served late struck off the embedder that had come back.
 - [R41](R41-a-restored-leave-deleted-a-live-embedder.md). A leave in a ledger that was put back took a live embedder out of the copy.

@@ -152,7 +152,10 @@ impl Submitting {
         let revision = match tokio::time::timeout(USUAL_WAIT, &mut served).await {
             Ok(revision) => revision,
             Err(_) => {
-                eprintln!("{accepted}; waiting for a coordinator and the gateways to take it up");
+                eprintln!(
+                    "{accepted}; waiting for a coordinator and the gateways to take it up. A change of the bank's \
+                     also waits for two other members' embedders to record it, or for one if there are only two others"
+                );
                 served.await
             }
         };

@@ -106,3 +106,22 @@ async fn r43_a_submission_that_no_embedder_takes_says_why_while_it_keeps_trying(
     let said = BufReader::new(erase.stderr.take().unwrap()).lines().next_line().await.unwrap().unwrap();
     assert!(said.starts_with("still trying") && said.contains("127.0.0.1"), "{said}");
 }
+
+#[tokio::test]
+async fn r46_an_erasure_that_waits_for_the_other_members_says_so() {
+    use tokio::io::{AsyncBufReadExt, BufReader};
+
+    let consortium = Consortium::without_standbys().await;
+    consortium.train().await;
+    for member in &MEMBERS[2..] {
+        consortium.kill(&format!("{member}-embedder")).await;
+    }
+    let mut erase = tokio::process::Command::new(PROGRAM);
+    erase.args(["erase", consortium.customers()[0].as_str(), "--dir", text(&consortium.cluster.dir)]);
+    let mut erase = erase.stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let (mut lines, mut said) = (BufReader::new(erase.stderr.take().unwrap()).lines(), String::new());
+    while !said.contains("it is durable") {
+        said = lines.next_line().await.unwrap().unwrap();
+    }
+    assert!(said.contains("two other members"), "{said}");
+}
