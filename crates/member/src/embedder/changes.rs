@@ -33,6 +33,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// shares each reply with the one that is served, whose news must not wait for it.
 const TURN: Duration = Duration::from_millis(300);
 const ASKED_WITHIN: Duration = Duration::from_secs(3);
+/// How long a version that is rolling out waits for sweeps. None may come, as when the active version is beyond repair.
+const SWEEP_PATIENCE: Duration = Duration::from_secs(60);
 /// A reply takes no further entry once it has this many rows, this many bytes of embeddings, or this many entries.
 const REPLY_ROWS: usize = 32_768;
 const REPLY_BYTES: usize = 1 << 20;
@@ -88,6 +90,8 @@ pub struct Followed {
     vetted_at: Option<(u64, u64)>,
     /// If the latest answer passes a loss and stops short of the rows that replace it, where those end.
     whole_at: u64,
+    /// When it first had to wait for a sweep.
+    held_up_at: Option<Instant>,
     /// The load carries on between questions, but only while they name this version, so that loads cannot pile up.
     loading: Option<Loading>,
 }
@@ -136,10 +140,10 @@ impl Home {
 
     async fn answer(self: Arc<Self>, mut told: OwnedMutexGuard<Told>) -> wire::ChangesReply {
         let head = self.log.head();
-        let mut versions = Vec::new();
+        let (mut versions, mut active) = (Vec::new(), None);
         for followed in &mut told.versions {
             followed.whole_at = 0;
-            let (held, found) = (followed.roster_changes.len(), self.find(followed, head).await);
+            let (held, found) = (followed.roster_changes.len(), self.find(followed, active, head).await);
             followed.offered = head;
             let is_barred = found.as_ref().is_err_and(|it| it.is::<Barred>() || it.is::<Absent>());
             let (changes, problem) = match found {
@@ -151,12 +155,19 @@ impl Home {
             };
             let (roster_changes_held, whole_at) = (held as u64, followed.whole_at);
             versions.push(wire::ChangesFound { changes, roster_changes_held, problem, whole_at, is_barred });
+            active = active.or(Some(&followed.roster_changes));
         }
         let open_loss = self.log.open_loss().map(|loss| loss.to_string()).unwrap_or_default();
         wire::ChangesReply { versions, head, open_loss }
     }
 
-    async fn find(self: &Arc<Self>, followed: &mut Followed, head: u64) -> Result<Option<wire::Changes>> {
+    /// `active` has the roster changes of the active version, if this is another.
+    async fn find(
+        self: &Arc<Self>,
+        followed: &mut Followed,
+        active: Option<&RosterChanges>,
+        head: u64,
+    ) -> Result<Option<wire::Changes>> {
         let (since, held) = (followed.since, followed.roster_changes.len());
         // An embedder behind the cursor could miss an erasure, or a row that waits for its customer to be added.
         ensure!(since.position <= head, "it has not read the member's log as far as the cursor");
@@ -201,7 +212,7 @@ impl Home {
         };
         take_roster_changes(&mut draft);
         if draft.roster_changes.is_empty() {
-            draft.take_entries(head, &losses).await?;
+            draft.take_entries(head, &losses, active).await?;
         }
         take_roster_changes(&mut draft);
         if !self.is_bank {
@@ -253,6 +264,7 @@ impl Told {
                 offered: head,
                 vetted_at: None,
                 whole_at: 0,
+                held_up_at: None,
                 loading: None,
             });
             let (first, held) = (wanted.first_roster_change as usize, &mut followed.roster_changes);
@@ -410,7 +422,12 @@ impl<'a> Draft<'a> {
     }
 
     /// Takes the entries after the cursor, in order, each whole or not at all. It stops at a loss that is not repaired.
-    async fn take_entries(&mut self, head: u64, losses: &Losses) -> Result<()> {
+    async fn take_entries(
+        &mut self,
+        head: u64,
+        losses: &Losses,
+        active: Option<&RosterChanges>,
+    ) -> Result<()> {
         let (began, repaired, mut rows, mut entries) = (Instant::now(), losses.repaired, 0, 0);
         // A version that has passed a loss may be served at once, so the same reply must bring the rows that replace it,
         // or say where they end.
@@ -453,6 +470,11 @@ impl<'a> Draft<'a> {
                     ensure!(self.until != self.followed.since, Barred::Full);
                     return Ok(());
                 }
+                if let Some(active) = active
+                    && self.awaits_sweep(entry, active).await
+                {
+                    return Ok(());
+                }
                 self.take_entry(&segment, at).await?;
                 (rows, entries) = (rows + entry.keys().len() + 2 * entry.renewed().len(), entries + 1);
                 self.until.position = entry.position;
@@ -460,6 +482,24 @@ impl<'a> Draft<'a> {
             self.until.position = segment.last().min(head);
         }
         Ok(())
+    }
+
+    /// A version whose roster has a returned customer may never hear of their erasure. So it does not take a row that
+    /// the erasure has ended, but waits for the sweep under the active version, which also hides that row from `reasons`.
+    async fn awaits_sweep(&mut self, entry: &Entry, active: &RosterChanges) -> bool {
+        if self.home.is_bank || self.sealed.outranks(entry) {
+            return false;
+        }
+        let customers = self.home.log.customers().await;
+        let is_replaced =
+            |key| customers.row(&key).is_some_and(|row| entry.position < row && row <= self.followed.floor);
+        let would_come_back = |key: CustomerKey| {
+            active.returned_after(&key).is_some_and(|it| entry.is_ended_by(it))
+                && self.has_old_place(&key)
+                && !is_replaced(key)
+        };
+        entry.keys().any(would_come_back)
+            && self.followed.held_up_at.get_or_insert_with(Instant::now).elapsed() < SWEEP_PATIENCE
     }
 
     async fn take_entry(&mut self, segment: &Segment, at: usize) -> Result<()> {

@@ -73,6 +73,12 @@ impl RosterChanges {
         self.latest.get(key).map(|&place| self.changes[place as usize].erased_after).unwrap_or_default()
     }
 
+    /// The same, if the customer has since been added again.
+    pub fn returned_after(&self, key: &CustomerKey) -> Option<ErasedAfter> {
+        let latest = &self.changes[*self.latest.get(key)? as usize];
+        latest.added.is_some().then_some(latest.erased_after)
+    }
+
     pub fn fingerprint(&self, roster: &Roster, row: Row) -> Option<Fingerprint> {
         let Some(addition) = (row.0 as usize).checked_sub(roster.len()) else {
             return Some(roster.fingerprint(row));

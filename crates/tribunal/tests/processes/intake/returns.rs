@@ -57,6 +57,13 @@ impl Consortium {
         self.train().await;
     }
 
+    /// Has the bank erase the customer and add them again, and export a table that contains both.
+    async fn erase_and_export_the_return(&self, customer: CustomerId) {
+        success(self.command(&["erase", customer.as_str()]).await);
+        self.update_with("bank", customer, customer).await;
+        self.state_position("bank", 2);
+    }
+
     async fn payrolls_part(&self, customer: CustomerId) -> Vec<String> {
         self.held_from("payroll").await.remove(&customer.key()).unwrap()
     }
@@ -185,6 +192,42 @@ async fn an_erasure_still_ends_the_rows_of_a_member_that_was_admitted_again_with
     consortium.add_again(erased).await;
     assert_eq!(consortium.payrolls_reasons(erased, &[]).await["no_record"], true);
     assert_ne!(consortium.payrolls_part(erased).await, consortium.payrolls_part(risky).await);
+}
+
+/// U105. Payroll first hears of the erasure together with a version whose table contains the return.
+#[tokio::test]
+async fn a_member_that_was_down_across_an_erasure_and_a_return_gives_the_next_version_no_erased_row() {
+    let mut consortium = Consortium::for_returns().await;
+    let [returned, risky] = consortium.opposites().await;
+    consortium.state_position("payroll", 0);
+    consortium.update_with("payroll", returned, risky).await;
+    consortium.kill("payroll-embedder").await;
+    consortium.erase_and_export_the_return(returned).await;
+
+    let (refresh, operator) = (tokio::spawn(consortium.command(&["refresh"])), consortium.operator());
+    eventually("it is announced", async || operator.record().await.unwrap().serving.next.is_some()).await;
+    consortium.start("payroll-embedder");
+    success(refresh.await.unwrap());
+    let held = consortium.held_from("payroll").await;
+    assert_ne!(held[&returned.key()], held[&risky.key()], "an erased row is back");
+}
+
+/// What is left of U105. No version that is still served knows of the erasure when the row comes back.
+#[tokio::test]
+#[should_panic(expected = "an erased row is back")]
+async fn u105_a_restore_brings_back_no_erased_row_once_the_banks_table_contains_the_return() {
+    let mut consortium = Consortium::for_returns().await;
+    let [returned, risky] = consortium.opposites().await;
+    consortium.state_position("payroll", 0);
+    consortium.update_with("payroll", returned, risky).await;
+    consortium.back_up_payroll().await;
+    consortium.erase_and_export_the_return(returned).await;
+    success(consortium.command(&["refresh"]).await);
+
+    consortium.put_back("payroll", true).await;
+    success(consortium.command(&["refresh"]).await);
+    let held = consortium.held_from("payroll").await;
+    assert_ne!(held[&returned.key()], held[&risky.key()], "an erased row is back");
 }
 
 /// U93. The standby has read the row, and still has it in memory when a new version replays the log.
