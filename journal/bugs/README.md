@@ -22,7 +22,7 @@ Testers read these leads from the code, and had no time to try them:
 
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
 - A recovery may still go unmarked if sweeps had removed every lost entry (U72).
-- An erasure that the bank's repair hands in has no positions, so it may end none of the members' rows.
+- A repair's `--returned` has no positions, so a member that missed the lost erasure may keep its rows from before (U106).
 - If the bank's log has a gap as well as its entries, slopes without `--revision` only warn (R34). A member that answers while it is far behind its log, for a row that has expired, may be explained wrongly (R35).
 - A table's position may be proved by a last update that changed nothing, which could mislead after a fork (U29).
 - A version that was trained before a late journal came back may add a returned customer on that journal's older row, although its table states a later position (U80).
@@ -138,6 +138,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U81](U81-a-copied-return-ended-a-later-erasure.md). The copy of an earlier return ended a later erasure.
 - [U94](U94-an-old-erasure-ends-rows-in-a-new-log.md). An old erasure ended rows in the new log of a member that was admitted again.
 - [U105](U105-an-erased-row-outranked-the-table-after-a-return.md). An erased row came back once the bank's table contained its customer's return.
+- [U106](U106-a-repaired-erasure-ended-no-row.md). An erasure that a repair handed in ended none of the members' rows.
 - [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
 - [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.
 - [U100](U100-a-test-compared-a-missing-members-panels.md). A test compared the panels of a member that was named as missing.

@@ -16,7 +16,7 @@ and `export new-customers` lists the customer. `reasons` follows the same rule, 
 
 **Tests.** `a_restore_brings_back_no_row_from_before_an_erasure` and `a_repair_brings_back_no_row_from_before_an_erasure`, in `intake/returns.rs`, were seen to fail without the fix.
 
-**What it does not cover.** An erasure that the bank hands in by a repair has no position, so it ends no row, as before. Once the bank's table contains the return, the customer is scored from the members' tables like anyone else,
+**What it does not cover.** An erasure that the bank hands in by a repair had no position, which was [U106](U106-a-repaired-erasure-ended-no-row.md). Once the bank's table contains the return, the customer is scored from the members' tables like anyone else,
 and an update that is back in a log then outranks an older table's row, as anyone's does. That is what is left of [U105](U105-an-erased-row-outranked-the-table-after-a-return.md).
 
 This fix caused [U94](U94-an-old-erasure-ends-rows-in-a-new-log.md), which is fixed too.

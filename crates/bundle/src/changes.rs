@@ -7,8 +7,8 @@ use std::{io, ops::Deref};
 
 use bytes::Bytes;
 use charter::{
-    ChangesStatement, Cursor, Digest, ErasedAfter, Fingerprint, MemberId, PublicKey, RosterChange, Row,
-    Secret, Signature, Version,
+    ChangesStatement, Cursor, Digest, ErasedAfter, ErasurePositions, Fingerprint, MemberId, PublicKey,
+    RosterChange, Row, Secret, Signature, Version,
 };
 use cluster::wire;
 use schemars::JsonSchema;
@@ -62,23 +62,23 @@ pub struct Changes {
 ///
 /// Neighbours mostly agree, so each item is the place of a change, and the version and positions that hold from there on.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct PositionsBefore(Vec<(usize, Version, Vec<u64>)>);
+pub struct PositionsBefore(Vec<(usize, ErasurePositions)>);
 
 impl PositionsBefore {
-    /// Gives the positions, by member, for the change at this place. Places must come in rising order.
-    pub fn push(&mut self, place: usize, version: Version, positions: &[u64]) {
-        if self.at(place) != (version, positions) {
-            self.0.push((place, version, positions.into()));
+    /// Gives the positions for the change at this place. Places must come in rising order.
+    pub fn push(&mut self, place: usize, positions: ErasurePositions) {
+        if self.0.last().map_or(&ErasurePositions::default(), |(_, last)| last) != &positions {
+            self.0.push((place, positions));
         }
     }
 
     /// Adds those of further changes, which begin at this place.
     pub fn extend(&mut self, first: usize, changes: &Changes) {
         let runs = &changes.positions_before.0;
-        if !changes.roster_changes.is_empty() && runs.first().is_none_or(|&(place, ..)| place > 0) {
-            self.push(first, Version(0), &[]);
+        if !changes.roster_changes.is_empty() && runs.first().is_none_or(|&(place, _)| place > 0) {
+            self.push(first, ErasurePositions::default());
         }
-        runs.iter().for_each(|(place, version, positions)| self.push(first + place, *version, positions));
+        runs.iter().for_each(|(place, positions)| self.push(first + place, positions.clone()));
     }
 
     /// It is the default if the customer was never erased, or if no position is known.
@@ -87,32 +87,31 @@ impl PositionsBefore {
     }
 
     pub fn of_each(&self, place: usize) -> impl Iterator<Item = ErasedAfter> {
-        let (version, positions) = self.at(place);
-        positions.iter().map(move |&position| ErasedAfter { position, version })
+        let run = self.0[..self.0.partition_point(|&(first, _)| first <= place)].last();
+        run.into_iter().flat_map(|(_, positions)| positions.of_each())
     }
 
-    fn at(&self, place: usize) -> (Version, &[u64]) {
-        let run = self.0[..self.0.partition_point(|&(first, ..)| first <= place)].last();
-        run.map_or((Version(0), &[]), |(_, version, positions)| (*version, positions))
-    }
-
-    /// Each item is its place, its version, the number of its positions, and those. All are 8 bytes, little-endian.
+    /// Each item is its place, its version, 1 if it is a repair's, the number of its positions, and those. All are 8
+    /// bytes, little-endian.
     fn to_bytes(&self) -> Vec<u8> {
-        let numbers = self.0.iter().flat_map(|(place, version, positions)| {
-            [*place as u64, version.0, positions.len() as u64].into_iter().chain(positions.iter().copied())
-        });
+        let numbers =
+            self.0.iter().flat_map(|(place, ErasurePositions { positions, version, is_repaired })| {
+                let header = [*place as u64, version.0, u64::from(*is_repaired), positions.len() as u64];
+                header.into_iter().chain(positions.iter().copied())
+            });
         numbers.flat_map(u64::to_le_bytes).collect()
     }
 
     fn parse(bytes: &[u8], changes: usize) -> Option<Self> {
         let (mut numbers, []) = bytes.as_chunks::<8>() else { return None };
         let (mut runs, mut least) = (Vec::new(), 0);
-        while let [place, version, count, rest @ ..] = numbers {
-            let [place, count] = [place, count].map(|&it| u64::from_le_bytes(it) as usize);
-            let (positions, rest) =
-                rest.split_at_checked(count).filter(|_| (least..changes).contains(&place))?;
+        while let Some((header, rest)) = numbers.split_first_chunk::<4>() {
+            let [place, version, repairs, count] = header.map(u64::from_le_bytes);
+            let (place, version, is_repaired) = (place as usize, Version(version), repairs == 1);
+            let is_sound = (least..changes).contains(&place) && repairs <= 1;
+            let (positions, rest) = rest.split_at_checked(count as usize).filter(|_| is_sound)?;
             let positions = positions.iter().copied().map(u64::from_le_bytes).collect();
-            runs.push((place, Version(u64::from_le_bytes(*version)), positions));
+            runs.push((place, ErasurePositions { positions, version, is_repaired }));
             (numbers, least) = (rest, place + 1);
         }
         numbers.is_empty().then_some(Self(runs))
@@ -406,7 +405,10 @@ mod tests {
                 RosterChange::Added(99.into()),
                 RosterChange::Erased(CustomerId::from(7).key()),
             ],
-            positions_before: PositionsBefore(vec![(1, Version(2), vec![5, 8])]),
+            positions_before: PositionsBefore(vec![(
+                1,
+                ErasurePositions { positions: vec![5, 8], version: Version(2), is_repaired: true },
+            )]),
             rows: (50..100).map(Row).collect(),
             embeddings: (0..100).collect(),
             records: (0..50).map(|at| at % 3 == 0).collect(),
@@ -465,7 +467,10 @@ mod tests {
         [0, 2].into_iter().for_each(|first| all.extend(first, &changes));
         all.extend(4, &Changes { positions_before: PositionsBefore::default(), ..changes });
         assert_eq!([0, 1, 2, 3, 4].map(|place| all.of(place, MemberId(1)).position), [0, 8, 0, 8, 0]);
-        assert_eq!(all.of(3, MemberId(1)).version, Version(2));
+        assert_eq!(
+            all.of(3, MemberId(1)),
+            ErasedAfter { position: 8, version: Version(2), is_repaired: true }
+        );
     }
 
     #[test]

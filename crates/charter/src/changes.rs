@@ -22,16 +22,37 @@ pub struct ErasedAfter {
     /// The version that was served then. The position says nothing of a row that was sent under a later one, since the
     /// member may have been admitted again in between, with a new log.
     pub version: Version,
+    /// A repair has handed the erasure in, and these date the repair. A row up to there may be older or newer.
+    pub is_repaired: bool,
+}
+
+/// [`ErasedAfter`], for all of a version's members at once.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ErasurePositions {
+    /// By member. It is empty if the customer was never erased, or if no position is known.
+    pub positions: Vec<u64>,
+    pub version: Version,
+    pub is_repaired: bool,
+}
+
+impl ErasurePositions {
+    pub fn of_each(&self) -> impl Iterator<Item = ErasedAfter> {
+        let Self { ref positions, version, is_repaired } = *self;
+        positions.iter().map(move |&position| ErasedAfter { position, version, is_repaired })
+    }
 }
 
 impl ErasedAfter {
-    pub fn to_bytes(self) -> [u8; 16] {
-        (u128::from(self.version.0) << 64 | u128::from(self.position)).to_le_bytes()
+    pub fn to_bytes(self) -> [u8; 17] {
+        let mut bytes = [self.is_repaired.into(); 17];
+        bytes[..8].copy_from_slice(&self.position.to_le_bytes());
+        bytes[8..16].copy_from_slice(&self.version.0.to_le_bytes());
+        bytes
     }
 
-    pub fn from_bytes(bytes: [u8; 16]) -> Self {
-        let both = u128::from_le_bytes(bytes);
-        Self { position: both as u64, version: Version((both >> 64) as u64) }
+    pub fn from_bytes(bytes: [u8; 17]) -> Self {
+        let number = |at: usize| u64::from_le_bytes(bytes.as_chunks().0[at]);
+        Self { position: number(0), version: Version(number(1)), is_repaired: bytes[16] != 0 }
     }
 }
 

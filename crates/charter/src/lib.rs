@@ -22,7 +22,7 @@ mod slopes;
 
 pub use amendment::Amendment;
 pub use application::{MAX_FIELD_NAME_BYTES, MAX_FIELDS};
-pub use changes::{ChangesStatement, Cursor, ErasedAfter, RosterChange};
+pub use changes::{ChangesStatement, Cursor, ErasedAfter, ErasurePositions, RosterChange};
 pub use charter::{Charter, Disclosure, Epsilon, Learning, MAX_EMBEDDING_WIDTH, Member, Privacy};
 pub use customer::{CustomerId, CustomerKey, Fingerprint, InvalidId, RosterSalt};
 pub use digest::{Digest, Secret};

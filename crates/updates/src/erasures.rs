@@ -7,7 +7,7 @@
 
 use std::collections::HashMap;
 
-use charter::{ErasedAfter, Version};
+use charter::{ErasedAfter, ErasurePositions, Version};
 
 use crate::{Customers, Entry, Losses, segment::Origin};
 
@@ -16,7 +16,7 @@ use crate::{Customers, Entry, Losses, segment::Origin};
 pub enum Sent {
     /// The erasure has ended it, even if the log has it still, or again.
     Before,
-    /// A repair has handed it in for a loss that has positions on both sides.
+    /// A repair has handed it in for a loss that has positions on both sides, or has handed in the erasure since.
     InDoubt,
     After,
 }
@@ -38,7 +38,7 @@ pub(crate) struct Dates {
     /// In rising order, the first entry's position and each at which [`Entry::version`] changes, with that version.
     versions: Vec<(u64, Version)>,
     /// At the bank, by the position of each erasure, its [`Entry::positions_before`] in the order of `members`.
-    positions_before: HashMap<u64, Box<[u64]>>,
+    positions_before: HashMap<u64, ErasurePositions>,
     members: Vec<String>,
 }
 
@@ -55,7 +55,9 @@ impl Dates {
             self.members.extend(Vec::from_iter(new.cloned()));
             let positions =
                 self.members.iter().map(|it| entry.positions_before.get(it).copied().unwrap_or(0));
-            self.positions_before.insert(entry.position, positions.collect());
+            let (version, is_repaired) = (entry.version, matches!(entry.origin, Some(Origin::Repair(_))));
+            let positions = ErasurePositions { positions: positions.collect(), version, is_repaired };
+            self.positions_before.insert(entry.position, positions);
         }
     }
 
@@ -71,6 +73,7 @@ impl FirstPlace {
         match erased_after {
             0 => Sent::After,
             _ if self.version > erasure.version => Sent::After,
+            _ if self.at_most <= erased_after && erasure.is_repaired => Sent::InDoubt,
             _ if self.at_most <= erased_after => Sent::Before,
             _ if self.is_exact => Sent::After,
             _ if losses.first_repaired_by(position).is_some_and(|first| first <= erased_after) => {
@@ -116,11 +119,12 @@ impl Customers {
         self.dates.versions.first().map(|&(_, version)| version).unwrap_or_default()
     }
 
-    /// How far each of these members' logs had come before the erasure at this position. That held under the version given.
-    pub fn positions_before(&self, erasure: u64, members: &[String]) -> Option<(Version, Vec<u64>)> {
-        let positions = self.dates.positions_before.get(&erasure)?;
+    /// How far each of these members' logs had come before the erasure at this position. There are none if nobody knows.
+    pub fn positions_before(&self, erasure: u64, members: &[String]) -> Option<ErasurePositions> {
+        let ErasurePositions { ref positions, version, is_repaired } =
+            *self.dates.positions_before.get(&erasure)?;
         let of = |member| positions.get(self.dates.members.iter().position(|it| it == member)?);
         let positions = members.iter().map(|it| of(it).copied().unwrap_or(0));
-        Some((self.dates.version_at(erasure), positions.collect()))
+        Some(ErasurePositions { positions: positions.collect(), version, is_repaired })
     }
 }

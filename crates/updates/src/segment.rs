@@ -38,7 +38,8 @@ pub struct Entry {
     pub(crate) origin: Option<Origin>,
     #[serde(default)]
     pub(crate) past: Past,
-    /// For an erasure, how far each member's log was known to have come before it was acknowledged.
+    /// For an erasure, how far each member's log was known to have come before it was acknowledged. If a repair has
+    /// handed it in, that is the repair's acknowledgement, and not the first.
     #[serde(default)]
     pub positions_before: BTreeMap<String, u64>,
     /// For rows that make up for a loss, the lowest position of a table that was exported after they were first sent.

@@ -278,7 +278,7 @@ impl Told {
                     // A position that the bank has never seen in this log says nothing of its rows.
                     let is_seen = before.position <= head.max(wanted.floor);
                     held.push(&change, if is_seen { before } else { ErasedAfter::default() });
-                    if before.position > 0 && self.erased.len() < MAX_ROSTER_CHANGES {
+                    if before.position > 0 && !before.is_repaired && self.erased.len() < MAX_ROSTER_CHANGES {
                         self.erased.insert(
                             change.key(),
                             ErasedAfter { position: before.position.min(head), ..before },
@@ -697,9 +697,10 @@ impl<'a> Draft<'a> {
             let erasure = customers.erasures.get(&change.key()).copied();
             if std::mem::replace(&mut last, erasure) != erasure {
                 let members = &self.sealed.contents.members;
-                let (version, positions) =
-                    erasure.and_then(|it| customers.positions_before(it, members)).unwrap_or_default();
-                all.push(place, version, &positions);
+                all.push(
+                    place,
+                    erasure.and_then(|it| customers.positions_before(it, members)).unwrap_or_default(),
+                );
             }
         }
         all
@@ -719,8 +720,8 @@ impl<'a> Draft<'a> {
         }
         if self.undated > 0 {
             tracing::warn!(
-                "this member counts as missing for {} customers who were added again in version {version}, since the rows \
-                 that a repair handed in may be from before their erasure; hand in their present rows, or rows of nulls",
+                "this member counts as missing for {} customers who were added again in version {version}, since a \
+                 repair has left in doubt whether their rows are from before their erasure; hand in their present rows, or rows of nulls",
                 self.undated
             );
         }

@@ -292,16 +292,19 @@ impl Intake {
             (submission, _) => submission?,
         };
         let submission = match after {
-            Some(position) => {
-                // These rows were first sent long ago, but not before the log began.
-                let submission = submission.under(self.home.log.customers().await.first_version());
-                first_at.into_iter().fold(submission.older_than_all_after(position), Submission::first_at)
-            }
-            None if kind == Kind::Erasures => {
+            _ if kind == Kind::Erasures => {
                 let (version, positions) = self.positions_served().await;
                 submission.under(version).after_positions(&positions)
             }
+            // These rows were first sent long ago, but not before the log began.
+            Some(_) => submission.under(self.home.log.customers().await.first_version()),
             None => submission.under(version.as_ref().map(|it| it.version).unwrap_or_default()),
+        };
+        let submission = match after {
+            Some(position) => {
+                first_at.into_iter().fold(submission.older_than_all_after(position), Submission::first_at)
+            }
+            None => submission,
         };
         let submission =
             if may_be_retry { submission.made_after(made_after.unwrap_or(0)) } else { submission };

@@ -64,6 +64,17 @@ impl Consortium {
         self.state_position("bank", 2);
     }
 
+    /// Waits until all have answered for an added customer, and says whether this member is missing even so.
+    async fn is_withheld_by(&self, member: &str, customer: CustomerId) -> bool {
+        let is_known = async || self.ask_each(customer).await.iter().all(|it| it.risk.is_some());
+        eventually("they are added", is_known).await;
+        // Members answer for additions in order.
+        self.update_with("bank", "marker".parse().unwrap(), customer).await;
+        eventually("all have answered", async || self.lacks("marker".parse().unwrap(), &[], true).await)
+            .await;
+        self.lacks(customer, &[member], true).await
+    }
+
     async fn payrolls_part(&self, customer: CustomerId) -> Vec<String> {
         self.held_from("payroll").await.remove(&customer.key()).unwrap()
     }
@@ -228,6 +239,42 @@ async fn u105_a_restore_brings_back_no_erased_row_once_the_banks_table_contains_
     success(consortium.command(&["refresh"]).await);
     let held = consortium.held_from("payroll").await;
     assert_ne!(held[&returned.key()], held[&risky.key()], "an erased row is back");
+}
+
+/// U106. Nobody can tell any more whether payroll's first row came before the erasure.
+#[tokio::test]
+async fn a_row_from_before_the_repair_that_handed_in_its_customers_erasure_is_withheld() {
+    let mut consortium = Consortium::for_returns().await;
+    let [in_doubt, later, other] = consortium.customers().as_chunks().0[0];
+    let [_, risky] = consortium.opposites().await;
+    consortium.update_with("bank", other, other).await;
+    consortium.update_with("payroll", in_doubt, risky).await;
+    consortium.back_up_payroll().await;
+    consortium.kill("bank-embedder").await;
+    disk::snapshot(&consortium.cluster.store("bank").join("updates")).unwrap();
+    consortium.start("bank-embedder");
+    success(consortium.command(&["erase", in_doubt.as_str(), later.as_str()]).await);
+
+    consortium.put_back("bank", false).await;
+    let intake = consortium.intake("bank");
+    eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
+    let repair = ["repair", "lost-updates", "--member", "bank", "--give-up"];
+    let erasures = ["--erase", in_doubt.as_str(), "--erase", later.as_str()];
+    success(consortium.command(&[&repair[..], &erasures].concat()).await);
+    // The version that made the erasures knows their true positions, so another must take its place.
+    consortium.state_position("bank", intake.position().await.unwrap());
+    success(consortium.command(&["refresh"]).await);
+    consortium.put_back("payroll", true).await;
+
+    consortium.update_with("payroll", later, risky).await;
+    consortium.update_with("bank", in_doubt, in_doubt).await;
+    consortium.add_again(later).await;
+    assert!(consortium.is_withheld_by("payroll", in_doubt).await, "an erased row is back");
+    assert_eq!(consortium.payrolls_part(later).await, consortium.payrolls_part(risky).await);
+    let listed = success(consortium.command(&["export", "new-customers", "--member", "payroll"]).await);
+    assert!(listed.lines().any(|it| it == in_doubt.as_str()), "{listed}");
+    consortium.update_with("payroll", in_doubt, risky).await;
+    assert!(consortium.lacks(in_doubt, &[], true).await);
 }
 
 /// U93. The standby has read the row, and still has it in memory when a new version replays the log.

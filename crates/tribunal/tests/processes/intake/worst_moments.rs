@@ -264,7 +264,7 @@ async fn a_replayed_erasure_drops_no_row(consortium: &mut Consortium, [returned,
             ),
             is_bank_behind: false,
             floor: 0,
-            positions_before: charter::ErasedAfter { position, version: served.version }
+            positions_before: charter::ErasedAfter { position, version: served.version, is_repaired: false }
                 .to_bytes()
                 .to_vec()
                 .into(),
