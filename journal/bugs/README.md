@@ -25,7 +25,7 @@ Testers read these leads from the code, and had no time to try them:
 - A repair's `--returned` has no positions, so a member that missed the lost erasure may keep its rows from before (U106).
 - If the bank's log has a gap as well as its entries, slopes without `--revision` only warn (R34). A member that answers while it is far behind its log, for a row that has expired, may be explained wrongly (R35).
 - A table's position may be proved by a last update that changed nothing, which could mislead after a fork (U29).
-- A version that was trained before a late journal came back may add a returned customer on that journal's older row, although its table states a later position (U80).
+- A return that the bank's repair left to its table, or handed in without `--first-at`, may add the customer on an older row than the table's, until the next version (U107).
 - A coordinator that served a leave still trusts it, if it heard from none of that member's embedders between the return and a restore of the ledger (R41).
 - One charged batch of calls to `Enlist` may cause eight times as many writes to the bank's store as before, and a crashed process's late first call may keep a retired address listed (R40).
 - A passing error that is not the store's may be taken for a lasting one, and file a blank outline (R36).
@@ -139,6 +139,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U94](U94-an-old-erasure-ends-rows-in-a-new-log.md). An old erasure ended rows in the new log of a member that was admitted again.
 - [U105](U105-an-erased-row-outranked-the-table-after-a-return.md). An erased row came back once the bank's table contained its customer's return.
 - [U106](U106-a-repaired-erasure-ended-no-row.md). An erasure that a repair handed in ended none of the members' rows.
+- [U107](U107-a-late-journal-added-customers-on-older-rows.md). A late journal added customers on rows that the bank's served table outranked.
 - [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
 - [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.
 - [U100](U100-a-test-compared-a-missing-members-panels.md). A test compared the panels of a member that was named as missing.

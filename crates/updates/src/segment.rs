@@ -247,6 +247,14 @@ impl Entry {
     }
 }
 
+impl Reach {
+    /// It outranks only the entries whose old positions its owner has said that it contains.
+    #[must_use]
+    pub fn only_as_stated(self) -> Self {
+        Self { position: 0, ..self }
+    }
+}
+
 impl Index {
     /// Takes over those of these notes that concern the positions from `first` to `last`.
     pub fn note_swept(&mut self, notes: &[Swept], Loss { first, last }: Loss) {

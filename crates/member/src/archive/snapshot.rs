@@ -133,7 +133,15 @@ impl Snapshot {
                     self.version
                 );
             }
-            // The bank keeps no rows beside its table, since each of its additions has one that is later.
+            // The bank keeps no rows beside its table, so it withholds one that the table outranks.
+            if let Some(&(position, _)) = update.as_ref().filter(|_| is_bank && addition.is_some()) {
+                ensure!(
+                    find(table.only_as_stated()).await?.is_some_and(|it| it.0 == position),
+                    "version {} did not keep its table's row for customer {customer}, so the bank was missing for \
+                     them, and has no reasons to give",
+                    self.version
+                );
+            }
             if let Some(&(position, _)) = update.as_ref().filter(|_| addition.is_some())
                 && (position <= start || !is_bank && find(table).await?.is_none_or(|it| it.0 != position))
             {

@@ -516,6 +516,8 @@ impl<'a> Draft<'a> {
         let is_added =
             |key: CustomerKey| self.row(&key).is_some_and(|row| row.0 as usize >= self.roster.len());
         let table = self.table_over(entry, entry.keys().any(is_added)).await?;
+        // The bank keeps no cells for those who stood erased when its table was read, though it may have newer ones.
+        let is_outdated = self.home.is_bank && entry.is_outranked_by(self.sealed.reach().only_as_stated());
         let (cells, customers) = (self.sealed.cells(&rows, entry.position), self.home.log.customers().await);
         for ((key, customer), cells) in entry.keys().zip(rows.customers()).zip(cells) {
             // Add no customer who was erased later, or a version that replays the log would learn their ID.
@@ -530,6 +532,7 @@ impl<'a> Draft<'a> {
                 match entry.sent(self.erased_after(&key), &customers.losses) {
                     Sent::Before => {}
                     Sent::InDoubt => self.withhold_undated(row),
+                    Sent::After if is_outdated => self.withhold(row),
                     Sent::After => self.give(row, &key, cells, table),
                 }
             }

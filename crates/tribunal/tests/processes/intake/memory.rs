@@ -59,8 +59,18 @@ impl Consortium {
     }
 
     async fn ask_payroll(&self, customer: CustomerId, options: &[&str]) -> std::process::Output {
-        let (file, trainer) = (self.cluster.dir.join("slopes.json"), &self.nodes("payroll-trainer")[0]);
-        let export = ["export", "slopes", "--member", "payroll", "--out", text(&file)];
+        self.ask_for_reasons("payroll", customer, options).await
+    }
+
+    pub(super) async fn ask_for_reasons(
+        &self,
+        member: &str,
+        customer: CustomerId,
+        options: &[&str],
+    ) -> std::process::Output {
+        let (file, trainer) =
+            (self.cluster.dir.join("slopes.json"), &self.nodes(&format!("{member}-trainer"))[0]);
+        let export = ["export", "slopes", "--member", member, "--out", text(&file)];
         success(self.command(&[&export, options].concat()).await);
         let ask = [
             "reasons",

@@ -1,6 +1,6 @@
 //! Which of a member's rows count for a customer who was erased and added again.
 
-use lab::campaign::disk;
+use lab::campaign::disk::{self, Damage};
 use local::{Change, Lifetime};
 use rustix::process::Signal;
 
@@ -275,6 +275,43 @@ async fn a_row_from_before_the_repair_that_handed_in_its_customers_erasure_is_wi
     assert!(listed.lines().any(|it| it == in_doubt.as_str()), "{listed}");
     consortium.update_with("payroll", in_doubt, risky).await;
     assert!(consortium.lacks(in_doubt, &[], true).await);
+}
+
+/// U107. The customer stands erased when the roster is made, so the table's row for them is not kept.
+#[tokio::test]
+async fn a_late_journal_adds_no_customer_on_a_row_that_the_banks_table_outranks() {
+    let mut consortium = Consortium::for_returns().await;
+    let [safe, risky] = consortium.opposites().await;
+    let returned = consortium.customers().into_iter().find(|it| ![safe, risky].contains(it)).unwrap();
+    let updates = consortium.cluster.store("bank").join("updates");
+    let journal = consortium.nodes("bank-embedder").remove(0).data_dir.join("updates");
+    success(consortium.command(&["erase", returned.as_str()]).await);
+    consortium.kill("bank-embedder").await;
+    disk::snapshot(&updates).unwrap();
+    consortium.start("bank-embedder");
+    consortium.update_with("bank", returned, safe).await;
+
+    consortium.kill("bank-embedder").await;
+    fs::rename(&journal, journal.with_extension("away")).unwrap();
+    Damage::Old.befall(&updates).unwrap();
+    consortium.start("bank-embedder");
+    let intake = consortium.intake("bank");
+    eventually("the loss is noticed", async || intake.lost().await.is_ok_and(|it| it.is_some())).await;
+    let repair = ["repair", "lost-updates", "--member", "bank", "--give-up", "--erase", "stranger"];
+    success(consortium.command(&repair).await);
+    consortium.export("bank", &[(returned, risky)]);
+    consortium.state_position("bank", 2);
+    success(consortium.command(&["refresh"]).await);
+
+    consortium.kill("bank-embedder").await;
+    consortium.lose_journals("bank");
+    fs::rename(journal.with_extension("away"), &journal).unwrap();
+    consortium.start("bank-embedder");
+    assert!(consortium.is_withheld_by("bank", returned).await, "they are scored on the older row");
+    assert_fails_naming(consortium.ask_for_reasons("bank", returned, &[]).await, &["did not keep"]);
+    success(consortium.command(&["refresh"]).await);
+    let held = consortium.held_from("bank").await;
+    assert_eq!(held[&returned.key()], held[&risky.key()]);
 }
 
 /// U93. The standby has read the row, and still has it in memory when a new version replays the log.
