@@ -18,6 +18,7 @@ use axum::{
     http::{Request, StatusCode, header},
     response::{IntoResponse, Response},
 };
+use bundle::entries::{ReadError, Shelf};
 use bytes::Bytes;
 use charter::{CustomerId, CustomerKey, Digest, SignedVersion, Version};
 use cluster::{
@@ -25,6 +26,7 @@ use cluster::{
     config::{IntakeConfig, Permission, Tokens},
     net::{self, Caller, Owner, PublicListener, Site, Tls},
 };
+use commit::{Floor, overlay::Head};
 use data::Description;
 use futures::StreamExt;
 use serde::Deserialize;
@@ -293,7 +295,7 @@ impl Intake {
         };
         let submission = match after {
             _ if kind == Kind::Erasures => {
-                let (version, positions) = self.positions_served().await;
+                let (version, positions) = self.positions_served().await?;
                 submission.under(version).after_positions(&positions)
             }
             // These rows were first sent long ago, but not before the log began.
@@ -396,13 +398,26 @@ impl Intake {
         if lacks { Err(unavailable(LACKS_THE_VERSION)) } else { Ok(()) }
     }
 
-    /// How far the gateways have come in each member's log. The members drop an erased customer's rows only up to there,
-    /// so an old answer loses nothing, and only keeps a row for longer.
-    async fn positions_served(&self) -> (Version, BTreeMap<String, u64>) {
+    /// How far the bank has come in each member's log, and under which version. An erasure ends rows only up to there.
+    /// The pings may be old, or may not reach this embedder, so the newest entry in the bank's store counts too.
+    async fn positions_served(&self) -> Result<(Version, BTreeMap<String, u64>), Refusal> {
         let mut furthest = self.home.gateways().furthest.subscribe();
-        timeout(PING_PATIENCE, furthest.changed()).await.ok();
-        let floor = furthest.borrow();
-        (floor.version, floor.positions.clone())
+        let is_pinged = timeout(PING_PATIENCE, furthest.changed()).await.is_ok();
+        let (shelf, keys) = (Shelf(self.home.log.store().clone()), std::slice::from_ref(&self.home.key));
+        let stored = match shelf.later_than(Head::default(), keys).await {
+            Err(ReadError::Store(error)) if !is_pinged => return Err(unavailable(error)),
+            found => found.unwrap_or_default().summary,
+        };
+        let Floor { version, mut positions, .. } = furthest.borrow().clone();
+        let collected_under = stored.cursors.keys().last().copied().unwrap_or_default();
+        // The positions under an earlier version may be those of a member's former log.
+        if collected_under > version {
+            positions = self.home.node.charter.member_names().into_iter().map(|name| (name, 0)).collect();
+        }
+        if collected_under >= version {
+            positions.iter_mut().for_each(|(member, at)| *at = stored.floor(member).max(*at));
+        }
+        Ok((version.max(collected_under), positions))
     }
 
     /// Returns where the submission ends, once it is durable.

@@ -314,6 +314,29 @@ async fn a_late_journal_adds_no_customer_on_a_row_that_the_banks_table_outranks(
     assert_eq!(held[&returned.key()], held[&risky.key()]);
 }
 
+/// U108. With no gateway up, the bank's embedder hears as little of payroll's row as one that is cut off does.
+#[tokio::test]
+async fn an_erasure_ends_the_rows_of_which_no_ping_has_told_the_banks_embedder() {
+    let mut consortium = Consortium::for_returns().await;
+    let [erased, risky] = consortium.opposites().await;
+    for member in ["bank", "payroll"] {
+        consortium.update_with(member, risky, risky).await;
+    }
+    consortium.kill("gateway").await;
+    let rows = consortium.lent("payroll", &[(erased, risky)]);
+    let position = consortium.intake("payroll").update("row", rows).await.unwrap().position;
+    let shelf = bundle::entries::Shelf(consortium.store_of("bank"));
+    let is_collected = async || shelf.newest().await.unwrap().summary.floor("payroll") >= position;
+    eventually("the row is collected", is_collected).await;
+    consortium.intake("bank").erase("erasure", &[erased]).await.unwrap();
+
+    consortium.start("gateway");
+    consortium.ready("gateway").await;
+    consortium.add_again(erased).await;
+    let held = consortium.held_from("payroll").await;
+    assert_ne!(held[&erased.key()], held[&risky.key()], "an erased row is back");
+}
+
 /// U93. The standby has read the row, and still has it in memory when a new version replays the log.
 #[tokio::test]
 async fn a_standby_replays_no_row_that_its_peer_has_swept() {
