@@ -444,8 +444,8 @@ pub async fn row_since_erasure(
     }
     anyhow::ensure!(
         row.as_ref().is_none_or(|(entry, _)| entry.sent(erased_after, &losses) == Sent::After),
-        "a repair has left in doubt whether the row at position {newest} is from before the customer's erasure, so this \
-         member was missing for them, and has no reasons to give"
+        "a repair or an expulsion has left in doubt whether the row at position {newest} is from before the customer's \
+         erasure, so this member was missing for them, and has no reasons to give"
     );
     Ok(row.map(|(_, row)| (newest, row)))
 }

@@ -11,12 +11,17 @@ use charter::{ErasedAfter, ErasurePositions, Version};
 
 use crate::{Customers, Entry, Losses, segment::Origin};
 
+/// What an erasure gives as the position of a member that was expelled at the time. It may have come back with its old
+/// log, and nobody knows how far that had come, so every row from before its return is in doubt.
+pub const WHILE_EXPELLED: u64 = u64::MAX;
+
 /// When a row was first sent, as seen from its customer's erasure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Sent {
     /// The erasure has ended it, even if the log has it still, or again.
     Before,
     /// A repair has handed it in for a loss that has positions on both sides, or has handed in the erasure since.
+    /// Or the member was expelled when the erasure came.
     InDoubt,
     After,
 }
@@ -53,8 +58,10 @@ impl Dates {
         if entry.erases && !entry.positions_before.is_empty() {
             let new = entry.positions_before.keys().filter(|it| !self.members.contains(it));
             self.members.extend(Vec::from_iter(new.cloned()));
-            let positions =
-                self.members.iter().map(|it| entry.positions_before.get(it).copied().unwrap_or(0));
+            let positions = self
+                .members
+                .iter()
+                .map(|it| entry.positions_before.get(it).copied().unwrap_or(unnamed(entry.version)));
             let (version, is_repaired) = (entry.version, matches!(entry.origin, Some(Origin::Repair(_))));
             let positions = ErasurePositions { positions: positions.collect(), version, is_repaired };
             self.positions_before.insert(entry.position, positions);
@@ -67,12 +74,19 @@ impl Dates {
     }
 }
 
+/// The position of a member that an erasure under this version does not name. Release 3.0.0 noted no versions, so a
+/// newcomer's rows from then could not be told from those before the erasure.
+fn unnamed(version: Version) -> u64 {
+    if version == Version(0) { 0 } else { WHILE_EXPELLED }
+}
+
 impl FirstPlace {
     fn sent(self, position: u64, erasure: ErasedAfter, losses: &Losses) -> Sent {
         let erased_after = erasure.position;
         match erased_after {
             0 => Sent::After,
             _ if self.version > erasure.version => Sent::After,
+            WHILE_EXPELLED => Sent::InDoubt,
             _ if self.at_most <= erased_after && erasure.is_repaired => Sent::InDoubt,
             _ if self.at_most <= erased_after => Sent::Before,
             _ if self.is_exact => Sent::After,
@@ -124,7 +138,7 @@ impl Customers {
         let ErasurePositions { ref positions, version, is_repaired } =
             *self.dates.positions_before.get(&erasure)?;
         let of = |member| positions.get(self.dates.members.iter().position(|it| it == member)?);
-        let positions = members.iter().map(|it| of(it).copied().unwrap_or(0));
+        let positions = members.iter().map(|it| of(it).copied().unwrap_or(unnamed(version)));
         Some(ErasurePositions { positions: positions.collect(), version, is_repaired })
     }
 }

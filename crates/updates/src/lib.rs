@@ -26,7 +26,7 @@ use charter::CustomerKey;
 use cluster::store::Store;
 
 pub use self::{
-    erasures::Sent,
+    erasures::{Sent, WHILE_EXPELLED},
     log::{Appended, Customers, LONGEST_SKIP, Log, Renewals, Submission},
     losses::Losses,
     segment::{ENTRY_ROWS, Entry, Loss, Reach, Segment},

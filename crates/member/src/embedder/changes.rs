@@ -18,7 +18,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
-use updates::{Entry, Loss, Losses, Renewals, Segment, Sent};
+use updates::{Entry, Loss, Losses, Renewals, Segment, Sent, WHILE_EXPELLED};
 
 use super::{
     Home,
@@ -276,9 +276,11 @@ impl Told {
                 for change in changes.into_iter().take(MAX_ROSTER_CHANGES - first) {
                     let before = positions.next().unwrap_or_default();
                     // A position that the bank has never seen in this log says nothing of its rows.
-                    let is_seen = before.position <= head.max(wanted.floor);
+                    let was_expelled = before.position == WHILE_EXPELLED;
+                    let is_seen = was_expelled || before.position <= head.max(wanted.floor);
                     held.push(&change, if is_seen { before } else { ErasedAfter::default() });
-                    if before.position > 0 && !before.is_repaired && self.erased.len() < MAX_ROSTER_CHANGES {
+                    let ends_rows = before.position > 0 && !before.is_repaired && !was_expelled;
+                    if ends_rows && self.erased.len() < MAX_ROSTER_CHANGES {
                         self.erased.insert(
                             change.key(),
                             ErasedAfter { position: before.position.min(head), ..before },
@@ -724,7 +726,7 @@ impl<'a> Draft<'a> {
         if self.undated > 0 {
             tracing::warn!(
                 "this member counts as missing for {} customers who were added again in version {version}, since a \
-                 repair has left in doubt whether their rows are from before their erasure; hand in their present rows, or rows of nulls",
+                 repair or an expulsion has left in doubt whether their rows are from before their erasure; hand in their present rows, or rows of nulls",
                 self.undated
             );
         }

@@ -41,13 +41,16 @@ impl Consortium {
         success(self.command(&repair).await);
     }
 
-    /// Makes a version without payroll, and then one with it.
-    async fn readmit_payroll(&mut self, has_lost_all: bool) {
+    /// Makes a version without payroll, in which these customers are erased, and then one with it.
+    async fn readmit_payroll(&mut self, has_lost_all: bool, erased: &[CustomerId]) {
         let disks = self.nodes("payroll").into_iter().map(|node| node.data_dir);
         let folders = Vec::from_iter(disks.chain([self.cluster.store("payroll")]));
         let expel = Change { expel: Some("payroll".into()), ..Change::default() };
         self.cluster.amend(&expel, Lifetime::Tethered).await.unwrap();
         self.train().await;
+        for customer in erased {
+            success(self.command(&["erase", customer.as_str()]).await);
+        }
         if has_lost_all {
             folders.iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
             fs::create_dir(self.cluster.store("payroll")).unwrap();
@@ -171,7 +174,7 @@ async fn an_erasure_ends_no_row_in_the_new_log_of_a_member_that_was_admitted_aga
         consortium.update_with("payroll", other, other).await;
     }
     success(consortium.command(&["erase", sent.as_str(), repaired.as_str()]).await);
-    consortium.readmit_payroll(true).await;
+    consortium.readmit_payroll(true, &[]).await;
 
     consortium.update_with("payroll", sent, risky).await;
     consortium.back_up_payroll().await;
@@ -199,7 +202,7 @@ async fn an_erasure_still_ends_the_rows_of_a_member_that_was_admitted_again_with
     consortium.update_with("payroll", erased, risky).await;
     consortium.kill("payroll-embedder").await;
     success(consortium.command(&["erase", erased.as_str()]).await);
-    consortium.readmit_payroll(false).await;
+    consortium.readmit_payroll(false, &[]).await;
     consortium.add_again(erased).await;
     assert_eq!(consortium.payrolls_reasons(erased, &[]).await["no_record"], true);
     assert_ne!(consortium.payrolls_part(erased).await, consortium.payrolls_part(risky).await);
@@ -335,6 +338,24 @@ async fn an_erasure_ends_the_rows_of_which_no_ping_has_told_the_banks_embedder()
     consortium.add_again(erased).await;
     let held = consortium.held_from("payroll").await;
     assert_ne!(held[&erased.key()], held[&risky.key()], "an erased row is back");
+}
+
+/// U109.
+#[tokio::test]
+async fn a_row_from_before_an_expulsion_is_withheld_if_its_customer_was_erased_during_that() {
+    let mut consortium = Consortium::for_returns().await;
+    let [in_doubt, later] = consortium.customers().as_chunks().0[0];
+    let [_, risky] = consortium.opposites().await;
+    consortium.update_with("payroll", in_doubt, risky).await;
+    consortium.readmit_payroll(false, &[in_doubt, later]).await;
+
+    consortium.update_with("payroll", later, risky).await;
+    consortium.update_with("bank", in_doubt, in_doubt).await;
+    consortium.add_again(later).await;
+    assert!(consortium.is_withheld_by("payroll", in_doubt).await, "an erased row is back");
+    assert_eq!(consortium.payrolls_part(later).await, consortium.payrolls_part(risky).await);
+    consortium.update_with("payroll", in_doubt, risky).await;
+    assert!(consortium.lacks(in_doubt, &[], true).await);
 }
 
 /// U93. The standby has read the row, and still has it in memory when a new version replays the log.
