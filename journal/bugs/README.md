@@ -142,6 +142,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U107](U107-a-late-journal-added-customers-on-older-rows.md). A late journal added customers on rows that the bank's served table outranked.
 - [U108](U108-a-cut-off-embedder-erased-no-rows.md). An erasure that a cut-off embedder took ended none of the members' recent rows.
 - [U109](U109-an-erasure-during-an-expulsion-ended-no-row.md). An erasure that came while a member was expelled ended none of its rows.
+- [U110](U110-a-served-version-missed-an-erasure-below-its-table.md). The served version missed an erasure that a late journal put back below its table.
 - [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
 - [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.
 - [U100](U100-a-test-compared-a-missing-members-panels.md). A test compared the panels of a member that was named as missing.

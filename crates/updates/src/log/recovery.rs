@@ -342,7 +342,8 @@ impl Log {
                 return self.append_again(known, journal, lacking, rivals).await;
             }
             // The copies come first, since nothing lacks any more once the entries are back.
-            let copies = self.returns_below_a_table(&lacking, &rivals).await?;
+            let mut copies = self.returns_below_a_table(&lacking, &rivals).await?;
+            copies.extend(renewals::marks_below_a_table(&lacking, &rivals, &losses));
             if !copies.is_empty() && !self.append_own(known, &copies).await? {
                 return Ok(());
             }

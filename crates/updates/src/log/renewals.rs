@@ -14,6 +14,8 @@ use data::Rows;
 
 use super::{Log, Submission, rivals::Rivals};
 use crate::{
+    journal::Lacking,
+    losses::Losses,
     order::Birth,
     segment::{ENTRY_ROWS, Entry, Mark, Origin, Reach},
 };
@@ -119,20 +121,44 @@ pub(super) fn marks(moved: &[Moved], rivals: &Rivals) -> Vec<Submission> {
             // An entry that was moved before lists the customers whose returns it has replaced, which had their marks.
             by_table.insert(now.first_table(), was.returns().collect());
         }
-        for (table, keys) in by_table {
-            for (part, keys) in keys.chunks(MARK_CUSTOMERS).enumerate() {
-                let mark = Entry {
-                    origin: Some(Origin::Journal {
-                        position: birth.position,
-                        accepted_ms: birth.accepted_ms,
-                    }),
-                    past: birth.past.clone(),
-                    in_tables_from: Some(table),
-                    ..mark_of(keys)
-                };
-                let id = Digest::of_json(&("renewed", was.position, was.stamp(), table, part));
-                marks.push(Submission::new(id, Digest::default(), vec![(mark, Bytes::new())]));
+        marks.extend(marks_for(was, by_table));
+    }
+    marks
+}
+
+/// The marks for erasures that go back to positions which a repair has left to a table. A version that starts beyond
+/// one may since have taken its customer's return for an ordinary update.
+pub(super) fn marks_below_a_table(lacking: &Lacking, rivals: &Rivals, losses: &Losses) -> Vec<Submission> {
+    let (mut marks, mut followed) = (Vec::new(), HashSet::new());
+    for (entry, _) in lacking.entries.values().rev() {
+        if entry.erases && losses.is_left_to_table(entry.place()) {
+            let mut by_table = BTreeMap::<_, Vec<_>>::new();
+            // If this journal has the return too, then so has the table.
+            for key in entry.keys().filter(|key| !followed.contains(key)) {
+                if let Some(table) = rivals.first_table_after(entry, &key) {
+                    by_table.entry(table).or_default().push(key);
+                }
             }
+            marks.extend(marks_for(entry, by_table));
+        }
+        followed.extend(entry.customers());
+    }
+    marks
+}
+
+/// The marks that this entry calls for. The customers are listed by the first table that has their return.
+fn marks_for(was: &Entry, by_table: BTreeMap<u64, Vec<CustomerKey>>) -> Vec<Submission> {
+    let (birth, mut marks) = (was.birth(), Vec::new());
+    for (table, keys) in by_table {
+        for (part, keys) in keys.chunks(MARK_CUSTOMERS).enumerate() {
+            let mark = Entry {
+                origin: Some(Origin::Journal { position: birth.position, accepted_ms: birth.accepted_ms }),
+                past: birth.past.clone(),
+                in_tables_from: Some(table),
+                ..mark_of(keys)
+            };
+            let id = Digest::of_json(&("renewed", was.position, was.stamp(), table, part));
+            marks.push(Submission::new(id, Digest::default(), vec![(mark, Bytes::new())]));
         }
     }
     marks

@@ -830,3 +830,33 @@ async fn a_repaired_return_puts_no_older_row_over_a_table_that_contains_it() {
         assert_eq!((renewals.erased.len(), renewals.rows.len()), (renewed, renewed), "at {position}");
     }
 }
+
+/// U110. A version that has moved looks at no erasure below its table again, so only a mark can tell it.
+#[tokio::test]
+async fn an_erasure_that_is_put_back_below_a_table_renews_the_place_of_a_customer_who_has_returned() {
+    let member = Member::new();
+    let log = member.embedder_on("late").await;
+    member.send(&log, 2, 0).await;
+    member.back_up();
+    let lost = append(&log, erasure("erasure", 1)).await;
+    drop(log);
+    member.restore();
+    let log = member.embedder_on("spare").await;
+    log.skip_to(lost).await.unwrap();
+    append(&log, Submission::of_repair_by_table(id("repair"), Loss { first: lost, last: lost })).await;
+    let returned = member.send(&log, 1, 1).await;
+    let passed = member.send(&log, 1, 2).await;
+
+    let log = member.embedder_on("late").await;
+    assert_eq!(log.customers().await.erasures[&key(1)], lost, "it is back in its place");
+    for (position, is_renewed) in [(lost, true), (returned, false)] {
+        let (table, mut renewed) = (crate::Reach { position, stated: position }, Vec::new());
+        for at in passed + 1..=log.head() {
+            let segment = log.segment(at).await.unwrap().unwrap();
+            let entry = segment.entries().iter().find(|it| it.position == at).unwrap();
+            let rows = log.renewals(entry, table, |_| true).await.unwrap().rows;
+            renewed.extend(rows.iter().map(|(_, row)| member.debt(row)));
+        }
+        assert_eq!(renewed, Vec::from_iter(is_renewed.then_some(2)), "for a table at {position}");
+    }
+}
