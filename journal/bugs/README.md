@@ -9,7 +9,7 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 
 | bug | what is left |
 |---|---|
-| U94 | Since the fix of U91, an old erasure can end a row in the new log of a member that was admitted again. |
+| U105 | Once the bank's table contains a customer's return, a restore at a member can still bring back its update from before the erasure. |
 | D33 | If one of two customers whose keys begin alike gives way to the other in one night, with the same cells, `reasons` mistakes who was on the earlier rosters. |
 | N47 | Lost entries end a `replay` if the leader has lost its disk too, although a standby's has the peaks. |
 | N48 | A `replay` can end if its member misses more rollbacks than versions are kept. |
@@ -22,10 +22,10 @@ Testers read these leads from the code, and had no time to try them:
 
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
 - A recovery may still go unmarked if sweeps had removed every lost entry (U72).
-- An erasure that the bank's repair hands in has no positions, so it may end none of the members' rows. Once the bank's table contains a return, a restored update from before the erasure counts like any other (U91).
+- A repair's `--returned` has no positions, so a member that missed the lost erasure may keep its rows from before (U106).
 - If the bank's log has a gap as well as its entries, slopes without `--revision` only warn (R34). A member that answers while it is far behind its log, for a row that has expired, may be explained wrongly (R35).
 - A table's position may be proved by a last update that changed nothing, which could mislead after a fork (U29).
-- A version that was trained before a late journal came back may add a returned customer on that journal's older row, although its table states a later position (U80).
+- A return that the bank's repair left to its table, or handed in without `--first-at`, may add the customer on an older row than the table's, until the next version (U107).
 - One charged batch of calls to `Enlist` may cause eight times as many writes to the bank's store as before, and a crashed process's late first call may keep a retired address listed (R40).
 - A passing error that is not the store's may be taken for a lasting one, and file a blank outline (R36).
 - A word for null that is shaped like a date may count as one (D58).
@@ -130,7 +130,13 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U79](U79-a-row-taken-for-a-return-during-a-loss.md). A row that was taken for a return during a loss passed for one that every table contains.
 - [U80](U80-a-late-return-outranked-a-stated-table.md). A late journal's return outranked a table that stated its position.
 - [U81](U81-a-copied-return-ended-a-later-erasure.md). The copy of an earlier return ended a later erasure.
-- [U94](U94-an-old-erasure-ends-rows-in-a-new-log.md). An old erasure ends rows in the new log of a member that was admitted again.
+- [U94](U94-an-old-erasure-ends-rows-in-a-new-log.md). An old erasure ended rows in the new log of a member that was admitted again.
+- [U105](U105-an-erased-row-outranked-the-table-after-a-return.md). An erased row came back once the bank's table contained its customer's return.
+- [U106](U106-a-repaired-erasure-ended-no-row.md). An erasure that a repair handed in ended none of the members' rows.
+- [U107](U107-a-late-journal-added-customers-on-older-rows.md). A late journal added customers on rows that the bank's served table outranked.
+- [U108](U108-a-cut-off-embedder-erased-no-rows.md). An erasure that a cut-off embedder took ended none of the members' recent rows.
+- [U109](U109-an-erasure-during-an-expulsion-ended-no-row.md). An erasure that came while a member was expelled ended none of its rows.
+- [U110](U110-a-served-version-missed-an-erasure-below-its-table.md). The served version missed an erasure that a late journal put back below its table.
 - [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
 - [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.
 - [U101](U101-a-starting-gateway-served-a-head-that-was-held-back.md). A gateway that started while updates were collected anew refused an added customer.
@@ -163,6 +169,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [R36](R36-an-unreadable-entry-ended-all-reasons.md). One unreadable entry ended all the reasons of a version.
 - [R42](R42-restore-ledger-ran-a-failed-order.md). `restore-ledger` had the cluster carry out an order that had already failed.
 - [R43](R43-silent-waits-and-false-steps.md). Submissions waited in silence, and two steps of the page on recovery were false.
+- [R46](R46-a-waiting-erasure-did-not-name-the-members.md). A waiting erasure did not say that it waits for other members.
 - [R30](R30-reasons-believed-a-restored-ledger.md). Slopes that were exported just after a restore of the ledger lacked the latest returns.
 - [R39](R39-a-late-leave-struck-off-a-live-embedder.md). A leave that was served late struck off the embedder that had come back.
 - [R41](R41-a-restored-leave-deleted-a-live-embedder.md). A leave in a ledger that was put back took a live embedder out of the copy.

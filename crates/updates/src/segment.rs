@@ -38,7 +38,8 @@ pub struct Entry {
     pub(crate) origin: Option<Origin>,
     #[serde(default)]
     pub(crate) past: Past,
-    /// For an erasure, how far each member's log was known to have come before it was acknowledged.
+    /// For an erasure, how far each member's log was known to have come before it was acknowledged. If a repair has
+    /// handed it in, that is the repair's acknowledgement, and not the first.
     #[serde(default)]
     pub positions_before: BTreeMap<String, u64>,
     /// For rows that make up for a loss, the lowest position of a table that was exported after they were first sent.
@@ -56,6 +57,9 @@ pub struct Entry {
     /// It was lost, and a journal has put it back in its own place.
     #[serde(default)]
     pub(crate) is_put_back: bool,
+    /// A version that had been served before it was first sent, or 0. An erasure's positions are those under this one.
+    #[serde(default)]
+    pub(crate) version: Version,
 }
 
 /// How much of the log a table contains.
@@ -240,6 +244,14 @@ impl Entry {
 
     pub(crate) fn of(keys: impl Iterator<Item = CustomerKey>, erases: bool) -> Self {
         Self { keys: keys.flat_map(|key| key.0).collect(), erases, ..Self::default() }
+    }
+}
+
+impl Reach {
+    /// It outranks only the entries whose old positions its owner has said that it contains.
+    #[must_use]
+    pub fn only_as_stated(self) -> Self {
+        Self { position: 0, ..self }
     }
 }
 

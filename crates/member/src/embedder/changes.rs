@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bundle::changes::{Changes, MAX_ROWS, PositionsBefore, WITHHELD};
-use charter::{Cursor, CustomerKey, Role, RosterChange, Row, SignedVersion, Version};
+use charter::{Cursor, CustomerKey, ErasedAfter, Role, RosterChange, Row, SignedVersion, Version};
 use cluster::{on_own_thread, store::StoreError, wire};
 use data::{MISSING, Roster};
 use tokio::{
@@ -18,7 +18,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
-use updates::{Entry, Loss, Losses, Renewals, Segment, Sent};
+use updates::{Entry, Loss, Losses, Renewals, Segment, Sent, WHILE_EXPELLED};
 
 use super::{
     Home,
@@ -33,6 +33,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// shares each reply with the one that is served, whose news must not wait for it.
 const TURN: Duration = Duration::from_millis(300);
 const ASKED_WITHIN: Duration = Duration::from_secs(3);
+/// How long a version that is rolling out waits for sweeps. None may come, as when the active version is beyond repair.
+const SWEEP_PATIENCE: Duration = Duration::from_secs(60);
 /// A reply takes no further entry once it has this many rows, this many bytes of embeddings, or this many entries.
 const REPLY_ROWS: usize = 32_768;
 const REPLY_BYTES: usize = 1 << 20;
@@ -45,7 +47,7 @@ pub struct Told {
     versions: Vec<Followed>,
     when: Option<Instant>,
     /// Erased customers whose rows may still be in the log, each with a position that came before the erasure.
-    pub erased: HashMap<CustomerKey, u64>,
+    pub erased: HashMap<CustomerKey, ErasedAfter>,
 }
 
 /// Why a version can never catch up.
@@ -88,6 +90,8 @@ pub struct Followed {
     vetted_at: Option<(u64, u64)>,
     /// If the latest answer passes a loss and stops short of the rows that replace it, where those end.
     whole_at: u64,
+    /// When it first had to wait for a sweep.
+    held_up_at: Option<Instant>,
     /// The load carries on between questions, but only while they name this version, so that loads cannot pile up.
     loading: Option<Loading>,
 }
@@ -136,10 +140,10 @@ impl Home {
 
     async fn answer(self: Arc<Self>, mut told: OwnedMutexGuard<Told>) -> wire::ChangesReply {
         let head = self.log.head();
-        let mut versions = Vec::new();
+        let (mut versions, mut active) = (Vec::new(), None);
         for followed in &mut told.versions {
             followed.whole_at = 0;
-            let (held, found) = (followed.roster_changes.len(), self.find(followed, head).await);
+            let (held, found) = (followed.roster_changes.len(), self.find(followed, active, head).await);
             followed.offered = head;
             let is_barred = found.as_ref().is_err_and(|it| it.is::<Barred>() || it.is::<Absent>());
             let (changes, problem) = match found {
@@ -151,12 +155,19 @@ impl Home {
             };
             let (roster_changes_held, whole_at) = (held as u64, followed.whole_at);
             versions.push(wire::ChangesFound { changes, roster_changes_held, problem, whole_at, is_barred });
+            active = active.or(Some(&followed.roster_changes));
         }
         let open_loss = self.log.open_loss().map(|loss| loss.to_string()).unwrap_or_default();
         wire::ChangesReply { versions, head, open_loss }
     }
 
-    async fn find(self: &Arc<Self>, followed: &mut Followed, head: u64) -> Result<Option<wire::Changes>> {
+    /// `active` has the roster changes of the active version, if this is another.
+    async fn find(
+        self: &Arc<Self>,
+        followed: &mut Followed,
+        active: Option<&RosterChanges>,
+        head: u64,
+    ) -> Result<Option<wire::Changes>> {
         let (since, held) = (followed.since, followed.roster_changes.len());
         // An embedder behind the cursor could miss an erasure, or a row that waits for its customer to be added.
         ensure!(since.position <= head, "it has not read the member's log as far as the cursor");
@@ -201,7 +212,7 @@ impl Home {
         };
         take_roster_changes(&mut draft);
         if draft.roster_changes.is_empty() {
-            draft.take_entries(head, &losses).await?;
+            draft.take_entries(head, &losses, active).await?;
         }
         take_roster_changes(&mut draft);
         if !self.is_bank {
@@ -253,6 +264,7 @@ impl Told {
                 offered: head,
                 vetted_at: None,
                 whole_at: 0,
+                held_up_at: None,
                 loading: None,
             });
             let (first, held) = (wanted.first_roster_change as usize, &mut followed.roster_changes);
@@ -260,13 +272,19 @@ impl Told {
                 held.truncate(first);
                 let changes = wire::RosterChange::parse_list(wanted.roster_changes.clone(), MAX_ROWS)?;
                 let mut positions =
-                    wanted.positions_before.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+                    wanted.positions_before.as_chunks().0.iter().copied().map(ErasedAfter::from_bytes);
                 for change in changes.into_iter().take(MAX_ROSTER_CHANGES - first) {
-                    let before = positions.next().unwrap_or(0);
+                    let before = positions.next().unwrap_or_default();
                     // A position that the bank has never seen in this log says nothing of its rows.
-                    held.push(&change, if before <= head.max(wanted.floor) { before } else { 0 });
-                    if before > 0 && self.erased.len() < MAX_ROSTER_CHANGES {
-                        self.erased.insert(change.key(), before.min(head));
+                    let was_expelled = before.position == WHILE_EXPELLED;
+                    let is_seen = was_expelled || before.position <= head.max(wanted.floor);
+                    held.push(&change, if is_seen { before } else { ErasedAfter::default() });
+                    let ends_rows = before.position > 0 && !before.is_repaired && !was_expelled;
+                    if ends_rows && self.erased.len() < MAX_ROSTER_CHANGES {
+                        self.erased.insert(
+                            change.key(),
+                            ErasedAfter { position: before.position.min(head), ..before },
+                        );
                     }
                 }
             }
@@ -323,8 +341,12 @@ impl<'a> Draft<'a> {
     }
 
     /// The bank's own rows need no such position, since they are in one log with the erasures.
-    fn erased_after(&self, key: &CustomerKey) -> u64 {
-        if self.home.is_bank { 0 } else { self.followed.roster_changes.erased_after(key) }
+    fn erased_after(&self, key: &CustomerKey) -> ErasedAfter {
+        if self.home.is_bank {
+            ErasedAfter::default()
+        } else {
+            self.followed.roster_changes.erased_after(key)
+        }
     }
 
     fn has_old_place(&self, key: &CustomerKey) -> bool {
@@ -352,7 +374,7 @@ impl<'a> Draft<'a> {
 
     /// Only the bank's embedder changes the roster.
     fn change_roster(&mut self, change: RosterChange) {
-        self.followed.roster_changes.push(&change, 0);
+        self.followed.roster_changes.push(&change, ErasedAfter::default());
         self.roster_changes.push(change);
         self.until.roster_changes += 1;
     }
@@ -402,7 +424,12 @@ impl<'a> Draft<'a> {
     }
 
     /// Takes the entries after the cursor, in order, each whole or not at all. It stops at a loss that is not repaired.
-    async fn take_entries(&mut self, head: u64, losses: &Losses) -> Result<()> {
+    async fn take_entries(
+        &mut self,
+        head: u64,
+        losses: &Losses,
+        active: Option<&RosterChanges>,
+    ) -> Result<()> {
         let (began, repaired, mut rows, mut entries) = (Instant::now(), losses.repaired, 0, 0);
         // A version that has passed a loss may be served at once, so the same reply must bring the rows that replace it,
         // or say where they end.
@@ -445,6 +472,11 @@ impl<'a> Draft<'a> {
                     ensure!(self.until != self.followed.since, Barred::Full);
                     return Ok(());
                 }
+                if let Some(active) = active
+                    && self.awaits_sweep(entry, active).await
+                {
+                    return Ok(());
+                }
                 self.take_entry(&segment, at).await?;
                 (rows, entries) = (rows + entry.keys().len() + 2 * entry.renewed().len(), entries + 1);
                 self.until.position = entry.position;
@@ -452,6 +484,24 @@ impl<'a> Draft<'a> {
             self.until.position = segment.last().min(head);
         }
         Ok(())
+    }
+
+    /// A version whose roster has a returned customer may never hear of their erasure. So it does not take a row that
+    /// the erasure has ended, but waits for the sweep under the active version, which also hides that row from `reasons`.
+    async fn awaits_sweep(&mut self, entry: &Entry, active: &RosterChanges) -> bool {
+        if self.home.is_bank || self.sealed.outranks(entry) {
+            return false;
+        }
+        let customers = self.home.log.customers().await;
+        let is_replaced =
+            |key| customers.row(&key).is_some_and(|row| entry.position < row && row <= self.followed.floor);
+        let would_come_back = |key: CustomerKey| {
+            active.returned_after(&key).is_some_and(|it| entry.is_ended_by(it))
+                && self.has_old_place(&key)
+                && !is_replaced(key)
+        };
+        entry.keys().any(would_come_back)
+            && self.followed.held_up_at.get_or_insert_with(Instant::now).elapsed() < SWEEP_PATIENCE
     }
 
     async fn take_entry(&mut self, segment: &Segment, at: usize) -> Result<()> {
@@ -468,6 +518,8 @@ impl<'a> Draft<'a> {
         let is_added =
             |key: CustomerKey| self.row(&key).is_some_and(|row| row.0 as usize >= self.roster.len());
         let table = self.table_over(entry, entry.keys().any(is_added)).await?;
+        // The bank keeps no cells for those who stood erased when its table was read, though it may have newer ones.
+        let is_outdated = self.home.is_bank && entry.is_outranked_by(self.sealed.reach().only_as_stated());
         let (cells, customers) = (self.sealed.cells(&rows, entry.position), self.home.log.customers().await);
         for ((key, customer), cells) in entry.keys().zip(rows.customers()).zip(cells) {
             // Add no customer who was erased later, or a version that replays the log would learn their ID.
@@ -482,6 +534,7 @@ impl<'a> Draft<'a> {
                 match entry.sent(self.erased_after(&key), &customers.losses) {
                     Sent::Before => {}
                     Sent::InDoubt => self.withhold_undated(row),
+                    Sent::After if is_outdated => self.withhold(row),
                     Sent::After => self.give(row, &key, cells, table),
                 }
             }
@@ -648,9 +701,11 @@ impl<'a> Draft<'a> {
         for (place, change) in self.roster_changes.iter().enumerate() {
             let erasure = customers.erasures.get(&change.key()).copied();
             if std::mem::replace(&mut last, erasure) != erasure {
-                let positions =
-                    erasure.map(|it| customers.positions_before(it, &self.sealed.contents.members));
-                all.push(place, &positions.unwrap_or_default());
+                let members = &self.sealed.contents.members;
+                all.push(
+                    place,
+                    erasure.and_then(|it| customers.positions_before(it, members)).unwrap_or_default(),
+                );
             }
         }
         all
@@ -670,8 +725,8 @@ impl<'a> Draft<'a> {
         }
         if self.undated > 0 {
             tracing::warn!(
-                "this member counts as missing for {} customers who were added again in version {version}, since the rows \
-                 that a repair handed in may be from before their erasure; hand in their present rows, or rows of nulls",
+                "this member counts as missing for {} customers who were added again in version {version}, since a \
+                 repair or an expulsion has left in doubt whether their rows are from before their erasure; hand in their present rows, or rows of nulls",
                 self.undated
             );
         }

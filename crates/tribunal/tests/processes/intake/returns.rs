@@ -1,6 +1,7 @@
 //! Which of a member's rows count for a customer who was erased and added again.
 
-use lab::campaign::disk;
+use lab::campaign::disk::{self, Damage};
+use local::{Change, Lifetime};
 use rustix::process::Signal;
 
 use super::*;
@@ -38,6 +39,43 @@ impl Consortium {
         eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
         let repair = ["repair", "lost-updates", "--member", "payroll", "--give-up", text(&file)];
         success(self.command(&repair).await);
+    }
+
+    /// Makes a version without payroll, in which these customers are erased, and then one with it.
+    async fn readmit_payroll(&mut self, has_lost_all: bool, erased: &[CustomerId]) {
+        let disks = self.nodes("payroll").into_iter().map(|node| node.data_dir);
+        let folders = Vec::from_iter(disks.chain([self.cluster.store("payroll")]));
+        let expel = Change { expel: Some("payroll".into()), ..Change::default() };
+        self.cluster.amend(&expel, Lifetime::Tethered).await.unwrap();
+        self.train().await;
+        for customer in erased {
+            success(self.command(&["erase", customer.as_str()]).await);
+        }
+        if has_lost_all {
+            folders.iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
+            fs::create_dir(self.cluster.store("payroll")).unwrap();
+        }
+        let admit = Change { admit: Some("payroll".into()), ..Change::default() };
+        self.cluster.amend(&admit, Lifetime::Tethered).await.unwrap();
+        self.train().await;
+    }
+
+    /// Has the bank erase the customer and add them again, and export a table that contains both.
+    async fn erase_and_export_the_return(&self, customer: CustomerId) {
+        success(self.command(&["erase", customer.as_str()]).await);
+        self.update_with("bank", customer, customer).await;
+        self.state_position("bank", 2);
+    }
+
+    /// Waits until all have answered for an added customer, and says whether this member is missing even so.
+    async fn is_withheld_by(&self, member: &str, customer: CustomerId) -> bool {
+        let is_known = async || self.ask_each(customer).await.iter().all(|it| it.risk.is_some());
+        eventually("they are added", is_known).await;
+        // Members answer for additions in order.
+        self.update_with("bank", "marker".parse().unwrap(), customer).await;
+        eventually("all have answered", async || self.lacks("marker".parse().unwrap(), &[], true).await)
+            .await;
+        self.lacks(customer, &[member], true).await
     }
 
     async fn payrolls_part(&self, customer: CustomerId) -> Vec<String> {
@@ -122,6 +160,200 @@ async fn a_repair_brings_back_no_row_from_before_an_erasure() {
     }
     let listed = success(consortium.command(&["export", "new-customers", "--member", "payroll"]).await);
     assert!(listed.lines().any(|it| it == in_doubt.as_str()), "{listed}");
+    consortium.update_with("payroll", in_doubt, risky).await;
+    assert!(consortium.lacks(in_doubt, &[], true).await);
+}
+
+/// U94. The erasure names position 4 of the former log, and both rows come before that in the new one.
+#[tokio::test]
+async fn an_erasure_ends_no_row_in_the_new_log_of_a_member_that_was_admitted_again() {
+    let mut consortium = Consortium::for_returns().await;
+    let [sent, repaired, other] = consortium.customers().as_chunks().0[0];
+    let [_, risky] = consortium.opposites().await;
+    for _ in 0..4 {
+        consortium.update_with("payroll", other, other).await;
+    }
+    success(consortium.command(&["erase", sent.as_str(), repaired.as_str()]).await);
+    consortium.readmit_payroll(true, &[]).await;
+
+    consortium.update_with("payroll", sent, risky).await;
+    consortium.back_up_payroll().await;
+    consortium.update_with("payroll", repaired, risky).await;
+    consortium.put_back("payroll", false).await;
+    consortium.repair_payroll(&[(repaired, risky)]).await;
+    consortium.update_with("payroll", other, other).await;
+    for customer in [sent, repaired] {
+        consortium.add_again(customer).await;
+    }
+    let held = consortium.held_from("payroll").await;
+    let is_kept = [sent, repaired].map(|it| held[&it.key()] == held[&risky.key()]);
+    assert_eq!(is_kept, [true; 2], "a row is lost");
+    for customer in [sent, repaired] {
+        assert_eq!(consortium.payrolls_reasons(customer, &[]).await["no_record"], false);
+    }
+}
+
+/// U94. Payroll never heard of the erasure, so its log still has the row.
+#[tokio::test]
+async fn an_erasure_still_ends_the_rows_of_a_member_that_was_admitted_again_with_its_old_log() {
+    let mut consortium = Consortium::for_returns().await;
+    let [erased] = consortium.customers().as_chunks().0[0];
+    let [_, risky] = consortium.opposites().await;
+    consortium.update_with("payroll", erased, risky).await;
+    consortium.kill("payroll-embedder").await;
+    success(consortium.command(&["erase", erased.as_str()]).await);
+    consortium.readmit_payroll(false, &[]).await;
+    consortium.add_again(erased).await;
+    assert_eq!(consortium.payrolls_reasons(erased, &[]).await["no_record"], true);
+    assert_ne!(consortium.payrolls_part(erased).await, consortium.payrolls_part(risky).await);
+}
+
+/// U105. Payroll first hears of the erasure together with a version whose table contains the return.
+#[tokio::test]
+async fn a_member_that_was_down_across_an_erasure_and_a_return_gives_the_next_version_no_erased_row() {
+    let mut consortium = Consortium::for_returns().await;
+    let [returned, risky] = consortium.opposites().await;
+    consortium.state_position("payroll", 0);
+    consortium.update_with("payroll", returned, risky).await;
+    consortium.kill("payroll-embedder").await;
+    consortium.erase_and_export_the_return(returned).await;
+
+    let (refresh, operator) = (tokio::spawn(consortium.command(&["refresh"])), consortium.operator());
+    eventually("it is announced", async || operator.record().await.unwrap().serving.next.is_some()).await;
+    consortium.start("payroll-embedder");
+    success(refresh.await.unwrap());
+    let held = consortium.held_from("payroll").await;
+    assert_ne!(held[&returned.key()], held[&risky.key()], "an erased row is back");
+}
+
+/// What is left of U105. No version that is still served knows of the erasure when the row comes back.
+#[tokio::test]
+#[should_panic(expected = "an erased row is back")]
+async fn u105_a_restore_brings_back_no_erased_row_once_the_banks_table_contains_the_return() {
+    let mut consortium = Consortium::for_returns().await;
+    let [returned, risky] = consortium.opposites().await;
+    consortium.state_position("payroll", 0);
+    consortium.update_with("payroll", returned, risky).await;
+    consortium.back_up_payroll().await;
+    consortium.erase_and_export_the_return(returned).await;
+    success(consortium.command(&["refresh"]).await);
+
+    consortium.put_back("payroll", true).await;
+    success(consortium.command(&["refresh"]).await);
+    let held = consortium.held_from("payroll").await;
+    assert_ne!(held[&returned.key()], held[&risky.key()], "an erased row is back");
+}
+
+/// U106. Nobody can tell any more whether payroll's first row came before the erasure.
+#[tokio::test]
+async fn a_row_from_before_the_repair_that_handed_in_its_customers_erasure_is_withheld() {
+    let mut consortium = Consortium::for_returns().await;
+    let [in_doubt, later, other] = consortium.customers().as_chunks().0[0];
+    let [_, risky] = consortium.opposites().await;
+    consortium.update_with("bank", other, other).await;
+    consortium.update_with("payroll", in_doubt, risky).await;
+    consortium.back_up_payroll().await;
+    consortium.kill("bank-embedder").await;
+    disk::snapshot(&consortium.cluster.store("bank").join("updates")).unwrap();
+    consortium.start("bank-embedder");
+    success(consortium.command(&["erase", in_doubt.as_str(), later.as_str()]).await);
+
+    consortium.put_back("bank", false).await;
+    let intake = consortium.intake("bank");
+    eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
+    let repair = ["repair", "lost-updates", "--member", "bank", "--give-up"];
+    let erasures = ["--erase", in_doubt.as_str(), "--erase", later.as_str()];
+    success(consortium.command(&[&repair[..], &erasures].concat()).await);
+    // The version that made the erasures knows their true positions, so another must take its place.
+    consortium.state_position("bank", intake.position().await.unwrap());
+    success(consortium.command(&["refresh"]).await);
+    consortium.put_back("payroll", true).await;
+
+    consortium.update_with("payroll", later, risky).await;
+    consortium.update_with("bank", in_doubt, in_doubt).await;
+    consortium.add_again(later).await;
+    assert!(consortium.is_withheld_by("payroll", in_doubt).await, "an erased row is back");
+    assert_eq!(consortium.payrolls_part(later).await, consortium.payrolls_part(risky).await);
+    let listed = success(consortium.command(&["export", "new-customers", "--member", "payroll"]).await);
+    assert!(listed.lines().any(|it| it == in_doubt.as_str()), "{listed}");
+    consortium.update_with("payroll", in_doubt, risky).await;
+    assert!(consortium.lacks(in_doubt, &[], true).await);
+}
+
+/// U107. The customer stands erased when the roster is made, so the table's row for them is not kept.
+#[tokio::test]
+async fn a_late_journal_adds_no_customer_on_a_row_that_the_banks_table_outranks() {
+    let mut consortium = Consortium::for_returns().await;
+    let [safe, risky] = consortium.opposites().await;
+    let returned = consortium.customers().into_iter().find(|it| ![safe, risky].contains(it)).unwrap();
+    let updates = consortium.cluster.store("bank").join("updates");
+    let journal = consortium.nodes("bank-embedder").remove(0).data_dir.join("updates");
+    success(consortium.command(&["erase", returned.as_str()]).await);
+    consortium.kill("bank-embedder").await;
+    disk::snapshot(&updates).unwrap();
+    consortium.start("bank-embedder");
+    consortium.update_with("bank", returned, safe).await;
+
+    consortium.kill("bank-embedder").await;
+    fs::rename(&journal, journal.with_extension("away")).unwrap();
+    Damage::Old.befall(&updates).unwrap();
+    consortium.start("bank-embedder");
+    let intake = consortium.intake("bank");
+    eventually("the loss is noticed", async || intake.lost().await.is_ok_and(|it| it.is_some())).await;
+    let repair = ["repair", "lost-updates", "--member", "bank", "--give-up", "--erase", "stranger"];
+    success(consortium.command(&repair).await);
+    consortium.export("bank", &[(returned, risky)]);
+    consortium.state_position("bank", 2);
+    success(consortium.command(&["refresh"]).await);
+
+    consortium.kill("bank-embedder").await;
+    consortium.lose_journals("bank");
+    fs::rename(journal.with_extension("away"), &journal).unwrap();
+    consortium.start("bank-embedder");
+    assert!(consortium.is_withheld_by("bank", returned).await, "they are scored on the older row");
+    assert_fails_naming(consortium.ask_for_reasons("bank", returned, &[]).await, &["did not keep"]);
+    success(consortium.command(&["refresh"]).await);
+    let held = consortium.held_from("bank").await;
+    assert_eq!(held[&returned.key()], held[&risky.key()]);
+}
+
+/// U108. With no gateway up, the bank's embedder hears as little of payroll's row as one that is cut off does.
+#[tokio::test]
+async fn an_erasure_ends_the_rows_of_which_no_ping_has_told_the_banks_embedder() {
+    let mut consortium = Consortium::for_returns().await;
+    let [erased, risky] = consortium.opposites().await;
+    for member in ["bank", "payroll"] {
+        consortium.update_with(member, risky, risky).await;
+    }
+    consortium.kill("gateway").await;
+    let rows = consortium.lent("payroll", &[(erased, risky)]);
+    let position = consortium.intake("payroll").update("row", rows).await.unwrap().position;
+    let shelf = bundle::entries::Shelf(consortium.store_of("bank"));
+    let is_collected = async || shelf.newest().await.unwrap().summary.floor("payroll") >= position;
+    eventually("the row is collected", is_collected).await;
+    consortium.intake("bank").erase("erasure", &[erased]).await.unwrap();
+
+    consortium.start("gateway");
+    consortium.ready("gateway").await;
+    consortium.add_again(erased).await;
+    let held = consortium.held_from("payroll").await;
+    assert_ne!(held[&erased.key()], held[&risky.key()], "an erased row is back");
+}
+
+/// U109.
+#[tokio::test]
+async fn a_row_from_before_an_expulsion_is_withheld_if_its_customer_was_erased_during_that() {
+    let mut consortium = Consortium::for_returns().await;
+    let [in_doubt, later] = consortium.customers().as_chunks().0[0];
+    let [_, risky] = consortium.opposites().await;
+    consortium.update_with("payroll", in_doubt, risky).await;
+    consortium.readmit_payroll(false, &[in_doubt, later]).await;
+
+    consortium.update_with("payroll", later, risky).await;
+    consortium.update_with("bank", in_doubt, in_doubt).await;
+    consortium.add_again(later).await;
+    assert!(consortium.is_withheld_by("payroll", in_doubt).await, "an erased row is back");
+    assert_eq!(consortium.payrolls_part(later).await, consortium.payrolls_part(risky).await);
     consortium.update_with("payroll", in_doubt, risky).await;
     assert!(consortium.lacks(in_doubt, &[], true).await);
 }
