@@ -15,6 +15,6 @@ and a peak can be written only in the entry that has its row, so the leader woul
 
 **Tests.** `intake::memory::lost_entries_end_no_alert_even_if_every_coordinator_restarts` was seen to fail without the fix. A test in `peaks.rs` covers the file, and its torn end.
 
-**Cost.** 11 bytes on each coordinator's disk for each peak that rises, and for each member at each addition, until the version after next. A thread writes and syncs them, and no entry waits for that.
+**Cost.** 19 bytes on each coordinator's disk for each peak that rises, and for each member at each addition, until the version after next. A thread writes and syncs them, and no entry waits for that.
 A version's first entry under each leader, and the first after a loss, wait for the file to be read, or 20 s if the disk hangs.
-After a loss, a customer who is erased and added again in that same version may take over the peak from before, which can only refer them.
+Recalled peaks outlasted their customer's erasure, which was [N51](N51-erased-rows-raise-a-replay.md).

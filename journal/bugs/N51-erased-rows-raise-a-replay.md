@@ -1,11 +1,19 @@
-# N51. A returned customer gets a `replay` from the rows that were erased
+# N51. A returned customer got a `replay` from the rows that were erased
 
-Found by an independent tester of the fixes of N47 to N50, which caused it. **It is open, and no fix has been tried.**
+Found by an independent tester of the fixes of N47 to N50, which caused most of it.
 
-**How it shows.** Payroll sends a risky row and then a safe one. The bank's store is put back, or payroll misses a rollback. The bank erases the customer and adds them again. They are referred with a `replay`, even after a refresh, while a new customer with the same rows is certified.
+**How it showed.** Payroll sent a risky row and then a safe one. The bank's store was put back, or payroll missed a rollback. The bank erased the customer and added them again. They were referred with a `replay`, even after a refresh, while a new customer with the same rows was certified.
 
-**Cause.** The peaks that are recalled from a coordinator's disk, or from a replaced version, go by the customer's key, and no erasure ends them.
+**Cause.** The peaks that were recalled from a coordinator's disk, or from a replaced version, went by the customer's key, and no erasure ended them. The same was true of those that a running coordinator remembered from lost entries.
 
-**The fix to try.** Pass over a peak if the customer's latest erasure is later in the bank's log than the place that the peak belongs to. The earlier fixes stay, since those bugs turned referrals into approvals.
+**Fix.** A peak now has the position in the bank's log at which its customer got that place: the version's start, or where the addition was collected. Since [U91](U91-a-restore-brought-back-erased-rows.md), each roster change says how far that log had come before the customer's latest erasure.
+If it had come as far as the place, the erasure is the later of the two, and both a changed row and a run pass the peak over. A leap after the return belongs to a later place, and so keeps its alert.
+Both numbers are the bank's, so no member can end an alert with them. A replaced version also offers only the peaks of each customer's latest place.
 
-**Test.** `n51_erased_rows_raise_a_replay`, in `known_issues`, is expected to fail.
+**What it does not cover.** An erasure that the bank hands in by a repair has no position, so it ends no recalled peak, just as it ends no member's row. A peak that a run had already put in the alert history counts again once the bank's table contains the return, with or without a fault,
+since the customer is then scored from the members' tables, which no erasure changes. Both can only refer a customer.
+
+**Tests.** The three tests in `intake::memory` that begin `an_erasure_ends_the_peaks`, and `a_run_takes_over_no_peak_that_an_erasure_has_ended`, were seen to fail without the fix. Each also checks that a leap after a return keeps its alert.
+They replace the tester's script, which rested on fixed waits.
+
+**Cost.** A peak takes 19 bytes on a coordinator's disk instead of 11. Release 3.0.0 had no such file. In memory, a version takes 8 more bytes for each addition, and about 40 for each erased customer.

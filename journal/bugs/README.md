@@ -13,7 +13,6 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | D33 | If one of two customers whose keys begin alike gives way to the other in one night, with the same cells, `reasons` mistakes who was on the earlier rosters. |
 | N47 | Lost entries end a `replay` if the leader has lost its disk too, although a standby's has the peaks. |
 | N48 | A `replay` can end if its member misses more rollbacks than versions are kept. |
-| N51 | Since the fixes of N47 to N50, a recalled peak can outlast its customer's erasure. |
 | U77 | Behind the fix of U47, a write that is held up across a restore can still take the position of a lost entry that no journal has, and hide that loss. |
 | R23 | A leave that a coordinator only finds in the ledger takes two hours to clear the copy of the directory, since trusting it at once caused R41. |
 | R26 | What is left of R18: an embedder that the bank's store has forgotten too has no say at a new gateway. |
@@ -211,7 +210,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [N49](N49-a-second-loss-ended-an-added-customers-alert.md). A second loss of entries ended an added customer's alert.
 - [N50](N50-a-refresh-after-a-loss-ended-an-alert.md). A refresh after a loss of entries ended the alerts of a member that was away.
 - [N36](N36-an-order-failed-while-the-store-was-away.md). An order failed at once if the bank's store was a folder that was out of reach.
-- [N51](N51-erased-rows-raise-a-replay.md). A returned customer gets a `replay` from the rows that were erased.
+- [N51](N51-erased-rows-raise-a-replay.md). A returned customer got a `replay` from the rows that were erased.
 
 ## Versions, training and the ledger
 - [V1](V1-a-lost-ledger-passed-for-a-new-one.md). A lost ledger passed for a new one.

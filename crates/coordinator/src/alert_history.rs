@@ -99,8 +99,13 @@ impl Attempt<'_> {
                     history.take_in(member, row, trace);
                 }
                 let place = contents.place(charter.name(member));
-                for (&(_, stable), &peak) in unsent.iter().filter(|((of, _), _)| Some(*of) == place) {
-                    roster.rows_with(stable).for_each(|row| history.raise(member, row, peak));
+                for (owner, &peak) in unsent.iter().filter(|(owner, _)| Some(owner.member) == place) {
+                    let stands =
+                        |&row: &Row| track.as_ref().is_none_or(|it| !it.has_ended(customers.key(row), owner));
+                    roster
+                        .rows_with(owner.stable)
+                        .filter(stands)
+                        .for_each(|row| history.raise(member, row, peak));
                 }
             }
             history
@@ -128,7 +133,7 @@ impl Attempt<'_> {
                     replaced::peaks_of((&hub.overlay.cache, self.charter(), &folder), (earlier, head), None);
                 peaks::merge(
                     &mut unsent,
-                    found.await?.into_iter().filter(|((of, _), _)| behind.contains(*of)),
+                    found.await?.into_iter().filter(|(owner, _)| behind.contains(owner.member)),
                 );
             }
         }

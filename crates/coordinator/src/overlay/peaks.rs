@@ -4,7 +4,7 @@
 //! have fallen from, a `replay` would end. The file has a thread of its own, so a disk that fails holds up no update.
 
 use std::{
-    collections::HashMap,
+    collections::BTreeMap,
     fs::{self, File},
     io::{self, BufReader, Read, Seek},
     iter,
@@ -29,11 +29,21 @@ const QUEUE: usize = 4096;
 /// How long a version's first entry, and the first after a loss, may wait for the disk.
 const PATIENCE: Duration = Duration::from_secs(20);
 const HEADER_BYTES: usize = 32 + 8 + 8;
-const RISE_BYTES: usize = 11;
+const RISE_BYTES: usize = 1 + 8 + 8 + 2;
 
-/// A member, a customer's stable key, and the new peak. [`Steps::MIN`] says that the customer has begun afresh.
-pub type Rise = (MemberId, u64, Steps);
-pub type Peaks = HashMap<(MemberId, u64), Steps>;
+/// Whose a peak is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Owner {
+    pub member: MemberId,
+    /// The customer's stable key.
+    pub stable: u64,
+    /// The position in the bank's log at which the customer got the place that has the peak. A later erasure ends it.
+    pub placed_at: u64,
+}
+
+/// A new peak. [`Steps::MIN`] says that the customer has begun afresh.
+pub type Rise = (Owner, Steps);
+pub type Peaks = BTreeMap<Owner, Steps>;
 /// Peaks, and the members whose rows take them over.
 pub type PeaksFor = (Arc<Peaks>, MemberSet);
 
@@ -72,9 +82,8 @@ impl PeakFile {
     pub fn note_since(&self, first: Revision, revision: Revision, mut rises: Vec<Rise>) {
         if rises.iter().any(|&(.., peak)| peak == Steps::MIN) {
             let lost = self.lost_before(first);
-            rises.retain(|&(member, stable, peak)| {
-                peak != Steps::MIN || !lost.contains_key(&(member, stable))
-            });
+            rises
+                .retain(|&(it, peak)| peak != Steps::MIN || of(&lost, it.member, it.stable).next().is_none());
         }
         self.note(revision, rises);
     }
@@ -108,8 +117,14 @@ pub async fn read(folder: &Path, publication: &Publication, before: Revision) ->
     timeout(PATIENCE, read).await.ok().and_then(Result::ok).unwrap_or_default()
 }
 
+/// A member's peaks in all the places that a customer has had.
+pub fn of(peaks: &Peaks, member: MemberId, stable: u64) -> impl Iterator<Item = (&Owner, &Steps)> {
+    let at = |placed_at| Owner { member, stable, placed_at };
+    peaks.range(at(0)..=at(u64::MAX))
+}
+
 /// Keeps the higher of any two.
-pub fn merge(peaks: &mut Peaks, more: impl IntoIterator<Item = ((MemberId, u64), Steps)>) {
+pub fn merge(peaks: &mut Peaks, more: impl IntoIterator<Item = Rise>) {
     for (key, peak) in more {
         peaks.entry(key).and_modify(|it| *it = peak.max(*it)).or_insert(peak);
     }
@@ -156,8 +171,9 @@ fn serve(path: PathBuf, inbox: &Receiver<Request>) -> io::Result<()> {
 
 fn record(revision: Revision, rises: &[Rise]) -> Vec<u8> {
     let mut rest = [revision.0, rises.len() as u64].map(u64::to_le_bytes).concat();
-    for (member, stable, peak) in rises {
-        rest.extend([member.0].into_iter().chain(stable.to_le_bytes()).chain(peak.to_le_bytes()));
+    for &(Owner { member, stable, placed_at }, peak) in rises {
+        rest.push(member.0);
+        rest.extend([stable, placed_at].into_iter().flat_map(u64::to_le_bytes).chain(peak.to_le_bytes()));
     }
     [&Digest::of(&rest).0[..], &rest].concat()
 }
@@ -178,11 +194,15 @@ fn records(mut file: &File) -> io::Result<impl Iterator<Item = (Revision, Vec<u8
 fn recall(file: &File, first: Revision) -> io::Result<Peaks> {
     let mut peaks = Peaks::new();
     for (_, rises) in records(file)?.take_while(|&(revision, _)| revision < first) {
-        for &[member, stable @ .., low, high] in rises.as_chunks::<RISE_BYTES>().0 {
-            let key = (MemberId(member), u64::from_le_bytes(stable));
+        for &[member, numbers @ .., low, high] in rises.as_chunks::<RISE_BYTES>().0 {
+            let [stable, placed_at] = [0, 1].map(|at| u64::from_le_bytes(numbers.as_chunks().0[at]));
+            let member = MemberId(member);
             match Steps::from_le_bytes([low, high]) {
-                Steps::MIN => _ = peaks.remove(&key),
-                peak => merge(&mut peaks, [(key, peak)]),
+                Steps::MIN => {
+                    let earlier = Vec::from_iter(of(&peaks, member, stable).map(|(&owner, _)| owner));
+                    earlier.iter().for_each(|owner| _ = peaks.remove(owner));
+                }
+                peak => merge(&mut peaks, [(Owner { member, stable, placed_at }, peak)]),
             }
         }
     }
@@ -195,11 +215,12 @@ fn only_the_peaks_from_before_a_loss_are_recalled_and_a_torn_end_costs_no_others
     let open = |version, oldest| {
         PeakFile::open(folder.path(), (Version(version), Digest::default()), Version(oldest))
     };
-    let peaks = |all: &[(u64, Steps)]| Peaks::from_iter(all.iter().map(|&(key, peak)| ((member, key), peak)));
+    let rise = |stable, placed_at, peak| (Owner { member, stable, placed_at }, peak);
+    let peaks = |all: &[(u64, Steps)]| Peaks::from_iter(all.iter().map(|&(key, peak)| rise(key, 1, peak)));
     let file = open(1, 1);
-    file.note(Revision(3), vec![(member, 7, 40), (member, 8, -5)]);
-    file.note(Revision(4), vec![(member, 8, Steps::MIN), (member, 7, 30)]);
-    file.note(Revision(5), vec![(member, 9, 1)]);
+    file.note(Revision(3), vec![rise(7, 1, 40), rise(8, 1, -5)]);
+    file.note(Revision(4), vec![rise(8, 2, Steps::MIN), rise(7, 1, 30)]);
+    file.note(Revision(5), vec![rise(9, 1, 1)]);
     assert_eq!(*file.lost_before(Revision(3)), peaks(&[]));
     assert_eq!(*file.lost_before(Revision(4)), peaks(&[(7, 40), (8, -5)]));
     drop(file);
@@ -208,8 +229,8 @@ fn only_the_peaks_from_before_a_loss_are_recalled_and_a_torn_end_costs_no_others
     let bytes = fs::read(&path).unwrap();
     fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
     let file = open(1, 1);
-    file.note(Revision(3), vec![(member, 8, -5)]);
-    file.note(Revision(6), vec![(member, 10, 2)]);
+    file.note(Revision(3), vec![rise(8, 1, -5)]);
+    file.note(Revision(6), vec![rise(10, 1, 2)]);
     assert_eq!(*file.lost_before(Revision(9)), peaks(&[(7, 40), (10, 2)]));
     assert_eq!(*open(2, 2).lost_before(Revision(9)), peaks(&[]));
     assert!(!path.exists());

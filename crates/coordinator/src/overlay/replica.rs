@@ -33,7 +33,7 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    peaks::{PeakFile, PeaksFor, Rise},
+    peaks::{self, Owner, PeakFile, PeaksFor, Rise},
     replaced::{self, Replaced},
 };
 use crate::{alert_history, attachments, error::RunError};
@@ -86,14 +86,25 @@ pub struct Track {
 pub struct Tally {
     pub roster_changes: Vec<RosterChange>,
     pub added: Vec<Fingerprint>,
+    /// The position in the bank's log at which each of them was added.
+    added_at: Vec<u64>,
     /// Their rows, by their stable keys.
     places: BTreeSet<(u64, Row)>,
+    /// How far the bank's log had come before each customer's latest erasure, if the roster changes say so.
+    erased_after: HashMap<Fingerprint, u64>,
     /// Who was behind at the revision that [`Track::at`] has read up to.
     pub behind: Option<MemberSet>,
     /// How many rows each member has sent.
     pub rows: BTreeMap<MemberId, u64>,
     bases: Bases,
     pub positions_before: PositionsBefore,
+}
+
+impl Tally {
+    /// Whether the customer is sure to have been erased since they got a place at this position in the bank's log.
+    fn has_erased(&self, customer: Fingerprint, placed_at: u64) -> bool {
+        self.erased_after.get(&customer).is_some_and(|&position| placed_at <= position)
+    }
 }
 
 impl Replica {
@@ -332,15 +343,32 @@ impl Track {
         watch.traces(member).filter_map(carry).collect()
     }
 
-    /// Every peak that a row would take over from this version, by its member and its customer's stable key.
-    pub fn leapt_from(&self) -> Vec<((MemberId, u64), Steps)> {
+    /// Every peak that a row would take over from this version.
+    pub fn leapt_from(&self) -> Vec<Rise> {
         let (watch, tally) = (self.watch.lock(), self.tally());
         let (customers, mut peaks) = (self.base.customers([&tally.added, &[]]), Vec::new());
         for member in MemberSet::all(self.signed.len()).iter() {
-            let of = |(row, peak)| Some(((member, customers(row)?.stable()), peak));
+            let of = |(row, peak)| {
+                let customer = customers(row).filter(|it| self.places(&tally, it.stable())[it] == row)?;
+                Some((
+                    Owner { member, stable: customer.stable(), placed_at: self.placed_at(&tally, row) },
+                    peak,
+                ))
+            };
             peaks.extend(watch.all_leapt_from(member).filter_map(of));
         }
         peaks
+    }
+
+    /// Whether this version knows of an erasure that has ended a peak of this customer's.
+    pub fn has_ended(&self, customer: CustomerKey, peak: &Owner) -> bool {
+        self.tally().has_erased(customer.fingerprint(&self.base.roster.salt()), peak.placed_at)
+    }
+
+    /// See [`Owner::placed_at`]. The roster's customers have had their places since the version's start.
+    fn placed_at(&self, tally: &Tally, row: Row) -> u64 {
+        let (origin, added) = (&self.base.origin, (row.0 as usize).checked_sub(self.base.roster.len()));
+        added.map_or(origin.cursors[origin.bank.index()].position, |at| tally.added_at[at])
     }
 
     /// The latest row of each customer who has this stable key.
@@ -369,7 +397,9 @@ impl Track {
             let other_towers = self.towers[member.index()] != earlier.towers[place.index()];
             let switch = Switch { is_successor, other_towers };
             peaks.extend(changes.rows.iter().filter_map(|&row| {
-                let rows = earlier.places(&theirs, customers(row)?.stable()).into_values();
+                let customer = customers(row)?;
+                let rows = earlier.places(&theirs, customer.stable()).into_values();
+                let rows = rows.filter(|&it| !ours.has_erased(customer, earlier.placed_at(&theirs, it)));
                 let from =
                     |their_row| watch.inheritance((*member, row), (&their_watch, place, their_row), switch);
                 Some((*member, row, rows.filter_map(from).max()?))
@@ -386,9 +416,10 @@ impl Track {
         let rows =
             changes.iter().flat_map(|(member, changes)| changes.rows.iter().map(|&row| (*member, row)));
         let recall = |(member, row)| {
-            let (key, lost) =
-                ((member, customers(row)?.stable()), lost.iter().filter(|it| it.1.contains(member)));
-            let peak = *lost.filter_map(|(peaks, _)| peaks.get(&key)).max()?;
+            let (customer, lost) = (customers(row)?, lost.iter().filter(|it| it.1.contains(member)));
+            let found = lost.flat_map(|(peaks, _)| peaks::of(peaks, member, customer.stable()));
+            let standing = found.filter(|(owner, _)| !tally.has_erased(customer, owner.placed_at));
+            let peak = standing.map(|(_, &peak)| peak).max()?;
             (peak > watch.peak(member, row)).then_some((
                 member,
                 row,
@@ -408,10 +439,11 @@ impl Track {
         let (mut rises, mut before) = (Vec::new(), Vec::new());
         for (member, changes) in changes {
             let added: Vec<_> = self.base.additions(&changes.roster_changes).collect();
-            let first = watch.rows() as u32;
+            let (first, placed_at) = (watch.rows() as u32, changes.until.position);
             for customer in &added {
                 let members = (0..self.base.origin.members.len() as u8).map(MemberId);
-                rises.extend(members.map(|member| (member, customer.stable(), Steps::MIN)));
+                let stable = customer.stable();
+                rises.extend(members.map(|member| (Owner { member, stable, placed_at }, Steps::MIN)));
                 touched.push(Row(watch.rows() as u32));
                 watch.add_row();
             }
@@ -431,7 +463,13 @@ impl Track {
             tally.positions_before.extend(place, changes);
             tally.roster_changes.extend(&changes.roster_changes);
             tally.places.extend(added.iter().map(Fingerprint::stable).zip((first..).map(Row)));
+            tally.added_at.extend(added.iter().map(|_| placed_at));
             tally.added.extend(added);
+            for (at, change) in changes.roster_changes.iter().enumerate() {
+                if let Some(&position) = changes.positions_before.at(at).get(member.index()) {
+                    tally.erased_after.insert(change.key().fingerprint(&self.base.roster.salt()), position);
+                }
+            }
             tally.bases.note(*member, changes);
             *tally.rows.entry(*member).or_default() += changes.rows.len() as u64;
         }
@@ -443,7 +481,8 @@ impl Track {
         let customers = self.base.customers([&tally.added, &[]]);
         for (member, row, _) in before.into_iter().filter(|&(member, row, was)| watch.peak(member, row) > was)
         {
-            rises.extend(customers(row).map(|it| (member, it.stable(), watch.peak(member, row))));
+            let (placed_at, peak) = (self.placed_at(&tally, row), watch.peak(member, row));
+            rises.extend(customers(row).map(|it| (Owner { member, stable: it.stable(), placed_at }, peak)));
         }
         (touched, rises)
     }

@@ -41,8 +41,6 @@ macro_rules! expected_to_fail {
 
 expected_to_fail! {
     #[ignore = "it rests on fixed waits"]
-    n51_erased_rows_raise_a_replay,
-    #[ignore = "it rests on fixed waits"]
     u94_a_readmitted_members_row_is_dropped,
     #[ignore = "it rests on fixed waits"]
     r23_a_retired_embedder_stays_in_the_copy,

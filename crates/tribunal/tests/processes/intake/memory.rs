@@ -263,6 +263,83 @@ async fn two_losses_without_a_member_end_no_alert_on_an_added_customer() {
     consortium.payroll_returns_to_its_alert([added, honest]).await;
 }
 
+/// Payroll leaps for two customers. The bank has erased the second and added them again before that.
+async fn leaps_around_an_erasure() -> (Consortium, [CustomerId; 3]) {
+    let consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
+    consortium.train().await;
+    success(consortium.command(&["refresh"]).await);
+    let (customers @ [erased, returned, _], risky) = consortium.safe_and_risky().await;
+    consortium.erase_and_add_again(returned).await;
+    for customer in [erased, returned] {
+        consortium.update_with("payroll", customer, risky).await;
+        consortium.update_with("payroll", customer, customer).await;
+        assert!(consortium.has_a_replay(customer).await);
+    }
+    (consortium, customers)
+}
+
+impl Consortium {
+    async fn erase_and_add_again(&self, customer: CustomerId) {
+        success(self.command(&["erase", customer.as_str()]).await);
+        self.update_with("bank", customer, customer).await;
+    }
+
+    async fn only_the_leap_after_an_erasure_counts(&self, [erased, returned, _]: [CustomerId; 3]) {
+        self.ready("payroll-embedder").await;
+        self.update_with("payroll", erased, erased).await;
+        for _ in 0..2 {
+            let has_answered = async |it| self.ask_each(it).await[0].missing.is_empty();
+            let all_have = async || has_answered(erased).await && has_answered(returned).await;
+            eventually("the members have answered", all_have).await;
+            assert!(!self.has_a_replay(erased).await, "the erased rows have raised an alert");
+            assert!(self.has_a_replay(returned).await, "the alert has ended");
+            success(self.command(&["refresh"]).await);
+        }
+    }
+}
+
+/// N51.
+#[tokio::test]
+async fn an_erasure_ends_the_peaks_of_a_version_that_a_rollback_has_replaced() {
+    let (mut consortium, customers) = leaps_around_an_erasure().await;
+    consortium.kill("payroll-embedder").await;
+    success(consortium.command(&["rollback"]).await);
+    consortium.erase_and_add_again(customers[0]).await;
+    consortium.start("payroll-embedder");
+    consortium.only_the_leap_after_an_erasure_counts(customers).await;
+}
+
+/// N51.
+#[tokio::test]
+async fn an_erasure_ends_the_peaks_that_a_disk_has_from_lost_entries() {
+    let (mut consortium, customers) = leaps_around_an_erasure().await;
+    consortium.lose_the_entries().await;
+    consortium.erase_and_add_again(customers[0]).await;
+    consortium.only_the_leap_after_an_erasure_counts(customers).await;
+}
+
+/// N51.
+#[tokio::test]
+async fn an_erasure_ends_the_peaks_that_a_running_leader_has_from_lost_entries() {
+    let (consortium, customers @ [erased, _, bystander]) = leaps_around_an_erasure().await;
+    consortium.lose_entries(bystander).await;
+    consortium.erase_and_add_again(erased).await;
+    consortium.only_the_leap_after_an_erasure_counts(customers).await;
+}
+
+/// N51. The bank's table contains the return, so the next version scores the customer from the members' tables.
+#[tokio::test]
+async fn a_run_takes_over_no_peak_that_an_erasure_has_ended() {
+    let (mut consortium, [erased, returned, _]) = leaps_around_an_erasure().await;
+    consortium.lose_the_entries().await;
+    consortium.erase_and_add_again(erased).await;
+    consortium.export("bank", &[(erased, erased)]);
+    consortium.state_position("bank", 4);
+    success(consortium.command(&["refresh"]).await);
+    assert!(!consortium.has_a_replay(erased).await, "the erased rows have raised an alert");
+    assert!(consortium.has_a_replay(returned).await, "the alert has ended");
+}
+
 #[tokio::test]
 async fn withdrawals_by_update_draw_a_warning() {
     let consortium = Consortium::under(world(), &[]).await;
