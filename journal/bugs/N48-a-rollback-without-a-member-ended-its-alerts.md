@@ -9,10 +9,12 @@ Found by an independent tester.
 **Fix.** While a member is behind in a version that a rollback made, each coordinator holds the peaks of the versions that were replaced (`coordinator/src/overlay/replaced.rs`). They come from its memory, or after a restart from the bank's store, and from its own disk if entries were lost.
 The member's rows take them over, and the entry records that. A run that begins meanwhile adds them to its history, since its version is never sent the rows that its table contains.
 
-**What remains.** A run, or a coordinator that restarts, can read only the versions that the charter keeps. So more rollbacks than `keep_versions`, all within one absence, can still end an alert. No fix for that has been tried;
-the peaks that are owed could be written to the coordinators' disks. `nor_do_more_rollbacks_than_versions_are_kept_and_a_restart` is expected to fail.
+**A gap behind the fix.** A run, or a coordinator that restarted, could read only the versions that the charter keeps. So more rollbacks than `keep_versions`, all within one absence, still ended an alert.
+Each coordinator now also writes the peaks that a rollback's version is owed to a file beside that version's own peaks, and whoever reads a replaced version reads that file too. A rollback always leaves the version that it replaces among the kept, so each hands the peaks on to the next.
+They are gone only if the leader's disk lacks that file, because the disk was lost or that coordinator was down at the time. That is what is left of [N47](N47-a-restart-and-a-loss-ended-an-alert.md).
 
-**Tests.** `intake::memory::a_rollback_without_a_member_ends_none_of_its_alerts`, and the two that follow it, were seen to fail without the fix.
+**Tests.** `intake::memory::a_rollback_without_a_member_ends_none_of_its_alerts`, and the four that follow it, were seen to fail without the fix.
 
 **Cost.** While a member is behind after a rollback, a coordinator that starts loads each replaced version too, and as the leader it writes no entry until it has, for up to five minutes. A run loads them as well.
+Each such rollback writes 19 bytes for each peak to every coordinator's disk, and nothing waits for that.
 These peaks do not follow other towers' view of an added customer down, and they outlast an alert that was cleared during the absence. Both can only refer a customer.

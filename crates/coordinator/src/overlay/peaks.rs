@@ -6,7 +6,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    io::{self, BufReader, Read, Seek},
+    io::{self, BufReader, Read, Seek, Write},
     iter,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -112,7 +112,38 @@ fn path(folder: &Path, version: Version, manifest: Digest) -> PathBuf {
 
 /// The peaks that a version's file has from before this revision, for those who do not have it open.
 pub async fn read(folder: &Path, publication: &Publication, before: Revision) -> Peaks {
-    let path = path(folder, publication.version, publication.manifest.digest());
+    read_file(path(folder, publication.version, publication.manifest.digest()), before).await
+}
+
+/// Keeps the peaks that a rollback's version has yet to take over, since it may be kept for longer than the versions
+/// that they come from. The first copy stays, and nothing waits for it.
+pub fn keep_owed(folder: &Path, publication: &Publication, peaks: Arc<Peaks>) {
+    let path = owed_path(folder, publication);
+    let write = move || {
+        if path.exists() {
+            return Ok(());
+        }
+        let draft = path.with_extension("draft");
+        let mut file = File::create(&draft)?;
+        file.write_all(&record(Revision(0), &Vec::from_iter(peaks.iter().map(|(&of, &peak)| (of, peak)))))?;
+        file.sync_data()?;
+        fs::rename(draft, path)
+    };
+    thread::spawn(|| {
+        write().inspect_err(|error| tracing::warn!(%error, "cannot keep the alerts' peaks on this disk"))
+    });
+}
+
+/// What [`keep_owed`] has kept for this version, if anything.
+pub async fn read_owed(folder: &Path, publication: &Publication) -> Peaks {
+    read_file(owed_path(folder, publication), Revision(u64::MAX)).await
+}
+
+fn owed_path(folder: &Path, publication: &Publication) -> PathBuf {
+    path(folder, publication.version, publication.manifest.digest()).with_extension("owed")
+}
+
+async fn read_file(path: PathBuf, before: Revision) -> Peaks {
     let read = blocking(move || recall(&File::open(path)?, before));
     timeout(PATIENCE, read).await.ok().and_then(Result::ok).unwrap_or_default()
 }

@@ -37,6 +37,7 @@ pub fn by_rollbacks(record: &Record) -> Vec<&Publication> {
 }
 
 /// What a replaced version's rows had fallen from, by its `track` if that is at hand, and by this coordinator's disk.
+/// That includes what the version was still owed itself, by versions that may no longer be kept.
 pub async fn peaks_of(
     (cache, charter, folder): (&Cache, &Charter, &Path),
     (publication, head): (&Publication, &Head),
@@ -48,6 +49,7 @@ pub async fn peaks_of(
     }
     let first = head.summary.firsts.get(&version).copied().filter(|_| track.is_some());
     let mut found = peaks::read(folder, publication, first.unwrap_or(Revision(u64::MAX))).await;
+    peaks::merge(&mut found, peaks::read_owed(folder, publication).await);
     match track {
         Some(track) => peaks::merge(&mut found, blocking(move || track.leapt_from()).await),
         None => {
@@ -65,6 +67,8 @@ pub struct Replaced {
     /// Each version that has been asked for, and since when, for as long as it is still being read.
     versions: BTreeMap<Version, Option<(Instant, AbortOnDropHandle<Peaks>)>>,
     peaks: Arc<Peaks>,
+    /// The last version for which they have been sent to the disk.
+    kept_for: Option<Version>,
 }
 
 impl Replaced {
@@ -115,6 +119,10 @@ impl Replaced {
                 peaks::merge(Arc::make_mut(&mut self.peaks), read.unwrap_or_default());
                 *reading = None;
             }
+        }
+        let is_complete = !self.owed.is_empty() && self.versions.values().all(Option::is_none);
+        if is_complete && self.kept_for.replace(active.version) != Some(active.version) {
+            peaks::keep_owed(folder, active, self.peaks.clone());
         }
     }
 

@@ -216,15 +216,26 @@ async fn nor_does_a_refresh_before_the_member_has_returned() {
     consortium.payroll_returns_to_its_alert(customers).await;
 }
 
-/// What is left of N48, a known issue.
+/// N48.
 #[tokio::test]
-#[should_panic(expected = "the alert has ended")]
 async fn nor_do_more_rollbacks_than_versions_are_kept_and_a_restart() {
     let (mut consortium, customers) = rolled_back_without_payroll(&["keep_versions = 1"]).await;
     success(consortium.command(&["rollback", "--to", "2"]).await);
     consortium.stop("coordinator").await;
     consortium.start("coordinator");
     consortium.start("payroll-embedder");
+    consortium.payroll_returns_to_its_alert(customers).await;
+}
+
+/// N48.
+#[tokio::test]
+async fn nor_do_more_rollbacks_than_versions_are_kept_and_a_refresh() {
+    let (mut consortium, customers) = rolled_back_without_payroll(&["keep_versions = 1"]).await;
+    for _ in 0..2 {
+        let previous = consortium.operator().record().await.unwrap().serving.past[0].version;
+        success(consortium.command(&["rollback", "--to", &previous.to_string()]).await);
+    }
+    consortium.refresh_past_the_leap(customers[0]).await;
     consortium.payroll_returns_to_its_alert(customers).await;
 }
 
