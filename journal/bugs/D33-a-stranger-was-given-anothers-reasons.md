@@ -19,6 +19,9 @@ So an unchanged row costs nothing. For a changed one, those bits take the place 
 A member cannot see that this has happened: it has only two rosters, whose salted bits are unrelated whether or not the customer is the same, and it need not know either ID. To answer later, it would have to keep some bits for every unchanged customer, as the first attempt did.
 So no fix at the member is possible without that growth.
 
+Two other ways were worked through on paper, and not built. A member could look up each ID of its new file in the last roster while it reads that file. But it has no ID for a customer of whom it holds no record, so that case would stay, and a patch is made later, from binned rows, against whichever table is next by then.
+The bank has both lists of IDs, and could name such a pair to the members. That changes the protocol and the roster, and the bank would have to do so for any two rosters that a member may patch together, which it does not know.
+
 **Tests.** `a_whole_table_has_no_row_for_a_stranger_whose_key_begins_like_a_customers`, its twin for a patched table, and `patches_tell_apart_two_customers_whose_keys_begin_alike_and_who_come_and_go` were seen to fail without the fix.
 `a_patch_notices_that_a_customer_has_given_way_to_one_with_the_same_cells_and_a_like_key` is expected to fail.
 

@@ -11,7 +11,12 @@ A changed row then takes over any higher peak from before that revision, and the
 That also keeps a peak from which the row had yet to fall when the entries were lost, which the copy in memory did not. That copy stays, for a leader whose disk is broken.
 
 **What remains.** If the coordinator that leads has lost its disk together with the entries, it has no copy, and logs the loss as an error. A standby may have one, but coordinators do not call each other,
-and a peak can be written only in the entry that has its row, so the leader would have to wait for a standby that may be dead. No fix for that has been tried. `lost_entries_end_no_alert_if_only_the_standbys_disk_has_the_peaks` is expected to fail.
+and a peak can be written only in the entry that has its row, so the leader would have to wait for a standby that may be dead. `lost_entries_end_no_alert_if_only_the_standbys_disk_has_the_peaks` is expected to fail.
+The same holds if that coordinator was down while the peaks were raised, and for the peaks of a version that is no longer kept ([N48](N48-a-rollback-without-a-member-ended-its-alerts.md)).
+
+**What failed.** In one attempt, each coordinator put the peaks that it recalled in the bank's store, and the leader read them there before each entry. The alert still ended in that test, and in two more: one in which payroll stayed up, and one in which the standby started after payroll's rows were served. Each was run once, and the attempt was undone.
+Nothing in it made the leader wait, and members send their rows again at once, while a standby must first load the version and hear of the loss. A wait would lengthen every restore, and would still miss a standby that starts later.
+A whole fix therefore needs a new kind of entry, which raises an alert on a row that is already served, and the handed peaks would have to be signed, or any writer to the store could force referrals. That has not been built.
 
 **Tests.** `intake::memory::lost_entries_end_no_alert_even_if_every_coordinator_restarts` was seen to fail without the fix. A test in `peaks.rs` covers the file, and its torn end.
 

@@ -11,7 +11,7 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 |---|---|
 | U94 | Since the fix of U91, an old erasure can end a row in the new log of a member that was admitted again. |
 | D33 | If one of two customers whose keys begin alike gives way to the other in one night, with the same cells, `reasons` mistakes who was on the earlier rosters. |
-| N47 | Lost entries end a `replay` if the leader has lost its disk too, although a standby's has the peaks. |
+| N47 | Lost entries, or a version that is no longer kept, end a `replay` if the leader's disk lacks the peaks too, although a standby's has them. |
 | U77 | Behind the fix of U47, a write that is held up across a restore can still take the position of a lost entry that no journal has, and hide that loss. |
 | R23 | A leave that a coordinator only finds in the ledger takes two hours to clear the copy of the directory, since trusting it at once caused R41. |
 | R26 | What is left of R18: an embedder that the bank's store has forgotten too has no say at a new gateway. |
