@@ -10,7 +10,7 @@ Found by an independent tester of the fixes of N47 to N50, which caused most of 
 If it had come as far as the place, the erasure is the later of the two, and both a changed row and a run pass the peak over. A leap after the return belongs to a later place, and so keeps its alert.
 Both numbers are the bank's, so no member can end an alert with them. A replaced version also offers only the peaks of each customer's latest place.
 
-**What it does not cover.** An erasure that the bank hands in by a repair has no position, so it ends no recalled peak, just as it ends no member's row. A peak that a run had already put in the alert history counts again once the bank's table contains the return, with or without a fault,
+**What it does not cover.** An erasure that the bank hands in by a repair is dated only by that repair, so it ends no recalled peak. A peak that a run had already put in the alert history counts again once the bank's table contains the return, with or without a fault,
 since the customer is then scored from the members' tables, which no erasure changes. Both can only refer a customer.
 
 **Tests.** The three tests in `intake::memory` that begin `an_erasure_ends_the_peaks`, and `a_run_takes_over_no_peak_that_an_erasure_has_ended`, were seen to fail without the fix. Each also checks that a leap after a return keeps its alert.

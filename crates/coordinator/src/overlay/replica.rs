@@ -466,8 +466,13 @@ impl Track {
             tally.added_at.extend(added.iter().map(|_| placed_at));
             tally.added.extend(added);
             for (at, change) in changes.roster_changes.iter().enumerate() {
-                if let Some(&position) = changes.positions_before.at(at).get(member.index()) {
-                    tally.erased_after.insert(change.key().fingerprint(&self.base.roster.salt()), position);
+                // A repair's position dates the repair, and the erasure may be from long before.
+                if let Some(after) =
+                    changes.positions_before.of_each(at).nth(member.index()).filter(|it| !it.is_repaired)
+                {
+                    tally
+                        .erased_after
+                        .insert(change.key().fingerprint(&self.base.roster.salt()), after.position);
                 }
             }
             tally.bases.note(*member, changes);
