@@ -135,7 +135,8 @@ impl Bucket {
         let key = &self.key(folder);
         self.ask(folder, |server| async move {
             if timeout(SILENCE, server.list(Some(key)).try_next()).await??.is_none() {
-                let maker = self.key(&format!("{folder}/{FOLDER_MAKER}{:016x}", getrandom::u64()?));
+                let fresh = getrandom::u64().map_err(|error| format!("no randomness: {error}"))?;
+                let maker = self.key(&format!("{folder}/{FOLDER_MAKER}{fresh:016x}"));
                 timeout(SILENCE, server.put(&maker, Bytes::new().into())).await??;
                 unless_absent(timeout(SILENCE, server.delete(&maker)).await?)?;
             }
