@@ -253,6 +253,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [V46](V46-a-roll-out-waited-for-a-lost-version.md). A roll-out waited for a version that a member's store had lost.
 - [V47](V47-a-rollback-without-a-member.md). A rollback to a version that a member's store has lost does without that member.
 - [V48](V48-an-idle-leader-that-is-cut-off.md). Between runs, a leader that was cut off from a member was not replaced.
+- [V49](V49-a-leader-on-an-empty-folder.md). A leader whose store was not mounted stopped all scoring.
 
 ## The decision log
 - [L1](L1-a-lost-disk-lost-answers.md). A gateway's lost disk lost answers that clients held.

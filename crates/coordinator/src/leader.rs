@@ -252,7 +252,9 @@ impl Leader {
             let written = self.written.lock().await;
             let pulse = self.progress.pulse(self.hub.charter(), &written.0, *self.hub.reach.borrow());
             let (vouches, remembered) = (rollout::vouches(&self.hub), self.hub.highest_floor.get());
-            let (lagging, is_cut_off) = (self.hub.overlay.lagging(), self.hub.overlay.is_cut_off());
+            let lacks_served = self.hub.lacks_served.load(std::sync::atomic::Ordering::Relaxed);
+            let (lagging, is_cut_off) =
+                (self.hub.overlay.lagging(), self.hub.overlay.is_cut_off() || lacks_served);
             let pulse = Pulse { lagging, is_cut_off, vouches, remembered, ..pulse };
             self.hub.metrics.show(&written.0, &pulse);
             self.hub.metrics.count_pause(&written.0, &pulse, BEAT);

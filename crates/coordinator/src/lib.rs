@@ -82,6 +82,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         metrics: Metrics::new(&node),
         reach: watch::Sender::default(),
         table: TableHealth::default(),
+        lacks_served: false.into(),
         last_run: LastRun::of(&node),
         last_revision: Remembered::in_file(&node, "last-revision.json"),
         spent: Remembered::in_file(&node, "spent.json"),
@@ -115,6 +116,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         never = hub.spent.keep() => match never {},
         never = overlay::follow(&hub) => match never {},
         never = reach::keep(&hub) => match never {},
+        never = reach::watch_store(&hub) => match never {},
         never = rollout::witness_founding(&hub) => match never {},
     }
 }
@@ -171,6 +173,8 @@ struct Hub {
     metrics: Metrics,
     reach: watch::Sender<Option<Reach>>,
     table: TableHealth,
+    /// Whether its store has nothing of the served version.
+    lacks_served: std::sync::atomic::AtomicBool,
     last_run: LastRun,
     /// The highest revision of the updates that this coordinator has written, seen announced, or been told of.
     last_revision: Remembered<charter::Revision>,

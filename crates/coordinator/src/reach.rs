@@ -2,12 +2,12 @@
 //! a run is paused, or the leader cannot collect the updates, each coordinator measures what it can reach, and a standby
 //! that reaches more takes over.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
 use charter::{MemberId, MemberSet, Role, RunId};
 use cluster::{store::StoreError, wire};
-use commit::{Chain, Job};
+use commit::{Chain, Job, Record};
 use control::ledger::keys::{self, PULSE, Pulse, Reach};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Hub, overlay, trainers};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(500);
+const LOOK_AT_STORE_EVERY: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_millis(1500);
 const PROBE: &str = "probe";
 static PROBE_BYTES: [u8; 64 << 10] = [0; _];
@@ -49,6 +50,23 @@ pub async fn keep(hub: &Hub) -> Infallible {
     }
 }
 
+/// A folder that is not mounted takes every write, so nothing else would hold such a leader up.
+pub async fn watch_store(hub: &Hub) -> Infallible {
+    loop {
+        if let Ok((record, _)) = keys::record(&hub.ledger).await {
+            hub.lacks_served.store(lacks_served(hub, &record).await, Relaxed);
+        }
+        sleep(LOOK_AT_STORE_EVERY).await;
+    }
+}
+
+/// A store that does not answer is given the benefit of the doubt. One that is really lost is alike for all coordinators.
+async fn lacks_served(hub: &Hub, record: &Record) -> bool {
+    let Some(active) = &record.serving.active else { return false };
+    let folder = bundle::folder(active.manifest.contents.run);
+    matches!(timeout(PATIENCE, hub.store().list(&folder)).await, Ok(Ok(names)) if names.is_empty())
+}
+
 async fn measure(hub: &Hub, pulse: &Pulse) -> Option<Reach> {
     let addresses = |role| hub.directory.addresses(role);
     let (trainers, embedders) = tokio::try_join!(addresses(Role::Trainer), addresses(Role::Embedder)).ok()?;
@@ -56,13 +74,14 @@ async fn measure(hub: &Hub, pulse: &Pulse) -> Option<Reach> {
     // A member may be down for days, so between pauses the store is written to only if that may decide who leads.
     let is_in_doubt =
         pulse.pause.is_some() || hub.overlay.is_stalled() || pulse.reach.is_some_and(|it| !it.store);
-    let (store, trainers, embedders) = tokio::join!(
+    let (record, _) = keys::record(&hub.ledger).await.ok()?;
+    let (lacks_served, store, trainers, embedders) = tokio::join!(
+        lacks_served(hub, &record),
         async { !is_in_doubt || takes_writes().await },
         answering(hub, trainers),
         embedders_answering(hub, embedders)
     );
     // A rollback can do without one member, so that member must not be able to unseat its leader.
-    let (record, _) = keys::record(&hub.ledger).await.ok()?;
     let is_rollback = record.active_run().is_some_and(|run| matches!(run.job, Job::Rollback { .. }));
     let count = |members: MemberSet| {
         let spared = usize::from(is_rollback && members.contains(hub.charter().bank()));
@@ -71,7 +90,7 @@ async fn measure(hub: &Hub, pulse: &Pulse) -> Option<Reach> {
     let table = record.active_run().is_none() || !hub.table.is_failing(record.last_run());
     let needs_trainers = record.active_run().is_some() || pulse.pause.is_some();
     let members = trainers_that_count(count(trainers), hub.charter().members.len(), needs_trainers);
-    let mut reach = Reach { store, members, table, embedders: count(embedders) };
+    let mut reach = Reach { served: !lacks_served, store, members, table, embedders: count(embedders) };
     if !is_in_doubt && pulse.reach.is_none_or(|leaders| leaders < reach) {
         reach.store = takes_writes().await;
     }
@@ -124,7 +143,7 @@ mod tests {
     {
         let reach = |trainers, embedders, needs_trainers| {
             let members = trainers_that_count(trainers, 5, needs_trainers);
-            Reach { store: true, members, table: true, embedders }
+            Reach { served: true, store: true, members, table: true, embedders }
         };
         assert_eq!(reach(4, 4, false), reach(5, 4, false));
         assert!(reach(5, 4, false) < reach(4, 5, false));

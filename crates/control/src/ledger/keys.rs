@@ -57,7 +57,7 @@ pub struct Pulse {
     /// The committed step, if a new term has begun in the middle of the run and the members are loading their tables again.
     pub resuming_at: Option<Step>,
     pub pause: Option<Pause>,
-    /// Some member's embedders do not answer it, or it cannot write the updates.
+    /// Some member's embedders do not answer it, or it cannot write the updates, or its store lacks the served version.
     #[serde(default)]
     pub is_cut_off: bool,
     /// Measured during a pause, and while it is cut off.
@@ -90,6 +90,9 @@ pub struct Pause {
 /// What a coordinator can reach. The greater makes the better leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Reach {
+    /// False if its store answers, but has nothing of the served version, as when a folder is not mounted.
+    #[serde(default)]
+    pub served: bool,
     /// Whether the bank's store takes its writes.
     pub store: bool,
     /// How many members have a trainer that answers it, or can be done without.

@@ -130,3 +130,25 @@ async fn a_run_that_halts_without_the_tables_description_lets_no_update_be_read_
     let taken = tokio::time::timeout(LEASE, second.update("row", rows)).await;
     assert!(!matches!(taken, Ok(Ok(_))), "it has read the rows as plain ones");
 }
+
+#[tokio::test]
+async fn a_leader_on_an_empty_folder_gives_way_to_a_standby_that_has_the_store() {
+    let mut consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let [customer, other] = consortium.customers().as_chunks().0[0];
+    consortium.update_with("payroll", customer, other).await;
+    consortium.kill("coordinator").await;
+    let (astray, standby) = (consortium.nodes("coordinator-0").remove(0), "coordinator-1");
+    edit_config(&astray, |config| {
+        let RoleConfig::Coordinator(coordinator) = &mut config.role else { unreachable!() };
+        coordinator.store = StoreConfig::folder(&consortium.cluster.dir.join("unmounted"));
+    });
+    let leads = async || astray.metric("tribunal_coordinator_leading").await;
+    consortium.start(&astray.name);
+    eventually("it leads", async || leads().await == Some(1.0)).await;
+
+    consortium.start(standby);
+    eventually("the standby takes over", async || leads().await == Some(0.0)).await;
+    consortium.update_with("payroll", other, customer).await;
+    eventually("everyone is present", async || consortium.lacks(other, &[], true).await).await;
+}
