@@ -308,9 +308,14 @@ mod tests {
 
     #[test]
     fn a_late_leave_ends_no_other_stay_even_if_the_ledger_has_lost_its_own() {
-        let (address, stays) = (digest_of("b:1"), after(&[(2, false), (1, true)]));
-        assert_eq!(stays.at(address).unwrap().open, [2], "the live embedder's stay has ended");
-        assert_eq!(compared(&mut having_served(1), &[2], &stays), [2]);
+        let address = digest_of("b:1");
+        for follows in [&[1][..], &[]] {
+            let mut stays = Stays::default();
+            stays.note((address, 2), false, follows, &[]);
+            stays.note((address, 1), true, &[], &[]);
+            assert_eq!(stays.at(address).unwrap().open, [2], "the live embedder's stay has ended");
+            assert_eq!(compared(&mut having_served(1), &[2], &stays), [2]);
+        }
         let mut stays = Stays::default();
         stays.note((address, 1), true, &[], &[1, 2]);
         assert_eq!(stays.at(address).unwrap().ended, [1], "the live embedder's stay has ended");
