@@ -7,7 +7,7 @@ Found by the review of 1.0.0.
 **Cause.** Any closing record was believed unless the store held more than it counted.
 
 **Fix.** A closing record that counts fewer decisions than the ledger was told is ignored, and so is a recovered one while its stream is still open. The mirrors need the same rule,
-because one that loses its gateway closes its copy early. The ledger lags by up to a second, and the mirrors' copies cover that.
+because one that loses its gateway closes its copy early. The ledger lags by up to a second, and the mirrors' copies cover that, though only all of them together ([L25](L25-a-lagging-mirror-closed-a-stream-short.md)).
 
 **Test.** `a_recovered_closing_record_yields_to_what_the_ledger_was_told` in `decisions`.
 

@@ -6,7 +6,7 @@ Found by the review of 1.0.0.
 
 **Cause.** A torn last entry looks just like damage to an acknowledged one, so the gateway rightly wrote no closing record, and nobody else could.
 
-**Fix.** Nothing beyond [L1](L1-a-lost-disk-lost-answers.md), whose mirrors close the stream. It stays `unclosed` only if every copy is torn or lost.
+**Fix.** Nothing beyond [L1](L1-a-lost-disk-lost-answers.md), whose mirrors close the stream. It stays `unclosed` only if a mirror's copy is torn or lost too ([L25](L25-a-lagging-mirror-closed-a-stream-short.md)).
 
 **Test.** `a_mirror_closes_a_stream_that_a_loss_of_power_has_torn` in `decisions`, which sees the gap before the mirror has sent its copy, and none after.
 

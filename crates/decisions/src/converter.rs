@@ -128,7 +128,9 @@ fn convert(folder: &Path, Listed { stream, first, path, .. }: &Listed) -> Result
     }
     match contents.end {
         End::Closed | End::Interrupted if !goes_on => {
-            let closing = Closing { decisions: next, last, recovered: contents.end == End::Interrupted };
+            let recovered = contents.end == End::Interrupted;
+            let seat = contents.seat.filter(|_| recovered);
+            let closing = Closing { decisions: next, last, recovered, seat };
             files.push(File::of_closing(stream, closing, contents.secret.as_ref()));
         }
         End::Damaged => files.push(File::of_damaged_segment(stream, segment::without_header(&bytes))),

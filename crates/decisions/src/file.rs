@@ -2,14 +2,14 @@
 //!
 //! - `<first sequence number>-<rows>-<digest>.parquet`: decisions, the digest of the file before, and a signature;
 //! - `<first sequence number>-<the one after the last>-joined-<digest>.parquet`: many of those, `joined` unchanged;
-//! - `_closed-<digest>.json`: a [`Closing`], once the stream is known to be whole;
+//! - `_closed-<digest>.json`: a [`Closing`], once a node's copy of the stream has ended;
 //! - `_damaged-<digest>.msgpack`: a segment that could be read only in part, in case more can be saved;
 //! - `_damaged-<digest>.bin`: a file that no longer matched its digest when it left an outbox, likewise.
 //!
 //! Readers of Parquet folders skip names that begin with an underscore. The digests mean that no file
 //! can replace another, and that one which is sent twice is still there once.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -27,7 +27,7 @@ use crate::{
     columns::{self, Rows},
     segment::Contents,
     signing::{self, Proof},
-    stream::Stream,
+    stream::{Seat, Stream},
 };
 
 pub const FOLDER: &str = "decisions";
@@ -43,6 +43,9 @@ pub struct Closing {
     pub last: Option<Digest>,
     /// The stream was not closed by its writer, but read back from the disk after a crash or a failed write.
     pub recovered: bool,
+    /// It is from a mirror that lost its gateway, and that may have missed the last groups.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seat: Option<Seat>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,8 +56,21 @@ struct SignedClosing {
 }
 
 impl Closing {
+    /// The record that says where a stream ended, if `all` of its records prove that. An answer is on its gateway's
+    /// disk and on any one mirror's, so that takes a copy which cannot have missed a group, or else every mirror's.
+    /// One that counts fewer decisions than were `logged` has missed some, whatever it says.
+    pub fn proven(all: &[Self], logged: u64) -> Option<Self> {
+        let seats = || all.iter().filter_map(|it| it.seat);
+        let heard = BTreeSet::from_iter(seats().map(|seat| seat.number));
+        let is_proven = all.iter().any(|it| it.seat.is_none() && it.decisions >= logged)
+            || seats().map(|seat| seat.of).max().is_some_and(|of| heard.into_iter().eq(0..of));
+        let longest = all.iter().max_by_key(|it| (it.decisions, !it.recovered, it.last.is_some()));
+        longest.copied().filter(|_| is_proven)
+    }
+
     fn statement(&self) -> Digest {
-        Digest::of_json(&("closing", self.decisions, self.last, self.recovered))
+        let statement = ("closing", self.decisions, self.last, self.recovered);
+        self.seat.map_or_else(|| Digest::of_json(&statement), |seat| Digest::of_json(&(statement, seat)))
     }
 }
 

@@ -147,9 +147,9 @@ impl fmt::Display for Gap {
             ),
             Loss::Unclosed => write!(
                 f,
-                "it has no closing record, so any decisions from number {from} on are missing; if the \
-                 gateway's disk has survived, starting the gateway on it recovers them, and if the day was \
-                 deleted on purpose, `--since` leaves it out"
+                "it has no closing record from its gateway or from all its mirrors, so any decisions from \
+                 number {from} on are missing; starting those nodes on the disks that have survived recovers \
+                 them, and if the day was deleted on purpose, `--since` leaves it out"
             ),
         }
     }

@@ -35,7 +35,7 @@ use crate::{
     joiner::Joiner,
     outbox::{Counts, Outbox},
     segment::{self, Segment},
-    stream::{Origin, Stream},
+    stream::{Origin, Seat, Stream},
 };
 
 /// Each has a thread. It is enough for 64 gateways, and the calls that they have abandoned across a cut.
@@ -73,6 +73,7 @@ struct OpenStream {
     stream: Stream,
     origin: Origin,
     secret: Secret,
+    seat: Seat,
     segment: Segment,
     /// The sequence numbers of the segment's first decision, and of the next one.
     first: u64,
@@ -203,12 +204,19 @@ impl Call {
 
     fn write(&mut self, step: Step) -> io::Result<()> {
         match (step, self.open.take()) {
-            (Step::Begin(Begin { stream, gateway, members, secret }), None) => {
+            (Step::Begin(Begin { stream, gateway, members, secret, seat, seats }), None) => {
                 let (stream, origin) =
                     (stream.parse().map_err(io::Error::other)?, Origin { gateway, members });
                 let secret = Secret::new(secret[..].try_into().map_err(io::Error::other)?);
-                let segment = Segment::create(&self.folder, &stream, 0, &origin, &secret)?;
-                self.open = Some(OpenStream { stream, origin, secret, segment, first: 0, next: 0 });
+                let seat = Seat { number: seat, of: seats };
+                let segment = Segment::create(&self.folder, &stream, 0, &origin, &secret, Some(seat))?;
+                self.open = Some(OpenStream { stream, origin, secret, seat, segment, first: 0, next: 0 });
+                return Ok(());
+            }
+            (Step::Seats(seats), Some(mut open)) => {
+                open.seat.of = seats;
+                open.segment.change_seat(Some(open.seat))?;
+                self.open = Some(open);
                 return Ok(());
             }
             (Step::Group(Group { unix_us, rows, decisions }), Some(mut open)) => {
@@ -220,13 +228,14 @@ impl Call {
             (Step::Rotate(_), Some(mut open)) if open.next > open.first => {
                 open.segment.sync()?;
                 disk::check_room(&self.folder)?;
-                let segment =
-                    Segment::create(&self.folder, &open.stream, open.next, &open.origin, &open.secret)?;
+                let OpenStream { stream, origin, secret, seat, next, .. } = &open;
+                let segment = Segment::create(&self.folder, stream, *next, origin, secret, Some(*seat))?;
                 open.segment.mark_continued()?;
                 self.open = Some(OpenStream { segment, first: open.next, ..open });
             }
             (Step::Close(true), Some(open)) => open.segment.mark_closed()?,
-            (Step::Close(false), Some(mut open)) => open.segment.sync()?,
+            // This copy has all that the gateway sent, so it needs no other mirror's word.
+            (Step::Close(false), Some(mut open)) => open.segment.change_seat(None)?,
             _ => return Err(io::Error::other("the entries are out of order")),
         }
         self.calls.segment_finished.notify_one();

@@ -20,6 +20,8 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
+use crate::stream::Seat;
+
 /// A mirror that is further behind than this is dropped. It is about ten seconds of the peak.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 
@@ -33,6 +35,8 @@ struct State {
     /// The number of the last entry that was sent, and of the last that any mirror has synced.
     sent: u64,
     synced: u64,
+    /// How many have been sent the open stream's beginning.
+    seats: u32,
     /// A mirror that held the open stream has gone.
     has_lost_one: bool,
     is_closed: bool,
@@ -109,13 +113,20 @@ impl Mirrors {
         state.has_lost_one || state.lines.values().any(calls)
     }
 
-    /// Begins the open stream, which must have no decisions yet, at each mirror that lacks it.
-    pub(crate) fn admit(&self, begin: impl Fn() -> Begin) {
+    /// Begins the open stream, which must have no decisions yet, at each mirror that lacks it. Each is told how
+    /// many there are, since any of the others may come to sync a group that it misses.
+    pub(crate) fn admit(&self, begin: impl Fn(Seat) -> Begin) {
         let state = &mut *self.0.0.lock();
+        let of = state.seats + state.lines.values().filter(|line| !line.holds_the_stream).count() as u32;
+        if of > state.seats {
+            let entry = Entry { number: state.sent, step: Some(Step::Seats(of)) };
+            state.holders().for_each(|line| line.send(entry.clone()));
+        }
         // A newcomer need not be waited for if others hold the stream already.
         let number = state.sent + u64::from(state.holders().next().is_none());
         for line in state.lines.values_mut().filter(|line| !line.holds_the_stream) {
-            line.send(Entry { number, step: Some(Step::Begin(begin())) });
+            line.send(Entry { number, step: Some(Step::Begin(begin(Seat { number: state.seats, of }))) });
+            state.seats += 1;
             (line.holds_the_stream, state.sent) = (true, number);
         }
     }
@@ -130,7 +141,7 @@ impl Mirrors {
         state.send(Step::Close(is_whole));
         state.lines.retain(|_, line| !line.is_leaving);
         state.lines.values_mut().for_each(|line| line.holds_the_stream = false);
-        state.has_lost_one = false;
+        (state.seats, state.has_lost_one) = (0, false);
     }
 
     /// Whether some mirror has synced all that was sent. If none does in time, all are dropped, to be dialled afresh.

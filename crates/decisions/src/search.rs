@@ -62,7 +62,7 @@ pub struct Witnessed {
 struct Inventory {
     /// Its files of decisions, joined or not.
     names: Vec<String>,
-    closing: Option<Closing>,
+    closings: Vec<Closing>,
     /// It is no stream, but stands for a day whose list is lost.
     is_unlisted: bool,
 }
@@ -171,7 +171,9 @@ impl Search {
                 coverage.gaps.push(Gap { stream, from: 0, until: None, loss: Loss::Unlisted });
                 continue;
             }
-            let (mut chain, closing) = (Chain::new(&stream, &mut coverage), inventory.closing);
+            let logged = self.witnessed.logged.get(&stream).copied().unwrap_or_default();
+            let closing = Closing::proven(&inventory.closings, logged);
+            let mut chain = Chain::new(&stream, &mut coverage);
             let shelf = Shelf::of(store, inventory.names).await?;
             let parts = stream::iter(self.choose(&shelf, closing).await?);
             let read = async |part: Part| self.read(&shelf, &part).await.map(|found| (part, found));
@@ -188,7 +190,6 @@ impl Search {
                     None => chain.add_damaged(part.rows),
                 }
             }
-            let logged = self.witnessed.logged.get(&stream).copied().unwrap_or_default();
             chain.end(closing, logged, self.witnessed.open.get(&stream).copied());
         }
         Ok(coverage)
@@ -218,11 +219,7 @@ impl Search {
             let inventory = streams.entry(stream).or_default();
             match kind {
                 Kind::Decisions { .. } | Kind::Joined { .. } => inventory.names.push(name),
-                Kind::Closing => {
-                    let both = inventory.closing.into_iter().chain(closing(store, &name).await?);
-                    inventory.closing =
-                        both.max_by_key(|it| (it.decisions, !it.recovered, it.last.is_some()));
-                }
+                Kind::Closing => inventory.closings.extend(closing(store, &name).await?),
                 Kind::Damaged => {}
             }
         }
@@ -291,18 +288,16 @@ impl Part {
 /// Whether the store has a stream's first `logged` decisions, and unless it is `open`, its closing record.
 /// This reads no decisions, so it is cheap enough to wait on.
 pub async fn has_arrived(store: &Store, stream: &Stream, logged: u64, open: bool) -> Result<bool> {
-    let (mut end, mut closed_at) = (0, None);
+    let (mut end, mut closings) = (0, Vec::new());
     for name in store.list(&format!("{}/{stream}", file::folder(stream.day))).await? {
         match Name::parse(&name).map(|name| name.kind) {
             Some(Kind::Decisions { first, rows }) => end = end.max(first + u64::from(rows)),
             Some(Kind::Joined { end: joined, .. }) => end = end.max(joined),
-            Some(Kind::Closing) => {
-                closed_at = closed_at.max(closing(store, &name).await?.map(|closing| closing.decisions));
-            }
+            Some(Kind::Closing) => closings.extend(closing(store, &name).await?),
             _ => {}
         }
     }
-    Ok(end >= logged && (open || closed_at >= Some(end)))
+    Ok(end >= logged && (open || Closing::proven(&closings, logged).is_some_and(|it| it.decisions >= end)))
 }
 
 /// How many decisions this day has had, by the names of its files alone.

@@ -17,7 +17,7 @@ use charter::Secret;
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
-use crate::stream::{Origin, Stream};
+use crate::stream::{Origin, Seat, Stream};
 
 pub const EXTENSION: &str = "msgpack";
 /// Where a segment is written until it has its header and its lock.
@@ -28,8 +28,13 @@ static ZEROS: [u8; 256 << 10] = [0; _];
 
 #[derive(Serialize, Deserialize)]
 enum Entry {
-    /// The secret signs the stream's files. Release 1.0 wrote none.
-    Header(Origin, Identity, #[serde(default)] Option<Secret>),
+    /// The secret signs the stream's files. Release 1.0 wrote none. Only a mirror has a seat.
+    Header(
+        Origin,
+        Identity,
+        #[serde(default)] Option<Secret>,
+        #[serde(default, skip_serializing_if = "Option::is_none")] Option<Seat>,
+    ),
     Group {
         unix_us: i64,
         rows: u32,
@@ -37,6 +42,8 @@ enum Entry {
     /// The stream goes on in another segment, which was on the disk before this was written.
     Continued,
     Closed,
+    /// Replaces the header's.
+    Seat(Option<Seat>),
 }
 
 /// Tells a file from a copy of it, which may lack its last entries.
@@ -71,6 +78,7 @@ impl Segment {
         first: u64,
         origin: &Origin,
         secret: &Secret,
+        seat: Option<Seat>,
     ) -> io::Result<Self> {
         let (draft, path) = (folder.join(DRAFT), folder.join(format!("{stream}.{first:012}.{EXTENSION}")));
         let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&draft)?;
@@ -79,7 +87,7 @@ impl Segment {
         let identity = Identity::of(&file.metadata()?);
         let (payload, frame) = Default::default();
         let mut segment = Self { path: draft, file, identity, length: 0, zeroed: 0, payload, frame };
-        segment.append(&Entry::Header(origin.clone(), identity, Some(secret.clone())))?;
+        segment.append(&Entry::Header(origin.clone(), identity, Some(secret.clone()), seat))?;
         fs::rename(&segment.path, &path)?;
         File::open(folder)?.sync_all()?;
         segment.path = path;
@@ -99,6 +107,10 @@ impl Segment {
     pub fn sync(&mut self) -> io::Result<()> {
         self.file.sync_data()?;
         self.check_in_place()
+    }
+
+    pub fn change_seat(&mut self, seat: Option<Seat>) -> io::Result<()> {
+        self.append(&Entry::Seat(seat))
     }
 
     pub fn mark_continued(mut self) -> io::Result<()> {
@@ -174,6 +186,8 @@ pub fn remove_folder_if_empty(folder: &Path) {
 pub struct Contents<'a> {
     pub origin: Origin,
     pub secret: Option<Secret>,
+    /// It is there if this copy may lack answers that another mirror synced.
+    pub seat: Option<Seat>,
     pub groups: Vec<Group<'a>>,
     pub end: End,
 }
@@ -198,17 +212,23 @@ pub enum End {
 
 impl<'a> Contents<'a> {
     pub fn read(mut bytes: &'a [u8], found: Identity) -> Self {
-        let mut contents =
-            Self { origin: Origin::default(), secret: None, groups: Vec::new(), end: End::Damaged };
-        let Some((Entry::Header(origin, written, secret), _)) = take_entry(&mut bytes) else {
+        let mut contents = Self {
+            origin: Origin::default(),
+            secret: None,
+            seat: None,
+            groups: Vec::new(),
+            end: End::Damaged,
+        };
+        let Some((Entry::Header(origin, written, secret, seat), _)) = take_entry(&mut bytes) else {
             return contents;
         };
-        (contents.origin, contents.secret) = (origin, secret);
+        (contents.origin, contents.secret, contents.seat) = (origin, secret, seat);
         contents.end = loop {
             match take_entry(&mut bytes) {
                 Some((Entry::Group { unix_us, rows }, decisions)) => {
                     contents.groups.push(Group { unix_us, rows, decisions });
                 }
+                Some((Entry::Seat(seat), _)) => contents.seat = seat,
                 Some((Entry::Continued, _)) => break End::Continued,
                 Some((Entry::Closed, _)) => break End::Closed,
                 None if !bytes.is_empty() && bytes.iter().all(|&byte| byte == 0) => {
@@ -252,11 +272,26 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_header_from_before_seats_is_read() {
+        #[derive(Serialize)]
+        enum Earlier {
+            Header(Origin, Identity, Option<Secret>),
+        }
+        let identity = Identity { inode: 1, created: None };
+        let header = Earlier::Header(Origin::default(), identity, Some(Secret::new([7; _])));
+        let payload = rmp_serde::to_vec(&header).unwrap();
+        let mut bytes = rmp_serde::to_vec(&(crc32fast::hash(&payload), Bytes::new(&payload))).unwrap();
+        bytes.push(0);
+        let contents = Contents::read(&bytes, identity);
+        assert!(contents.end == End::Interrupted && contents.secret.is_some() && contents.seat.is_none());
+    }
+
+    #[test]
     fn a_segment_is_finished_even_if_a_child_process_has_a_copy_of_its_descriptor() {
         let folder = tempfile::tempdir().unwrap();
         let origin = Origin { gateway: "gateway".into(), members: Vec::new() };
         let (stream, secret) = Stream::new(&origin.gateway, chrono::Utc::now()).unwrap();
-        let segment = Segment::create(folder.path(), &stream, 0, &origin, &secret).unwrap();
+        let segment = Segment::create(folder.path(), &stream, 0, &origin, &secret, None).unwrap();
         let (reader, _copy) = (File::open(&segment.path).unwrap(), segment.file.try_clone().unwrap());
         reader.try_lock_shared().unwrap_err();
         segment.mark_closed().unwrap();

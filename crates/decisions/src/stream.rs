@@ -30,6 +30,13 @@ pub struct Origin {
     pub members: Vec<String>,
 }
 
+/// Which of a stream's mirrors holds a copy, and how many it knows the stream to have.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Seat {
+    pub number: u32,
+    pub of: u32,
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error("that is not the name of a stream of decisions")]
 pub struct NotAStream;

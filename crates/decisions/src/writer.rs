@@ -1,7 +1,7 @@
 //! The one thread that writes to the disk. Whatever gathers during one sync goes into the next.
 //!
 //! A group is released once one mirror and then this disk have synced it, and only then is the next one written. So
-//! whichever mirror synced the last group holds every answer of the stream.
+//! whichever mirror synced the last group holds every answer of the stream. No mirror can tell that it was that one.
 
 use std::{
     io,
@@ -17,7 +17,7 @@ use cluster::wire::mirror::{self, entry::Step};
 use crate::{
     segment::{self, Segment},
     shared::{Group, Lane, Shared},
-    stream::{Origin, Stream},
+    stream::{Origin, Seat, Stream},
 };
 
 /// How often an idle writer checks that its segment is still there, and not yet due.
@@ -140,10 +140,10 @@ impl Writer {
             None => self.begin(now)?,
         };
         if open.next == 0 {
-            mirrors.admit(|| {
+            mirrors.admit(|Seat { number: seat, of: seats }| {
                 let Origin { gateway, members } = settings.origin.clone();
                 let secret = Bytes::copy_from_slice(open.secret.expose());
-                mirror::Begin { stream: open.stream.to_string(), gateway, members, secret }
+                mirror::Begin { stream: open.stream.to_string(), gateway, members, secret, seat, seats }
             });
         }
         let has_a_mirror = mirrors.count() > 0;
@@ -178,7 +178,7 @@ impl Writer {
         let settings = &self.shared.settings;
         segment::make_folder(&settings.folder)?;
         let (stream, secret) = Stream::new(&settings.origin.gateway, now)?;
-        let segment = Segment::create(&settings.folder, &stream, 0, &settings.origin, &secret)?;
+        let segment = Segment::create(&settings.folder, &stream, 0, &settings.origin, &secret, None)?;
         tracing::info!(%stream, "logging decisions");
         self.shared.segment_finished.notify_one();
         Ok(OpenStream {
@@ -204,7 +204,7 @@ impl Writer {
             return Ok(open);
         }
         let segment =
-            Segment::create(&settings.folder, &open.stream, open.next, &settings.origin, &open.secret)?;
+            Segment::create(&settings.folder, &open.stream, open.next, &settings.origin, &open.secret, None)?;
         open.segment.mark_continued()?;
         self.shared.mirrors.send(Step::Rotate(true));
         self.shared.segment_finished.notify_one();

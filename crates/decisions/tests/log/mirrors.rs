@@ -12,6 +12,8 @@ struct Joined {
     mirror: Arc<Mirror>,
     stopping: CancellationToken,
     is_frozen: watch::Sender<bool>,
+    /// The entries that are sent meanwhile never arrive.
+    is_cut: watch::Sender<bool>,
     call: AbortOnDropHandle<bool>,
 }
 
@@ -25,7 +27,9 @@ impl Site {
         let (stopping, (is_frozen, frozen)) = (CancellationToken::new(), watch::channel(false));
         let (mirror, before) = (self.mirror(disk, stopping.clone()).await, log.mirrors().count());
         let (mirrors, called) = (log.mirrors(), mirror.clone());
+        let (is_cut, cut) = watch::channel(false);
         let call = move |entries: Entries| {
+            let entries = entries.filter(move |_| ready(!*cut.borrow()));
             let delay = move |entry| {
                 let mut frozen = frozen.clone();
                 async move {
@@ -37,7 +41,7 @@ impl Site {
         };
         let call = AbortOnDropHandle::new(tokio::spawn(async move { mirrors.feed(call).await.is_ok() }));
         eventually(|| log.mirrors().count() > before && log.is_writable()).await;
-        Joined { mirror, stopping, is_frozen, call }
+        Joined { mirror, stopping, is_frozen, is_cut, call }
     }
 
     async fn unmirrored(&self) -> Log {
@@ -120,6 +124,61 @@ async fn mirrors_that_freeze_leave_and_come_back_empty_cost_no_answer_and_repeat
         first.ship().await;
         assert_eq!(site.logged().await, whole(0..12));
     }
+}
+
+impl Site {
+    /// The gateway crashes after six decisions, and one of its two mirrors has missed all but two of them.
+    /// Returns the other, which has yet to send its copy.
+    async fn crash_with_a_lagging_mirror(&self, lagging_is_first: bool) -> Joined {
+        let log = self.unmirrored().await;
+        let disks = if lagging_is_first { ["lagging", "ahead"] } else { ["ahead", "lagging"] };
+        let (first, second) = (self.join(&log, disks[0]).await, self.join(&log, disks[1]).await);
+        let (lagging, ahead) = if lagging_is_first { (first, second) } else { (second, first) };
+        // While the other is frozen, each answer shows that this one has synced all that came before.
+        ahead.is_frozen.send_replace(true);
+        record(&log, 0..2).await.unwrap();
+        ahead.is_frozen.send_replace(false);
+        lagging.is_cut.send_replace(true);
+        record(&log, 2..6).await.unwrap();
+        crash(log).await;
+        lagging.ship().await;
+        ahead
+    }
+}
+
+#[tokio::test]
+async fn l25_one_of_two_mirrors_cannot_say_where_a_stream_ended() {
+    for (site, lagging_is_first) in [(Site::new(), true), (Site::with_one_segment(), false)] {
+        let ahead = site.crash_with_a_lagging_mirror(lagging_is_first).await;
+        assert_eq!(site.logged().await, (vec![0, 1], vec![(2, None, Loss::Unclosed)]));
+        ahead.ship().await;
+        assert_eq!(site.logged().await, whole(0..6), "both together need no gateway");
+    }
+}
+
+#[tokio::test]
+async fn l25_a_gateways_own_disk_says_where_a_stream_ended_without_its_mirrors() {
+    let site = Site::with_one_segment();
+    let _ahead = site.crash_with_a_lagging_mirror(true).await;
+    let stream = Search::default().check(&site.store).await.unwrap().gaps.remove(0).stream;
+    assert!(!decisions::has_arrived(&site.store, &stream, 0, false).await.unwrap());
+    site.recover().await;
+    assert!(decisions::has_arrived(&site.store, &stream, 6, false).await.unwrap());
+    assert_eq!(site.logged().await, whole(0..6));
+}
+
+#[tokio::test]
+async fn l25_a_mirror_that_is_told_of_the_end_needs_no_other() {
+    let site = Site::with_one_segment();
+    let log = site.unmirrored().await;
+    let (_dead, told) = (site.join(&log, "dead").await, site.join(&log, "told").await);
+    record(&log, 0..2).await.unwrap();
+    let ended = stream_of(&log);
+    fs::remove_dir_all(&site.settings.folder).unwrap();
+    eventually(|| stream_of(&log) != ended).await;
+    stop(log).await;
+    told.ship().await;
+    assert_eq!(site.logged().await, whole(0..2));
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::{fs, time::Duration};
 
 use charter::Role;
 use cluster::{net, wire::mirror::mirror_client::MirrorClient};
-use lab::campaign::disk::{Damage, StoreOutage};
+use lab::campaign::disk::{self, Damage, StoreOutage};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -54,6 +54,13 @@ async fn destroy(consortium: &Consortium, node: &str) {
     Damage::Wiped.befall(&consortium.cluster.node(node).unwrap().data_dir).unwrap();
 }
 
+/// Of those that have a segment on the node's disk, and whose names begin like this.
+fn newest_stream(consortium: &Consortium, node: &str, start: &str) -> Option<String> {
+    let files = disk::files(&consortium.nodes(node)[0].data_dir.join("decisions")).ok()?;
+    let streams = files.iter().filter_map(|file| Some(file.file_name()?.to_str()?.split_once('.')?.0));
+    streams.filter(|stream| !stream.is_empty() && stream.starts_with(start)).max().map(String::from)
+}
+
 async fn mirrored_by(consortium: &Consortium, count: f64) {
     let gateway = consortium.nodes(GATEWAY).remove(0);
     eventually("the mirrors are in use", async || {
@@ -90,6 +97,12 @@ async fn no_answer_goes_with_a_gateways_disk_although_the_store_was_down_and_eac
 
     let outage = StoreOutage::begin(&consortium.cluster.store("bank")).unwrap();
     ask(&consortium, &mut told).await;
+    // A mirror that never heard of a stream can give no word of its end.
+    eventually("the mirror has begun the gateway's stream", async || {
+        let own = newest_stream(&consortium, GATEWAY, "");
+        own.as_ref().is_some_and(|it| newest_stream(&consortium, MIRRORS[1], it) == own)
+    })
+    .await;
     consortium.signal(MIRRORS[1], Signal::STOP);
     ask(&consortium, &mut told).await;
     destroy(&consortium, GATEWAY).await;
