@@ -33,7 +33,6 @@ Testers read these leads from the code, and had no time to try them:
 - `updates/expired` could be too high when a late backup arrives (U74).
 - A token in an error that is not XML may reach a trainer's log (S10).
 - A damaged list of a day's streams is not repaired from the gateways' copies (L21). A tester saw that once.
-- Copying a newer backup over a forked store that has a higher sequence may defeat `restore-ledger`. Once, a score 15 s after that command named no version.
 - `update` does not fail over on a 4xx that one embedder alone gives, and the Rust client takes a proxy's 4xx for an answer.
 - After an upgrade, `reasons` may say that an unchanged file has changed.
 - A put of a run's list that failed may land after a run that wrote none (S7).
@@ -165,6 +164,8 @@ and the log gives up a row once every kept table contains it. They are then like
 - [R35](R35-a-later-answer-passed-for-the-served-one.md). A member's later answer, or the lack of one, passed for "no record".
 - [R36](R36-an-unreadable-entry-ended-all-reasons.md). One unreadable entry ended all the reasons of a version.
 - [R42](R42-restore-ledger-ran-a-failed-order.md). `restore-ledger` had the cluster carry out an order that had already failed.
+- [R57](R57-restore-ledger-over-two-histories.md). Of two histories, `restore-ledger` took the one with more writes, and could lower the version.
+- [R58](R58-a-leader-tidied-a-backup-away.md). A leader on the old ledger deleted the version that a backup had just brought back.
 - [R43](R43-silent-waits-and-false-steps.md). Submissions waited in silence, and two steps of the page on recovery were false.
 - [R30](R30-reasons-believed-a-restored-ledger.md). Slopes that were exported just after a restore of the ledger lacked the latest returns.
 - [R39](R39-a-late-leave-struck-off-a-live-embedder.md). A leave that was served late struck off the embedder that had come back.
@@ -276,6 +277,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [L21](L21-a-restore-leaves-a-false-unlisted-day.md). After a restore, a day that is whole can stay an `unlisted` gap.
 - [L23](L23-a-silent-mirror-was-dialled-late.md). A gateway with no mirror waited up to 4 s before it dialled one again.
 - [L24](L24-a-forged-stream-drew-no-warning.md). `explain` gave no warning of a decision from a stream that was forged whole.
+- [L25](L25-a-lagging-mirror-closed-a-stream-short.md). A mirror that lagged closed a stream short, and hid the loss of its last answers.
 
 ## One dishonest member
 - [M1 and M10](M1-one-reply-header.md). One reply header panicked its caller.

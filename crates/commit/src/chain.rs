@@ -33,6 +33,10 @@ impl Link {
 }
 
 impl Chain {
+    /// The folder of a member's store that has the head. Each is an object of its own, so a late write can hide no
+    /// newer one.
+    pub const HEADS: &str = "chain";
+
     pub fn head(&self) -> Link {
         self.events.iter().copied().fold(self.base, Link::then)
     }

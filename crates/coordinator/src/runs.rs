@@ -5,7 +5,12 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 use charter::{Digest, MemberId, MemberSet, Night, Publication, Role, RunId};
 use cluster::{folders::Retirement, wire};
 use commit::{Job, Order, Outcome, Record, Run, Stage};
-use control::{clock, conduct, ledger::keys, operator::AWAITS_APPROVAL, reports};
+use control::{
+    clock, conduct,
+    ledger::{keys, mirror},
+    operator::AWAITS_APPROVAL,
+    reports,
+};
 use report::{Veto, VetoKind};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::Instrument;
@@ -336,13 +341,22 @@ async fn retire(hub: Arc<Hub>, record: Arc<Record>) {
         kept_versions: record.serving.kept().flat_map(numbers).map(|version| version.0).collect(),
         unix_ms: clock::unix_ms(),
     };
-    let (members, own, draws, reports) = tokio::join!(
-        trainers::retire_everywhere(&hub, request),
-        retirement.apply(&hub.cache),
-        draws::prune(hub.store(), &record),
-        reports::prune(hub.store(), &record),
-    );
-    if let Err(error) = members.and(own.and(draws).and(reports).map_err(RunError::from)) {
+    let own = async {
+        // A backup that has been copied in holds runs that this record never kept. Trainers know it by its chain.
+        let copies = mirror::all(hub.store()).await?;
+        if copies.iter().any(|copy| copy.serving.version() > record.serving.version()) {
+            tracing::warn!("the bank's store has a record of a later version, so nothing is deleted from it");
+            return Ok(());
+        }
+        let (own, draws, reports) = tokio::join!(
+            retirement.apply(&hub.cache),
+            draws::prune(hub.store(), &record),
+            reports::prune(hub.store(), &record),
+        );
+        own.and(draws).and(reports)
+    };
+    let (members, own) = tokio::join!(trainers::retire_everywhere(&hub, request), own);
+    if let Err(error) = members.and(own.map_err(RunError::from)) {
         tracing::warn!(%error, "cannot retire old runs yet");
     }
 }

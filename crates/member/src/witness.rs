@@ -9,9 +9,6 @@ use tokio::sync::Mutex;
 
 use crate::error::TrainerError;
 
-/// Each head is an object of its own, so a late write can hide no newer one.
-const FOLDER: &str = "chain";
-
 #[derive(Clone)]
 pub struct Witness {
     heads: Series,
@@ -21,7 +18,7 @@ pub struct Witness {
 
 impl Witness {
     pub fn new(store: Store) -> Self {
-        Self { heads: store.series(FOLDER), stored: Arc::default() }
+        Self { heads: store.series(Chain::HEADS), stored: Arc::default() }
     }
 
     /// Stores the head of `chain`, or refuses a chain that does not continue the one stored.
@@ -61,7 +58,7 @@ impl Witness {
 
 /// The head that the member's trainers last stored.
 pub async fn remembered(store: &Store) -> Result<Link, StoreError> {
-    Ok(newest(&store.series(FOLDER).list().await?))
+    Ok(newest(&store.series(Chain::HEADS).list().await?))
 }
 
 fn newest(heads: &[(u64, Digest)]) -> Link {

@@ -2,10 +2,10 @@
 //! backup, and is what such a ledger is repaired from.
 
 use cluster::{
-    store::{Store, StoreError},
+    store::{Store, StoreError, unless_lost},
     wire,
 };
-use commit::Record;
+use commit::{Chain, Link, Record};
 
 const FOLDER: &str = "ledger";
 /// Old copies are deleted a batch at a time, which keeps listing off most commits.
@@ -19,6 +19,31 @@ pub async fn write(store: &Store, record: &Record) -> Result<(), StoreError> {
     copies.save(sequence, wire::json(record)).await?;
     if sequence.is_multiple_of(SWEEP_EVERY) {
         tokio::spawn(async move { copies.delete_below(sequence.saturating_sub(1)).await });
+    }
+    Ok(())
+}
+
+/// Every copy that is intact. They are of two histories if a backup was copied into a store that had gone on without
+/// it. Their sequence numbers then say nothing about which is the later.
+pub async fn all(store: &Store) -> Result<Vec<Record>, StoreError> {
+    let (series, mut copies) = (store.series(FOLDER), Vec::new());
+    for (sequence, digest) in series.list().await? {
+        let json = unless_lost(series.load(sequence, digest).await)?;
+        copies.extend(json.and_then(|json| serde_json::from_slice::<Record>(&json).ok()));
+    }
+    Ok(copies)
+}
+
+/// Such a backup also brings its head of the chain, for which the bank would dispute the `kept` record for ever.
+/// That head goes only if its history is known, and had not so much as numbered the version that is kept.
+pub async fn drop_abandoned_heads(store: &Store, kept: &Record, copies: &[Record]) -> Result<(), StoreError> {
+    let heads = store.series(Chain::HEADS);
+    for (height, digest) in heads.list().await? {
+        let has_it = |record: &Record| record.chain.extends(Link { height, digest }).is_ok();
+        let is_passed = |copy: &Record| Some(copy.numbered) < kept.serving.version();
+        if !has_it(kept) && copies.iter().any(|copy| is_passed(copy) && has_it(copy)) {
+            heads.delete(height, digest).await?;
+        }
     }
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! Recovering from losses: a ledger that has gone back in time is repaired from the [`mirror`], and
 //! noisy labels are drawn again.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{cmp::Ordering, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use anyhow::{Context, ensure};
 use charter::{LabelPrivacy, Version};
@@ -29,8 +29,12 @@ impl Operator {
 
     /// Brings a ledger that was restored from an old backup, or lost, up to the bank's own copy. It also frees a record
     /// of the mark of a release that is too old, which every node would refuse.
+    ///
+    /// Of two histories it keeps the one with the higher version, which may be the ledger's own.
     pub async fn restore_ledger(&self) -> anyhow::Result<Option<Version>> {
-        let copy = mirror::newest(&self.store).await?;
+        let (last, copies) = (mirror::newest(&self.store).await?, mirror::all(&self.store).await?);
+        let rank = |copy: &&Record| (copy.serving.version(), copy.sequence);
+        let copy = copies.iter().chain([&last]).max_by_key(rank).unwrap_or(&last);
         let (record, revision) = match keys::record(&self.ledger).await {
             Err(ReadError::OtherRelease(release)) if release.is_older() => {
                 let (record, revision) = keys::read::<Record>(&self.ledger, RECORD).await?;
@@ -38,25 +42,35 @@ impl Operator {
             }
             read => read?,
         };
-        let is_behind = record.is_behind(&copy);
+        let takes_copy = match copy.serving.version().cmp(&record.serving.version()) {
+            Ordering::Greater => true,
+            Ordering::Equal => record.is_behind(copy),
+            Ordering::Less => false,
+        };
+        let is_behind = takes_copy || record.is_behind(&last);
         ensure!(
             is_behind || is_outdated(&record)?,
             "the ledger is not behind the bank's store, so it was left alone"
         );
-        let mut restored = if is_behind { copy } else { record.clone() }.restored();
+        let mut restored = if takes_copy { copy } else { &record }.clone().restored();
         // The next leader puts its own release there, which need not be this command's.
         if is_outdated(&restored)? {
             restored.release = None;
         }
-        restored.sequence = restored.sequence.max(record.sequence + 1);
+        restored.sequence = restored.sequence.max(record.sequence + 1).max(last.sequence + 2);
         if is_behind {
             self.drop_order_beyond(&restored).await?;
+            mirror::drop_abandoned_heads(&self.store, &restored, &copies).await?;
         }
         if let Some(run) = restored.active_run() {
             self.ledger.put(COPIED, wire::json(&(run.id, run.committed_step())), &[]).await?;
         }
         let written = self.ledger.put(RECORD, wire::json(&restored), &[(RECORD, revision)]).await?;
         written.context("the ledger changed meanwhile; try again")?;
+        // Nodes go by the last copy alone, so no leader would come to replace one of another history.
+        if restored.is_behind(&last) {
+            mirror::write(&self.store, &restored).await?;
+        }
         // The pulse still says that the leader refuses to work, but the write above has deposed that leader.
         self.ledger.delete(PULSE, &[]).await?;
         Ok(restored.serving.version())

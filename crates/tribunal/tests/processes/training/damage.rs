@@ -59,6 +59,11 @@ impl Backup {
         empty(&self.folder);
         disk::copy(self.copy.path(), &self.folder).unwrap();
     }
+
+    /// Copies one of its folders back, and deletes nothing.
+    pub fn copy_in(&self, part: &str) {
+        disk::copy(&self.copy.path().join(part), &self.folder.join(part)).unwrap();
+    }
 }
 
 /// A file stands in a folder's place, so that nothing can be written below it, until this is dropped.

@@ -4,7 +4,7 @@ use std::{fs, path::PathBuf};
 
 use charter::Version;
 use control::{
-    ledger::mirror,
+    ledger::{keys::RECORD, mirror},
     operator::{State, Status},
 };
 use lab::campaign::disk::StoreOutage;
@@ -225,4 +225,111 @@ async fn r42_restoring_the_ledger_does_not_carry_out_an_order_that_has_failed() 
     trial.revive(&["coordinator", "bank-trainer"]).await;
     eventually("version 2 is served again", async || versions(&trial).await == [2; 10]).await;
     assert_eq!(trial.finish(trial.order()).await, Version(3));
+}
+
+const BANK: &[&str] = &["ledger", "coordinator", "bank-trainer"];
+
+fn banks_store(trial: &Trial) -> cluster::store::Store {
+    cluster::store::Store::open(&trial.cluster.operator_config().unwrap().store).unwrap()
+}
+
+/// Trains, and stops the bank once its store has a copy of the record from after the run.
+async fn train_and_stop(trial: &Trial) -> Version {
+    let version = trial.json::<control::operator::Published>(&["train", "--epochs", "1"]).await.version;
+    let store = banks_store(trial);
+    let is_copied = async || mirror::newest(&store).await.is_ok_and(|it| it.active_run().is_none());
+    eventually("the bank's store has the end of the run", is_copied).await;
+    trial.crash(BANK).await;
+    version
+}
+
+/// Makes the store's copy of the record outnumber any other, as many runs that publish nothing would.
+async fn add_writes(trial: &Trial) {
+    let store = banks_store(trial);
+    let mut copy = mirror::newest(&store).await.unwrap();
+    copy.sequence += 10_000;
+    store.series("ledger").save(copy.sequence, cluster::wire::json(&copy)).await.unwrap();
+}
+
+#[tokio::test]
+async fn r57_a_backup_of_an_abandoned_history_does_not_lower_the_version() {
+    let mut trial = Trial::up().await;
+    train_and_stop(&trial).await;
+    let (ledger, old) = (fs::read(ledger_file(&trial)).unwrap(), Backup::of(&trial.store("bank")));
+    trial.revive(BANK).await;
+    // This history is the longer, so its head of the chain is the higher too.
+    trial.finish(trial.order()).await;
+    assert_eq!(train_and_stop(&trial).await, Version(3));
+    add_writes(&trial).await;
+    let abandoned = Backup::of(&trial.store("bank"));
+
+    trial.crash(&["trainer"]).await;
+    fs::write(ledger_file(&trial), ledger).unwrap();
+    old.restore();
+    trial.forget_history();
+    trial.world.members().for_each(|member| empty(&trial.store(member).join("chain")));
+    trial.revive(&["ledger", "coordinator", "trainer"]).await;
+    assert_eq!(train_and_stop(&trial).await, Version(4));
+
+    abandoned.copy_in("ledger");
+    abandoned.copy_in("chain");
+    trial.revive(&["ledger"]).await;
+    trial.record().await;
+    assert!(success(trial.command(&["repair", "restore-ledger"]).await).contains("at version 4"));
+    trial.revive(&["coordinator", "bank-trainer"]).await;
+    eventually("version 4 is served", async || versions(&trial).await == [4; 10]).await;
+    assert_eq!(train_and_stop(&trial).await, Version(5));
+}
+
+#[tokio::test]
+async fn r57_a_backup_with_a_higher_version_is_taken_although_it_has_fewer_writes() {
+    let mut trial = Trial::up().await;
+    train_and_stop(&trial).await;
+    let (ledger, old) = (fs::read(ledger_file(&trial)).unwrap(), Backup::of(&trial.store("bank")));
+    trial.revive(BANK).await;
+    train_and_stop(&trial).await;
+    let newer = Backup::of(&trial.store("bank"));
+
+    fs::write(ledger_file(&trial), ledger).unwrap();
+    old.restore();
+    trial.forget_history();
+    add_writes(&trial).await;
+    let outnumbering = Backup::of(&trial.store("bank"));
+    newer.restore();
+    outnumbering.copy_in("ledger");
+    trial.revive(&["ledger"]).await;
+    trial.record().await;
+    assert!(success(trial.command(&["repair", "restore-ledger"]).await).contains("at version 2"));
+    trial.revive(&["coordinator", "bank-trainer"]).await;
+    eventually("version 2 is served again", async || versions(&trial).await == [2; 10]).await;
+    assert_eq!(train_and_stop(&trial).await, Version(3));
+}
+
+#[tokio::test]
+async fn r58_a_leader_on_the_old_ledger_deletes_nothing_of_a_backup_with_a_higher_version() {
+    let mut trial = Trial::up().await;
+    train_and_stop(&trial).await;
+    let (ledger, old) = (fs::read(ledger_file(&trial)).unwrap(), Backup::of(&trial.store("bank")));
+    trial.revive(BANK).await;
+    train_and_stop(&trial).await;
+    let (newer, bundle) = (Backup::of(&trial.store("bank")), trial.store("bank").join("sealed/2/bundle"));
+
+    fs::write(ledger_file(&trial), ledger).unwrap();
+    old.restore();
+    trial.forget_history();
+    trial.revive(BANK).await;
+    trial.halts(trial.order(), &["An old ledger"]).await;
+    trial.crash(&["coordinator", "bank-trainer"]).await;
+    // More runs would have halted, until the ledger had more writes than the backup.
+    let outnumbering = commit::Record { sequence: 10_001, ..trial.record().await };
+    trial.ledger().put(RECORD, cluster::wire::json(&outnumbering), &[]).await.unwrap();
+    mirror::write(&banks_store(&trial), &outnumbering).await.unwrap();
+    newer.copy_in("ledger");
+    newer.copy_in("sealed");
+
+    trial.revive(&["coordinator"]).await;
+    let has_bundle = || !lab::campaign::disk::files(&bundle).unwrap().is_empty();
+    let has_spared = || trial.nodes("coordinator").iter().any(|it| it.log().contains("nothing is deleted"));
+    eventually("the leader has retired the old runs", async || has_spared() || !has_bundle()).await;
+    assert!(has_bundle());
 }
