@@ -11,9 +11,11 @@ use cluster::{
 };
 use data::Description;
 
+use crate::signed;
+
 const MARK: &str = "described/run";
-/// The [`Description::reading`] of each description, in the order in which they were last used.
-const READINGS: &str = "described/readings";
+/// Each run that read the table in another [shape](Description::shape) than the one before, with that shape.
+const SHAPES: &str = "described/shapes";
 
 pub async fn last_run(store: &Store) -> Result<Option<RunId>, StoreError> {
     store.get_json(MARK).await
@@ -26,16 +28,24 @@ pub async fn mark(store: &Store, run: RunId) -> Result<(), StoreError> {
     Ok(())
 }
 
-pub async fn readings(store: &Store) -> Result<Vec<Digest>, StoreError> {
-    Ok(store.get_json(READINGS).await?.unwrap_or_else(|| vec![Description::default().reading()]))
+async fn shapes(store: &Store) -> Result<Vec<(RunId, Digest)>, StoreError> {
+    Ok(store.get_json(SHAPES).await?.unwrap_or_else(|| vec![(RunId(0), Description::default().shape())]))
 }
 
-pub async fn note_reading(store: &Store, reading: Digest) -> Result<(), StoreError> {
-    let mut readings = readings(store).await?;
-    if readings.last() != Some(&reading) {
-        readings.retain(|&earlier| earlier != reading);
-        readings.push(reading);
-        store.put(READINGS, wire::json(&readings)).await?;
+pub async fn note_shape(store: &Store, run: RunId, shape: Digest) -> Result<(), StoreError> {
+    let mut shapes = shapes(store).await?;
+    if shapes.last().is_none_or(|&(_, last)| last != shape) {
+        shapes.push((run, shape));
+        store.put(SHAPES, wire::json(&shapes)).await?;
     }
     Ok(())
+}
+
+/// Whether the table once had this shape, but not in the newest run that was signed, nor since. A run that halted
+/// replaces nothing. A shape that no run has used is taken for a new one, since rows may have it before the next run.
+pub async fn is_replaced(store: &Store, shape: Digest) -> anyhow::Result<bool> {
+    let shapes = shapes(store).await?;
+    let replaced_by = shapes.iter().rposition(|&(_, used)| used == shape).and_then(|at| shapes.get(at + 1));
+    let Some(&(run, _)) = replaced_by else { return Ok(false) };
+    Ok(signed::manifests(store).await?.iter().any(|manifest| manifest.contents.run >= run))
 }

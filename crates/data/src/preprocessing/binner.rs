@@ -34,8 +34,10 @@ impl<'a> Binner<'a> {
                 let misfit = |Misfit(at)| kind_changed(column, batch.row_number(at));
                 let bytes = column.bin(cells, index, false).map_err(misfit)?;
                 // A table may have strays that the bins' sample missed, so one date vouches for its batch.
-                if column.has_times && cells.first_time().is_none() {
-                    column.refuse_numbers_for_dates(cells).map_err(misfit)?;
+                if column.stray_numbers.is_some() && cells.first_time().is_none() {
+                    column
+                        .refuse_numbers_for_dates(cells)
+                        .map_err(|Misfit(at)| no_date(column, batch.row_number(at)))?;
                 }
                 if let Bins::Categories(_) = column.bins {
                     evidence.weigh(batch, cells, &bytes);
@@ -98,10 +100,13 @@ impl RowBinner {
     /// For rows that are not yet in the log. Fails if a column is absent, of another kind, or in an unknown unit.
     pub(crate) fn check(&self, rows: &Rows, first_row: u64) -> Result<(), Problem> {
         self.columns(rows, first_row).try_for_each(|bytes| bytes.map(drop))?;
-        self.preprocessing.columns.iter().filter(|column| column.has_times).try_for_each(|column| {
-            let checked = rows.column(&column.name).map_or(Ok(()), |it| column.refuse_numbers_for_dates(&it));
-            checked.map_err(|Misfit(at)| kind_changed(column, first_row + at as u64))
-        })
+        self.preprocessing.columns.iter().filter(|column| column.stray_numbers.is_some()).try_for_each(
+            |column| {
+                let checked =
+                    rows.column(&column.name).map_or(Ok(()), |it| column.refuse_numbers_for_dates(&it));
+                checked.map_err(|Misfit(at)| no_date(column, first_row + at as u64))
+            },
+        )
     }
 
     fn columns(&self, rows: &Rows, first_row: u64) -> impl Iterator<Item = Result<Vec<u8>, Problem>> {
@@ -144,6 +149,10 @@ fn whole_or_each(
         })
     };
     cells.and_then(&bin).unwrap_or_else(|| (0..len).map(alone).collect())
+}
+
+fn no_date(column: &Column, row: u64) -> Problem {
+    Problem::KindChanged { column: column.name.clone(), row, trained_on: "dates or times" }
 }
 
 fn kind_changed(column: &Column, row: u64) -> Problem {

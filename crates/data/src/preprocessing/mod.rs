@@ -75,9 +75,9 @@ struct Column {
     /// Whether some dates had strayed among those numbers, as text. They are let through, or the table would be refused.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_stray_times: bool,
-    /// The least and the greatest bare number that had strayed among dates, such as a 0 for "never".
+    /// In a column of dates, the only [bare](Cells::bare) numbers that it takes, since its table had them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    stray_numbers: Option<[f64; 2]>,
+    stray_numbers: Option<Vec<f64>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,7 +102,7 @@ impl Preprocessing {
                 has_times: values.has_times(),
                 has_no_times: values.numbers.is_some() && !values.has_times(),
                 has_stray_times: values.numbers.is_some() && !values.has_times() && values.has_any_time,
-                stray_numbers: values.bare_numbers.filter(|_| values.has_times()),
+                stray_numbers: values.stray_numbers(),
                 bins: Bins::fit(values, sample.rows),
                 marks_missing: marked.contains(&index),
             })
@@ -213,13 +213,10 @@ impl Column {
 
     /// Text may write a date as 20260131, or as ticks of any unit. So dates take only such numbers as their table had.
     fn refuse_numbers_for_dates(&self, cells: &Cells) -> Result<(), Misfit> {
-        if !self.has_times || matches!(cells, Cells::Typed(_)) {
-            return Ok(());
-        }
-        let is_stray = |number| self.stray_numbers.is_some_and(|[low, high]| (low..=high).contains(&number));
+        let Some(strays) = &self.stray_numbers else { return Ok(()) };
         cells
             .bare(&cells.numbers()?)
-            .find(|&(_, number)| !is_stray(number))
+            .find(|(_, number)| !strays.contains(number))
             .map_or(Ok(()), |(at, _)| Err(Misfit(at)))
     }
 

@@ -15,6 +15,9 @@ pub(super) struct Sample {
     pub columns: Vec<ColumnSample>,
 }
 
+/// A column with more distinct bare numbers than this is not one of dates with a few codes among them.
+const MAX_STRAYS: usize = 8;
+
 /// The sampled cells that are not null. They are kept both ways, since a CSV column can look like numbers
 /// until its last row.
 #[derive(Clone)]
@@ -27,8 +30,8 @@ pub(super) struct ColumnSample {
     /// Whether any cell that was read is a date or a time, and how many of the sampled ones are.
     pub has_any_time: bool,
     times: usize,
-    /// The least and the greatest of the cells that were read, and are numbers but no dates.
-    pub bare_numbers: Option<[f64; 2]>,
+    /// The distinct [bare](Cells::bare) numbers that were read, up to one more than can be strays.
+    bare_numbers: Vec<f64>,
     numbers_present: Presence,
     categories_present: Presence,
 }
@@ -69,7 +72,7 @@ impl ColumnSample {
             has_typed_times: false,
             has_any_time: false,
             times: 0,
-            bare_numbers: None,
+            bare_numbers: Vec::new(),
             numbers_present: Presence::default(),
             categories_present: Presence::default(),
         }
@@ -85,6 +88,15 @@ impl ColumnSample {
         self.numbers.as_ref().is_some_and(|numbers| self.has_typed_times || is_mostly_times(numbers))
     }
 
+    /// The few bare numbers in a column that otherwise holds dates, however many rows have them. `None` for any other.
+    pub fn stray_numbers(&self) -> Option<Vec<f64>> {
+        let numbers = self.numbers.as_ref().filter(|_| !self.has_durations)?;
+        let has_dates = self.has_times() || self.times > 1 && super::is_common(self.times, numbers.len());
+        let mut strays = self.bare_numbers.clone();
+        strays.sort_by(f64::total_cmp);
+        (has_dates && strays.len() <= MAX_STRAYS).then_some(strays)
+    }
+
     fn add(&mut self, cells: &Cells, picks: &[Pick]) {
         let positions = || picks.iter().map(|pick| pick.position);
         // A writer gives a column of nulls whatever type it likes.
@@ -98,10 +110,12 @@ impl ColumnSample {
         }
         self.numbers = self.numbers.take().and_then(|mut kept| {
             let numbers = cells.numbers().ok()?;
-            if !matches!(cells, Cells::Typed(_)) {
-                for (_, number) in cells.bare(&numbers) {
-                    let [least, greatest] = self.bare_numbers.unwrap_or([number; 2]);
-                    self.bare_numbers = Some([least.min(number), greatest.max(number)]);
+            for (_, number) in cells.bare(&numbers) {
+                if self.bare_numbers.len() > MAX_STRAYS {
+                    break;
+                }
+                if !self.bare_numbers.contains(&number) {
+                    self.bare_numbers.push(number);
                 }
             }
             let picked = positions().map(|at| Some(numbers[at]).filter(|number| !number.is_nan()));

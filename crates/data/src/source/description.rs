@@ -219,11 +219,16 @@ impl Description {
     }
 
     /// A digest of all that decides which cells the bytes give. Where they are kept may differ from machine to machine.
-    pub fn reading(&self) -> Digest {
+    pub(super) fn reading(&self) -> Digest {
         let Label { bad, good, unknown, .. } = self.label.clone().unwrap_or_default();
         let lists = [bad, good, unknown].map(|words| BTreeSet::from_iter(words.into_iter().map(|it| it.0)));
         let dialect = (self.csv.delimiter.filter(|&it| it != ','), self.csv.decimal == DecimalMark::Comma);
         Digest::of_json(&(self.id(), self.label_column(), lists, BTreeSet::from_iter(&self.ignore), dialect))
+    }
+
+    /// A digest of what an update would be misread without: which column has the ID, and the dialect of CSV.
+    pub fn shape(&self) -> Digest {
+        Self { id: self.id.clone(), csv: self.csv, ..Self::default() }.reading()
     }
 
     pub(crate) fn id(&self) -> &str {

@@ -207,9 +207,9 @@ impl Source {
         self.description.reading() != Description::default().reading()
     }
 
-    /// See [`Description::reading`].
-    pub fn reading(&self) -> Digest {
-        self.description.reading()
+    /// See [`Description::shape`].
+    pub fn shape(&self) -> Digest {
+        self.description.shape()
     }
 
     pub fn has_labels(&self) -> bool {

@@ -254,7 +254,13 @@ fn dates_that_text_writes_as_bare_numbers_are_refused() {
     let with_a_stray = b"customer_id,x\n0,1970-01-02\n1,1970-01-03\n2,1970-01-04\n3,0\n".to_vec();
     let [bare, mixed] =
         ["0,19700102\n1,19700103\n", "0,1970-01-02\n1,172800000\n"].map(|it| format!("customer_id,x\n{it}"));
-    for table in [Export::of("bank.parquet", &typed), Export::of("bank.csv", &with_a_stray)] {
+    let with_codes = "customer_id,x\n0,1970-01-02\n1,1970-01-03\n2,0\n3,0\n4,0\n5,10000\n6,99991231\n";
+    assert_eq!(updated(&Export::csv(with_codes), with_codes).len(), 7);
+    for table in
+        [Export::of("bank.parquet", &typed), Export::of("bank.csv", &with_a_stray), Export::csv(with_codes)]
+    {
+        // These are no dates, whether or not the bins' table had them.
+        assert_eq!(updated(&table, "customer_id,x\n0,0\n1,-1\n2,99999999\n").len(), 3);
         let (description, bins) = (Description::find(table.0.path(), "bank").unwrap(), table.fit().unwrap());
         for rows in [&bare, &mixed] {
             let rows = description.open_rows(Path::new("rows"), rows.clone().into()).unwrap();

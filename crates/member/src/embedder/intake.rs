@@ -390,15 +390,8 @@ impl Intake {
         })
     }
 
-    /// A description that no run has used is taken for a new one, since rows may follow it before the next run does.
     async fn is_out_of_date(&self, description: &Description) -> Result<bool, Refusal> {
-        let mut superseded = crate::described::readings(self.home.log.store()).await.map_err(unavailable)?;
-        // A run that had lost the file, and was never served, supersedes nothing.
-        if superseded.last() == Some(&Description::default().reading()) && self.needs_description().await? {
-            superseded.rotate_right(1);
-        }
-        superseded.pop();
-        Ok(superseded.contains(&description.reading()))
+        crate::described::is_replaced(self.home.log.store(), description.shape()).await.map_err(unavailable)
     }
 
     async fn needs_description(&self) -> Result<bool, Refusal> {

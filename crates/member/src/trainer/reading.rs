@@ -140,7 +140,7 @@ impl Home {
         if table.source.needs_description() {
             described::mark(&store, wanted.run).await?;
         }
-        described::note_reading(&store, table.source.reading()).await?;
+        described::note_shape(&store, wanted.run, table.source.shape()).await?;
         // This may read the table again, so it keeps the turn until it has ended, even if nobody waits for it.
         let (preprocessing, source) = (table.preprocessing.clone(), table.digest);
         let find = async move {

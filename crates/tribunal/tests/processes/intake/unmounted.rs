@@ -118,7 +118,8 @@ async fn an_embedder_reads_no_update_by_a_description_that_a_later_run_has_repla
             .await;
     let (node, own) = (consortium.nodes("insurer-embedder-1").remove(0), consortium.cluster.dir.join("own"));
     fs::create_dir(&own).unwrap();
-    fs::write(own.join("insurer.toml"), &old).unwrap();
+    // A copy need not say all that the table's own file does.
+    fs::write(own.join("insurer.toml"), format!("{old}\nignore = ['name']")).unwrap();
     consortium.kill(&node.name).await;
     edit_config(&node, |config| {
         let RoleConfig::Embedder(embedder) = &mut config.role else { unreachable!() };
@@ -139,6 +140,14 @@ async fn an_embedder_reads_no_update_by_a_description_that_a_later_run_has_repla
     assert!(!matches!(taken, Ok(Ok(_))), "it has read the rows by the old description");
     fs::write(own.join("insurer.toml"), &new).unwrap();
     second.update("row", rows).await.unwrap();
+
+    // A run that halts replaces no description.
+    fs::write(consortium.settings.data.join("insurer.toml"), &old).unwrap();
+    let customers = consortium.customers();
+    let reversed = Vec::from_iter(customers.iter().copied().zip(customers.iter().copied().rev()));
+    consortium.export("insurer", &reversed);
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["insurer"]);
+    second.update("another", consortium.lent("insurer", &[(donor, customer)])).await.unwrap();
 }
 
 /// D57.
