@@ -14,6 +14,7 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | N47 | Lost entries, or a version that is no longer kept, end a `replay` if the leader's disk lacks the peaks too, although a standby's has them. |
 | U77 | Behind the fix of U47, a write that is held up across a restore can still take the position of a lost entry that no journal has, and hide that loss. |
 | R23 | A leave that a coordinator only finds in the ledger takes two hours to clear the copy of the directory, since trusting it at once caused R41. |
+| R51 | Since the fix of R26, a retired embedder whose object stays under `peers/` keeps its say for two hours. |
 | R26 | An embedder that both of the bank's records have forgotten has no say at a new gateway, if none of its peers ever heard of it. |
 
 Testers read these leads from the code, and had no time to try them:

@@ -42,6 +42,8 @@ macro_rules! expected_to_fail {
 expected_to_fail! {
     #[ignore = "it rests on fixed waits"]
     r23_a_retired_embedder_stays_in_the_copy,
+    #[ignore = "it rests on fixed waits"]
+    r51_a_retired_embedder_stays_among_its_peers,
 }
 
 /// This bug is fixed. Its script stays, since no smaller test shows it on real processes.
