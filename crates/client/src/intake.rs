@@ -65,6 +65,9 @@ pub struct Losses {
     /// Whether this is the bank's log, which has the erasures too.
     #[serde(default)]
     pub has_erasures: bool,
+    /// As a repair begins: no node of the bank's has said how far the log had come, so later positions may be lost too.
+    #[serde(default)]
+    pub may_be_more: bool,
 }
 
 #[derive(Clone, Default)]
@@ -152,7 +155,7 @@ impl Intake {
         self.call("/v1/lost", Call::default()).await
     }
 
-    /// The same, as the first step of a repair. The embedder's journal then waits no longer for a gateway's word.
+    /// The same, as the first step of a repair. Unless a loss is open, it waits for a gateway or a coordinator.
     pub async fn losses_to_repair(&self) -> Result<Losses> {
         self.call("/v1/lost", Call { body: Some(Bytes::new()), ..Call::default() }).await
     }

@@ -185,9 +185,17 @@ impl LostUpdates {
         let intake = intake_in(&dir, &member)?;
         // A file that cannot be read must stop the repair before any of it is served.
         let files = files.iter().map(|file| read_rows(file)).collect::<anyhow::Result<Vec<_>>>()?;
-        let Losses { lost, recovered, has_erasures } = intake.losses_to_repair().await?;
+        let Losses { lost, recovered, has_erasures, may_be_more } = intake.losses_to_repair().await?;
         let span =
             lost.or(recovered).with_context(|| format!("{member} has lost no updates that it knows of"))?;
+        ensure!(
+            give_up || !may_be_more,
+            "positions {} to {} of {member}'s log are lost, and later ones may be, since nobody has told its embedder \
+             how far the log had come. Start a gateway or a coordinator. If none can be started, hand in everything \
+             since the backup, with `--give-up`",
+            span.first,
+            span.last
+        );
         // A table makes up for every lost row, but nothing can show that files or a list of erasures are complete.
         if let Some(Span { first, last }) = lost.filter(|_| !give_up && (has_erasures || !in_table)) {
             let at_stake = match has_erasures {

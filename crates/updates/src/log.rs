@@ -487,6 +487,11 @@ impl Log {
         is_first
     }
 
+    /// Whether [`Self::hear`] or an append has ended that wait.
+    pub fn has_heard(&self) -> bool {
+        self.heard.borrow().is_some()
+    }
+
     fn within_reach(&self, served: u64) -> u64 {
         if served <= FURTHEST_SKIP { served } else { served.min(self.head() + LONGEST_SKIP) }
     }

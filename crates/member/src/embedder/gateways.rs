@@ -87,6 +87,11 @@ impl Gateways {
         position <= self.kept_by_others
     }
 
+    /// Whether a gateway or a coordinator has said how far this member's log had come.
+    pub fn has_word(&self) -> bool {
+        self.version.is_some() || self.highest_position > 0
+    }
+
     pub fn kept(&self) -> u64 {
         *self.kept.borrow()
     }

@@ -172,11 +172,7 @@ impl Intake {
             ("POST", "/v1/repairs", _) => self.submit(request, caller, Kind::Repair).await,
             ("GET", "/v1/position", _) => self.position().await,
             ("GET", "/v1/lost", _) => self.lost().await,
-            ("POST", "/v1/lost", _) => {
-                // A repair may be needed before any gateway can speak, and must know what the journal has.
-                self.home.log.hear(self.home.gateways().highest_position);
-                self.lost().await
-            }
+            ("POST", "/v1/lost", _) => self.begin_repair().await,
             ("GET", "/v1/new-customers", _) => self.new_customers().await,
             ("GET", _, Some(position)) => self.served_as(position, id_of(&request)).await,
             _ => Err(Refusal(StatusCode::NOT_FOUND, "there is no such call; see docs/updates.md".into())),
@@ -562,7 +558,28 @@ impl Intake {
 
     /// Whether a submission that comes now, with this `Repair-After`, may be part of a repair.
     async fn is_repair(&self, after: Option<u64>) -> bool {
-        self.home.log.open_loss().is_some() || (after.is_some() && self.home.log.recovered().await.is_some())
+        let log = &self.home.log;
+        // With no loss open nothing waits for a repair, so none need risk taking the position of a lost entry.
+        let may_append = self.home.gateways().has_word() || log.has_heard();
+        log.open_loss().is_some() || (after.is_some() && may_append && log.recovered().await.is_some())
+    }
+
+    /// A repair may be needed before any gateway has named a version, and must know what the journal has. But only the
+    /// bank can say whether more is lost than the log shows.
+    async fn begin_repair(&self) -> Result<Value, Refusal> {
+        let has_word = self.home.gateways().has_word();
+        if has_word {
+            self.home.log.hear(self.home.gateways().highest_position);
+        }
+        let mut reply = self.lost().await?;
+        if !has_word && reply["lost"].is_null() {
+            return Err(unavailable(
+                "this embedder cannot tell yet what is lost, since nobody has told it how far the log had come; start \
+                 a gateway or a coordinator",
+            ));
+        }
+        reply["may_be_more"] = json!(!has_word);
+        Ok(reply)
     }
 
     async fn lost(&self) -> Result<Value, Refusal> {

@@ -549,8 +549,13 @@ async fn a_repair_keeps_the_erasure_of_a_customer_who_was_added_again() {
     assert_eq!(held[&returned.key()], held[&new.key()], "payroll's row is from before the erasure");
 }
 
+/// A client keeps trying a call that an embedder cannot take yet.
+async fn is_put_off(call: impl Future) -> bool {
+    tokio::time::timeout(std::time::Duration::from_secs(3), call).await.is_err()
+}
+
 #[tokio::test]
-async fn asking_what_is_lost_does_not_end_a_journals_wait_for_a_gateway_but_a_repair_does() {
+async fn a_journal_waits_for_a_word_from_the_bank_whoever_asks_what_is_lost() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;
     let customer = consortium.customers()[0];
@@ -579,6 +584,42 @@ async fn asking_what_is_lost_does_not_end_a_journals_wait_for_a_gateway_but_a_re
     let intake = consortium.intake("payroll");
     intake.losses().await.unwrap();
     assert_eq!(open().await.head(), head, "the entry may have taken a lost position");
-    intake.losses_to_repair().await.unwrap();
+    assert!(is_put_off(intake.losses_to_repair()).await, "nobody has said what was served");
+    assert_eq!(open().await.head(), head, "the entry may have taken a lost position");
+    consortium.start("coordinator");
+    eventually("the repair may begin", async || intake.losses_to_repair().await.is_ok()).await;
     assert!(open().await.head() > head, "the journal still waits");
+}
+
+#[tokio::test]
+async fn a_repair_while_the_banks_nodes_are_down_hides_no_lost_erasure() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [erased, other] = consortium.customers().as_chunks().0[0];
+    consortium.update_with("bank", other, other).await;
+    consortium.kill("bank-embedder").await;
+    let journal = consortium.nodes("bank-embedder").remove(0).data_dir.join("updates");
+    fs::rename(&journal, journal.with_extension("away")).unwrap();
+    consortium.start("bank-embedder");
+    success(consortium.command(&["erase", erased.as_str()]).await);
+
+    // The journal that survives has the update, and not the erasure.
+    for nodes in ["gateway", "coordinator", "bank-embedder"] {
+        consortium.kill(nodes).await;
+    }
+    consortium.lose_journals("bank");
+    fs::rename(journal.with_extension("away"), &journal).unwrap();
+    fs::remove_dir_all(consortium.cluster.store("bank").join("updates")).unwrap();
+    consortium.start("bank-embedder");
+    let intake = consortium.intake("bank");
+    eventually("the update is back", async || intake.losses().await.is_ok_and(|it| it.recovered.is_some()))
+        .await;
+    assert!(is_put_off(intake.losses_to_repair()).await, "nobody has said what was served");
+    let recovered = client::Span { first: 1, last: 1 };
+    assert!(is_put_off(intake.repair_by_table("repair", recovered)).await, "it took the erasure's position");
+
+    consortium.start("coordinator");
+    consortium.start("gateway");
+    let is_reported = async || intake.lost().await.is_ok_and(|lost| lost.is_some_and(|it| it.last == 2));
+    eventually("the loss is noticed", is_reported).await;
 }
