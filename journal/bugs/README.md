@@ -23,7 +23,6 @@ Testers read these leads from the code, and had no time to try them:
 - A recovery may still go unmarked if sweeps had removed every lost entry (U72).
 - A repair's `--returned` has no positions, so a member that missed the lost erasure may keep its rows from before (U106).
 - If the bank's log has a gap as well as its entries, slopes without `--revision` only warn (R34). A member that answers while it is far behind its log, for a row that has expired, may be explained wrongly (R35).
-- A table's position may be proved by a last update that changed nothing, which could mislead after a fork (U29).
 - A return that the bank's repair left to its table, or handed in without `--first-at`, may add the customer on an older row than the table's, until the next version (U107).
 - One charged batch of calls to `Enlist` may cause eight times as many writes to the bank's store as before, and a crashed process's late first call may keep a retired address listed (R40).
 - A passing error that is not the store's may be taken for a lasting one, and file a blank outline (R36).
@@ -136,6 +135,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U109](U109-an-erasure-during-an-expulsion-ended-no-row.md). An erasure that came while a member was expelled ended none of its rows.
 - [U110](U110-a-served-version-missed-an-erasure-below-its-table.md). The served version missed an erasure that a late journal put back below its table.
 - [U113](U113-a-repair-with-no-gateway-hid-a-loss.md). A repair that ran while no gateway or coordinator was up hid a lost erasure.
+- [U114](U114-an-update-that-changed-nothing-proved-a-table.md). An update that changed nothing took an older table past a fork.
 - [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
 - [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.
 - [U101](U101-a-starting-gateway-served-a-head-that-was-held-back.md). A gateway that started while updates were collected anew refused an added customer.

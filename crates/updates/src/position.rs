@@ -9,12 +9,13 @@
 //!    That is the lower of the last that was signed and the last that was read, and none of those updates may be lost,
 //!    even if a repair has made up for them.
 //!    A table that is dated before the last one may be an older export, and does not get this far on trust.
+//!    Nor does a table pass the last updates if they came after its date, since those may have changed nothing.
 //! 4. Otherwise the run halts. A row that differs from its update may be older or newer, and only its owner knows.
 
 use std::{
     collections::{HashMap, HashSet},
     sync::Arc,
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::Context;
@@ -42,6 +43,8 @@ const TABLES_READ: &str = "tables/read";
 const FORMER_LIST: &str = "tables-read";
 /// Over ten years of nights.
 const REMEMBERED_TABLES: usize = 4096;
+/// A file's date may have been rounded down by this much.
+const DATE_GRAIN: Duration = Duration::from_secs(2);
 
 /// These cross to the bank. The advice comes first, in case they are cut short on the way.
 #[derive(Debug, thiserror::Error)]
@@ -107,8 +110,6 @@ pub struct Extent {
     open_loss: Option<Loss>,
     /// The last position that is marked as lost, even if a repair has made up for it.
     last_lost: u64,
-    /// The last position with rows that were first accepted there.
-    last_rows: u64,
     /// What has been served beyond the head. The store has lost it, and no embedder has noticed yet.
     unmarked_loss: Option<Loss>,
 }
@@ -169,19 +170,17 @@ impl Extent {
     /// `floor` is a position that the log is known to have reached before this call.
     pub async fn of(store: &Store, floor: u64) -> anyhow::Result<Self> {
         let (mut walk, mut losses) = (Walk::after(store, 0), Losses::default());
-        let (mut last_lost, mut last_rows) = (0, 0);
+        let mut last_lost = 0;
         while let Some((_, index)) = walk.next().await? {
             for entry in &index.entries {
                 losses.note(entry);
                 if entry.loss().is_some() {
                     last_lost = entry.position;
-                } else if entry.has_rows() && entry.origin.is_none() {
-                    last_rows = entry.position;
                 }
             }
         }
         let unmarked_loss = (walk.position < floor).then(|| Loss { first: walk.position + 1, last: floor });
-        Ok(Self { head: walk.position, open_loss: losses.open, last_lost, last_rows, unmarked_loss })
+        Ok(Self { head: walk.position, open_loss: losses.open, last_lost, unmarked_loss })
     }
 
     /// The same, once an append that a dead embedder has left half done is finished. It would otherwise land when an
@@ -262,9 +261,10 @@ pub async fn find(
                 return Err(PositionError::DatedEarlier { head: log.head });
             }
             // Only a statement takes a table further while a loss is open.
-            let position = if log.open_loss.is_some() { since } else { log.head };
-            // A table that has the latest rows was exported after them, and so after all that came before.
-            let proved = if (since + 1..=position).contains(&log.last_rows) { log.last_rows } else { 0 };
+            let until = if log.open_loss.is_some() { since } else { log.head };
+            // Some tools give every file the same date.
+            let date = read.last().is_none_or(|last| last.written < written).then_some(written);
+            let Reach { position, stated: proved } = proved(store, since, until, date).await?;
             (position, read.last().map_or(0, |last| last.stated.min(since)).max(proved))
         }
     };
@@ -277,6 +277,28 @@ pub async fn find(
     require_later_updates(store, position).await?;
     require_order_with_repairs(store, position).await?;
     Ok(Found { position, stated, warning })
+}
+
+/// How far a table reaches that has the latest rows from after `since` and up to `until`.
+///
+/// It was exported after them, and so after all that came before, unless they only repeat what it had. It therefore stops
+/// short of the last updates if they came after its date. A version then applies them, which does no harm if the date is
+/// wrong. That is not so for a return, or for an entry that makes up for a loss, so no date holds a table back from those.
+async fn proved(store: &Store, since: u64, until: u64, date: Option<SystemTime>) -> anyhow::Result<Reach> {
+    let note = move |(last_rows, first_later): &mut (u64, Option<u64>), entry: &Entry| {
+        if !entry.has_rows() || !(since + 1..=until).contains(&entry.position) {
+            return;
+        }
+        let accepted = SystemTime::UNIX_EPOCH + Duration::from_millis(entry.accepted_ms);
+        let is_later = date.is_some_and(|date| accepted.duration_since(date).is_ok_and(|it| it > DATE_GRAIN));
+        match entry.origin {
+            Some(_) => *first_later = None,
+            None if is_later && entry.returns.is_empty() => _ = first_later.get_or_insert(entry.position),
+            None => (*last_rows, *first_later) = (entry.position, None),
+        }
+    };
+    let (stated, first_later) = if since < until { shelf::gather(store, note).await?.0 } else { (0, None) };
+    Ok(Reach { position: first_later.map_or(until, |first| first - 1), stated })
 }
 
 /// Fails unless the log still has what a version that starts at this position must apply.

@@ -184,7 +184,7 @@ impl Source {
         }
     }
 
-    /// The date of its newest file. It proves nothing, and is only good for a warning.
+    /// The date of its newest file. It proves nothing, and is only good for raising a doubt.
     pub fn written(&self) -> SystemTime {
         self.files.iter().map(|file| file.written).max().unwrap_or(SystemTime::UNIX_EPOCH)
     }

@@ -262,6 +262,37 @@ async fn a_row_whose_position_went_to_a_later_one_does_not_outrank_a_table_that_
 }
 
 #[tokio::test]
+async fn updates_that_change_nothing_do_not_take_an_earlier_table_past_a_fork() {
+    for (repeats, is_exported_after) in [(1, false), (2, false), (1, true), (2, true)] {
+        let (member, now) = (Member::new(), SystemTime::now());
+        member.export_as(false, now - 2 * HOUR, "1,1 2,2 3,3", "", 0).await.unwrap();
+        member.back_up();
+        member.send(&member.embedder_on("away").await, 1, 7).await;
+        member.restore();
+        for repeat in 0..repeats {
+            append(&member.embedder().await, member.rows(&format!("repeat {repeat}"), &[(2, 2)])).await;
+        }
+        let date = if is_exported_after { now + HOUR } else { now - HOUR };
+        let found = member.export_as(false, date, "1,1 2,2 3,4", "", 0).await.unwrap();
+        member.embedder_on("away").await;
+        assert_eq!(member.takes_a_row(&found).await, !is_exported_after, "after {repeats} repeats");
+    }
+}
+
+#[tokio::test]
+async fn a_date_holds_no_table_back_from_a_return_nor_counts_if_every_table_has_it() {
+    let (member, date) = (Member::new(), SystemTime::now() - 2 * HOUR);
+    member.export_as(true, date, "1,1 2,2", "", 0).await.unwrap();
+    let log = member.embedder().await;
+    member.send(&log, 1, 7).await;
+    assert_eq!(member.export_as(true, date, "1,7 2,2", "", 0).await.unwrap().position, 1);
+    append(&log, erasure("erasure", 2)).await;
+    let returned = member.send(&log, 2, 8).await;
+    member.send(&log, 1, 9).await;
+    assert_eq!(member.export_as(true, date + HOUR, "1,9 2,8", "", 1).await.unwrap().position, returned);
+}
+
+#[tokio::test]
 async fn a_table_whose_position_is_inside_a_loss_outranks_only_the_files_that_were_sent_before_it() {
     for first_at in [None, Some(1), Some(2)] {
         let member = Member::new();
