@@ -137,6 +137,9 @@ struct TableRead {
     written: SystemTime,
     #[serde(default)]
     stated: u64,
+    /// When a run first read it.
+    #[serde(default)]
+    first_read: Option<SystemTime>,
 }
 
 impl TableRead {
@@ -262,15 +265,17 @@ pub async fn find(
             }
             // Only a statement takes a table further while a loss is open.
             let until = if log.open_loss.is_some() { since } else { log.head };
-            // Some tools give every file the same date.
-            let date = read.last().is_none_or(|last| last.written < written).then_some(written);
+            // Some tools give every file the same date, and a slow clock may date one before a run that did not find it.
+            let is_plausible = |last: &TableRead| last.written < written && last.first_read < Some(written);
+            let date = read.last().is_none_or(is_plausible).then_some(written);
             let Reach { position, stated: proved } = proved(store, since, until, date).await?;
             (position, read.last().map_or(0, |last| last.stated.min(since)).max(proved))
         }
     };
 
     // One that is too old is remembered too, since the next export may be made from it.
-    let now = TableRead { digest: table.digest, position, written, stated };
+    let first_read = known.map_or_else(|| Some(SystemTime::now()), |known| known.first_read);
+    let now = TableRead { digest: table.digest, position, written, stated, first_read };
     if read.last() != Some(&now) {
         now.remember(store).await?;
     }

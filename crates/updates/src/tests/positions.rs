@@ -270,9 +270,11 @@ async fn updates_that_change_nothing_do_not_take_an_earlier_table_past_a_fork() 
         member.send(&member.embedder_on("away").await, 1, 7).await;
         member.restore();
         for repeat in 0..repeats {
-            append(&member.embedder().await, member.rows(&format!("repeat {repeat}"), &[(2, 2)])).await;
+            let log = member.embedder().await;
+            log.leap_by(2 * clocks::HOUR);
+            append(&log, member.rows(&format!("repeat {repeat}"), &[(2, 2)])).await;
         }
-        let date = if is_exported_after { now + HOUR } else { now - HOUR };
+        let date = if is_exported_after { now + 3 * HOUR } else { now + HOUR };
         let found = member.export_as(false, date, "1,1 2,2 3,4", "", 0).await.unwrap();
         member.embedder_on("away").await;
         assert_eq!(member.takes_a_row(&found).await, !is_exported_after, "after {repeats} repeats");
@@ -281,15 +283,24 @@ async fn updates_that_change_nothing_do_not_take_an_earlier_table_past_a_fork() 
 
 #[tokio::test]
 async fn a_date_holds_no_table_back_from_a_return_nor_counts_if_every_table_has_it() {
-    let (member, date) = (Member::new(), SystemTime::now() - 2 * HOUR);
+    let (member, date) = (Member::new(), SystemTime::now() + HOUR);
     member.export_as(true, date, "1,1 2,2", "", 0).await.unwrap();
     let log = member.embedder().await;
+    log.leap_by(3 * clocks::HOUR);
     member.send(&log, 1, 7).await;
     assert_eq!(member.export_as(true, date, "1,7 2,2", "", 0).await.unwrap().position, 1);
     append(&log, erasure("erasure", 2)).await;
     let returned = member.send(&log, 2, 8).await;
     member.send(&log, 1, 9).await;
     assert_eq!(member.export_as(true, date + HOUR, "1,9 2,8", "", 1).await.unwrap().position, returned);
+}
+
+#[tokio::test]
+async fn a_date_from_before_the_last_run_holds_no_table_back() {
+    let (member, now) = (Member::new(), SystemTime::now());
+    member.export_as(false, now - 2 * HOUR, "1,1", "", 0).await.unwrap();
+    member.send(&member.embedder().await, 1, 7).await;
+    assert_eq!(member.export_as(false, now - HOUR, "1,7", "", 0).await.unwrap().position, 1);
 }
 
 #[tokio::test]
