@@ -38,9 +38,10 @@ const SUPERSEDED_PART: usize = 4;
 
 /// What the kept versions still need of the log.
 pub struct Needs {
-    /// The version that is served. Dropped rows are archived under it, since no later version can have used them.
+    /// The newest version that has ever been served. Dropped rows are archived under it, since no later version can
+    /// have used them.
     pub version: Version,
-    /// The position that it has reached. Nothing later is dropped, or supersedes anything.
+    /// The position that the active version has reached. Nothing later is dropped, or supersedes anything.
     pub served: u64,
     /// The files of every kept version contain the entries up to here.
     pub contained: u64,

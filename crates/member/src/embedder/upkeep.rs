@@ -12,7 +12,7 @@ use updates::{
     compact::{self, Needs},
 };
 
-use super::Home;
+use super::{Home, gateways::stored_floor};
 use crate::signed;
 
 /// How often the store is asked for another embedder's appends, and how many such calls pass between thorough ones.
@@ -234,7 +234,12 @@ impl Home {
                 || (entry.position <= contained && is_in_every_table() && !returned.contains(key))
                 || overdue.has(key, entry.position)
         };
-        let needs = Needs { version, served, contained, is_needless: Box::new(is_needless) };
+        // A restored ledger names an old version, although later ones have been served on these rows.
+        // A floor is only the bank's word, so it cannot put them under a number that would never expire.
+        let remembered = self.gateways().remembered().version;
+        let remembered = stored_floor(store).await?.version.max(remembered);
+        let newest = signed::highest(store).await?.min(remembered).max(version);
+        let needs = Needs { version: newest, served, contained, is_needless: Box::new(is_needless) };
         match self.is_bank {
             true => compact::sweep_at_bank(store, needs).await?,
             false => compact::sweep(store, needs).await?,

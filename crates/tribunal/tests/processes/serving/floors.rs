@@ -221,6 +221,50 @@ async fn the_members_remember_a_later_version_than_a_backup_from_a_roll_out_woul
     scene.settle(BOTH).await;
 }
 
+/// R60.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sweep_under_a_restored_ledger_keeps_the_rows_that_later_versions_were_served_on() {
+    let mut scene = Scene::with_short_leases().await;
+    let ([customer, other], folder) =
+        ([0, 1].map(|it| scene.world.customer(it)), scene.cluster.store("payroll"));
+    let (ledger, file) = (scene.back_up_the_bank(), scene.cluster.dir.join("row.parquet"));
+    scene.publish(&["refresh"]).await;
+    for (position, (customer, donor)) in (1..).zip([(other, 2), (customer, 3), (customer, 4)]) {
+        let rows = Records::read(&scene.file("payroll")).unwrap();
+        let pair = (customer, rows.customers().unwrap()[donor]);
+        rows.borrowed(std::iter::once(pair)).unwrap().write(&file).unwrap();
+        scene.update(&file).await;
+        // The next sweep under version 2 is a day later.
+        let has_swept = async || position > 1 || folder.join("sealed/2/returned").exists();
+        eventually("payroll sweeps", has_swept).await;
+    }
+    scene.until_remembered("payroll-embedder", |it| it.version == Version(2)).await;
+
+    scene.kill("").await;
+    scene.wipe("bank-");
+    scene.put_the_bank_back(ledger);
+    scene.start("");
+    scene.ready("ledger").await;
+    eventually("version 1 has collected the updates", async || {
+        let cursors =
+            scene.operator.head().await.ok().and_then(|mut it| it.summary.cursors.remove(&Version(1)));
+        cursors.is_some_and(|it| it.iter().any(|cursor| cursor.position >= 3))
+    })
+    .await;
+    // An embedder sweeps when it starts.
+    scene.kill("payroll-embedder").await;
+    scene.start("payroll-embedder");
+    let store = Store::open(&StoreConfig::folder(&folder)).unwrap();
+    eventually("the row is archived", async || {
+        store.list("updates/archive").await.is_ok_and(|it| !it.is_empty())
+            && store.list("updates/packs").await.is_ok_and(|it| it.len() == 1)
+    })
+    .await;
+    scene.kill("payroll-embedder").await;
+    let row = updates::compact::row_as_of(&store, (Version(2), <_>::default()), customer.key(), 0, 2).await;
+    assert_eq!(row.unwrap().map(|(position, _)| position), Some(2));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_members_remember_an_erasure_that_the_banks_whole_site_has_forgotten() {
     let mut scene = Scene::with_short_leases().await;
