@@ -122,7 +122,7 @@ async fn sweep_log(store: &Store, needs: Needs, is_bank: bool) -> Result<()> {
         }
     }
     let forgotten = Ages::load(store).await?.forgotten_through();
-    let oldest: Version = store.get_json(EXPIRED).await?.unwrap_or_default();
+    let oldest = expired_below(store).await?;
     let judge = Arc::new(Judge { needs, customers, returns, may_return, repaired, forgotten });
 
     // Oldest first, so that a crash cannot leave an old row behind after the one that superseded it has gone.
@@ -228,12 +228,15 @@ pub async fn will_drop_through(store: &Store, position: u64) -> Result<()> {
 /// Deletes the archived rows that only versions before this one can have used.
 pub async fn expire(store: &Store, oldest: Version) -> Result<(), StoreError> {
     // This only tells what has expired from what is lost, so it must not stop the tidying of a store that is full.
-    if shelf::packed_through(store).await.is_ok_and(|it| it > 0)
-        && store.get_json(EXPIRED).await? != Some(oldest)
-    {
+    if shelf::packed_through(store).await.is_ok_and(|it| it > 0) && expired_below(store).await? < oldest {
         store.put(EXPIRED, wire::json(&oldest)).await.ok();
     }
     delete_where(store, ARCHIVE, |name| number_at(name, 2).is_some_and(|version| version < oldest.0)).await
+}
+
+/// The versions before this one may have lost their archived rows to [`expire`], with nothing left to show it.
+pub async fn expired_below(store: &Store) -> Result<Version, StoreError> {
+    Ok(store.get_json(EXPIRED).await?.unwrap_or_default())
 }
 
 /// The name of each object in the archive, the version under which its rows were dropped, and its positions.
@@ -406,7 +409,7 @@ pub async fn row_since_erasure(
         anyhow::Ok(())
     };
     let (mut losses, mut blanks) = (crate::Losses::default(), HashSet::new());
-    let (mut unread, oldest) = (Vec::new(), store.get_json(EXPIRED).await?.unwrap_or_default());
+    let (mut unread, oldest) = (Vec::new(), expired_below(store).await?);
     while let Some((object, index)) = walk.next().await?.filter(|(_, index)| index.first <= until) {
         // A repair that came after `until` has its rows there too, and they need not be those that were scored.
         let counts = |entry: &&Entry| entry.position <= until || entry.loss().is_some();

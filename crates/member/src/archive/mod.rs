@@ -101,6 +101,11 @@ impl Archive {
         let expired: Vec<_> = due.into_iter().filter(|it| Some(it.0) <= newest).map(|it| it.1).collect();
         signed::forget(&self.store, &expired).await?;
         if let Some(&oldest) = signed::versions(&self.store).await?.first() {
+            // A manifest that is absent without having been forgotten may be lost, and a backup may yet bring it.
+            let oldest = match expired.is_empty() {
+                true => oldest.min(updates::compact::expired_below(&self.store).await?),
+                false => oldest,
+            };
             updates::compact::expire(&self.store, oldest).await?;
         }
         // If the bank keeps a version after all, its days start again when it is retired.

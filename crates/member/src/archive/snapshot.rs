@@ -12,7 +12,7 @@ use model::{Layout, Towers};
 use tokio::sync::OnceCell;
 use updates::{
     Reach,
-    compact::{row_as_of, row_since_erasure},
+    compact::{self, row_as_of, row_since_erasure},
 };
 
 use super::{
@@ -192,6 +192,13 @@ impl Snapshot {
         }
         // The version's rows leave the archive only after its manifest has gone.
         signed::manifest(&self.store, self.version).await?;
+        // A backup can bring the manifest back without them.
+        let has_read_log = start < until || rows.iter().any(|it| it.addition.is_some());
+        ensure!(
+            !has_read_log || compact::expired_below(&self.store).await? <= self.version,
+            "the archived updates of version {} have expired, so nobody can tell which row was scored",
+            self.version
+        );
         Ok((rows, sample.peers()))
     }
 

@@ -1,9 +1,10 @@
 use std::{fs, ops::Range, sync::atomic::AtomicBool};
 
-use charter::{Contents, CustomerId, Digest, Manifest, RunId, Secret};
+use charter::{Contents, Cursor, CustomerId, Digest, Manifest, RunId, Secret, Slopes};
 use cluster::{folders, store::StoreConfig};
-use data::{CustomerList, Preprocessing, Roster, Source, Table};
+use data::{CustomerList, Description, Preprocessing, Roster, RowBinner, Source, Table};
 use tempfile::TempDir;
+use updates::{Log, Submission, compact};
 
 use super::*;
 use crate::listing::{Listing, Part};
@@ -328,4 +329,82 @@ async fn patches_tell_apart_two_customers_whose_keys_begin_alike_and_who_come_an
 #[should_panic(expected = "the roster of version 1")]
 async fn a_patch_notices_that_a_customer_has_given_way_to_one_with_the_same_cells_and_a_like_key() {
     only_those_on_the_roster_have_rows(&[Some((0, 1)), Some((1, 1))]).await;
+}
+
+impl Nights {
+    /// Appends an update of one row to the log.
+    async fn send(&self, customer: u64, value: u64) {
+        let (store, csv) = (&self.archive.store, format!("customer_id,a\n{customer},{value}\n"));
+        let bins = Snapshot::load(store.clone(), "bank", Version(1)).await.unwrap().preprocessing;
+        let source = Description::default().open_rows("rows".as_ref(), csv.clone().into()).unwrap();
+        let pieces = source.whole_rows(false, &RowBinner::new(bins), updates::ENTRY_ROWS).unwrap();
+        let id = Digest::of(csv.as_bytes());
+        let log = Log::open(store.clone()).await.unwrap();
+        log.append(&[Submission::of_rows(id, id, &pieces)], 0).await.unwrap();
+    }
+
+    /// Under version 1, and as far as this position.
+    async fn sweep(&self, served: u64, is_needless: Box<compact::IsNeedless>) {
+        let needs = compact::Needs { version: Version(1), served, contained: 0, is_needless };
+        compact::sweep(&self.archive.store, needs).await.unwrap();
+    }
+
+    /// The position of the update that reasons would cite, or 0 for none.
+    async fn cited(&self, customer: u64, slopes: &Slopes) -> Result<u64> {
+        let snapshot = Snapshot::load(self.archive.store.clone(), "bank", slopes.signed_as).await?;
+        let (mut rows, _) = snapshot.rows(&[customer.into()], slopes).await?;
+        Ok(rows.remove(0).update.map_or(0, |(position, _)| position))
+    }
+}
+
+fn slopes_of_version_1(position: u64) -> Slopes {
+    Slopes {
+        member: "bank".into(),
+        version: Version(1),
+        signed_as: Version(1),
+        cursor: Cursor { position, roster_changes: 0 },
+        added: Vec::new(),
+        in_doubt: None,
+        slopes: Vec::new(),
+        typical: Vec::new(),
+        charter: String::new(),
+    }
+}
+
+/// Version 1 has a row at position 1 that is now in the archive. The store lacks that version while it is tidied on these
+/// days, and then a backup brings it. Returns what is cited at that position.
+async fn cited_after_a_late_backup(days: &[u32]) -> Result<u64> {
+    let nights = Nights::of(3).await;
+    nights.send(7, 20).await;
+    nights.send(7, 30).await;
+    nights.sweep(2, Box::new(|_, _| false)).await;
+    assert_eq!(nights.cited(7, &slopes_of_version_1(1)).await.unwrap(), 1);
+
+    let (store, mut backup) = (&nights.archive.store, Vec::new());
+    for name in [store.list("signed").await?, store.list("sealed").await?].concat() {
+        backup.push((store.get(&name).await?.unwrap(), name));
+    }
+    signed::forget(store, &[Version(1)]).await?;
+    for &day in days {
+        nights.tidy(&[3], day).await;
+    }
+    for (bytes, name) in backup {
+        store.put(&name, bytes).await?;
+    }
+    nights.tidy(&[3], days[days.len() - 1]).await;
+    // This drops the log's notes of whatever has expired.
+    nights.send(7, 40).await;
+    nights.sweep(3, Box::new(|_, _| false)).await;
+    nights.cited(7, &slopes_of_version_1(1)).await
+}
+
+#[tokio::test]
+async fn r61_the_rows_of_a_version_that_the_store_has_lost_wait_for_its_backup() {
+    assert_eq!(cited_after_a_late_backup(&[0]).await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn r61_a_version_that_a_backup_brings_after_its_rows_have_expired_is_refused() {
+    let refusal = cited_after_a_late_backup(&[0, 91]).await.unwrap_err();
+    assert!(refusal.to_string().contains("have expired"), "{refusal}");
 }
