@@ -179,6 +179,7 @@ impl Outline {
     }
 
     /// See [`charter::Slopes::in_doubt`]. With neither a position nor a revision, the latest return counts, if any shows.
+    /// It cannot list everyone, so no slopes may be made if the outline [doubts them all](Self::doubts_everyone).
     pub fn in_doubt(&self, (position, revision): (Option<u64>, Option<Revision>)) -> Option<Vec<Digest>> {
         let is_for_now = position.is_none() && revision.is_none();
         let shown: HashSet<_> = self.added.iter().filter(|_| is_for_now).map(|it| it.key).collect();

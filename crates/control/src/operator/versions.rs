@@ -204,14 +204,12 @@ impl Operator {
             )
         })?;
         let cursor = outline.cursor(id);
-        if let Some(revision) = revision {
-            anyhow::ensure!(
-                !outline.doubts_everyone(Some(revision)),
-                "the bank's store has lost the entries that were served at revision {revision}, and its log of updates \
-                 does not say who was erased and added again, so nobody can tell which row was scored for them; for any \
-                 other customer, leave out `--revision`"
-            );
-        }
+        anyhow::ensure!(
+            !outline.doubts_everyone(revision),
+            "the bank's store has lost entries that were served under version {version}, and its log of updates does \
+             not say who was erased and added again, so nobody can tell which row was scored; for a decision since \
+             that loss, export slopes with its `--position` and `--revision`"
+        );
         Ok(Slopes {
             cursor: Cursor { position: position.unwrap_or(cursor.position), ..cursor },
             added: outline.additions(id, revision).collect(),
@@ -246,15 +244,6 @@ impl Operator {
             false => announced,
         };
         Outline::read(&self.store, &self.charter, kept, &head).await.map(Some)
-    }
-
-    /// Whether slopes for this revision may be for the wrong row of a customer who was added again, and not say so.
-    pub async fn may_hide_returns(
-        &self,
-        version: Version,
-        revision: Option<Revision>,
-    ) -> anyhow::Result<bool> {
-        Ok(self.outline(version).await?.is_none_or(|it| it.doubts_everyone(revision)))
     }
 
     /// The charter that a version was made under.

@@ -40,7 +40,7 @@ impl Slopes {
     pub async fn run(self) -> anyhow::Result<()> {
         let (operator, revision) = (self.cluster.operator()?, self.revision.map(Revision));
         let slopes = operator.slopes_at(self.version, (self.position, revision), &self.member).await?;
-        if operator.may_hide_returns(slopes.version, revision).await? {
+        if operator.outline(slopes.version).await?.is_none() {
             eprintln!(
                 "warning: the bank's store has lost the outline of version {}'s updates, so these slopes are not for a \
                  customer whom it added, or added again",

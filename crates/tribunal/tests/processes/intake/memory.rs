@@ -504,6 +504,28 @@ async fn entries_that_cannot_be_read_end_the_reasons_only_of_the_customers_in_do
     }
 }
 
+/// R62.
+#[tokio::test]
+async fn no_slopes_are_exported_if_anyone_may_have_returned_unseen() {
+    let consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let returner = consortium.customers()[0];
+    success(consortium.command(&["erase", returner.as_str()]).await);
+    let revision = consortium.update_with("bank", returner, returner).await.to_string();
+
+    consortium.kill("coordinator").await;
+    consortium.kill("bank-embedder").await;
+    for lost in ["overlay/entries", "updates"] {
+        fs::remove_dir_all(consortium.cluster.store("bank").join(lost)).unwrap();
+    }
+    let file = consortium.cluster.dir.join("slopes.json");
+    let export = ["export", "slopes", "--member", "payroll", "--out", text(&file), "--position", "0"];
+    for options in [&["--revision", &revision][..], &[]] {
+        let exported = consortium.command(&[&export, options].concat()).await;
+        assert_fails_naming(exported, &["erased and added again", "nobody can tell"]);
+    }
+}
+
 /// N47.
 #[tokio::test]
 async fn lost_entries_end_no_alert_even_if_every_coordinator_restarts() {
