@@ -64,6 +64,11 @@ impl Ages {
         self.older_than(SUBMISSIONS_KEPT)
     }
 
+    /// No row after this position is [`Overdue`].
+    pub fn overdue_through(&self) -> u64 {
+        self.older_than(STRANGERS_KEPT)
+    }
+
     /// The entries up to this position have surely been in the log for so long.
     pub fn older_than(&self, age: Duration) -> u64 {
         self.heads.iter().rfind(|&&(noted, _)| noted + age <= self.total).map_or(0, |&(_, head)| head)
@@ -105,7 +110,7 @@ impl Stopwatch {
         {
             ages.heads.push((ages.total, walk.position));
         }
-        let through = ages.older_than(STRANGERS_KEPT);
+        let through = ages.overdue_through();
         ages.heads.retain(|&(_, head)| head >= through);
 
         let object = encode(&ages);

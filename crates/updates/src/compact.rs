@@ -7,6 +7,7 @@
 use std::{
     collections::{HashMap, HashSet},
     mem,
+    ops::RangeInclusive,
     sync::Arc,
 };
 
@@ -35,6 +36,8 @@ const PACK_BYTES: usize = 32 << 20;
 const SMALL_PACK_ROWS: u64 = 8192;
 /// A pack is not written again just for its superseded rows until they are one in this many.
 const SUPERSEDED_PART: usize = 4;
+/// In the name of an object of the archive, this comes before the last position whose rows may have been overdue.
+const OVERDUE: &str = "-overdue-";
 
 /// What the kept versions still need of the log.
 pub struct Needs {
@@ -121,7 +124,8 @@ async fn sweep_log(store: &Store, needs: Needs, is_bank: bool) -> Result<()> {
             }
         }
     }
-    let forgotten = Ages::load(store).await?.forgotten_through();
+    let ages = Ages::load(store).await?;
+    let (forgotten, overdue) = (ages.forgotten_through(), ages.overdue_through());
     let oldest = expired_below(store).await?;
     let judge = Arc::new(Judge { needs, customers, returns, may_return, repaired, forgotten });
 
@@ -153,7 +157,7 @@ async fn sweep_log(store: &Store, needs: Needs, is_bank: bool) -> Result<()> {
         let (mut kept, dropped) = blocking(move || judge.divide(&whole)).await?;
         kept.index.swept.extend(earlier.into_iter().filter(|it| it.version >= oldest));
         if !dropped.entries().is_empty() {
-            let (name, bytes, note) = blocking(move || for_archive(version, &dropped)).await;
+            let (name, bytes, note) = blocking(move || for_archive(version, overdue, &dropped)).await;
             store.put(&name, bytes).await?;
             kept.index.swept.extend(note);
         }
@@ -163,14 +167,23 @@ async fn sweep_log(store: &Store, needs: Needs, is_bank: bool) -> Result<()> {
 }
 
 /// The object that holds these dropped entries, after its name. If they have rows, also what the log must say of them.
-fn for_archive(version: Version, dropped: &Segment) -> (String, Bytes, Option<Swept>) {
+/// The rows up to `overdue` are old enough to have waited in vain for their customers, and the name says so.
+fn for_archive(version: Version, overdue: u64, dropped: &Segment) -> (String, Bytes, Option<Swept>) {
     let (folder, bytes) =
         (Pack::of(&dropped.index).name_in(&format!("{ARCHIVE}/{version}")), encode(dropped));
     // Another sweep under this version may drop other rows of the same range.
-    let name = format!("{folder}/{}", Digest::of(&bytes));
+    let mut name = format!("{folder}/{}", Digest::of(&bytes));
+    if dropped.entries().iter().any(|it| it.position <= overdue) {
+        name = format!("{name}{OVERDUE}{overdue}");
+    }
     let places = Vec::from_iter(dropped.entries().iter().filter(|it| it.has_rows()).map(Entry::place));
     let note = Loss::spanning(&places).map(|positions| Swept { name: name.clone(), version, positions });
     (name, bytes, note)
+}
+
+/// The `overdue` that an object of the archive was named with, or 0.
+fn overdue_in(name: &str) -> u64 {
+    name.rsplit_once(OVERDUE).and_then(|(_, position)| position.parse().ok()).unwrap_or(0)
 }
 
 /// What a copy of these positions must say in place of this note, with the object for each note that has a new one.
@@ -191,7 +204,7 @@ pub(crate) async fn copy_swept(
             part.push(entry, cells);
         }
     }
-    let (_, bytes, copied) = blocking(move || for_archive(note.version, &part)).await;
+    let (_, bytes, copied) = blocking(move || for_archive(note.version, overdue_in(&note.name), &part)).await;
     Ok(left.map(|it| (it, None)).into_iter().chain(copied.map(|it| (it, Some(bytes)))).collect())
 }
 
@@ -452,6 +465,26 @@ pub async fn row_since_erasure(
          erasure, so this member was missing for them, and has no reasons to give"
     );
     Ok(row.map(|(_, row)| (newest, row)))
+}
+
+/// Whether a sweep under one of these versions may have dropped this row because it had waited too long for its
+/// customer. If that version added the customer afterwards, it never had the row.
+pub async fn may_have_lapsed(
+    store: &Store,
+    versions: RangeInclusive<Version>,
+    customer: CustomerKey,
+    position: u64,
+) -> Result<bool> {
+    let has_row = |it: &Entry| it.position == position && it.keys().any(|key| key == customer);
+    for (name, dropped_under, pack) in archived(store).await? {
+        if versions.contains(&dropped_under)
+            && (pack.first..=pack.last.min(overdue_in(&name))).contains(&position)
+            && shelf::load::<Segment>(store, &name).await?.is_none_or(|it| it.entries().iter().any(has_row))
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// One of these blank positions whose rows a journal has appended again beyond `until`. It has left out those that

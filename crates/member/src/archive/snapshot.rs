@@ -90,7 +90,7 @@ impl Snapshot {
     pub async fn rows(
         &self,
         customers: &[CustomerId],
-        Slopes { cursor, added, in_doubt, member, charter, .. }: &Slopes,
+        Slopes { version, cursor, added, in_doubt, member, charter, .. }: &Slopes,
     ) -> Result<(Vec<StandingRow>, Vec<Vec<u8>>)> {
         let sample = self.sample(&customers.iter().map(|it| it.key().prefix()).collect::<Vec<_>>()).await?;
         let (start, until) = (self.position(Cursor::default()), self.position(*cursor));
@@ -131,6 +131,20 @@ impl Snapshot {
                     "the bank lacks this member's answer for customer {customer}, whom version {} added, so nobody can \
                      tell whether the row at position {position} was scored",
                     self.version
+                );
+            }
+            // A member that is far behind its log answers before it reaches the place of a row that it has dropped.
+            let answered_at = match hindsight {
+                Some(Hindsight::Answered { position, .. }) => Some(position),
+                _ => addition.and_then(|it| it.no_record_through),
+            };
+            if let Some(&(position, _)) = update.as_ref().filter(|it| answered_at.is_some_and(|at| at < it.0))
+            {
+                ensure!(
+                    !compact::may_have_lapsed(&self.store, self.version..=*version, customer.key(), position)
+                        .await?,
+                    "the row at position {position} may have waited for customer {customer} in vain, and been dropped \
+                     before version {version} added them, so nobody can tell whether it was scored"
                 );
             }
             // The bank keeps no rows beside its table, so it withholds one that the table outranks.
@@ -203,7 +217,8 @@ impl Snapshot {
     }
 
     /// Whether an added customer's row at this position is sure to have counted while it was their latest. It may
-    /// have been dropped before they were added, unless it came after the member's later answer, or still stood then.
+    /// have been dropped before they were added, unless it still stood at the member's later answer. For a row beyond
+    /// that answer, the archive says so.
     async fn was_served(&self, customer: CustomerId, row: u64, hindsight: Hindsight) -> Result<bool> {
         Ok(match hindsight {
             Hindsight::Answered { position, .. } if position < row => true,

@@ -408,3 +408,40 @@ async fn r61_a_version_that_a_backup_brings_after_its_rows_have_expired_is_refus
     let refusal = cited_after_a_late_backup(&[0, 91]).await.unwrap_err();
     assert!(refusal.to_string().contains("have expired"), "{refusal}");
 }
+
+/// The member answered for the added customers at position 0, far behind its log.
+#[tokio::test]
+async fn r63_a_row_that_waited_in_vain_is_not_cited_for_a_customer_who_was_added_later() {
+    let (nights, mut stopwatch) = (Nights::of(1).await, updates::ages::Stopwatch::default());
+    let ([lapsed, steady, replaced], store) = ([100, 101, 102], &nights.archive.store);
+    let is_stranger = |key: &_| *key == CustomerId::from(lapsed).key();
+    nights.send(lapsed, 10).await;
+    nights.send(steady, 10).await;
+    stopwatch.lap(store, is_stranger).await.unwrap();
+    tokio::time::pause();
+    tokio::time::advance(DAY * 31).await;
+    tokio::time::resume();
+    nights.send(replaced, 10).await;
+    nights.send(replaced, 20).await;
+    let overdue = stopwatch.lap(store, is_stranger).await.unwrap();
+    nights.sweep(4, Box::new(move |key, entry| overdue.has(key, entry.position))).await;
+    // A later row does not make the dropped one look superseded.
+    nights.send(lapsed, 20).await;
+
+    let later_answer = charter::Hindsight::Answered { position: 0, has_record: false };
+    for (no_record_through, hindsight) in [(None, Some(later_answer)), (Some(0), None)] {
+        let added = [lapsed, steady, replaced].map(|it| charter::Addition {
+            key: Digest(CustomerId::from(it).key().0),
+            returned: None,
+            no_record_through,
+            hindsight,
+            erased_after: <_>::default(),
+        });
+        let slopes = |position| Slopes { added: added.to_vec(), ..slopes_of_version_1(position) };
+        let refusal = nights.cited(lapsed, &slopes(3)).await.unwrap_err();
+        assert!(refusal.to_string().contains("in vain"), "{refusal}");
+        for (customer, position, row) in [(steady, 3, 2), (replaced, 3, 3), (lapsed, 5, 5)] {
+            assert_eq!(nights.cited(customer, &slopes(position)).await.unwrap(), row);
+        }
+    }
+}
