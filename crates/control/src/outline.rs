@@ -97,6 +97,18 @@ impl Outline {
         Ok(outline)
     }
 
+    /// The full outline to put in place of a blank one, if the entries that it was to be made from have come back.
+    pub async fn recover(
+        store: &Store,
+        present: &Charter,
+        publication: &Publication,
+        head: &Head,
+    ) -> Option<Self> {
+        // A head that has been begun anew knows no entries of this version, as if there had been none.
+        head.summary.firsts.get(&publication.version)?;
+        Self::replay(store, present, publication, head).await.ok().filter(|it| !it.has_lost(None))
+    }
+
     async fn replay(
         store: &Store,
         present: &Charter,

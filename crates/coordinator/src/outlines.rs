@@ -17,8 +17,17 @@ pub async fn file_past(leader: &Leader) -> Result<(), StoreError> {
         _ => past.len(),
     };
     for publication in past.iter().take(due) {
-        if !matches!(Outline::filed(hub.store(), publication.version).await, Ok(Some(_))) {
-            file(leader, publication).await?;
+        match Outline::filed(hub.store(), publication.version).await {
+            // The entries may have been away only for a while, as when a store is being copied back.
+            Ok(Some(filed)) if filed.is_blank() => {
+                let head = overlay::announced_head(hub).await;
+                if let Some(full) = Outline::recover(hub.store(), hub.charter(), publication, &head).await {
+                    full.file(hub.store(), publication.version).await?;
+                    hub.model_kept.notify_one();
+                }
+            }
+            Ok(Some(_)) => {}
+            _ => file(leader, publication).await?,
         }
     }
     Ok(())

@@ -232,7 +232,11 @@ impl Operator {
         if (is_behind || serving.wanted().all(|it| it.version != version))
             && let Some(outline) = Outline::filed(&self.store, version).await?
         {
-            return Ok(Some(outline));
+            let recovered = match serving.past.iter().find(|it| it.version == version && outline.is_blank()) {
+                Some(past) => Outline::recover(&self.store, &self.charter, past, &announced).await,
+                None => None,
+            };
+            return Ok(recovered.or(Some(outline)));
         }
         let Some(kept) = serving.kept().chain(&serving.departed).find(|it| it.version == version) else {
             return Ok(None);

@@ -526,6 +526,32 @@ async fn no_slopes_are_exported_if_anyone_may_have_returned_unseen() {
     }
 }
 
+/// R64.
+#[tokio::test]
+async fn a_blank_outline_gives_way_once_the_entries_are_back() {
+    let mut consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let (donor, added) = (consortium.customers()[0], "newcomer".parse().unwrap());
+    consortium.update_with("bank", added, donor).await;
+    success(consortium.command(&["refresh"]).await);
+
+    // This is what is filed if the entries are away at that moment.
+    consortium.kill("coordinator").await;
+    let blank = json!({ "cursors": [], "added": [], "known_from": u64::MAX, "in_doubt": [] }).to_string();
+    let filed = consortium.cluster.store("bank").join("models/outlines/1");
+    fs::create_dir_all(filed.parent().unwrap()).unwrap();
+    fs::write(&filed, &blank).unwrap();
+    for node in consortium.nodes("coordinator") {
+        fs::remove_file(node.data_dir.join("kept/models/outlines/1")).ok();
+    }
+    let then = ["--version", "1", "--position", "0"];
+    assert_eq!(consortium.payrolls_reasons(added, &then).await["no_record"], true);
+    consortium.start("coordinator");
+    success(consortium.command(&["refresh"]).await);
+    assert_ne!(fs::read_to_string(&filed).unwrap(), blank);
+    assert_eq!(consortium.payrolls_reasons(added, &then).await["no_record"], true);
+}
+
 /// N47.
 #[tokio::test]
 async fn lost_entries_end_no_alert_even_if_every_coordinator_restarts() {
