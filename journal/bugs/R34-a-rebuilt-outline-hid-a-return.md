@@ -9,7 +9,7 @@ and `notice write` accepted the release. A customer who had been added, scored a
 
 **Fix.** The new entries are no longer trusted to say who had returned. The bank's own log of updates is asked instead, and everyone whom it has erased or brought back since the version's table is *in doubt*. The outline is filed with that list.
 Slopes for a revision from before the loss carry it, and `reasons`, `notice release` and `notice write` refuse those customers alone. Before, one return made `export slopes --revision` refuse everyone.
-If the log has lost or dropped entries since that table, everyone is in doubt. `export slopes --revision` and `notice write` then refuse, and slopes without a revision come with the warning of [D46](D46-a-lost-outline-gave-an-erased-rows-reasons.md).
+If the log has lost or dropped entries since that table, everyone is in doubt. `export slopes` and `notice write` then refuse. Slopes without a revision only warned until [R62](R62-slopes-without-a-revision-only-warned.md).
 
 **Test.** `intake::memory::entries_that_are_collected_anew_hide_no_return_that_an_erasure_has_undone`, seen to fail before.
 `lost_entries_end_no_alert_and_lead_to_no_guess_at_when_a_customer_returned` now expects its refusal from `reasons`, and that another customer is explained with the same slopes.

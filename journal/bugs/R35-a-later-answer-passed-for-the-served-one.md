@@ -14,4 +14,4 @@ It explains a row that still stood at its later answer, or that came after that 
 
 **Cost.** An added customer's decision from before a loss cannot be explained by a member that replaced the row before it was asked again, or that never answers again. Slopes have a new optional field.
 
-**What the rule leaves.** A row that came after the member's later answer is taken to have been served. That would be wrong only if the member had answered while far behind in its log, and the row had waited 30 days and been dropped before the customer was added. This has not been seen.
+**What the rule leaves.** A row that came after the member's later answer is taken to have been served. That would be wrong only if the member had answered while far behind in its log, and the row had waited 30 days and been dropped before the customer was added. That was later shown and fixed, as [R63](R63-a-row-that-waited-in-vain-was-cited.md).

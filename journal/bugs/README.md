@@ -23,14 +23,11 @@ Testers read these leads from the code, and had no time to try them:
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
 - A recovery may still go unmarked if sweeps had removed every lost entry (U72).
 - A repair's `--returned` has no positions, so a member that missed the lost erasure may keep its rows from before (U106).
-- If the bank's log has a gap as well as its entries, slopes without `--revision` only warn (R34). A member that answers while it is far behind its log, for a row that has expired, may be explained wrongly (R35).
 - A table's position may be proved by a last update that changed nothing, which could mislead after a fork (U29).
 - A return that the bank's repair left to its table, or handed in without `--first-at`, may add the customer on an older row than the table's, until the next version (U107).
 - A coordinator that served a leave still trusts it, if it heard from none of that member's embedders between the return and a restore of the ledger (R41).
 - One charged batch of calls to `Enlist` may cause eight times as many writes to the bank's store as before, and a crashed process's late first call may keep a retired address listed (R40).
-- A passing error that is not the store's may be taken for a lasting one, and file a blank outline (R36).
 - A word for null that is shaped like a date may count as one (D58).
-- `updates/expired` could be too high when a late backup arrives (U74).
 - A refresh does not compare a member's digest of its preprocessing with the served one (N44), and an embedder may read updates by a stale TOML file (D54).
 - A token in an error that is not XML may reach a trainer's log (S10).
 - A damaged list of a day's streams is not repaired from the gateways' copies (L21). A tester saw that once.
@@ -171,6 +168,11 @@ and the log gives up a row once every kept table contains it. They are then like
 - [R34](R34-a-rebuilt-outline-hid-a-return.md). An outline that was rebuilt after a restore hid a return, so `reasons` cited an erased row.
 - [R35](R35-a-later-answer-passed-for-the-served-one.md). A member's later answer, or the lack of one, passed for "no record".
 - [R36](R36-an-unreadable-entry-ended-all-reasons.md). One unreadable entry ended all the reasons of a version.
+- [R60](R60-a-sweep-archived-under-a-restored-version.md). After a restore of the bank's site, members archived rows under an old version, and `reasons` cited other ones.
+- [R61](R61-a-lost-manifest-expired-the-archive.md). A manifest that was only lost made its version's archived rows expire, and a late backup then gave wrong reasons.
+- [R62](R62-slopes-without-a-revision-only-warned.md). If anyone might have been added again, slopes without a revision only warned, and `reasons` cited erased rows.
+- [R63](R63-a-row-that-waited-in-vain-was-cited.md). `reasons` cited a row that had been dropped before its customer was added.
+- [R64](R64-a-blank-outline-was-for-good.md). Entries that were away for a few seconds left a version's outline blank for good.
 - [R42](R42-restore-ledger-ran-a-failed-order.md). `restore-ledger` had the cluster carry out an order that had already failed.
 - [R43](R43-silent-waits-and-false-steps.md). Submissions waited in silence, and two steps of the page on recovery were false.
 - [R46](R46-a-waiting-erasure-did-not-name-the-members.md). A waiting erasure did not say that it waits for other members.
