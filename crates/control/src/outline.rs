@@ -97,6 +97,18 @@ impl Outline {
         Ok(outline)
     }
 
+    /// The full outline to put in place of a blank one, if the entries that it was to be made from have come back.
+    pub async fn recover(
+        store: &Store,
+        present: &Charter,
+        publication: &Publication,
+        head: &Head,
+    ) -> Option<Self> {
+        // A head that has been begun anew knows no entries of this version, as if there had been none.
+        head.summary.firsts.get(&publication.version)?;
+        Self::replay(store, present, publication, head).await.ok().filter(|it| !it.has_lost(None))
+    }
+
     async fn replay(
         store: &Store,
         present: &Charter,
@@ -179,6 +191,7 @@ impl Outline {
     }
 
     /// See [`charter::Slopes::in_doubt`]. With neither a position nor a revision, the latest return counts, if any shows.
+    /// It cannot list everyone, so no slopes may be made if the outline [doubts them all](Self::doubts_everyone).
     pub fn in_doubt(&self, (position, revision): (Option<u64>, Option<Revision>)) -> Option<Vec<Digest>> {
         let is_for_now = position.is_none() && revision.is_none();
         let shown: HashSet<_> = self.added.iter().filter(|_| is_for_now).map(|it| it.key).collect();

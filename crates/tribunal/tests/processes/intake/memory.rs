@@ -592,6 +592,54 @@ async fn entries_that_cannot_be_read_end_the_reasons_only_of_the_customers_in_do
     }
 }
 
+/// R62.
+#[tokio::test]
+async fn no_slopes_are_exported_if_anyone_may_have_returned_unseen() {
+    let consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let returner = consortium.customers()[0];
+    success(consortium.command(&["erase", returner.as_str()]).await);
+    let revision = consortium.update_with("bank", returner, returner).await.to_string();
+
+    consortium.kill("coordinator").await;
+    consortium.kill("bank-embedder").await;
+    for lost in ["overlay/entries", "updates"] {
+        fs::remove_dir_all(consortium.cluster.store("bank").join(lost)).unwrap();
+    }
+    let file = consortium.cluster.dir.join("slopes.json");
+    let export = ["export", "slopes", "--member", "payroll", "--out", text(&file), "--position", "0"];
+    for options in [&["--revision", &revision][..], &[]] {
+        let exported = consortium.command(&[&export, options].concat()).await;
+        assert_fails_naming(exported, &["erased and added again", "nobody can tell"]);
+    }
+}
+
+/// R64.
+#[tokio::test]
+async fn a_blank_outline_gives_way_once_the_entries_are_back() {
+    let mut consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let (donor, added) = (consortium.customers()[0], "newcomer".parse().unwrap());
+    consortium.update_with("bank", added, donor).await;
+    success(consortium.command(&["refresh"]).await);
+
+    // This is what is filed if the entries are away at that moment.
+    consortium.kill("coordinator").await;
+    let blank = json!({ "cursors": [], "added": [], "known_from": u64::MAX, "in_doubt": [] }).to_string();
+    let filed = consortium.cluster.store("bank").join("models/outlines/1");
+    fs::create_dir_all(filed.parent().unwrap()).unwrap();
+    fs::write(&filed, &blank).unwrap();
+    for node in consortium.nodes("coordinator") {
+        fs::remove_file(node.data_dir.join("kept/models/outlines/1")).ok();
+    }
+    let then = ["--version", "1", "--position", "0"];
+    assert_eq!(consortium.payrolls_reasons(added, &then).await["no_record"], true);
+    consortium.start("coordinator");
+    success(consortium.command(&["refresh"]).await);
+    assert_ne!(fs::read_to_string(&filed).unwrap(), blank);
+    assert_eq!(consortium.payrolls_reasons(added, &then).await["no_record"], true);
+}
+
 /// N47.
 #[tokio::test]
 async fn lost_entries_end_no_alert_even_if_every_coordinator_restarts() {
