@@ -179,6 +179,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [R40](R40-a-late-enlistment-passes-for-a-new-process.md). A late call to enlist passed for a new process, if the ledger had lost the old one.
 - [R50](R50-a-leave-was-trusted-across-a-restore.md). The coordinator that had served a leave trusted it across a restore of the ledger.
 - [R45](R45-a-backup-lacked-the-older-tables.md). A backup that the tidying overtook had no table of any earlier version.
+- [R51](R51-a-retired-embedder-stays-among-its-peers.md). A retired embedder can stay among its peers for two hours.
 
 ## Tables, updates and clocks
 - [N1](N1-a-date-taken-as-proof.md). A table's date was taken as proof that it contained an update.
