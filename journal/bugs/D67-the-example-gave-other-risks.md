@@ -8,6 +8,6 @@ Found by an independent tester of the clients.
 
 **Fix.** It reads those cells as the members do, and gives each field the input of one that is left out. The guide describes the fields' tensors. With the tester's script, all five kinds of table now agree with the gateways to 2e-7.
 
-**Tests.** The three tests between the first and the last of `clients/python/tests/test_weights.py` were seen to fail without the fix.
+**Tests.** An attack then crashed it with the date 9999-12-31, which is mended too. The four tests between the first and the last of `clients/python/tests/test_weights.py` were seen to fail without the fix.
 
 **Cost.** None.

@@ -32,5 +32,5 @@ Scoring stopped for 0.4 s, except that it stopped for a lease when the coordinat
 
 **The witness's limit for an order.** On `no-coordinator`, with seed 380001, the witness ended two orders after 75 s, in which the coordinators had never been up for 5 s in a row. The same wait for forgotten leases takes 8.5 s there,
 and an independent check found that release 1.0.0 does no better. So the check was wrong. P8 sets no time limit, and a second independent check agreed.
-[A copy](V7-witness.diff) keeps the 75 s. Under that family alone, an order that is in its roll-out by then gets longer, but only until the coordinators have since been up for 12.5 s in a row, or for 75 s in all.
-The reviewer injected a lasting hang, and the copy caught it 12.6 s after the last outage. It was clean with seed 400009. It can still end a sound training that has had too little time to reach its roll-out, as it did once on an overloaded machine, so it errs on the strict side.
+[A copy](V7-witness.diff) keeps the 75 s, but under that family alone it counts only the time in which the coordinators are up. Once 75 s have passed by the clock, it also ends an order whose run has come no further while they were up for 12.5 s in a row.
+An earlier copy allowed more time only for a roll-out, and ended sound trainings. An independent reviewer then saw it catch a hang before the roll-out and one in it, but miss a command that stalled for 150 s. The rule about progress is that reviewer's remedy.

@@ -28,7 +28,8 @@ def as_numbers(cells):
     """Dates are seconds since 1970, times of day are seconds since midnight, and durations are seconds."""
     kind = pd.api.types.infer_dtype(cells)
     if kind in ("datetime64", "datetime", "date"):
-        cells = (pd.to_datetime(cells, utc=True) - pd.Timestamp(0, tz="UTC")).dt.total_seconds()
+        # Nanoseconds, which pandas would choose, do not reach a date such as 9999-12-31.
+        cells = cells.map(lambda cell: pd.Timestamp(cell).timestamp(), na_action="ignore").where(cells.notna())
     elif kind == "time":
         cells = pd.to_timedelta(cells.map(str, na_action="ignore")).dt.total_seconds()
     elif kind in ("timedelta64", "timedelta"):

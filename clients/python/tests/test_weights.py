@@ -35,6 +35,11 @@ def test_durations_and_times_of_day_are_binned_as_seconds(of):
     assert binned(pd.Series([of(1), of(2), None, of(3)]), bins).tolist() == [-5, 1, MISSING, 5]
 
 
+def test_a_date_may_be_far_away():
+    cells = pd.Series([datetime.date(1970, 1, 2), None, datetime.date(9999, 12, 31)])
+    assert binned(cells, {"numbers": [[86_400, -5], [1e12, 5]]}).tolist() == [-5, MISSING, 5]
+
+
 def test_a_rare_name_is_tidied_and_a_frequent_one_is_not():
     bins = {"categories": {"frequent": [xxh3_64_intdigest(name) for name in (b"late", b"NA")]}}
     read = binned(pd.Series(["late ", "NA", "N/A", None, "paid"]), bins)

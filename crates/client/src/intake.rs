@@ -216,7 +216,7 @@ impl Intake {
         let mut patience = SILENCE + Duration::from_secs((bytes / SLOWEST_BYTES_PER_S) as u64);
         let mut has_told = false;
         loop {
-            let (mut failures, mut unauthorized) = (Vec::new(), None);
+            let (mut failures, mut unauthorized) = (Vec::new(), 0);
             for at in (first..).take(self.embedders.len()) {
                 let embedder = &self.embedders[at % self.embedders.len()];
                 let attempt =
@@ -228,8 +228,12 @@ impl Intake {
                     }
                     Ok((status, reply)) => match reply["error"].as_str().unwrap_or_default() {
                         // Each embedder has its own file of tokens.
-                        error if status == StatusCode::UNAUTHORIZED => {
-                            unauthorized.insert(error.to_owned()).clone()
+                        error
+                            if status == StatusCode::UNAUTHORIZED
+                                && unauthorized + 1 < self.embedders.len() =>
+                        {
+                            unauthorized += 1;
+                            error.to_owned()
                         }
                         error if status.is_client_error() => bail!("{error}"),
                         error => error.to_owned(),
@@ -237,9 +241,6 @@ impl Intake {
                     Err(error) => format!("{error:#}"),
                 };
                 failures.push(format!("{}: {failure}", embedder.url));
-            }
-            if let Some(error) = unauthorized {
-                bail!("{error}");
             }
             if began.elapsed() > QUIET_FOR && !std::mem::replace(&mut has_told, true) {
                 (self.tell)(&failures.join("; "));

@@ -334,12 +334,18 @@ impl Store {
 /// Keeps only the code of an S3 server's error. The rest may quote credentials, and a member's errors reach the bank.
 pub(crate) fn without_body(failure: &str) -> String {
     const STATUS: &str = "status code: ";
+    const NO_LISTING: &str = "invalid list response";
     // A proxy's reply need not be XML.
     let after_status = failure.match_indices(STATUS).find_map(|(at, _)| {
         let body = at + STATUS.len() + failure[at + STATUS.len()..].find(": ")? + 2;
         (!failure[body..].starts_with(';')).then_some(body)
     });
-    let begins = [after_status, failure.find("<?xml"), failure.find("<Error")].into_iter().flatten().min();
+    // The parser of a listing quotes a reply that is no listing.
+    let after_listing = failure.find(NO_LISTING).map(|at| at + NO_LISTING.len());
+    let begins = [after_status, after_listing, failure.find("<?xml"), failure.find("<Error")]
+        .into_iter()
+        .flatten()
+        .min();
     let (context, body) = failure.split_at(begins.unwrap_or(failure.len()));
     let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next());
     format!("{context}{}", code.unwrap_or_default())

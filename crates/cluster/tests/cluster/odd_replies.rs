@@ -78,9 +78,14 @@ async fn a_failed_listing_of_a_table_shows_no_value_of_a_partition_and_no_token(
     });
     // S16.
     let echoes = serve(|_| (StatusCode::FORBIDDEN, "x-amz-security-token: hunter2".into()));
-    for (address, words) in
-        [(quotes, "ExpiredToken"), (echoes, "403"), (breaks_off, "broke off"), (odd_name, "an object's name")]
-    {
+    let echoes_as_a_listing = serve(|_| (StatusCode::OK, "x-amz-security-token: hunter2".into()));
+    for (address, words) in [
+        (quotes, "ExpiredToken"),
+        (echoes, "403"),
+        (echoes_as_a_listing, "invalid list response"),
+        (breaks_off, "broke off"),
+        (odd_name, "an object's name"),
+    ] {
         let dir = with_a_key();
         let s3 = format!("s3 = {{ endpoints = ['http://{address}'], credentials = 'key.toml' }}");
         fs::write(dir.path().join("insurer.toml"), format!("source = 's3://bucket/table'\n{s3}")).unwrap();

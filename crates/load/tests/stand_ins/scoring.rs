@@ -158,5 +158,8 @@ async fn an_update_passes_over_an_embedder_that_alone_does_not_know_the_token() 
         client::Intake::new(urls, "secret".into(), None).unwrap().update("id", "rows".into()).await
     };
     assert_eq!(update(vec![stale.clone(), well]).await.unwrap().position, 7);
-    assert_eq!(update(vec![stale]).await.unwrap_err().to_string(), "unknown token");
+    assert_eq!(update(vec![stale.clone(), stale.clone()]).await.unwrap_err().to_string(), "unknown token");
+    // One that is only away for now may know it.
+    let away = always(http::StatusCode::SERVICE_UNAVAILABLE, r#"{"error": "later"}"#);
+    assert!(tokio::time::timeout(Duration::from_secs(1), update(vec![stale, away])).await.is_err());
 }
