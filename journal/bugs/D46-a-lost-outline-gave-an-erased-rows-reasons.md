@@ -9,7 +9,7 @@ While that version was kept, `export slopes --revision` refused. Afterwards it o
 If there is no outline even so, nothing is assumed in its place. `export slopes` refuses unless it is given a `--position` and no revision above 0, and `reasons --dir` refuses.
 `notice write` refuses unless the bank had sent no update by the time of the decision, since only then can nobody have returned.
 
-Slopes for a position alone are still given, with a warning, since they are right for every customer whom the version did not add, and a member could otherwise give no reasons at all. They describe the rows from before any return.
+Slopes for a position alone are still given, with a warning, since they are right for every customer whom the version did not add, and a member could otherwise give no reasons at all. They describe the rows from before any return, which is the known issue [R62](R62-slopes-without-a-revision-only-warned.md).
 
 **Test.** `intake::memory::an_outline_that_the_store_loses_is_put_back_and_none_is_made_up`, seen to fail before.
 

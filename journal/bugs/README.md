@@ -13,20 +13,31 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | D33 | If one of two customers whose keys begin alike gives way to the other in one night, with the same cells, `reasons` mistakes who was on the earlier rosters. |
 | N47 | Lost entries, or a version that is no longer kept, end a `replay` if the leader's disk lacks the peaks too, although a standby's has them. |
 | U77 | Behind the fix of U47, a write that is held up across a restore can still take the position of a lost entry that no journal has, and hide that loss. |
+| U113 | While a loss is open and no gateway or coordinator is up, a new erasure or a repair with `--give-up` can take the position of a later lost entry, and hide that loss. |
+| R62 | If a version has no outline at all, slopes for a position alone only warn, and `reasons` can cite an erased row. This is also what is left of D46. |
+| N51 | A returned customer still gets a `replay` from before an erasure that came in a repair, or from the alert history once the bank's table contains the return. |
 | R23 | A leave that a coordinator only finds in the ledger takes two hours to clear the copy of the directory, since trusting it at once caused R41. |
 | R51 | Since the fix of R26, a retired embedder whose object stays under `peers/` keeps its say for two hours. |
 | R26 | An embedder that both of the bank's records have forgotten has no say at a new gateway, if none of its peers ever heard of it. |
 
-Testers read these leads from the code, and had no time to try them:
+Testers read these leads from the code, or saw them only in passing, and had no time to follow them:
 
 - More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
-- A recovery may still go unmarked if sweeps had removed every lost entry (U72).
+- A recovery may still go unmarked if sweeps had removed every lost entry (U72). By reading, that cannot lose data.
 - A repair's `--returned` has no positions, so a member that missed the lost erasure may keep its rows from before (U106).
 - A return that the bank's repair left to its table, or handed in without `--first-at`, may add the customer on an older row than the table's, until the next version (U107).
 - One charged batch of calls to `Enlist` may cause eight times as many writes to the bank's store as before, and a crashed process's late first call may keep a retired address listed (R40).
 - A word for null that is shaped like a date may count as one (D58).
 - After an upgrade, `reasons` may say that an unchanged file has changed.
 - A put of a run's list that failed may land after a run that wrote none (S7).
+- A writer that dies together with its SeaweedFS server may leave its folder unmended, and so out of listings (S15).
+- One paused SeaweedFS server stalls updates for 80 to 90 s.
+- One list of a day's streams that cannot be read may hold up the retiring of streams (L28).
+- A coordinator's `.owed` file may revive an alert that was cleared (N48).
+- A leave that meets a restart of the ledger is not tried again. A tester saw that once.
+- A read that hangs may stall a journal in silence for up to 15 minutes (U90).
+- No standby may take over if only `overlay/` is read-only for the leader (V48).
+- A proxy's page with the status 200 may be read as an empty listing.
 
 A member that has just been admitted does send nulls for an added customer whom its table has. That is no bug: every member answers for an added customer only if its log has a row for them, as [the documents say](../../docs/updates.md#new-customers).
 The answer and `reasons` both say that it had no record, and `export new-customers` lists them. The runbook now tells the newcomer to hand those rows in.

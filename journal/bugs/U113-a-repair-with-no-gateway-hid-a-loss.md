@@ -1,6 +1,6 @@
 # U113. A repair that ran while no gateway or coordinator was up hid a lost erasure
 
-Found by an independent tester who followed the operator's documents.
+Found by an independent tester who followed the operator's documents. **It is only partly fixed.**
 
 **How it showed.** The bank's store lost an update and an erasure, and the only journal that survived had just the update. The gateways and coordinators were down. `repair lost-updates`, with no other option,
 said that the embedders had put everything back. Once the gateways were up, the erased customer was scored, and neither `status` nor `doctor` said anything.
@@ -17,3 +17,4 @@ The second replaces U76's test, which required the very append that hid the loss
 **Cost.** With no gateway or coordinator up and no loss open, the command tries for a minute and fails. The reply to `POST /v1/lost` has one more field.
 
 **What is left.** While a loss is open and nobody has spoken, a repair with `--give-up` or a new erasure still takes the next position, which may be a lost one. The operator must hand in everything since the backup, as for any such repair.
+`u113_an_append_during_an_open_loss_hides_a_later_one`, among the known issues, shows both, and is expected to fail. If nothing is handed in until a gateway is back, the same loss is reported.
