@@ -135,6 +135,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U108](U108-a-cut-off-embedder-erased-no-rows.md). An erasure that a cut-off embedder took ended none of the members' recent rows.
 - [U109](U109-an-erasure-during-an-expulsion-ended-no-row.md). An erasure that came while a member was expelled ended none of its rows.
 - [U110](U110-a-served-version-missed-an-erasure-below-its-table.md). The served version missed an erasure that a late journal put back below its table.
+- [U119](U119-a-roll-out-waited-for-a-sweep-that-was-not-due.md). A roll-out waited for a sweep that was not due, and then served an erased row.
 - [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
 - [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.
 - [U101](U101-a-starting-gateway-served-a-head-that-was-held-back.md). A gateway that started while updates were collected anew refused an added customer.

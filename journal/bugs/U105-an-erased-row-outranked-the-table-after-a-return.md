@@ -7,7 +7,7 @@ In that version and the later ones all 20 were scored on the erased update, and 
 
 **Cause.** A member hears of an erasure only with a version's roster changes, and a version whose table contains the return has none. The embedder heard of it under the active version, but gave the row to the next one before it had swept.
 
-**Fix.** A version that is rolling out takes no row that an erasure under the active version has ended, if that customer has been added again and is on its roster. It waits until the sweep has dropped the row.
+**Fix.** A version that is rolling out takes no row that an erasure under the active version has ended, if that customer has been added again and is on its roster. It waits until the sweep has dropped the row, and since [U119](U119-a-roll-out-waited-for-a-sweep-that-was-not-due.md) it calls for that sweep.
 To pass over the row would not do, since a sweep under the new version would leave it where `reasons` finds it. The wait ends after 60 s, because no sweep comes while the active version cannot catch up, and a new version is then the only way out.
 
 **Test.** `a_member_that_was_down_across_an_erasure_and_a_return_gives_the_next_version_no_erased_row`, in `intake/returns.rs`, was seen to fail without the fix.

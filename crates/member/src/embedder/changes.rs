@@ -92,6 +92,8 @@ pub struct Followed {
     whole_at: u64,
     /// When it first had to wait for a sweep.
     held_up_at: Option<Instant>,
+    /// If the latest answer stops at an entry that waits for a sweep, that entry's position.
+    unswept: Option<u64>,
     /// The load carries on between questions, but only while they name this version, so that loads cannot pile up.
     loading: Option<Loading>,
 }
@@ -142,7 +144,7 @@ impl Home {
         let head = self.log.head();
         let (mut versions, mut active) = (Vec::new(), None);
         for followed in &mut told.versions {
-            followed.whole_at = 0;
+            (followed.whole_at, followed.unswept) = (0, None);
             let (held, found) = (followed.roster_changes.len(), self.find(followed, active, head).await);
             followed.offered = head;
             let is_barred = found.as_ref().is_err_and(|it| it.is::<Barred>() || it.is::<Absent>());
@@ -245,6 +247,12 @@ impl Told {
         self.versions.first().filter(|_| self.when.is_some_and(|when| when.elapsed() < ASKED_WITHIN))
     }
 
+    /// Whether a version that is rolling out waits for a sweep, and the active one has come far enough for that.
+    pub fn wants_sweep(&self) -> bool {
+        let mut unswept = self.versions.iter().filter_map(|it| it.unswept);
+        self.active().is_some_and(|active| unswept.any(|position| position <= active.since.position))
+    }
+
     fn take_in(
         &mut self,
         wanted: Vec<(SignedVersion, wire::ChangesWanted)>,
@@ -265,6 +273,7 @@ impl Told {
                 vetted_at: None,
                 whole_at: 0,
                 held_up_at: None,
+                unswept: None,
                 loading: None,
             });
             let (first, held) = (wanted.first_roster_change as usize, &mut followed.roster_changes);
@@ -475,6 +484,7 @@ impl<'a> Draft<'a> {
                 if let Some(active) = active
                     && self.awaits_sweep(entry, active).await
                 {
+                    self.followed.unswept = Some(entry.position);
                     return Ok(());
                 }
                 self.take_entry(&segment, at).await?;

@@ -23,7 +23,7 @@ const TEND_EVERY: Duration = Duration::from_secs(2);
 const ABANDONED_AFTER: Duration = Duration::from_secs(5);
 /// Loose segments are packed once there are this many, since a starting embedder reads them one at a time.
 const LOOSE_SEGMENTS: usize = 256;
-/// The log is swept after each new version or erasure, and otherwise this often.
+/// The log is swept after each new version or erasure, whenever a roll-out waits for that, and otherwise this often.
 const SWEEP_EVERY: Duration = Duration::from_hours(24);
 /// After a sweep, the next waits this many times as long as it took.
 const SWEEP_REST: u32 = 20;
@@ -151,8 +151,10 @@ impl Home {
             sleep(TEND_EVERY).await;
             let began = Instant::now();
             let tend = async {
-                if began >= rested
-                    && let Some(version) = self.sweep(swept, &mut stopwatch).await?
+                // A roll-out waits only so long, so its sweep is due at once, however recent the last one is.
+                let is_wanted = self.told.lock().await.wants_sweep();
+                if (is_wanted || began >= rested)
+                    && let Some(version) = self.sweep(swept.filter(|_| !is_wanted), &mut stopwatch).await?
                 {
                     swept = Some((version, began));
                     self.log.reread().await?;

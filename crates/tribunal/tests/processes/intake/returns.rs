@@ -226,6 +226,28 @@ async fn a_member_that_was_down_across_an_erasure_and_a_return_gives_the_next_ve
     assert_ne!(held[&returned.key()], held[&risky.key()], "an erased row is back");
 }
 
+/// U119. Payroll has swept under the active version before the repair, so only the roll-out can call for another sweep.
+#[tokio::test]
+async fn a_roll_out_has_an_erased_row_swept_that_a_repair_has_brought_back() {
+    let mut consortium = Consortium::for_returns().await;
+    let [returned, risky] = consortium.opposites().await;
+    let doomed = consortium.customers().into_iter().find(|it| ![returned, risky].contains(it)).unwrap();
+    consortium.state_position("payroll", 0);
+    consortium.update_with("payroll", doomed, doomed).await;
+    consortium.back_up_payroll().await;
+    consortium.update_with("payroll", returned, risky).await;
+    success(consortium.command(&["erase", returned.as_str(), doomed.as_str()]).await);
+    consortium.add_again(returned).await;
+    consortium.state_position("bank", 2);
+
+    consortium.put_back("payroll", false).await;
+    eventually("payroll sweeps", async || !consortium.has_in_its_log("payroll", doomed).await).await;
+    consortium.repair_payroll(&[(returned, risky)]).await;
+    success(consortium.command(&["refresh"]).await);
+    let held = consortium.held_from("payroll").await;
+    assert_ne!(held[&returned.key()], held[&risky.key()], "an erased row is back");
+}
+
 /// What is left of U105. No version that is still served knows of the erasure when the row comes back.
 #[tokio::test]
 #[should_panic(expected = "an erased row is back")]
