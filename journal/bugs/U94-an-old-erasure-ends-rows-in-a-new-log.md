@@ -7,7 +7,7 @@ Found by an independent tester of the fix of [U91](U91-a-restore-brought-back-er
 **Cause.** An erasure keeps each member's position by that member's name, and since U91 a return carries it. Nothing tied the position to a log, so it applied to the new one as soon as that had grown so far.
 
 **Fix.** Each entry now names the version that was served when it was sent, and an erasure's positions travel with its version. A row that was sent under a later version is newer than the erasure, whatever its position.
-A new log always begins under a later version, since one without the member comes in between. A repair's rows get the version of the log's first entry, because they were first sent no earlier than that.
+A new log always begins under a later version, since one without the member comes in between. A repair's rows get the version of the log's first entry, because they were first sent no earlier than that. [U120](U120-a-repair-withheld-rows-from-after-an-admission.md) raised that to the highest version before the loss.
 The sweep, the answers, `export new-customers` and `reasons` all follow that one rule, in `updates/src/erasures.rs`.
 
 **What would not do.** The bank could forget a member's positions when it is expelled. But the member may come back with its old store, which can still have the rows that the erasure ended.

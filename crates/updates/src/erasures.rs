@@ -127,10 +127,12 @@ impl Customers {
         place.sent(position, erased_after, &self.losses)
     }
 
-    /// A version that had been served before any of the rows that this log has lost were sent. It is 0 if the log
-    /// begins with a loss.
-    pub fn first_version(&self) -> Version {
-        self.dates.versions.first().map(|&(_, version)| version).unwrap_or_default()
+    /// A version that had been served before the rows of a repair were first accepted, which was no later than at this
+    /// position. It is the highest among the entries that precede both that and the open loss, or else the first entry's.
+    pub fn version_before_loss(&self, at_most: u64) -> Version {
+        let first = self.losses.first_since_backup(self.losses.open).unwrap_or(0).min(at_most);
+        let earlier = self.dates.versions.iter().take_while(|&&(at, _)| at < first);
+        earlier.chain(self.dates.versions.first()).map(|&(_, version)| version).max().unwrap_or_default()
     }
 
     /// How far each of these members' logs had come before the erasure at this position. There are none if nobody knows.

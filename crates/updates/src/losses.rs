@@ -49,7 +49,7 @@ impl Losses {
     }
 
     /// A repair has all since the backup, which includes what a journal has put back just before the loss.
-    fn first_since_backup(&self, lost: Option<Loss>) -> Option<u64> {
+    pub(crate) fn first_since_backup(&self, lost: Option<Loss>) -> Option<u64> {
         let first = lost?.first;
         Some(self.recovered.filter(|it| it.last + 1 >= first).map_or(first, |it| it.first.min(first)))
     }

@@ -298,8 +298,11 @@ impl Intake {
                 let (version, positions) = self.positions_served().await?;
                 submission.under(version).after_positions(&positions)
             }
-            // These rows were first sent long ago, but not before the log began.
-            Some(_) => submission.under(self.home.log.customers().await.first_version()),
+            // These rows were first sent long ago, but not before the entries that precede the loss.
+            Some(after) => {
+                let customers = self.home.log.customers().await;
+                submission.under(customers.version_before_loss(first_at.unwrap_or(after)))
+            }
             None => submission.under(version.as_ref().map(|it| it.version).unwrap_or_default()),
         };
         let submission = match after {

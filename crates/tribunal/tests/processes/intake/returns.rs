@@ -380,6 +380,52 @@ async fn a_row_from_before_an_expulsion_is_withheld_if_its_customer_was_erased_d
     assert!(consortium.lacks(in_doubt, &[], true).await);
 }
 
+/// U120. The backup has an entry from after the admission, so the rows that were lost behind it are from then too.
+/// The repair also hands in a file from before the expulsion, whose row must stay in doubt.
+#[tokio::test]
+async fn a_repair_withholds_no_row_that_was_sent_after_an_admission() {
+    let mut consortium = Consortium::for_returns().await;
+    let [in_doubt, later, other] = consortium.customers().as_chunks().0[0];
+    let [_, risky] = consortium.opposites().await;
+    consortium.update_with("payroll", in_doubt, risky).await;
+    consortium.readmit_payroll(false, &[in_doubt, later]).await;
+    consortium.update_with("payroll", other, other).await;
+    consortium.back_up_payroll().await;
+    consortium.update_with("payroll", later, risky).await;
+
+    consortium.put_back("payroll", false).await;
+    let intake = consortium.intake("payroll");
+    eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
+    let [old, lost] = [in_doubt, later].map(|it| consortium.lend("payroll", &[(it, risky)]));
+    let repair = ["repair", "lost-updates", "--member", "payroll", "--give-up"];
+    let files = [text(&old), text(&lost), "--first-at", "1", "--first-at", "3"];
+    success(consortium.command(&[&repair[..], &files].concat()).await);
+    for customer in [in_doubt, later] {
+        consortium.update_with("bank", customer, customer).await;
+    }
+    assert!(!consortium.is_withheld_by("payroll", later).await, "a good row is withheld");
+    assert!(consortium.lacks(in_doubt, &["payroll"], true).await, "an erased row is back");
+    assert_eq!(consortium.payrolls_part(later).await, consortium.payrolls_part(risky).await);
+}
+
+/// What is left of U120. Nothing that the log still has shows that the lost row came after the admission.
+#[tokio::test]
+#[should_panic(expected = "a good row is withheld")]
+async fn u120_a_repair_withholds_not_even_the_first_row_that_was_sent_after_an_admission() {
+    let mut consortium = Consortium::for_returns().await;
+    let [later, other] = consortium.customers().as_chunks().0[0];
+    let [_, risky] = consortium.opposites().await;
+    consortium.update_with("payroll", other, other).await;
+    consortium.readmit_payroll(false, &[later]).await;
+    consortium.back_up_payroll().await;
+    consortium.update_with("payroll", later, risky).await;
+
+    consortium.put_back("payroll", false).await;
+    consortium.repair_payroll(&[(later, risky)]).await;
+    consortium.update_with("bank", later, later).await;
+    assert!(!consortium.is_withheld_by("payroll", later).await, "a good row is withheld");
+}
+
 /// U93. The standby has read the row, and still has it in memory when a new version replays the log.
 #[tokio::test]
 async fn a_standby_replays_no_row_that_its_peer_has_swept() {
