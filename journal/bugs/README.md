@@ -10,6 +10,7 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | bug | what is left |
 |---|---|
 | U105 | Once the bank's table contains a customer's return, a restore at a member can still bring back its update from before the erasure. |
+| U121 | Behind the fix of U109, a row that is in doubt is withheld only until the bank's table contains its customer's return. |
 | U120 | A repair still withholds a row from after an admission if no entry from after that admission precedes the loss. |
 | D33 | If one of two customers whose keys begin alike gives way to the other in one night, with the same cells, `reasons` mistakes who was on the earlier rosters. |
 | N47 | Lost entries, or a version that is no longer kept, end a `replay` if the leader's disk lacks the peaks too, although a standby's has them. |
@@ -138,6 +139,8 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U110](U110-a-served-version-missed-an-erasure-below-its-table.md). The served version missed an erasure that a late journal put back below its table.
 - [U119](U119-a-roll-out-waited-for-a-sweep-that-was-not-due.md). A roll-out waited for a sweep that was not due, and then served an erased row.
 - [U120](U120-a-repair-withheld-rows-from-after-an-admission.md). A repair withheld rows that were sent after the member's admission.
+- [U121](U121-a-withheld-row-was-served-after-the-next-table.md). A withheld row is served once the bank's table contains its customer's return. It is open.
+- [U122](U122-an-erasure-ignored-floors-that-named-no-version.md). A cut-off embedder's erasure ignored floors that named no version.
 - [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
 - [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.
 - [U101](U101-a-starting-gateway-served-a-head-that-was-held-back.md). A gateway that started while updates were collected anew refused an added customer.

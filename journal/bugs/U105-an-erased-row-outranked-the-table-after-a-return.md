@@ -12,7 +12,7 @@ To pass over the row would not do, since a sweep under the new version would lea
 
 **Test.** `a_member_that_was_down_across_an_erasure_and_a_return_gives_the_next_version_no_erased_row`, in `intake/returns.rs`, was seen to fail without the fix.
 
-**What is left.** The row still comes back if a restore or a repair brings it after that version is served, and the member's table does not contain it. By reading, so it does if the wait runs out, if the erasure's position is only in doubt,
+**What is left.** The row still comes back if a restore or a repair brings it after that version is served, and the member's table does not contain it. A row that is only in doubt comes back too, which is [U121](U121-a-withheld-row-was-served-after-the-next-table.md). By reading, so does any if the wait runs out,
 or if the next version reaches the row before the member has been sent that roster change, which takes more than 32,768 of those. It counts until the member sends another row, or exports a table beyond it.
 No fix of that was built. The bank would have to keep each erasure until every member's table has passed it, and tell it to every version and to `reasons`, which takes a new kind of roster change.
 `u105_a_restore_brings_back_no_erased_row_once_the_banks_table_contains_the_return` is expected to fail.

@@ -11,6 +11,6 @@ The row is not dropped, since an embedder that has not heard of its expulsion ma
 
 **Test.** `a_row_from_before_an_expulsion_is_withheld_if_its_customer_was_erased_during_that`, in `intake/returns.rs`, was seen to fail without the fix.
 
-**What it does not cover.** An erasure from release 3.0.0 names no version, and is read as before. One that comes during the very roll-out that admits the member may give it position 0.
+**What it does not cover.** The row is served once the bank's table contains the return, which is [U121](U121-a-withheld-row-was-served-after-the-next-table.md). An erasure from release 3.0.0 names no version, and is read as before. One that comes during the very roll-out that admits the member may give it position 0.
 
 **Cost.** The member is missing for such a customer until it sends a row.

@@ -429,6 +429,15 @@ impl Intake {
         };
         let Floor { version, mut positions, .. } = furthest.borrow().clone();
         let collected_under = stored.cursors.keys().last().copied().unwrap_or_default();
+        // An entry names no version once two have had no changes, and a position ends no row without its version.
+        let is_unheard = |(member, &floor): (&String, &u64)| {
+            member != self.home.node.identity.name() && floor > positions.get(member).copied().unwrap_or(0)
+        };
+        if !is_pinged && collected_under < version && stored.floors.iter().any(is_unheard) {
+            return Err(unavailable(
+                "no gateway has told this embedder of the members' latest updates, which the erasure must end",
+            ));
+        }
         // The positions under an earlier version may be those of a member's former log.
         if collected_under > version {
             positions = self.home.node.charter.member_names().into_iter().map(|name| (name, 0)).collect();

@@ -362,6 +362,37 @@ async fn an_erasure_ends_the_rows_of_which_no_ping_has_told_the_banks_embedder()
     assert_ne!(held[&erased.key()], held[&risky.key()], "an erased row is back");
 }
 
+/// U122. Two versions without changes have followed payroll's row, so the newest entry names no version.
+#[tokio::test]
+async fn an_erasure_leaves_no_row_of_which_only_an_entry_without_cursors_tells() {
+    let mut consortium =
+        Consortium::up_with(world(), |it| it.amendments.push("privacy.label_epsilon = 'off'".into())).await;
+    consortium.train().await;
+    let [erased, risky] = consortium.opposites().await;
+    consortium.update_with("payroll", risky, risky).await;
+    consortium.signal("bank-embedder-0", Signal::STOP);
+    consortium.update_with("payroll", erased, risky).await;
+    consortium.export("payroll", &[(erased, risky)]);
+    consortium.state_position("payroll", 2);
+    for _ in 0..2 {
+        success(consortium.command(&["refresh"]).await);
+    }
+
+    consortium.kill("gateway").await;
+    consortium.signal("bank-embedder-0", Signal::CONT);
+    // The embedder first reads the pings that were on their way when it was stopped.
+    tokio::time::sleep(PRESENCE).await;
+    let (bank, customers) = (consortium.intake("bank"), [erased]);
+    // It may put this off until it hears from a gateway.
+    tokio::time::timeout(LEASE, bank.erase("erasure", &customers)).await.ok();
+    consortium.start("gateway");
+    consortium.ready("gateway").await;
+    eventually("it is taken", async || bank.erase("erasure", &customers).await.is_ok()).await;
+    consortium.add_again(erased).await;
+    let held = consortium.held_from("payroll").await;
+    assert_ne!(held[&erased.key()], held[&risky.key()], "an erased row is back");
+}
+
 /// U109.
 #[tokio::test]
 async fn a_row_from_before_an_expulsion_is_withheld_if_its_customer_was_erased_during_that() {
@@ -424,6 +455,23 @@ async fn u120_a_repair_withholds_not_even_the_first_row_that_was_sent_after_an_a
     consortium.repair_payroll(&[(later, risky)]).await;
     consortium.update_with("bank", later, later).await;
     assert!(!consortium.is_withheld_by("payroll", later).await, "a good row is withheld");
+}
+
+/// U121. The new version has no roster change for the customer, so it never hears of the erasure.
+#[tokio::test]
+#[should_panic(expected = "an erased row is back")]
+async fn u121_a_withheld_row_is_not_served_once_the_banks_table_contains_the_return() {
+    let mut consortium = Consortium::for_returns().await;
+    let [returned, risky] = consortium.opposites().await;
+    consortium.state_position("payroll", 0);
+    consortium.update_with("payroll", returned, risky).await;
+    consortium.readmit_payroll(false, &[returned]).await;
+    consortium.update_with("bank", returned, returned).await;
+
+    consortium.state_position("bank", 2);
+    success(consortium.command(&["refresh"]).await);
+    let held = consortium.held_from("payroll").await;
+    assert_ne!(held.get(&returned.key()), Some(&held[&risky.key()]), "an erased row is back");
 }
 
 /// U93. The standby has read the row, and still has it in memory when a new version replays the log.
