@@ -294,8 +294,11 @@ impl Intake {
                 let (version, positions) = self.positions_served().await?;
                 submission.under(version).after_positions(&positions)
             }
-            // These rows were first sent long ago, but not before the log began.
-            Some(_) => submission.under(self.home.log.customers().await.first_version()),
+            // These rows were first sent long ago, but not before the entries that precede the loss.
+            Some(after) => {
+                let customers = self.home.log.customers().await;
+                submission.under(customers.version_before_loss(first_at.unwrap_or(after)))
+            }
             None => submission.under(version.as_ref().map(|it| it.version).unwrap_or_default()),
         };
         let submission = match after {
@@ -415,6 +418,15 @@ impl Intake {
         };
         let Floor { version, mut positions, .. } = furthest.borrow().clone();
         let collected_under = stored.cursors.keys().last().copied().unwrap_or_default();
+        // An entry names no version once two have had no changes, and a position ends no row without its version.
+        let is_unheard = |(member, &floor): (&String, &u64)| {
+            member != self.home.node.identity.name() && floor > positions.get(member).copied().unwrap_or(0)
+        };
+        if !is_pinged && collected_under < version && stored.floors.iter().any(is_unheard) {
+            return Err(unavailable(
+                "no gateway has told this embedder of the members' latest updates, which the erasure must end",
+            ));
+        }
         // The positions under an earlier version may be those of a member's former log.
         if collected_under > version {
             positions = self.home.node.charter.member_names().into_iter().map(|name| (name, 0)).collect();

@@ -226,6 +226,28 @@ async fn a_member_that_was_down_across_an_erasure_and_a_return_gives_the_next_ve
     assert_ne!(held[&returned.key()], held[&risky.key()], "an erased row is back");
 }
 
+/// U119. Payroll has swept under the active version before the repair, so only the roll-out can call for another sweep.
+#[tokio::test]
+async fn a_roll_out_has_an_erased_row_swept_that_a_repair_has_brought_back() {
+    let mut consortium = Consortium::for_returns().await;
+    let [returned, risky] = consortium.opposites().await;
+    let doomed = consortium.customers().into_iter().find(|it| ![returned, risky].contains(it)).unwrap();
+    consortium.state_position("payroll", 0);
+    consortium.update_with("payroll", doomed, doomed).await;
+    consortium.back_up_payroll().await;
+    consortium.update_with("payroll", returned, risky).await;
+    success(consortium.command(&["erase", returned.as_str(), doomed.as_str()]).await);
+    consortium.add_again(returned).await;
+    consortium.state_position("bank", 2);
+
+    consortium.put_back("payroll", false).await;
+    eventually("payroll sweeps", async || !consortium.has_in_its_log("payroll", doomed).await).await;
+    consortium.repair_payroll(&[(returned, risky)]).await;
+    success(consortium.command(&["refresh"]).await);
+    let held = consortium.held_from("payroll").await;
+    assert_ne!(held[&returned.key()], held[&risky.key()], "an erased row is back");
+}
+
 /// What is left of U105. No version that is still served knows of the erasure when the row comes back.
 #[tokio::test]
 #[should_panic(expected = "an erased row is back")]
@@ -340,6 +362,37 @@ async fn an_erasure_ends_the_rows_of_which_no_ping_has_told_the_banks_embedder()
     assert_ne!(held[&erased.key()], held[&risky.key()], "an erased row is back");
 }
 
+/// U122. Two versions without changes have followed payroll's row, so the newest entry names no version.
+#[tokio::test]
+async fn an_erasure_leaves_no_row_of_which_only_an_entry_without_cursors_tells() {
+    let mut consortium =
+        Consortium::up_with(world(), |it| it.amendments.push("privacy.label_epsilon = 'off'".into())).await;
+    consortium.train().await;
+    let [erased, risky] = consortium.opposites().await;
+    consortium.update_with("payroll", risky, risky).await;
+    consortium.signal("bank-embedder-0", Signal::STOP);
+    consortium.update_with("payroll", erased, risky).await;
+    consortium.export("payroll", &[(erased, risky)]);
+    consortium.state_position("payroll", 2);
+    for _ in 0..2 {
+        success(consortium.command(&["refresh"]).await);
+    }
+
+    consortium.kill("gateway").await;
+    consortium.signal("bank-embedder-0", Signal::CONT);
+    // The embedder first reads the pings that were on their way when it was stopped.
+    tokio::time::sleep(PRESENCE).await;
+    let (bank, customers) = (consortium.intake("bank"), [erased]);
+    // It may put this off until it hears from a gateway.
+    tokio::time::timeout(LEASE, bank.erase("erasure", &customers)).await.ok();
+    consortium.start("gateway");
+    consortium.ready("gateway").await;
+    eventually("it is taken", async || bank.erase("erasure", &customers).await.is_ok()).await;
+    consortium.add_again(erased).await;
+    let held = consortium.held_from("payroll").await;
+    assert_ne!(held[&erased.key()], held[&risky.key()], "an erased row is back");
+}
+
 /// U109.
 #[tokio::test]
 async fn a_row_from_before_an_expulsion_is_withheld_if_its_customer_was_erased_during_that() {
@@ -356,6 +409,69 @@ async fn a_row_from_before_an_expulsion_is_withheld_if_its_customer_was_erased_d
     assert_eq!(consortium.payrolls_part(later).await, consortium.payrolls_part(risky).await);
     consortium.update_with("payroll", in_doubt, risky).await;
     assert!(consortium.lacks(in_doubt, &[], true).await);
+}
+
+/// U120. The backup has an entry from after the admission, so the rows that were lost behind it are from then too.
+/// The repair also hands in a file from before the expulsion, whose row must stay in doubt.
+#[tokio::test]
+async fn a_repair_withholds_no_row_that_was_sent_after_an_admission() {
+    let mut consortium = Consortium::for_returns().await;
+    let [in_doubt, later, other] = consortium.customers().as_chunks().0[0];
+    let [_, risky] = consortium.opposites().await;
+    consortium.update_with("payroll", in_doubt, risky).await;
+    consortium.readmit_payroll(false, &[in_doubt, later]).await;
+    consortium.update_with("payroll", other, other).await;
+    consortium.back_up_payroll().await;
+    consortium.update_with("payroll", later, risky).await;
+
+    consortium.put_back("payroll", false).await;
+    let intake = consortium.intake("payroll");
+    eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
+    let [old, lost] = [in_doubt, later].map(|it| consortium.lend("payroll", &[(it, risky)]));
+    let repair = ["repair", "lost-updates", "--member", "payroll", "--give-up"];
+    let files = [text(&old), text(&lost), "--first-at", "1", "--first-at", "3"];
+    success(consortium.command(&[&repair[..], &files].concat()).await);
+    for customer in [in_doubt, later] {
+        consortium.update_with("bank", customer, customer).await;
+    }
+    assert!(!consortium.is_withheld_by("payroll", later).await, "a good row is withheld");
+    assert!(consortium.lacks(in_doubt, &["payroll"], true).await, "an erased row is back");
+    assert_eq!(consortium.payrolls_part(later).await, consortium.payrolls_part(risky).await);
+}
+
+/// What is left of U120. Nothing that the log still has shows that the lost row came after the admission.
+#[tokio::test]
+#[should_panic(expected = "a good row is withheld")]
+async fn u120_a_repair_withholds_not_even_the_first_row_that_was_sent_after_an_admission() {
+    let mut consortium = Consortium::for_returns().await;
+    let [later, other] = consortium.customers().as_chunks().0[0];
+    let [_, risky] = consortium.opposites().await;
+    consortium.update_with("payroll", other, other).await;
+    consortium.readmit_payroll(false, &[later]).await;
+    consortium.back_up_payroll().await;
+    consortium.update_with("payroll", later, risky).await;
+
+    consortium.put_back("payroll", false).await;
+    consortium.repair_payroll(&[(later, risky)]).await;
+    consortium.update_with("bank", later, later).await;
+    assert!(!consortium.is_withheld_by("payroll", later).await, "a good row is withheld");
+}
+
+/// U121. The new version has no roster change for the customer, so it never hears of the erasure.
+#[tokio::test]
+#[should_panic(expected = "an erased row is back")]
+async fn u121_a_withheld_row_is_not_served_once_the_banks_table_contains_the_return() {
+    let mut consortium = Consortium::for_returns().await;
+    let [returned, risky] = consortium.opposites().await;
+    consortium.state_position("payroll", 0);
+    consortium.update_with("payroll", returned, risky).await;
+    consortium.readmit_payroll(false, &[returned]).await;
+    consortium.update_with("bank", returned, returned).await;
+
+    consortium.state_position("bank", 2);
+    success(consortium.command(&["refresh"]).await);
+    let held = consortium.held_from("payroll").await;
+    assert_ne!(held.get(&returned.key()), Some(&held[&risky.key()]), "an erased row is back");
 }
 
 /// U93. The standby has read the row, and still has it in memory when a new version replays the log.
