@@ -15,3 +15,5 @@ It also deletes a head in the bank's own `chain/` that the result lacks, but onl
 **Tests.** The two tests in `training::old_ledger` whose names begin with `r57_` were seen to fail without the fix.
 
 **Cost.** The command reads some twenty copies where it read one, and may write to the bank's store. Between the copying and the command, `status` still calls the ledger old, and a node that starts refuses it.
+
+**Attacked.** An independent tester found one more cost: an older copy of the record that cannot be read stops the command, since it might have the higher version. The error now says what to do.

@@ -139,6 +139,12 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_store_that_lacks_the_served_version_is_better_than_one_that_does_not_answer() {
+        let reach = |store, served| Reach { store, served, members: 5, table: true, embedders: 5 };
+        assert!(reach(false, true) < reach(true, false) && reach(true, false) < reach(true, true));
+    }
+
+    #[test]
     fn between_runs_a_member_cannot_hand_the_lead_to_a_standby_by_refusing_the_leaders_calls_to_its_trainers()
     {
         let reach = |trainers, embedders, needs_trainers| {

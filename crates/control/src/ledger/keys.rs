@@ -90,11 +90,11 @@ pub struct Pause {
 /// What a coordinator can reach. The greater makes the better leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Reach {
+    /// Whether the bank's store takes its writes.
+    pub store: bool,
     /// False if its store answers, but has nothing of the served version, as when a folder is not mounted.
     #[serde(default)]
     pub served: bool,
-    /// Whether the bank's store takes its writes.
-    pub store: bool,
     /// How many members have a trainer that answers it, or can be done without.
     pub members: usize,
     /// False if its own table has lately failed to answer in this run.

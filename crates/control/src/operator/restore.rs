@@ -32,7 +32,10 @@ impl Operator {
     ///
     /// Of two histories it keeps the one with the higher version, which may be the ledger's own.
     pub async fn restore_ledger(&self) -> anyhow::Result<Option<Version>> {
-        let (last, copies) = (mirror::newest(&self.store).await?, mirror::all(&self.store).await?);
+        let last = mirror::newest(&self.store).await?;
+        let copies = mirror::all(&self.store).await.context(
+            "an older copy of the record may be of a later version; make it readable, or delete it if no backup was copied in",
+        )?;
         let rank = |copy: &&Record| (copy.serving.version(), copy.sequence);
         let copy = copies.iter().chain([&last]).max_by_key(rank).unwrap_or(&last);
         let (record, revision) = match keys::record(&self.ledger).await {

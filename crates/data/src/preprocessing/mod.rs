@@ -75,9 +75,9 @@ struct Column {
     /// Whether some dates had strayed among those numbers, as text. They are let through, or the table would be refused.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_stray_times: bool,
-    /// In a column of dates, the only [bare](Cells::bare) numbers that it takes, since its table had them.
+    /// In a column of dates, the ranges of the only [bare](Cells::bare) numbers that it takes, since its table had them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    stray_numbers: Option<Vec<f64>>,
+    stray_numbers: Option<Vec<[f64; 2]>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -216,7 +216,7 @@ impl Column {
         let Some(strays) = &self.stray_numbers else { return Ok(()) };
         cells
             .bare(&cells.numbers()?)
-            .find(|(_, number)| !strays.contains(number))
+            .find(|(_, number)| !strays.iter().any(|[low, high]| (low..=high).contains(&number)))
             .map_or(Ok(()), |(at, _)| Err(Misfit(at)))
     }
 

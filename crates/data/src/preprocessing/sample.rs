@@ -15,7 +15,7 @@ pub(super) struct Sample {
     pub columns: Vec<ColumnSample>,
 }
 
-/// A column with more distinct bare numbers than this is not one of dates with a few codes among them.
+/// More distinct bare numbers than this are no codes, and only their range is kept.
 const MAX_STRAYS: usize = 8;
 
 /// The sampled cells that are not null. They are kept both ways, since a CSV column can look like numbers
@@ -32,6 +32,8 @@ pub(super) struct ColumnSample {
     times: usize,
     /// The distinct [bare](Cells::bare) numbers that were read, up to one more than can be strays.
     bare_numbers: Vec<f64>,
+    /// The least and the greatest of them all.
+    bare_range: [f64; 2],
     numbers_present: Presence,
     categories_present: Presence,
 }
@@ -73,6 +75,7 @@ impl ColumnSample {
             has_any_time: false,
             times: 0,
             bare_numbers: Vec::new(),
+            bare_range: [f64::MAX, f64::MIN],
             numbers_present: Presence::default(),
             categories_present: Presence::default(),
         }
@@ -88,13 +91,16 @@ impl ColumnSample {
         self.numbers.as_ref().is_some_and(|numbers| self.has_typed_times || is_mostly_times(numbers))
     }
 
-    /// The few bare numbers in a column that otherwise holds dates, however many rows have them. `None` for any other.
-    pub fn stray_numbers(&self) -> Option<Vec<f64>> {
+    /// The ranges of the bare numbers in a column that otherwise holds dates, however many rows have them. `None` for any other.
+    pub fn stray_numbers(&self) -> Option<Vec<[f64; 2]>> {
+        if self.bare_numbers.len() > MAX_STRAYS {
+            return self.has_times().then(|| vec![self.bare_range]);
+        }
         let numbers = self.numbers.as_ref().filter(|_| !self.has_durations)?;
         let has_dates = self.has_times() || self.times > 1 && super::is_common(self.times, numbers.len());
         let mut strays = self.bare_numbers.clone();
         strays.sort_by(f64::total_cmp);
-        (has_dates && strays.len() <= MAX_STRAYS).then_some(strays)
+        has_dates.then(|| strays.into_iter().map(|it| [it; 2]).collect())
     }
 
     fn add(&mut self, cells: &Cells, picks: &[Pick]) {
@@ -111,10 +117,8 @@ impl ColumnSample {
         self.numbers = self.numbers.take().and_then(|mut kept| {
             let numbers = cells.numbers().ok()?;
             for (_, number) in cells.bare(&numbers) {
-                if self.bare_numbers.len() > MAX_STRAYS {
-                    break;
-                }
-                if !self.bare_numbers.contains(&number) {
+                self.bare_range = [self.bare_range[0].min(number), self.bare_range[1].max(number)];
+                if self.bare_numbers.len() <= MAX_STRAYS && !self.bare_numbers.contains(&number) {
                     self.bare_numbers.push(number);
                 }
             }

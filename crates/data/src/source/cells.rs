@@ -114,12 +114,11 @@ impl Cells {
         may_have.then(|| (0..self.len()).find(|&at| self.is_time(at)))?
     }
 
-    /// Those of its [`Self::numbers`] that could be dates which text has written as bare numbers, with their positions.
+    /// Those of its [`Self::numbers`] that could be dates which were written as bare numbers, with their positions.
     /// A small number, or one of nines alone, is a code such as "never".
     pub fn bare(&self, numbers: &[f64]) -> impl Iterator<Item = (usize, f64)> {
-        let numbers = if matches!(self, Self::Typed(_)) { &[] } else { numbers };
         let is_code =
-            |size: f64| size < 1000.0 || (4..16).any(|digits| size == 10_u64.pow(digits) as f64 - 1.0);
+            |size: f64| size < 10_000.0 || (5..16).any(|digits| size == 10_u64.pow(digits) as f64 - 1.0);
         let is_bare = move |&(at, number): &(usize, f64)| {
             number.is_finite() && !is_code(number.abs()) && !self.is_time(at)
         };
