@@ -20,6 +20,7 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | N51 | A returned customer still gets a `replay` from before an erasure that came in a repair, or from the alert history once the bank's table contains the return. |
 | R23 | A leave that a coordinator only finds in the ledger takes two hours to clear the copy of the directory, since trusting it at once caused R41. |
 | R51 | Since the fix of R26, a retired embedder whose object stays under `peers/` keeps its say for two hours. |
+| L26 | Since the fix of L25, a mirror that never heard of a stream leaves it `unclosed` if the gateway's disk is lost. |
 | R26 | An embedder that both of the bank's records have forgotten has no say at a new gateway, if none of its peers ever heard of it. |
 
 Testers read these leads from the code, or saw them only in passing, and had no time to follow them:
@@ -305,6 +306,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [L24](L24-a-forged-stream-drew-no-warning.md). `explain` gave no warning of a decision from a stream that was forged whole.
 - [L28](L28-a-damaged-list-was-not-replaced.md). A damaged list of a day's streams was never replaced.
 - [L25](L25-a-lagging-mirror-closed-a-stream-short.md). A mirror that lagged closed a stream short, and hid the loss of its last answers.
+- [L26](L26-a-mirror-that-never-heard-of-a-stream.md). A mirror that never heard of a stream leaves a false gap.
 
 ## One dishonest member
 - [M1 and M10](M1-one-reply-header.md). One reply header panicked its caller.

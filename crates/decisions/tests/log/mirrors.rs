@@ -24,10 +24,14 @@ impl Site {
 
     /// Returns once the mirror holds the open stream.
     async fn join(&self, log: &Log, disk: &str) -> Joined {
+        self.join_or_be_cut(log, disk, false).await
+    }
+
+    async fn join_or_be_cut(&self, log: &Log, disk: &str, is_cut: bool) -> Joined {
         let (stopping, (is_frozen, frozen)) = (CancellationToken::new(), watch::channel(false));
         let (mirror, before) = (self.mirror(disk, stopping.clone()).await, log.mirrors().count());
         let (mirrors, called) = (log.mirrors(), mirror.clone());
-        let (is_cut, cut) = watch::channel(false);
+        let (is_cut, cut) = watch::channel(is_cut);
         let call = move |entries: Entries| {
             let entries = entries.filter(move |_| ready(!*cut.borrow()));
             let delay = move |entry| {
@@ -179,6 +183,23 @@ async fn l25_a_mirror_that_is_told_of_the_end_needs_no_other() {
     stop(log).await;
     told.ship().await;
     assert_eq!(site.logged().await, whole(0..2));
+}
+
+/// This is a known issue.
+#[tokio::test]
+#[should_panic(expected = "a whole log has a gap")]
+async fn l26_a_mirror_that_never_heard_of_a_stream_leaves_no_gap() {
+    let site = Site::with_one_segment();
+    let log = site.unmirrored().await;
+    let whole_copy = site.join(&log, "whole").await;
+    let cut_off = site.join_or_be_cut(&log, "cut off", true).await;
+    record(&log, 0..2).await.unwrap();
+    crash(log).await;
+    cut_off.ship().await;
+    whole_copy.ship().await;
+    let (rows, gaps) = site.logged().await;
+    assert_eq!(rows, [0, 1]);
+    assert_eq!(gaps, [], "a whole log has a gap");
 }
 
 #[tokio::test]
