@@ -150,6 +150,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U120](U120-a-repair-withheld-rows-from-after-an-admission.md). A repair withheld rows that were sent after the member's admission.
 - [U121](U121-a-withheld-row-was-served-after-the-next-table.md). A withheld row is served once the bank's table contains its customer's return. It is open.
 - [U122](U122-an-erasure-ignored-floors-that-named-no-version.md). A cut-off embedder's erasure ignored floors that named no version.
+- [U127](U127-a-table-that-was-held-back-halted-the-next-night.md). A table that was held back by its date halted the next night.
 - [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
 - [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.
 - [U101](U101-a-starting-gateway-served-a-head-that-was-held-back.md). A gateway that started while updates were collected anew refused an added customer.
