@@ -40,6 +40,10 @@ macro_rules! expected_to_fail {
 }
 
 expected_to_fail! {
+    #[ignore = "it needs root and nft"]
+    u125_an_old_word_hides_a_lost_erasure,
+    #[ignore = "it rests on fixed waits"]
+    u126_a_repair_asks_the_embedder_that_was_not_told,
     #[ignore = "it rests on fixed waits"]
     r23_a_retired_embedder_stays_in_the_copy,
     #[ignore = "it rests on fixed waits"]
