@@ -157,7 +157,16 @@ impl Intake {
 
     /// The same, as the first step of a repair. Unless a loss is open, it waits for a gateway or a coordinator.
     pub async fn losses_to_repair(&self) -> Result<Losses> {
-        self.call("/v1/lost", Call { body: Some(Bytes::new()), ..Call::default() }).await
+        let ask = || self.call::<Losses>("/v1/lost", Call { body: Some(Bytes::new()), ..Call::default() });
+        let mut losses = ask().await?;
+        // A coordinator speaks to only one of the embedders.
+        for _ in 1..self.embedders.len() {
+            if losses.may_be_more {
+                self.preferred.fetch_add(1, Relaxed);
+                losses = ask().await?;
+            }
+        }
+        Ok(losses)
     }
 
     /// Says that what was lost at these positions has been handed in again, so that new versions may pass them.
