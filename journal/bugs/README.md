@@ -9,7 +9,6 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 
 | bug | what is left |
 |---|---|
-| U125 | An embedder that is cut off takes an old word from the bank for a current one, so its recovery can hide a loss. |
 | U105 | Once the bank's table contains a customer's return, a restore at a member can still bring back its update from before the erasure. |
 | U121 | Behind the fix of U109, a row that is in doubt is withheld only until the bank's table contains its customer's return. |
 | U120 | A repair still withholds a row from after an admission if no entry from after that admission precedes the loss. |
@@ -17,7 +16,6 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | N47 | Lost entries, or a version that is no longer kept, end a `replay` if the leader's disk lacks the peaks too, although a standby's has them. |
 | U77 | Behind the fix of U47, a write that is held up across a restore can still take the position of a lost entry that no journal has, and hide that loss. |
 | U113 | While a loss is open and no gateway or coordinator is up, a new erasure or a repair with `--give-up` can take the position of a later lost entry, and hide that loss. |
-| U126 | Since the fix of U113, a repair can be refused although a coordinator is up. |
 | R62 | If a version has no outline at all, slopes for a position alone only warn, and `reasons` can cite an erased row. This is also what is left of D46. |
 | N51 | A returned customer still gets a `replay` from before an erasure that came in a repair, or from the alert history once the bank's table contains the return. |
 | R23 | A leave that a coordinator only finds in the ledger takes two hours to clear the copy of the directory, since trusting it at once caused R41. |
@@ -152,8 +150,8 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U120](U120-a-repair-withheld-rows-from-after-an-admission.md). A repair withheld rows that were sent after the member's admission.
 - [U121](U121-a-withheld-row-was-served-after-the-next-table.md). A withheld row is served once the bank's table contains its customer's return. It is open.
 - [U122](U122-an-erasure-ignored-floors-that-named-no-version.md). A cut-off embedder's erasure ignored floors that named no version.
-- [U125](U125-an-old-word-hid-a-lost-erasure.md). An old word from the bank let a recovery take a lost erasure's position. It is open.
-- [U126](U126-a-repair-asked-the-embedder-that-was-not-told.md). A sound repair was refused because it asked the embedder that no coordinator had told. It is open.
+- [U125](U125-an-old-word-hid-a-lost-erasure.md). An old word from the bank let a recovery take a lost erasure's position.
+- [U126](U126-a-repair-asked-the-embedder-that-was-not-told.md). A sound repair was refused because it asked the embedder that no coordinator had told.
 - [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
 - [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.
 - [U101](U101-a-starting-gateway-served-a-head-that-was-held-back.md). A gateway that started while updates were collected anew refused an added customer.

@@ -3,6 +3,7 @@
 mod recovery;
 mod renewals;
 mod rivals;
+pub(crate) mod word;
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet, VecDeque},
@@ -14,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
 use charter::{CustomerKey, Digest, Version};
 use cluster::{blocking, clock, store::Store};
@@ -24,8 +25,8 @@ use tokio::{
     time::Instant,
 };
 
-use self::recovery::Doubts;
 pub use self::renewals::Renewals;
+use self::{recovery::Doubts, word::Word};
 use crate::{
     ages::Ages,
     compact,
@@ -101,6 +102,7 @@ pub struct Log {
     followed_ms: AtomicI64,
     /// The furthest position that the bank has seen, once it has said.
     heard: watch::Sender<Option<u64>>,
+    word: watch::Sender<Word>,
 }
 
 /// Where each customer's latest row and latest erasure are.
@@ -312,7 +314,7 @@ impl Log {
 
     /// Returns nothing if a sweep has overtaken the reading.
     async fn try_read(store: Store, journal: Option<Journal>) -> Result<Option<Self>> {
-        let (submissions, customers, objects, tip, followed_ms, heard) = Default::default();
+        let (submissions, customers, objects, tip, followed_ms, heard, word) = Default::default();
         let writer = getrandom::u32().map_err(|error| anyhow!("no randomness: {error}"))?.max(1);
         let log = Self {
             store,
@@ -326,6 +328,7 @@ impl Log {
             tip,
             followed_ms,
             heard,
+            word,
         };
         let (began, mut known) = (steady_ms(), log.submissions.lock().await);
         let offset = began - clock::unix_ms() as i64;
@@ -510,10 +513,26 @@ impl Log {
             // What a journal has appended unasked may stand in the place of an entry that the bank has seen.
             let lost = known.stamps.last_lost().unwrap_or(0).max(known.last_moved.min(served));
             known.knowledge.note_lost(lost);
-            if marks_recovery && served <= self.head() && !self.mark_recovery(&mut known).await? {
+            let is_held = known.has_more_to_append() && self.current_word().is_none();
+            // The word has come back since the doubts were settled, and what the journal has goes first.
+            if !is_held && known.doubts.awaits_word {
+                continue;
+            }
+            if is_held && !group.is_empty() {
+                // The repair of an open loss may be what lets a gateway start, so it cannot wait for one.
+                ensure!(
+                    self.open_loss().is_some(),
+                    "the store has gone back, and nobody has lately told this embedder how far the log had come; \
+                     start a gateway or a coordinator"
+                );
+                self.word.send_modify(|word| word.is_waived = true);
+                continue;
+            }
+            if marks_recovery && !is_held && served <= self.head() && !self.mark_recovery(&mut known).await? {
                 continue;
             }
             if let Some(appended) = self.try_append(&mut known, group, served).await? {
+                self.word.send_modify(|word| word.is_waived = false);
                 return Ok(appended);
             }
         }

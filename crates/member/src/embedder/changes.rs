@@ -115,6 +115,9 @@ impl Home {
             );
             wanted.push((signed, version));
         }
+        if !wanted.is_empty() {
+            self.renew_word();
+        }
         let cursors: Vec<_> = wanted.iter().map(|(_, wanted)| wanted.since.unwrap_or_default()).collect();
         let (home, mut told) = (self.clone(), self.told.clone().lock_owned().await);
         let when = Some(Instant::now());

@@ -57,6 +57,8 @@ const BODY_SILENCE: Duration = Duration::from_secs(10);
 /// How long one call waits for the gateways, and how often it looks.
 const SERVED_PATIENCE: Duration = Duration::from_secs(2);
 const SERVED_POLL: Duration = Duration::from_millis(20);
+/// How long a repair waits for the bank to speak again. It is less than a client waits for a reply.
+const WORD_PATIENCE: Duration = Duration::from_secs(3);
 /// How long an erasure waits for the next ping, which says what was served before it.
 const PING_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -579,7 +581,13 @@ impl Intake {
     /// A repair may be needed before any gateway has named a version, and must know what the journal has. But only the
     /// bank can say whether more is lost than the log shows.
     async fn begin_repair(&self) -> Result<Value, Refusal> {
-        let has_word = self.home.gateways().has_word();
+        // A busy bank may have been silent for a moment.
+        let is_current = async {
+            while self.home.log.is_word_old() {
+                sleep(SERVED_POLL).await;
+            }
+        };
+        let has_word = timeout(WORD_PATIENCE, is_current).await.is_ok() && self.home.gateways().has_word();
         if has_word {
             self.home.log.hear(self.home.gateways().highest_position);
         }

@@ -253,6 +253,12 @@ impl Home {
         *highest = position.max(*highest);
     }
 
+    /// Follows [`Self::note_position`], once a call has said all that it knows.
+    fn renew_word(&self) {
+        let highest = self.gateways().highest_position;
+        self.log.renew_word(highest);
+    }
+
     /// For how long the updates after this position have waited. One whose age a restore or a restart has hidden
     /// counts as overdue.
     fn waited_ms(&self, position: u64) -> u64 {
@@ -335,6 +341,7 @@ impl embedder_server::Embedder for Embedder {
                 home.note_position(position, Role::Gateway);
                 home.gateways().version = Some(version);
                 home.gateways().note_listed();
+                home.renew_word();
             } else if has_signed && at > 0 {
                 home.gateways().next_version = Some(version);
             }

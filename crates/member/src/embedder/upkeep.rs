@@ -115,7 +115,10 @@ impl Home {
 
     /// The mark takes a position, so it waits until a gateway has said which positions have been given out.
     fn can_mark_recovery(&self) -> bool {
-        self.served_version().is_some() && !self.lack.is_seen() && self.log.has_unmarked_recovery()
+        self.served_version().is_some()
+            && !self.log.is_word_old()
+            && !self.lack.is_seen()
+            && self.log.has_unmarked_recovery()
     }
 
     async fn poll(&self) -> Result<()> {

@@ -40,10 +40,6 @@ macro_rules! expected_to_fail {
 }
 
 expected_to_fail! {
-    #[ignore = "it needs root and nft"]
-    u125_an_old_word_hides_a_lost_erasure,
-    #[ignore = "it rests on fixed waits"]
-    u126_a_repair_asks_the_embedder_that_was_not_told,
     #[ignore = "it rests on fixed waits"]
     r23_a_retired_embedder_stays_in_the_copy,
     #[ignore = "it rests on fixed waits"]
@@ -105,4 +101,18 @@ async fn u73_a_second_late_journal_drops_erasures() {
 #[ignore = "the script's waits are too short for a slow machine"]
 async fn n34_new_towers_give_added_customers_a_replay() {
     check("n34_new_towers_give_added_customers_a_replay").await;
+}
+
+/// This bug is fixed too, and `updates` has a smaller test of it.
+#[tokio::test]
+#[ignore = "it needs root and nft"]
+async fn u125_an_old_word_hides_a_lost_erasure() {
+    check("u125_an_old_word_hides_a_lost_erasure").await;
+}
+
+/// This bug is fixed too.
+#[tokio::test]
+#[ignore = "it rests on fixed waits"]
+async fn u126_a_repair_asks_the_embedder_that_was_not_told() {
+    check("u126_a_repair_asks_the_embedder_that_was_not_told").await;
 }

@@ -54,7 +54,7 @@ pub(super) struct Doubts {
     /// The journal may have entries that the store lacks.
     is_uncompared: bool,
     /// It has some that must be appended, which waits for [`Log::hear`].
-    awaits_word: bool,
+    pub awaits_word: bool,
     /// What this embedder has put back, and has yet to mark.
     pub recovered: Option<Loss>,
     /// The packs that had losses in them at the last inspection.
@@ -87,6 +87,13 @@ impl Doubts {
 
     pub fn are_open(&self) -> bool {
         self.is_stale || self.is_uncompared
+    }
+}
+
+impl Submissions {
+    /// Whether a recovery has yet to append its mark, or entries that must move.
+    pub(super) fn has_more_to_append(&self) -> bool {
+        self.doubts.awaits_word || self.unmarked_recovery().is_some()
     }
 }
 
@@ -244,7 +251,7 @@ impl Log {
 
     /// Resolves every doubt. `afresh` is the log as it was read just now, which saves reading it under the lock.
     pub(super) async fn settle(&self, known: &mut Submissions, mut afresh: Option<Self>) -> Result<()> {
-        if self.heard.borrow().is_some() {
+        if self.current_word().is_some() {
             known.doubts.is_uncompared |= mem::take(&mut known.doubts.awaits_word);
         }
         for _ in 0..ROUNDS {
@@ -499,7 +506,7 @@ impl Log {
     /// Appends what a recovery needs, and returns whether the store has it. Nobody waits for this to be acknowledged,
     /// so a journal that cannot take it is no failure.
     async fn append_own(&self, known: &mut Submissions, group: &[Submission]) -> Result<bool> {
-        let Some(heard) = *self.heard.borrow() else {
+        let Some(heard) = self.current_word() else {
             (known.doubts.is_uncompared, known.doubts.awaits_word) = (false, true);
             return Ok(false);
         };

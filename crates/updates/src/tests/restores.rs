@@ -210,6 +210,31 @@ async fn a_journal_that_lacks_the_last_lost_entry_does_not_hide_that_loss() {
 }
 
 #[tokio::test]
+async fn u125_an_old_word_from_the_bank_hides_no_loss() {
+    let member = Member::new();
+    member.back_up();
+    let log = member.embedder_on("cut off").await;
+    member.send(&log, 1, 0).await;
+    log.renew_word(1);
+    let heard = append(&member.embedder().await, erasure("erasure", 1)).await;
+    tokio::time::sleep(crate::log::word::WORD_LASTS).await;
+    member.restore();
+    // This call has waited in a socket.
+    log.renew_word(1);
+    log.inspect().await.unwrap();
+    log.append(&[], 1).await.unwrap();
+    assert_eq!(log.head(), 1, "the mark took the erasure's position");
+    assert!(log.append(&[erasure("another", 2)], 1).await.is_err(), "it took the erasure's position");
+
+    while log.has_unmarked_recovery() {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        log.renew_word(heard);
+        log.append(&[], heard).await.unwrap();
+    }
+    assert_eq!(member.stored().await, (vec![(1, 0)], Some(Loss { first: heard, last: heard })));
+}
+
+#[tokio::test]
 async fn u72_every_embedder_knows_of_a_recovery_that_has_no_mark_yet() {
     let member = Member::new();
     let writer = member.embedder_on("writer").await;
