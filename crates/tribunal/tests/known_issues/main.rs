@@ -102,3 +102,17 @@ async fn u73_a_second_late_journal_drops_erasures() {
 async fn n34_new_towers_give_added_customers_a_replay() {
     check("n34_new_towers_give_added_customers_a_replay").await;
 }
+
+/// This bug is fixed too, and `updates` has a smaller test of it.
+#[tokio::test]
+#[ignore = "it needs root and nft"]
+async fn u125_an_old_word_hides_a_lost_erasure() {
+    check("u125_an_old_word_hides_a_lost_erasure").await;
+}
+
+/// This bug is fixed too.
+#[tokio::test]
+#[ignore = "it rests on fixed waits"]
+async fn u126_a_repair_asks_the_embedder_that_was_not_told() {
+    check("u126_a_repair_asks_the_embedder_that_was_not_told").await;
+}
