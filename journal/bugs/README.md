@@ -9,6 +9,9 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 
 | bug | what is left |
 |---|---|
+| U128 | Behind the fix of U125, a gateway that is cut off together with an embedder renews its old word, so a recovery can still hide a lost erasure. |
+| U127 | Since the fix of U114, a table that its date held back can halt the next night. Its fix was undone. |
+| D71 | Since the fix of D68, small amounts with stray dates take no larger amount. |
 | U105 | Once the bank's table contains a customer's return, a restore at a member can still bring back its update from before the erasure. |
 | U121 | Behind the fix of U109, a row that is in doubt is withheld only until the bank's table contains its customer's return. |
 | U120 | A repair still withholds a row from after an admission if no entry from after that admission precedes the loss. |
@@ -151,9 +154,10 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U120](U120-a-repair-withheld-rows-from-after-an-admission.md). A repair withheld rows that were sent after the member's admission.
 - [U121](U121-a-withheld-row-was-served-after-the-next-table.md). A withheld row is served once the bank's table contains its customer's return. It is open.
 - [U122](U122-an-erasure-ignored-floors-that-named-no-version.md). A cut-off embedder's erasure ignored floors that named no version.
-- [U127](U127-a-table-that-was-held-back-halted-the-next-night.md). A table that was held back by its date halted the next night.
+- [U127](U127-a-table-that-was-held-back-halted-the-next-night.md). A table that was held back by its date halts the next night. It is open.
 - [U125](U125-an-old-word-hid-a-lost-erasure.md). An old word from the bank let a recovery take a lost erasure's position.
 - [U126](U126-a-repair-asked-the-embedder-that-was-not-told.md). A sound repair was refused because it asked the embedder that no coordinator had told.
+- [U128](U128-a-cut-off-gateway-renews-an-old-word.md). A gateway that is cut off too renews an embedder's old word. It is open.
 - [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
 - [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.
 - [U101](U101-a-starting-gateway-served-a-head-that-was-held-back.md). A gateway that started while updates were collected anew refused an added customer.
@@ -409,6 +413,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [D67](D67-the-example-gave-other-risks.md). `reproduce.py` gave other risks than the gateways for some kinds of column.
 - [D68](D68-dates-as-bare-numbers-in-csv.md). Dates that a CSV file wrote as bare numbers were read as seconds.
 - [D69](D69-a-stale-description-misread-updates.md). An embedder read updates by an old copy of the table's description.
+- [D71](D71-small-amounts-pass-for-codes.md). Small amounts with stray dates take no larger amount. It is open.
 - [D70](D70-rows-named-success.md). A file of rows that was named `success.tsv` was still passed over.
 
 ## etcd and S3

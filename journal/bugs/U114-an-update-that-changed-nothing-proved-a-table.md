@@ -13,11 +13,11 @@ A date can only lower a position. It does not count unless it is later than the 
 The tester proposed to count an update as proof only if its row differs from the last table's. But only that table's bins are kept, and an export may also have a changed row before its update is sent.
 
 At first a date from before the last run counted too. A member whose exports were all dated an hour early then had a run halted, which `a_date_from_before_the_last_run_holds_no_table_back` now rules out,
-but only if the runs are closer together than the dates are early. With nightly runs an early date still holds a table back, and that halted the next night until [U127](U127-a-table-that-was-held-back-halted-the-next-night.md).
+but only if the runs are closer together than the dates are early. With nightly runs an early date still holds a table back, and that can halt the next night, which is [U127](U127-a-table-that-was-held-back-halted-the-next-night.md).
 
 **Tests.** `updates_that_change_nothing_do_not_take_an_earlier_table_past_a_fork` and `a_date_holds_no_table_back_from_a_return_nor_counts_if_every_table_has_it`, in `positions` of `updates`.
 
-**Cost.** A run that compares a table reads the log's indexes once more, and the list of the tables that were read has one more field, which may be absent. If the table is dated before the last updates, the next is compared with those too, unless the first was signed and the next is dated after them (U127). It then halts the run if it differs from them and states no position.
+**Cost.** A run that compares a table reads the log's indexes once more, and the list of the tables that were read has one more field, which may be absent. If the table is dated before the last updates, the next is compared with those too, and halts the run if it differs from them and states no position.
 If the date is wrongly early, a journal that comes back after a fork outranks the table.
 
 **What is left.** An older export that is copied into place after such an update, and so gets a later date, still passes for a newer one. That is among the README's limits, and stating the position avoids it.

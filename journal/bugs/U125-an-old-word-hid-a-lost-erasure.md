@@ -14,5 +14,7 @@ While the word is old, a recovery puts entries back in their places and appends 
 
 **Cost.** After a restore, an embedder that the bank cannot reach takes nothing until it can, much as if it had been restarted. `POST /v1/lost` waits up to three seconds for a word that has lapsed. No format changes.
 
-**What is left.** This is by reading, and no test shows it. While a loss is open, a submission still goes ahead without a word, as in U113. A cut-off embedder that has read nothing beyond the backup cannot see the restore, so a submission that it takes can get a lost position.
+**Attacked.** An independent tester got past it, which is [U128](U128-a-cut-off-gateway-renews-an-old-word.md).
+
+**What else is left.** This is by reading, and no test shows it. While a loss is open, a submission still goes ahead without a word, as in U113. A cut-off embedder that has read nothing beyond the backup cannot see the restore, so a submission that it takes can get a lost position.
 The rule also rests on time, so it misses a cut, an erasure and a restore that all fall within two seconds.

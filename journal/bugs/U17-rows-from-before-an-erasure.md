@@ -18,4 +18,4 @@ reads the log's indexes if there is any candidate. The sweep keeps the erasure, 
 The case's first check can fail by chance, since a customer of whom the members know almost nothing may have the same panels without their rows. The answer then has the `no_record` alert.
 
 **Its case can end untested by chance.** `customer_added_again_gets_rows_from_before_the_erasure.py` trains on 4,000 noisy labels, and the towers then often give a customer the very embeddings of a stranger. In ten trainings, up to 19 of 29 certified customers had those, before the later fixes as after them.
-The case takes that for old rows, and stops at its own assertion. A copy that differs only by `--label-epsilon off` held six times in six.
+The case takes that for old rows, and stops at its own assertion. A copy that differs only by `--label-epsilon off` held six times in six, and an independent reviewer found it as strict.

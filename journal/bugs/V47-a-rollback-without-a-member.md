@@ -10,4 +10,4 @@ and named the insurer, although no node was down. The witness counts that as a b
 **Why no fix is possible.** The towers existed only in that store. The other course is to refuse the rollback, but the bank cannot tell a real loss from a member's claim of one, and no member but the bank may be able to block a rollback.
 A training, or a rollback to a version that the store has, brings the member back.
 
-The witness met this again on `member-store,kill` with seed 420005, and on `member-store` with seed 420009, and counted it against P47 in the same way.
+The witness met this again on `member-store,kill` with seed 420005, and on `member-store` with seed 420009, and counted it against P47 in the same way. With seed 420021 it rolled back to a lost version five times in the minute after a repair, and counted that against P58.

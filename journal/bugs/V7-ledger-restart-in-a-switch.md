@@ -34,3 +34,4 @@ Scoring stopped for 0.4 s, except that it stopped for a lease when the coordinat
 and an independent check found that release 1.0.0 does no better. So the check was wrong. P8 sets no time limit, and a second independent check agreed.
 [A copy](V7-witness.diff) keeps the 75 s, but under that family alone it counts only the time in which the coordinators are up. Once 75 s have passed by the clock, it also ends an order whose run has come no further while they were up for 12.5 s in a row.
 An earlier copy allowed more time only for a roll-out, and ended sound trainings. An independent reviewer then saw it catch a hang before the roll-out and one in it, but miss a command that stalled for 150 s. The rule about progress is that reviewer's remedy.
+A second reviewer modelled it, and found that it still misses 662 of 1,500 such stalls, since the coordinators are seldom up for so long. So the copy is not yet as strict as it could be. It should also end an order that no `status` has shown within 75 s.

@@ -10,7 +10,6 @@
 //!    even if a repair has made up for them.
 //!    A table that is dated before the last one may be an older export, and does not get this far on trust.
 //!    Nor does a table pass the last updates if they came after its date, since those may have changed nothing.
-//!    Once it is signed, though, a table that is dated after them need not have their rows again.
 //! 4. Otherwise the run halts. A row that differs from its update may be older or newer, and only its owner knows.
 
 use std::{
@@ -20,7 +19,7 @@ use std::{
 };
 
 use anyhow::Context;
-use charter::{CustomerKey, Digest, RunId};
+use charter::{CustomerKey, Digest};
 use cluster::{
     blocking,
     folders::{delete_where, number_at},
@@ -122,9 +121,6 @@ pub struct Table {
     pub digest: Digest,
     pub preprocessing: Preprocessing,
     pub is_label_holder: bool,
-    pub run: RunId,
-    /// The last run that the member had signed for by then.
-    pub signed_run: Option<RunId>,
 }
 
 pub struct Found {
@@ -144,17 +140,6 @@ struct TableRead {
     /// When a run first read it.
     #[serde(default)]
     first_read: Option<SystemTime>,
-    #[serde(default)]
-    held_back: Option<HeldBack>,
-}
-
-/// A table has the rows of updates beyond its position, which came after its date.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct HeldBack {
-    /// How far it was compared with the log.
-    compared: u64,
-    /// The last run that read it.
-    run: RunId,
 }
 
 impl TableRead {
@@ -227,7 +212,7 @@ pub async fn find(
 ) -> Result<Found, PositionError> {
     let (read, _) = TableRead::all(store).await?;
     let (known, written) = (read.iter().find(|it| it.digest == table.digest), table.source.written());
-    let (mut warning, mut held_back) = (None, None);
+    let mut warning = None;
     let (position, stated) = match (table.source.stated_position()?, known) {
         (Some(stated), _) => {
             let head = if stated > log.head { Extent::of(store, 0).await?.head } else { log.head };
@@ -253,11 +238,7 @@ pub async fn find(
         }
         (None, Some(known)) => match log.unmarked_loss {
             Some(loss) if known.position > log.head => return Err(PositionError::Lost(loss)),
-            _ => {
-                let compared = known.held_back.map(|it| it.compared).filter(|&it| it <= log.head);
-                held_back = compared.map(|compared| HeldBack { compared, run: table.run });
-                (known.position.min(log.head), known.stated.min(log.head))
-            }
+            _ => (known.position.min(log.head), known.stated.min(log.head)),
         },
         (None, None) => {
             // A table that was read and never signed shows that the exports have gone back, and this may follow it.
@@ -274,32 +255,27 @@ pub async fn find(
             if log.last_lost > since {
                 return Err(PositionError::FollowsARepair { lost: log.last_lost, head: log.head });
             }
+            let differing = differing(store, &table, since, log.head).await?;
+            if differing > 0 {
+                return Err(PositionError::InDoubt { since, head: log.head, differing });
+            }
+            // The updates up to `since` were not compared, and only a table that follows the last one need have them.
+            if since > 0 && read.last().is_some_and(|last| written < last.written) {
+                return Err(PositionError::DatedEarlier { head: log.head });
+            }
             // Only a statement takes a table further while a loss is open.
             let until = if log.open_loss.is_some() { since } else { log.head };
             // Some tools give every file the same date, and a slow clock may date one before a run that did not find it.
             let is_plausible = |last: &TableRead| last.written < written && last.first_read < Some(written);
             let date = read.last().is_none_or(is_plausible).then_some(written);
             let Reach { position, stated: proved } = proved(store, since, until, date).await?;
-            // This may have moved on from rows that the signed table had, unless its version would put them back.
-            let had = read.last().filter(|last| date.is_some() && last.position == since);
-            let had = had.and_then(|last| last.held_back).filter(|it| Some(it.run) == table.signed_run);
-            let from = had.map(|it| it.compared).filter(|&it| it <= position).unwrap_or(since);
-            let differing = differing(store, &table, from, log.head).await?;
-            if differing > 0 {
-                return Err(PositionError::InDoubt { since: from, head: log.head, differing });
-            }
-            // The updates up to `since` were not compared, and only a table that follows the last one need have them.
-            if since > 0 && read.last().is_some_and(|last| written < last.written) {
-                return Err(PositionError::DatedEarlier { head: log.head });
-            }
-            held_back = (position < until).then_some(HeldBack { compared: until, run: table.run });
             (position, read.last().map_or(0, |last| last.stated.min(since)).max(proved))
         }
     };
 
     // One that is too old is remembered too, since the next export may be made from it.
     let first_read = known.map_or_else(|| Some(SystemTime::now()), |known| known.first_read);
-    let now = TableRead { digest: table.digest, position, written, stated, first_read, held_back };
+    let now = TableRead { digest: table.digest, position, written, stated, first_read };
     if read.last() != Some(&now) {
         now.remember(store).await?;
     }

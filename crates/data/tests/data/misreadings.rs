@@ -284,6 +284,18 @@ fn dates_that_text_writes_as_bare_numbers_are_refused() {
     }
 }
 
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "dates or times")]
+fn d71_small_amounts_with_stray_dates_take_a_larger_amount() {
+    let cell = |id| if id < 2 { "1970-01-02".into() } else { format!("{id}") };
+    let table = Export::csv(format!(
+        "customer_id,x\n{}",
+        String::from_iter((0..100).map(|id| format!("{id},{}\n", cell(id))))
+    ));
+    updated(&table, "customer_id,x\n5,12000\n");
+}
+
 /// D58.
 #[test]
 fn a_stray_cell_does_not_decide_whether_a_column_holds_dates() {

@@ -112,7 +112,7 @@ impl Home {
         let (cancelled, store) = (cancel.0.clone(), self.cache.store().clone());
         let floor = self.reader.floor.load(Ordering::Relaxed);
         let log = Extent::settled(&store, floor).await.map_err(TrainerError::Log)?;
-        let (signed, signed_run) = self.signed_position().await.map_err(TrainerError::Log)?;
+        let signed = self.signed_position().await.map_err(TrainerError::Log)?;
         let read = move || {
             let charter = &self.node.charter;
             let name = self.node.identity.name();
@@ -133,14 +133,7 @@ impl Home {
                 .then(|| data::digest_of_both((&current, digest), history.as_ref()))
                 .transpose()?;
             let history = history.as_ref().map(sort).transpose()?;
-            let table = Table {
-                source: current,
-                digest,
-                preprocessing,
-                is_label_holder,
-                run: wanted.run,
-                signed_run,
-            };
+            let table = Table { source: current, digest, preprocessing, is_label_holder };
             Ok::<_, TrainerError>((turn, Arc::new(table), sorted, history, sources))
         };
         let (turn, table, current, history, sources) = blocking(read).await?;
@@ -158,13 +151,13 @@ impl Home {
         Ok(Files { preprocessing, current, source, history, sources, position, stated, warning })
     }
 
-    /// The position of the last table that this member has signed for, and in which run. A rollback signs for an earlier one again.
-    async fn signed_position(&self) -> anyhow::Result<(u64, Option<RunId>)> {
+    /// The position of the last table that this member has signed for. A rollback signs for an earlier one again.
+    async fn signed_position(&self) -> anyhow::Result<u64> {
         let manifests = signed::manifests(self.cache.store()).await?;
         let newest = manifests.iter().map(|manifest| &manifest.contents).max_by_key(|contents| contents.run);
         let start = |contents: &Contents| {
             Some(Cursor::at_start(contents, contents.place(self.node.identity.name())?))
         };
-        Ok((newest.and_then(start).map_or(0, |start| start.position), newest.map(|contents| contents.run)))
+        Ok(newest.and_then(start).map_or(0, |start| start.position))
     }
 }

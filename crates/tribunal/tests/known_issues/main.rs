@@ -52,6 +52,8 @@ expected_to_fail! {
     n51_a_repaired_erasure_ends_no_peak,
     #[ignore = "the script's waits are too short for a slow machine"]
     n51_the_alert_history_outlasts_an_erasure,
+    #[ignore = "it needs root and nft"]
+    u128_a_cut_off_gateway_renews_an_old_word,
 }
 
 /// This bug is fixed. Its script stays, since no smaller test shows it on real processes.

@@ -32,14 +32,7 @@ impl Member {
         fs::write(&description, format!("source = 'table.csv'\n{line}")).unwrap();
         let source = Source::at(&description).unwrap();
         let (digest, preprocessing) = (source.digest().unwrap(), self.binner.preprocessing.clone());
-        Arc::new(Table {
-            source,
-            digest,
-            preprocessing,
-            is_label_holder,
-            run: charter::RunId(1),
-            signed_run: None,
-        })
+        Arc::new(Table { source, digest, preprocessing, is_label_holder })
     }
 
     async fn position(&self, rows: &str, signed: u64) -> Option<u64> {
@@ -302,29 +295,16 @@ async fn a_date_holds_no_table_back_from_a_return_nor_counts_if_every_table_has_
     assert_eq!(member.export_as(true, date + HOUR, "1,9 2,8", "", 1).await.unwrap().position, returned);
 }
 
+/// This is a known issue.
 #[tokio::test]
-async fn a_later_table_may_move_on_from_updates_that_the_signed_one_had_before_they_were_sent() {
-    // The first table is dated at hour 1, and the update that repeats its row at hour 3.
-    for (hour, is_signed, is_updated_again, expected) in
-        [(4, true, false, Some(1)), (2, true, false, None), (4, false, false, None), (4, true, true, None)]
-    {
-        let (member, now) = (Member::new(), SystemTime::now());
-        let log = member.embedder().await;
-        log.leap_by(3 * clocks::HOUR);
-        member.send(&log, 1, 7).await;
-        assert_eq!(member.export_as(false, now + HOUR, "1,7 2,2", "", 0).await.unwrap().position, 0);
-        if is_updated_again {
-            member.send(&log, 2, 5).await;
-        }
-        let mut table = Arc::into_inner(member.table(false, now + hour * HOUR, "1,8 2,2", "")).unwrap();
-        (table.run, table.signed_run) = (charter::RunId(2), is_signed.then_some(table.run));
-        let extent = Extent::of(&member.store, 0).await.unwrap();
-        let position = match position::find(&member.store, Arc::new(table), extent, 0).await {
-            Err(PositionError::InDoubt { .. }) => None,
-            found => Some(found.unwrap().position),
-        };
-        assert_eq!(position, expected, "{hour} {is_signed} {is_updated_again}");
-    }
+#[should_panic(expected = "InDoubt")]
+async fn u127_a_later_table_may_move_on_from_updates_that_the_last_one_had_before_they_were_sent() {
+    let (member, now) = (Member::new(), SystemTime::now());
+    let log = member.embedder().await;
+    log.leap_by(3 * clocks::HOUR);
+    member.send(&log, 1, 7).await;
+    member.export_as(false, now + HOUR, "1,7 2,2", "", 0).await.ok();
+    member.export_as(false, now + 4 * HOUR, "1,8 2,2", "", 0).await.unwrap();
 }
 
 #[tokio::test]
