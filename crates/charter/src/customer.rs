@@ -156,8 +156,8 @@ impl JsonSchema for CustomerId {
 
 /// The BLAKE3 hash of an ID. It never changes, and nobody can find two IDs that share one.
 /// Every roster is sorted by it, so two rosters can be merged in one pass.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct CustomerKey(pub [u8; 32]);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CustomerKey(#[serde(with = "hex")] pub [u8; 32]);
 
 impl CustomerKey {
     /// The same as [`CustomerId::key`], for text that is known to be an ID.

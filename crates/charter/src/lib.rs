@@ -6,11 +6,13 @@ mod changes;
 mod charter;
 mod customer;
 mod digest;
+mod erasure;
 mod error;
 mod field_values;
 mod ids;
 mod input;
 mod label_privacy;
+mod log_cursor;
 mod manifest;
 mod members;
 mod nightly;
@@ -26,11 +28,13 @@ pub use changes::{ChangesStatement, Cursor, ErasedAfter, ErasurePositions, Roste
 pub use charter::{Charter, Disclosure, Epsilon, Learning, MAX_EMBEDDING_WIDTH, Member, Privacy};
 pub use customer::{CustomerId, CustomerKey, Fingerprint, InvalidId, RosterSalt};
 pub use digest::{Digest, Secret};
+pub use erasure::{Erasure, ErasureBounds, Life, Register};
 pub use error::CharterError;
 pub use field_values::{FieldMap, FieldValues};
 pub use ids::{Revision, Role, Row, RunId, Step, Term, Version};
 pub use input::Input;
 pub use label_privacy::LabelPrivacy;
+pub use log_cursor::{BatchId, InvalidCursor, LogCursor, StreamId, StreamMark};
 pub use manifest::{
     Blinded, Candidate, CarriedOver, Contents, Manifest, Publication, Seal, SignedVersion, Unsigned,
 };

@@ -1,0 +1,301 @@
+//! Erasures, and the register that never forgets one.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    fmt,
+    sync::{Arc, OnceLock},
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CustomerKey, Digest, PublicKey, Secret, Signature};
+
+/// Stands for the erasures that a customer has had. Most have had none, and their life is [`Life::EMPTY`].
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Life(#[serde(with = "hex")] pub [u8; 16]);
+
+impl Life {
+    pub const EMPTY: Self = Self([0; 16]);
+
+    /// Neither the order of the names matters, nor how often one is given.
+    pub fn of(names: impl IntoIterator<Item = Digest>) -> Self {
+        let mut names = Vec::from_iter(names.into_iter().map(|name| name.0));
+        if names.is_empty() {
+            return Self::EMPTY;
+        }
+        names.sort_unstable();
+        names.dedup();
+        Self(Digest::of(names.as_flattened()).0.as_chunks().0[0])
+    }
+
+    pub fn is_empty(&self) -> bool {
+        *self == Self::EMPTY
+    }
+}
+
+impl fmt::Debug for Life {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Life({})", hex::encode(&self.0[..4]))
+    }
+}
+
+/// Where an erasure falls in one member's log. The default ends no row, and lets none pass by its position.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ErasureBounds {
+    /// A row at or below this position came before the erasure.
+    pub ends: u64,
+    /// A row above this position came after it.
+    pub after: Option<u64>,
+}
+
+impl ErasureBounds {
+    fn lowest(self, other: Self) -> Self {
+        Self { ends: self.ends.min(other.ends), after: self.after.into_iter().chain(other.after).min() }
+    }
+}
+
+/// The bank's signed word that some customers are erased.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Erasure {
+    /// A retry that could not see its first attempt makes a second record with the same name and customers.
+    pub name: Digest,
+    pub customers: Vec<CustomerKey>,
+    /// By the member's name, the bank's too. A member that is not listed has the default.
+    pub bounds: BTreeMap<String, ErasureBounds>,
+    pub signer: PublicKey,
+    pub signature: Signature,
+}
+
+impl Erasure {
+    /// A longer submission becomes several erasures, so that each fits in a message.
+    pub const MAX_CUSTOMERS: usize = 8192;
+
+    pub fn sign(
+        name: Digest,
+        customers: Vec<CustomerKey>,
+        bounds: BTreeMap<String, ErasureBounds>,
+        secret: &Secret,
+    ) -> Self {
+        let unsigned =
+            Self { name, customers, bounds, signer: PublicKey::of(secret), signature: Signature([0; 64]) };
+        Self { signature: Signature::on(unsigned.digest(), secret), ..unsigned }
+    }
+
+    /// The same record under the bank's new key.
+    #[must_use]
+    pub fn signed_again(&self, secret: &Secret) -> Self {
+        Self::sign(self.name, self.customers.clone(), self.bounds.clone(), secret)
+    }
+
+    /// Tells one record from another, whoever signed it.
+    pub fn digest(&self) -> Digest {
+        let customers = Digest::of(Vec::from_iter(self.customers.iter().map(|key| key.0)).as_flattened());
+        Digest::of_json(&("tribunal erasure", self.name, customers, &self.bounds))
+    }
+
+    pub fn is_signed_by(&self, key: &PublicKey) -> bool {
+        self.signer == *key && key.has_signed(self.digest(), &self.signature)
+    }
+
+    pub fn bounds_at(&self, member: &str) -> ErasureBounds {
+        self.bounds.get(member).copied().unwrap_or_default()
+    }
+
+    /// Which of the register's buckets it is in.
+    pub fn bucket(&self) -> usize {
+        usize::from(u16::from_be_bytes([self.name.0[0], self.name.0[1]])) % Register::BUCKETS
+    }
+}
+
+/// A set of erasures, which only grows.
+///
+/// Two holders find what differs by comparing [`Self::digest`], then [`Self::bucket_digests`], and then the records of
+/// a [`Self::bucket`]. Only those under the bank's present key take part, since nobody would accept the others. All of
+/// them bind the holder.
+#[derive(Clone, Debug, Default)]
+pub struct Register {
+    key: Option<PublicKey>,
+    buckets: BTreeMap<usize, Bucket>,
+    under_old_keys: BTreeMap<Digest, Arc<Erasure>>,
+    by_customer: HashMap<CustomerKey, Vec<Arc<Erasure>>>,
+    digest: OnceLock<Digest>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Bucket {
+    records: BTreeMap<Digest, Arc<Erasure>>,
+    digest: OnceLock<Digest>,
+}
+
+impl Bucket {
+    fn digest(&self) -> Digest {
+        *self.digest.get_or_init(|| digest_of_all(self.records.keys().copied()))
+    }
+}
+
+fn digest_of_all(digests: impl Iterator<Item = Digest>) -> Digest {
+    let all = Vec::from_iter(digests.map(|it| it.0));
+    if all.is_empty() { Digest::default() } else { Digest::of(all.as_flattened()) }
+}
+
+impl Register {
+    pub const BUCKETS: usize = 4096;
+
+    /// `key` is the bank's present one. The default register takes every record to be under the present key.
+    pub fn new(key: PublicKey) -> Self {
+        Self { key: Some(key), ..Self::default() }
+    }
+
+    /// Returns whether the record is new, or newly under the present key. It does not check the signature.
+    pub fn insert(&mut self, erasure: impl Into<Arc<Erasure>>) -> bool {
+        let erasure = erasure.into();
+        if self.has(&erasure) {
+            return false;
+        }
+        let digest = erasure.digest();
+        if self.under_old_keys.remove(&digest).is_none() {
+            for &customer in &erasure.customers {
+                self.by_customer
+                    .entry(customer)
+                    .or_insert_with(|| Vec::with_capacity(1))
+                    .push(erasure.clone());
+            }
+        }
+        if self.is_exchanged(&erasure) {
+            let bucket = self.buckets.entry(erasure.bucket()).or_default();
+            bucket.records.insert(digest, erasure);
+            bucket.digest.take();
+            self.digest.take();
+        } else {
+            self.under_old_keys.insert(digest, erasure);
+        }
+        true
+    }
+
+    /// Whether inserting it would change nothing.
+    pub fn has(&self, erasure: &Erasure) -> bool {
+        let digest = erasure.digest();
+        self.buckets.get(&erasure.bucket()).is_some_and(|bucket| bucket.records.contains_key(&digest))
+            || !self.is_exchanged(erasure) && self.under_old_keys.contains_key(&digest)
+    }
+
+    fn is_exchanged(&self, erasure: &Erasure) -> bool {
+        self.key.as_ref().is_none_or(|key| *key == erasure.signer)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.buckets.is_empty() && self.under_old_keys.is_empty()
+    }
+
+    /// Every record, under whichever key.
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<Erasure>> {
+        self.buckets.values().flat_map(|bucket| bucket.records.values()).chain(self.under_old_keys())
+    }
+
+    /// The records that have left the exchange, until the bank signs them again.
+    pub fn under_old_keys(&self) -> impl ExactSizeIterator<Item = &Arc<Erasure>> {
+        self.under_old_keys.values()
+    }
+
+    /// Everyone who was ever erased, in no order.
+    pub fn customers(&self) -> impl ExactSizeIterator<Item = &CustomerKey> {
+        self.by_customer.keys()
+    }
+
+    /// The records that name this customer.
+    pub fn of(&self, customer: &CustomerKey) -> &[Arc<Erasure>] {
+        self.by_customer.get(customer).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn life(&self, customer: &CustomerKey) -> Life {
+        Life::of(self.of(customer).iter().map(|erasure| erasure.name))
+    }
+
+    /// One item for each of the customer's erasures. Of an erasure's copies, the lowest positions count.
+    pub fn bounds(&self, customer: &CustomerKey, member: &str) -> Vec<ErasureBounds> {
+        let mut by_name = BTreeMap::<Digest, ErasureBounds>::new();
+        for erasure in self.of(customer) {
+            let bounds = erasure.bounds_at(member);
+            by_name.entry(erasure.name).and_modify(|it| *it = it.lowest(bounds)).or_insert(bounds);
+        }
+        by_name.into_values().collect()
+    }
+
+    /// Of the records in the exchange. It is all zeros if there are none.
+    pub fn digest(&self) -> Digest {
+        *self.digest.get_or_init(|| digest_of_all(self.buckets.values().map(Bucket::digest)))
+    }
+
+    /// [`Self::BUCKETS`] digests. An empty bucket's is all zeros.
+    pub fn bucket_digests(&self) -> Vec<Digest> {
+        (0..Self::BUCKETS).map(|at| self.buckets.get(&at).map(Bucket::digest).unwrap_or_default()).collect()
+    }
+
+    /// One bucket's records with their digests, in the order of those.
+    pub fn bucket(&self, index: usize) -> impl Iterator<Item = (&Digest, &Arc<Erasure>)> {
+        self.buckets.get(&index).into_iter().flat_map(|bucket| &bucket.records)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn erasure(name: &str, ends: u64, after: Option<u64>, secret: &Secret) -> Erasure {
+        let bounds = [("payroll".into(), ErasureBounds { ends, after })].into();
+        Erasure::sign(Digest::of(name.as_bytes()), vec![CustomerKey::of("ann")], bounds, secret)
+    }
+
+    #[test]
+    fn a_retry_is_the_same_erasure_and_its_lowest_positions_count() {
+        let (secret, ann) = (Secret::new([1; 32]), CustomerKey::of("ann"));
+        let mut register = Register::default();
+        assert!(register.life(&ann).is_empty());
+        register.insert(erasure("first", 100, None, &secret));
+        let life = register.life(&ann);
+        assert!(register.insert(erasure("first", 200, Some(500), &secret)));
+        assert_eq!(register.life(&ann), life);
+        assert_eq!(register.bounds(&ann, "payroll"), [ErasureBounds { ends: 100, after: Some(500) }]);
+        assert_eq!(register.bounds(&ann, "admitted-since"), [ErasureBounds::default()]);
+        register.insert(erasure("second", 600, None, &secret));
+        assert!(![life, Life::EMPTY].contains(&register.life(&ann)));
+    }
+
+    #[test]
+    fn digests_lead_to_what_differs_whatever_the_order_of_arrival() {
+        let secret = Secret::new([1; 32]);
+        let all = Vec::from_iter((0..50).map(|it| erasure(&it.to_string(), it, None, &secret)));
+        let [mut one, mut other] = <[Register; 2]>::default();
+        all.iter().for_each(|it| assert!(one.insert(it.clone())));
+        all[1..].iter().rev().for_each(|it| assert!(other.insert(it.clone())));
+        assert_ne!(one.digest(), other.digest());
+        let (ours, theirs) = (one.bucket_digests(), other.bucket_digests());
+        assert!((0..Register::BUCKETS).filter(|&at| ours[at] != theirs[at]).eq([all[0].bucket()]));
+        one.bucket(all[0].bucket()).for_each(|(_, it)| _ = other.insert(it.clone()));
+        assert_eq!(one.digest(), other.digest());
+    }
+
+    #[test]
+    fn a_record_under_an_old_key_binds_but_is_not_exchanged() {
+        let (old, new) = (Secret::new([1; 32]), Secret::new([2; 32]));
+        let record = erasure("first", 1, None, &old);
+        let mut register = Register::new(PublicKey::of(&new));
+        assert!(register.insert(record.clone()) && !record.is_signed_by(&PublicKey::of(&new)));
+        assert!(!register.life(&record.customers[0]).is_empty());
+        assert_eq!((register.digest(), register.under_old_keys().len()), (Digest::default(), 1));
+        assert!(register.insert(record.signed_again(&new)) && !register.insert(record.clone()));
+        assert_ne!(register.digest(), Digest::default());
+        assert_eq!((register.of(&record.customers[0]).len(), register.under_old_keys().len()), (1, 0));
+    }
+
+    #[test]
+    fn the_signature_covers_the_customers_and_the_bounds() {
+        let secret = Secret::new([1; 32]);
+        let (record, key) = (erasure("first", 1, None, &secret), PublicKey::of(&secret));
+        assert!(record.is_signed_by(&key));
+        assert!(!Erasure { customers: vec![CustomerKey::of("bob")], ..record.clone() }.is_signed_by(&key));
+        assert!(!Erasure { bounds: BTreeMap::new(), ..record }.is_signed_by(&key));
+    }
+}
