@@ -324,9 +324,8 @@ async fn patches_tell_apart_two_customers_whose_keys_begin_alike_and_who_come_an
     only_those_on_the_roster_have_rows(&plan).await;
 }
 
-/// This is what is left of D33.
+/// D33.
 #[tokio::test]
-#[should_panic(expected = "the roster of version 1")]
 async fn a_patch_notices_that_a_customer_has_given_way_to_one_with_the_same_cells_and_a_like_key() {
     only_those_on_the_roster_have_rows(&[Some((0, 1)), Some((1, 1))]).await;
 }

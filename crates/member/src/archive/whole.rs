@@ -145,6 +145,11 @@ impl<'a> Whole<'a> {
         (all[at], neighbours.all(|it| (it.stable() ^ all[at].stable()) & bits != 0))
     }
 
+    /// That customer's [tag](Roster::tag).
+    pub fn last_tag(&self) -> Option<[u8; 2]> {
+        self.roster.tag(Row(self.next.checked_sub(1)? as u32))
+    }
+
     async fn cells(&mut self, row: usize) -> Result<&[u8]> {
         let shard = row / SHARD_ROWS;
         let table = match self.loaded.take().filter(|(loaded, _)| *loaded == shard) {
