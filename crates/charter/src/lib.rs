@@ -12,6 +12,7 @@ mod field_values;
 mod ids;
 mod input;
 mod label_privacy;
+mod lives;
 mod log_cursor;
 mod manifest;
 mod members;
@@ -34,6 +35,7 @@ pub use field_values::{FieldMap, FieldValues};
 pub use ids::{Revision, Role, Row, RunId, Step, Term, Version};
 pub use input::Input;
 pub use label_privacy::LabelPrivacy;
+pub use lives::{InvalidLives, Lives};
 pub use log_cursor::{BatchId, InvalidCursor, LogCursor, StreamId, StreamMark};
 pub use manifest::{
     Blinded, Candidate, CarriedOver, Contents, Manifest, Publication, Seal, SignedVersion, Unsigned,

@@ -1,6 +1,6 @@
 use serde::{Deserialize, Serialize};
 
-use crate::{Charter, Digest, MemberId, PublicKey, RosterSalt, RunId, Secret, Signature, Version};
+use crate::{Charter, Digest, Lives, MemberId, PublicKey, RosterSalt, RunId, Secret, Signature, Version};
 
 /// Everything that a version's embeddings were computed from. Every sealed leaf binds its digest.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,14 +20,23 @@ pub struct Contents {
     pub towers: Vec<Digest>,
     pub preprocessing: Vec<Digest>,
     pub tables: Vec<Digest>,
-    /// The last position in each member's log of updates that its table already contains.
+    /// The highest position in each member's log of updates that its table contains. The listings that `tables` names
+    /// say exactly which updates those are. Before 5.0.0 they were all up to this position.
     pub positions: Vec<u64>,
+    /// The digest of the roster's [`Lives`]. A version from before 5.0.0 has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lives: Option<Digest>,
 }
 
 impl Contents {
     /// Where this member stands in the version's lists, if it took part.
     pub fn place(&self, member: &str) -> Option<MemberId> {
         self.members.iter().position(|name| name == member).map(|at| MemberId(at as u8))
+    }
+
+    /// The digest under which stores have the roster's [`Lives`]. An empty list is not stored.
+    pub fn lives_file(&self) -> Option<Digest> {
+        self.lives.filter(|&digest| digest != Lives::default().digest())
     }
 
     pub fn digest(&self) -> Digest {

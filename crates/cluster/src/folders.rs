@@ -32,8 +32,9 @@ pub fn exported_labels(run: RunId) -> String {
 
 /// The kinds of [`sealed`] objects that a member gives its reasons from. They outlast their run's
 /// [`Retirement`], and the member deletes them in its own time.
-pub const ARCHIVED_KINDS: [&str; 10] = [
+pub const ARCHIVED_KINDS: [&str; 11] = [
     "listing",
+    "lives",
     "nulls",
     "patch",
     "preprocessing",

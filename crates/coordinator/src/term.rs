@@ -368,6 +368,7 @@ impl Attempt<'_> {
             preprocessing: ingested.iter().map(|member| member.preprocessing).collect(),
             tables: ingested.iter().map(|member| member.table).collect(),
             positions: ingested.iter().map(|member| member.position).collect(),
+            lives: Some(pinned.lives.digest()),
         };
         let heads = Heads::from_bytes(&self.layout, &heads)?;
         let assessment = self.assessment(pinned).await?;

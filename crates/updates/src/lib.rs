@@ -15,9 +15,11 @@ mod log;
 mod losses;
 mod order;
 pub mod position;
+pub mod rule;
 mod segment;
 mod shelf;
 mod strays;
+pub mod version_table;
 
 use std::collections::HashSet;
 

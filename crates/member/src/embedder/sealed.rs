@@ -1,35 +1,32 @@
-//! What it takes to embed a row under one version: its preprocessing, its towers and its roster.
+//! What it takes to embed a row under one version: its preprocessing, its towers and its table.
 
 use std::{collections::VecDeque, sync::Arc};
 
 use anyhow::{Context, Result};
-use charter::{Charter, Contents, Cursor, Digest, SignedVersion};
+use charter::{Charter, Contents, Digest, SignedVersion};
 use cluster::{blocking, cache::Cache, folders, on_own_thread, wire};
 use data::{Roster, RowBinner, Rows};
 use model::{Layout, Towers};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
-use updates::{Entry, Reach};
+use updates::version_table::VersionTable;
 
-use crate::{archive::TableId, nulls, signed, waiting::Waiting};
+use crate::{nulls, signed, waiting};
 
 /// The active version, the next, and the one that a slow gateway may still name.
 const LOADED_VERSIONS: usize = 3;
 
 pub struct Sealed {
     pub contents: Contents,
-    /// The position that the version's table already contains.
-    pub start: u64,
-    /// See [`Reach::stated`].
-    stated: u64,
+    /// The highest position that the version's table contains. New submissions must be numbered above it.
+    pub highest_position: u64,
     pub binner: RowBinner,
     pub embedding_bytes: usize,
     /// See [`nulls`].
     nulls_through: u64,
     towers: Towers,
     /// The roster is large, so it is fetched only where there may be updates.
-    roster: OnceCell<Roster>,
-    waiting: OnceCell<Waiting>,
+    table: OnceCell<Arc<VersionTable>>,
 }
 
 /// Whoever wants a version first fills it, and the others wait.
@@ -60,32 +57,51 @@ impl Versions {
         cell.get_or_try_init(|| self.load(version)).await.cloned().with_context(unloadable)
     }
 
-    pub async fn with_roster(&self, version: &SignedVersion) -> Result<(Arc<Sealed>, Roster)> {
+    pub async fn with_table(&self, version: &SignedVersion) -> Result<(Arc<Sealed>, Arc<VersionTable>)> {
         let sealed = self.get(version).await?;
         let fetch = async || {
             self.clear_disk();
-            self.roster_of(&sealed.contents).await
+            self.table_of(&sealed.contents).await
         };
-        let roster = sealed.roster.get_or_try_init(fetch).await?.clone();
-        Ok((sealed, roster))
+        let table = sealed.table.get_or_try_init(fetch).await?.clone();
+        Ok((sealed, table))
+    }
+
+    /// The versions that the bank still keeps, as far as the member's store knows.
+    pub async fn kept(&self) -> Result<Vec<Contents>> {
+        let (store, mut kept) = (self.cache.store(), Vec::new());
+        for manifest in signed::manifests(store).await? {
+            let contents = manifest.contents;
+            // A version's charter goes when the bank no longer keeps the version.
+            if contents.place(&self.member).is_some()
+                && !kept.contains(&contents)
+                && !store.list(&folders::sealed(contents.run, "charter")).await?.is_empty()
+            {
+                kept.push(contents);
+            }
+        }
+        Ok(kept)
+    }
+
+    /// It is loaded afresh, unless the version is in use.
+    pub async fn table_of(&self, contents: &Contents) -> Result<Arc<VersionTable>> {
+        let in_use =
+            |(_, slot): &(_, Slot)| slot.get().filter(|it| it.contents == *contents)?.table.get().cloned();
+        let loaded = self.loaded.lock().iter().find_map(in_use);
+        if let Some(table) = loaded {
+            return Ok(table);
+        }
+        let roster = self.roster_of(contents).await?;
+        Ok(waiting::version_table(self.cache.store(), contents, &self.member, roster).await?.into())
     }
 
     /// Loading a roster takes enough memory to hold up the pings, so it is done on a thread of its own.
-    pub async fn roster_of(&self, contents: &Contents) -> Result<Roster> {
+    async fn roster_of(&self, contents: &Contents) -> Result<Roster> {
         let (cache, folder, digest) =
             (self.cache.clone(), folders::sealed(contents.run, "roster"), contents.roster);
         Ok(Roster::from_bytes(
             on_own_thread(async move { cache.load_resident(&folder, digest).await }).await?,
         )?)
-    }
-
-    /// Fetched only once the bank adds a customer whose update the table contains.
-    pub async fn waiting<'a>(&self, sealed: &'a Sealed) -> Result<&'a Waiting> {
-        let (contents, columns) = (&sealed.contents, sealed.binner.preprocessing.columns().len());
-        let member = contents.place(&self.member).context("its manifest leaves this member out")?;
-        let load =
-            || Waiting::load(self.cache.store(), contents.run, contents.tables[member.index()], columns);
-        sealed.waiting.get_or_try_init(load).await
     }
 
     /// Deletes the copies of rosters that are not in use.
@@ -100,25 +116,22 @@ impl Versions {
         let contents = signed::exactly(store, version).await?.contents;
         let member = contents.place(&self.member).context("its manifest leaves this member out")?;
         let load = async |kind, digest| store.load(&folders::sealed(contents.run, kind), digest).await;
-        let (charter, towers, preprocessing, nulls_through, stated) = tokio::try_join!(
+        let (charter, towers, preprocessing, nulls_through) = tokio::try_join!(
             load("charter", contents.charter),
             load("towers", contents.towers[member.index()]),
             load("preprocessing", contents.preprocessing[member.index()]),
             nulls::accepted_through(store, contents.run),
-            TableId::of(&contents, &self.member).stated(store),
         )?;
         blocking(move || {
             let layout = Layout::of(&Charter::from_toml(&String::from_utf8_lossy(&charter))?);
             Ok(Arc::new(Sealed {
-                start: Cursor::at_start(&contents, member).position,
-                stated,
+                highest_position: contents.positions[member.index()],
                 contents,
                 binner: RowBinner::new(wire::document(&preprocessing)?),
                 embedding_bytes: layout.embedding_bytes(member),
                 nulls_through,
                 towers: Towers::from_bytes(&layout, member, &towers)?,
-                roster: OnceCell::new(),
-                waiting: OnceCell::new(),
+                table: OnceCell::new(),
             }))
         })
         .await
@@ -126,15 +139,6 @@ impl Versions {
 }
 
 impl Sealed {
-    /// Whether the table has this entry's rows or newer ones, although the entry stands beyond it.
-    pub fn outranks(&self, entry: &Entry) -> bool {
-        entry.is_outranked_by(self.reach())
-    }
-
-    pub fn reach(&self) -> Reach {
-        Reach { position: self.start, stated: self.stated }
-    }
-
     /// The cells of each of the rows at this position, unless it must be withheld. Each is judged alone, as `reasons`
     /// judges it, so its cells do not depend on the rows that came with it.
     pub fn cells(&self, rows: &Rows, position: u64) -> Vec<Option<Vec<u8>>> {

@@ -1,0 +1,311 @@
+//! Which row is served: a pure function of the log's batches, the register of erasures, and a version's table.
+//!
+//! Embedders, runs and `reasons` all call it. It reads no file and no clock, and it does not matter in which order the
+//! batches arrived, so a restore cannot change an answer once the same batches are back.
+
+use charter::{BatchId, CustomerKey, ErasureBounds, Life, LogCursor, Register};
+use serde::{Deserialize, Serialize};
+
+/// One of a customer's rows in the log, without its cells.
+pub trait Logged {
+    fn position(&self) -> u64;
+    fn batch(&self) -> BatchId;
+    /// The customer's life, as the embedder knew it that took the row.
+    fn life(&self) -> Life;
+    /// Whether both come from one submission, as when a retry could not see its first attempt. A row is its own copy.
+    fn is_copy_of(&self, other: &Self) -> bool;
+    /// A repair has handed it in without its first position, so it may be older than its position says.
+    fn is_undated(&self) -> bool;
+    /// It says that the member has no record.
+    fn is_withdrawal(&self) -> bool;
+}
+
+/// What the rule must know of the batches. It asks only about a customer who has two copies of one submission.
+pub trait Batches {
+    /// Whether the writer of `batch` had seen `other`. No batch has seen itself.
+    fn has_seen(&self, batch: BatchId, other: BatchId) -> bool;
+    /// Whether a note says that a journal has put this batch back.
+    fn was_put_back(&self, batch: BatchId) -> bool;
+}
+
+/// The submissions that a table was exported after.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contains {
+    /// All with a copy at or below this position, by the word of the table's owner.
+    pub stated: u64,
+    /// All with a copy in these batches, which a run has compared with the table or with one before it. It is exact.
+    pub compared: LogCursor,
+}
+
+impl Contains {
+    pub const NOTHING: Self = Self { stated: 0, compared: LogCursor::EMPTY };
+
+    pub fn up_to(stated: u64) -> Self {
+        Self { stated, ..Self::NOTHING }
+    }
+
+    pub fn has(&self, batch: BatchId, position: u64) -> bool {
+        position <= self.stated || self.compared.contains(batch)
+    }
+
+    /// A new submission must be numbered above this.
+    pub fn highest_position(&self) -> u64 {
+        self.stated.max(self.compared.position())
+    }
+}
+
+/// What a version holds of its table for one customer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hold {
+    /// The table speaks for them: they are sealed, or they are kept and were never erased.
+    Speaks,
+    /// They have been erased, and the run kept the table's row, or its absence, under their present life.
+    Kept,
+    Nothing,
+}
+
+/// What a customer's erasures make of one row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Good,
+    Ended,
+    /// It crossed an erasure, and nobody can tell which came first.
+    Withheld,
+}
+
+/// What a member gives for a customer.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Value<'a, R> {
+    Row(&'a R),
+    /// What the table says, which may be that it has no row.
+    Table,
+    /// At the bank, this is an unknown customer.
+    NoRecord,
+    /// The member is missing for them. At the bank, they stay unknown.
+    Withheld,
+}
+
+/// All that one member's log and register say of one customer.
+pub struct History<'a, R> {
+    /// By position, and then by stream.
+    rows: Vec<&'a R>,
+    batches: &'a (dyn Batches + Sync),
+    life: Life,
+    erasures: Vec<ErasureBounds>,
+}
+
+impl<'a, R: Logged> History<'a, R> {
+    /// The rows may come in any order.
+    pub fn new(
+        customer: &CustomerKey,
+        rows: impl IntoIterator<Item = &'a R>,
+        batches: &'a (dyn Batches + Sync),
+        register: &Register,
+        member: &str,
+    ) -> Self {
+        let mut rows = Vec::from_iter(rows);
+        rows.sort_by_key(|row| (row.position(), row.batch()));
+        Self { rows, batches, life: register.life(customer), erasures: register.bounds(customer, member) }
+    }
+
+    pub fn life(&self) -> Life {
+        self.life
+    }
+
+    pub fn value(&self, table: &Contains, hold: Hold) -> Value<'a, R> {
+        let (row, verdict) = match self.winner(table).map(|row| (row, self.judge(row))) {
+            None | Some((_, Verdict::Ended)) if hold == Hold::Speaks => return Value::Table,
+            None | Some((_, Verdict::Ended)) => return Value::NoRecord,
+            Some(winner) => winner,
+        };
+        match (self.is_in(table, row), verdict, hold) {
+            (false, Verdict::Good, _) if row.is_withdrawal() => Value::NoRecord,
+            (false, Verdict::Good, _) => Value::Row(row),
+            (true, _, Hold::Speaks) | (true, Verdict::Good, Hold::Kept) => Value::Table,
+            // Either the row is in doubt, or the table may have a newer one that the run did not keep.
+            _ => Value::Withheld,
+        }
+    }
+
+    /// The last row, less the repeats of a submission that had already taken effect.
+    pub fn winner(&self, table: &Contains) -> Option<&'a R> {
+        (0..self.rows.len()).rfind(|&at| !self.is_spent_repeat(at, table)).map(|at| self.rows[at])
+    }
+
+    /// It judges the submission, so every copy gets the same verdict.
+    pub fn judge(&self, row: &R) -> Verdict {
+        let follows = |copy: &R, erasure: &ErasureBounds| {
+            !copy.is_undated() && erasure.after.is_some_and(|after| copy.position() > after)
+        };
+        let follows_all = |copy| self.erasures.iter().all(|erasure| follows(copy, erasure));
+        if self.copies(row).all(|copy| copy.life() == self.life)
+            || !self.erasures.is_empty() && self.copies(row).all(follows_all)
+        {
+            Verdict::Good
+        } else if self.copies(row).any(|copy| self.erasures.iter().any(|it| copy.position() <= it.ends)) {
+            Verdict::Ended
+        } else {
+            Verdict::Withheld
+        }
+    }
+
+    /// Whether the table contains this row's submission, by any of its copies.
+    pub fn is_in(&self, table: &Contains, row: &R) -> bool {
+        self.copies(row).any(|copy| table.has(copy.batch(), copy.position()))
+    }
+
+    pub fn has_a_good_row(&self) -> bool {
+        self.rows.iter().rev().any(|row| self.judge(row) == Verdict::Good)
+    }
+
+    /// At the bank: whether the table contains a row that has added the customer in their present life.
+    pub fn has_returned_in(&self, table: &Contains) -> bool {
+        self.rows
+            .iter()
+            .any(|row| !row.is_withdrawal() && self.is_in(table, row) && self.judge(row) == Verdict::Good)
+    }
+
+    fn copies(&self, row: &R) -> impl Iterator<Item = &'a R> {
+        self.rows.iter().copied().filter(move |other| other.is_copy_of(row))
+    }
+
+    fn is_spent_repeat(&self, at: usize, table: &Contains) -> bool {
+        let row = self.rows[at];
+        let had_taken_effect = |earlier: usize| {
+            let batch = self.rows[earlier].batch();
+            let saw_it = |other: &&R| !other.is_copy_of(row) && self.batches.has_seen(other.batch(), batch);
+            self.rows[earlier + 1..at].iter().any(saw_it)
+                || self.batches.was_put_back(batch)
+                || self.is_in(table, row)
+                || self.judge(row) != Verdict::Good
+        };
+        (0..at).filter(|&earlier| self.rows[earlier].is_copy_of(row)).any(had_taken_effect)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use charter::{Digest, Erasure, Secret, StreamId};
+
+    use super::*;
+
+    #[derive(Debug, PartialEq)]
+    struct Sent {
+        submission: char,
+        position: u64,
+        life: Life,
+        is_undated: bool,
+    }
+
+    fn sent(submission: char, position: u64) -> Sent {
+        Sent { submission, position, life: Life::EMPTY, is_undated: false }
+    }
+
+    impl Logged for Sent {
+        fn position(&self) -> u64 {
+            self.position
+        }
+        fn batch(&self) -> BatchId {
+            BatchId { stream: StreamId::CONVERTED, number: self.position }
+        }
+        fn life(&self) -> Life {
+            self.life
+        }
+        fn is_copy_of(&self, other: &Self) -> bool {
+            self.submission == other.submission
+        }
+        fn is_undated(&self) -> bool {
+            self.is_undated
+        }
+        fn is_withdrawal(&self) -> bool {
+            self.submission == 'W'
+        }
+    }
+
+    /// Batches go by their positions.
+    #[derive(Default)]
+    struct Payroll {
+        saw: Vec<(u64, u64)>,
+        put_back: Vec<u64>,
+        register: Register,
+    }
+
+    impl Batches for Payroll {
+        fn has_seen(&self, batch: BatchId, other: BatchId) -> bool {
+            self.saw.contains(&(batch.number, other.number))
+        }
+        fn was_put_back(&self, batch: BatchId) -> bool {
+            self.put_back.contains(&batch.number)
+        }
+    }
+
+    const ANN: CustomerKey = CustomerKey([1; 32]);
+
+    impl Payroll {
+        fn erase(&mut self, ends: u64, after: Option<u64>) -> Life {
+            let bounds = [("payroll".into(), ErasureBounds { ends, after })].into();
+            self.register.insert(Erasure::sign(
+                Digest::of_json(&ends),
+                vec![ANN],
+                bounds,
+                &Secret::new([0; 32]),
+            ));
+            self.register.life(&ANN)
+        }
+
+        fn gives(&self, rows: &[Sent], stated: u64, hold: Hold) -> String {
+            match History::new(&ANN, rows, self, &self.register, "payroll")
+                .value(&Contains::up_to(stated), hold)
+            {
+                Value::Row(row) => row.submission.into(),
+                other => format!("{other:?}"),
+            }
+        }
+    }
+
+    #[test]
+    fn a_repeat_wins_only_if_its_submission_had_not_taken_effect() {
+        let rows = [sent('A', 200), sent('B', 150), sent('A', 100)];
+        assert_eq!(Payroll::default().gives(&rows, 0, Hold::Speaks), "A");
+        assert_eq!(Payroll::default().gives(&rows, 100, Hold::Speaks), "B");
+        let seen = Payroll { saw: vec![(150, 100)], ..Payroll::default() };
+        let put_back = Payroll { put_back: vec![100], ..Payroll::default() };
+        assert_eq!([seen, put_back].map(|it| it.gives(&rows, 0, Hold::Speaks)), ["B", "B"]);
+    }
+
+    #[test]
+    fn an_erasure_ends_earlier_rows_and_withholds_those_that_crossed_it() {
+        let mut payroll = Payroll::default();
+        let life = payroll.erase(100, Some(500));
+        let gives = |row| payroll.gives(&[row], 0, Hold::Nothing);
+        assert_eq!(
+            [100, 101, 500, 501].map(|at| gives(sent('A', at))),
+            ["NoRecord", "Withheld", "Withheld", "A"]
+        );
+        assert_eq!(gives(Sent { life, ..sent('A', 90) }), "A", "it knew of the erasure");
+        assert_eq!(gives(Sent { is_undated: true, ..sent('A', 900) }), "Withheld");
+        let retried = [sent('A', 90), Sent { life, ..sent('A', 900) }];
+        assert_eq!(payroll.gives(&retried, 0, Hold::Nothing), "NoRecord");
+        payroll.erase(600, None);
+        assert_eq!(payroll.gives(&[Sent { life, ..sent('A', 900) }], 0, Hold::Nothing), "Withheld");
+    }
+
+    /// U105 and U121.
+    #[test]
+    fn an_erasure_still_counts_once_its_customer_is_sealed_again() {
+        let mut payroll = Payroll::default();
+        payroll.erase(100, None);
+        assert_eq!(payroll.gives(&[sent('A', 90)], 0, Hold::Speaks), "Table");
+        assert_eq!(payroll.gives(&[sent('A', 480)], 0, Hold::Speaks), "Withheld");
+        assert_eq!(payroll.gives(&[sent('A', 480)], 480, Hold::Speaks), "Table");
+    }
+
+    #[test]
+    fn no_row_outranks_a_table_that_contains_it() {
+        let gives = |hold| Payroll::default().gives(&[sent('A', 90)], 90, hold);
+        assert_eq!([Hold::Speaks, Hold::Kept, Hold::Nothing].map(gives), ["Table", "Table", "Withheld"]);
+        let withdrawn =
+            |stated| Payroll::default().gives(&[sent('A', 90), sent('W', 95)], stated, Hold::Speaks);
+        assert_eq!([90, 95].map(withdrawn), ["NoRecord", "Table"]);
+    }
+}

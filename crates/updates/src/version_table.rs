@@ -1,0 +1,122 @@
+//! What a version records of one member's table, which is the table's side of [the rule](crate::rule).
+
+use std::collections::HashMap;
+
+use charter::{CustomerKey, Life, Lives, Register, Row};
+use data::Roster;
+
+use crate::rule::{Contains, History, Hold, Logged, Value};
+
+pub struct VersionTable {
+    pub contains: Contains,
+    pub roster: Roster,
+    pub lives: RosterLives,
+    /// What the table says of some customers who are not sealed.
+    pub kept: HashMap<CustomerKey, KeptRow>,
+    pub is_banks: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeptRow {
+    /// The customer's, when the run read the table.
+    pub life: Life,
+    /// `None` if the table has no row for them.
+    pub cells: Option<Vec<u8>>,
+}
+
+/// Under which lives the roster's customers were sealed.
+pub enum RosterLives {
+    Listed(Lives),
+    /// A version from before 5.0.0 lists none. It sealed those whose erasures the bank's table had passed.
+    Unlisted {
+        bank: String,
+        banks_position: u64,
+        /// Its run saw every row that the table contains. It kept no absences, and let the log's row stand instead.
+        saw_every_row: bool,
+    },
+}
+
+/// A [`Value`], with what the table says looked up.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Given<'a, R> {
+    /// The row that the version sealed at this place on its roster.
+    Sealed(Row),
+    /// The table's cells for a customer who is not sealed.
+    Kept(&'a [u8]),
+    Row(&'a R),
+    NoRecord,
+    Withheld,
+}
+
+impl VersionTable {
+    /// The customer's place on the roster, unless their life has changed since it was made.
+    pub fn sealed_row(&self, customer: &CustomerKey, register: &Register) -> Option<Row> {
+        self.roster.row_of_key(customer).filter(|_| self.lives.is_unchanged(customer, register))
+    }
+
+    pub fn hold(&self, customer: &CustomerKey, register: &Register) -> Hold {
+        if self.sealed_row(customer, register).is_some() {
+            return Hold::Speaks;
+        }
+        let (life, kept) = (register.life(customer), self.kept.get(customer));
+        // The bank's table has no row for anyone whom it leaves off the roster, unless they stood erased.
+        let is_kept = match self.lives {
+            RosterLives::Listed(_) => kept.map_or(self.is_banks && life.is_empty(), |it| it.life == life),
+            RosterLives::Unlisted { .. } => kept.is_some() || self.is_banks,
+        };
+        match is_kept {
+            true if life.is_empty() && self.roster.row_of_key(customer).is_none() => Hold::Speaks,
+            true => Hold::Kept,
+            false => Hold::Nothing,
+        }
+    }
+
+    /// `history` must have been made with the same register.
+    pub fn value<'a, R: Logged>(
+        &'a self,
+        customer: &CustomerKey,
+        history: &History<'a, R>,
+        register: &Register,
+    ) -> Given<'a, R> {
+        let value = match (self.hold(customer, register), &self.lives) {
+            (Hold::Nothing, RosterLives::Unlisted { saw_every_row: true, .. }) => {
+                history.value(&Contains::NOTHING, Hold::Nothing)
+            }
+            (hold, _) => history.value(&self.contains, hold),
+        };
+        let kept = || self.kept.get(customer)?.cells.as_deref().map(Given::Kept);
+        match value {
+            Value::Table => self
+                .sealed_row(customer, register)
+                .map(Given::Sealed)
+                .or_else(kept)
+                .unwrap_or(Given::NoRecord),
+            Value::Row(row) => Given::Row(row),
+            Value::NoRecord => Given::NoRecord,
+            Value::Withheld => Given::Withheld,
+        }
+    }
+
+    /// Whether the table speaks for the customer and contains their winner, so that this version needs none of their rows.
+    pub fn settles<R: Logged>(
+        &self,
+        customer: &CustomerKey,
+        history: &History<'_, R>,
+        register: &Register,
+    ) -> bool {
+        self.hold(customer, register) == Hold::Speaks
+            && history.winner(&self.contains).is_none_or(|winner| history.is_in(&self.contains, winner))
+    }
+}
+
+impl RosterLives {
+    /// Whether a customer who is on the roster still has the life under which they were sealed.
+    pub fn is_unchanged(&self, customer: &CustomerKey, register: &Register) -> bool {
+        match self {
+            Self::Listed(lives) => lives.of(customer) == register.life(customer),
+            Self::Unlisted { bank, banks_position, .. } => {
+                register.bounds(customer, bank).iter().all(|erasure| erasure.ends < *banks_position)
+            }
+        }
+    }
+}
