@@ -7,7 +7,7 @@ use std::{io, ops::Deref};
 
 use bytes::Bytes;
 use charter::{
-    ChangesStatement, Cursor, Digest, ErasedAfter, ErasurePositions, Fingerprint, MemberId, PublicKey,
+    ChangesStatement, Cursor, Digest, Fingerprint, PublicKey,
     RosterChange, Row, Secret, Signature, Version,
 };
 use cluster::wire;
@@ -22,21 +22,16 @@ use crate::{
 /// The most rows in one member's changes, and the most roster changes.
 pub const MAX_ROWS: usize = 65_536;
 
-/// A changed row whose embedding is this byte throughout is *withheld*: the version cannot read the member's latest row,
-/// so the member counts as missing for that customer. No tower gives this byte, which lies below the lowest level.
+/// A changed row whose embedding is this byte throughout has none of its own. No tower gives this byte, which lies below
+/// the lowest level. If its position is the [`TABLE`]'s, the sealed embedding counts again. Otherwise the row is
+/// *withheld*, and the member counts as missing for that customer.
 pub const WITHHELD: u8 = i8::MIN as u8;
+
+/// The position of a row that comes from the member's table, and not from its log.
+pub const TABLE: Option<u64> = Some(0);
 
 pub fn is_withheld(embedding: &[u8]) -> bool {
     embedding.iter().all(|&byte| byte == WITHHELD)
-}
-
-/// The furthest position that a member may claim for its log, and that its log skips to on a coordinator's word. So
-/// whatever a thief of its key has claimed, the log can get there and go on.
-///
-/// A fixed bound would leave no room beyond itself. This one gains a million positions a second, which no log does.
-/// Honest logs stay far below its least value, so no clock matters to them.
-pub fn furthest_position() -> u64 {
-    (cluster::clock::unix_us().max(0) as u64).max(1 << 48)
 }
 
 /// The rows and roster changes that take one member from the cursor `since` to `until`, under one version.
@@ -47,75 +42,15 @@ pub struct Changes {
     pub until: Cursor,
     /// Only the bank makes these. They apply before the rows do.
     pub roster_changes: Vec<RosterChange>,
-    pub positions_before: PositionsBefore,
     /// In rising order.
     pub rows: Vec<Row>,
     /// One embedding for each of `rows`, end to end.
     pub embeddings: Bytes,
     /// For each row, whether the member holds a record of the customer.
     pub records: Vec<bool>,
+    /// For each row, the position of the update that it was made from, or [`TABLE`], or `None` if there is no row.
+    pub positions: Vec<Option<u64>>,
     pub salt_key: Secret,
-}
-
-/// For each of a list of roster changes, how far each member's log had come before that customer's latest erasure was
-/// acknowledged. An addition has this too, since the version that adds a customer again need not have erased them.
-///
-/// Neighbours mostly agree, so each item is the place of a change, and the version and positions that hold from there on.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct PositionsBefore(Vec<(usize, ErasurePositions)>);
-
-impl PositionsBefore {
-    /// Gives the positions for the change at this place. Places must come in rising order.
-    pub fn push(&mut self, place: usize, positions: ErasurePositions) {
-        if self.0.last().map_or(&ErasurePositions::default(), |(_, last)| last) != &positions {
-            self.0.push((place, positions));
-        }
-    }
-
-    /// Adds those of further changes, which begin at this place.
-    pub fn extend(&mut self, first: usize, changes: &Changes) {
-        let runs = &changes.positions_before.0;
-        if !changes.roster_changes.is_empty() && runs.first().is_none_or(|&(place, _)| place > 0) {
-            self.push(first, ErasurePositions::default());
-        }
-        runs.iter().for_each(|(place, positions)| self.push(first + place, positions.clone()));
-    }
-
-    /// It is the default if the customer was never erased, or if no position is known.
-    pub fn of(&self, place: usize, member: MemberId) -> ErasedAfter {
-        self.of_each(place).nth(member.index()).unwrap_or_default()
-    }
-
-    pub fn of_each(&self, place: usize) -> impl Iterator<Item = ErasedAfter> {
-        let run = self.0[..self.0.partition_point(|&(first, _)| first <= place)].last();
-        run.into_iter().flat_map(|(_, positions)| positions.of_each())
-    }
-
-    /// Each item is its place, its version, 1 if it is a repair's, the number of its positions, and those. All are 8
-    /// bytes, little-endian.
-    fn to_bytes(&self) -> Vec<u8> {
-        let numbers =
-            self.0.iter().flat_map(|(place, ErasurePositions { positions, version, is_repaired })| {
-                let header = [*place as u64, version.0, u64::from(*is_repaired), positions.len() as u64];
-                header.into_iter().chain(positions.iter().copied())
-            });
-        numbers.flat_map(u64::to_le_bytes).collect()
-    }
-
-    fn parse(bytes: &[u8], changes: usize) -> Option<Self> {
-        let (mut numbers, []) = bytes.as_chunks::<8>() else { return None };
-        let (mut runs, mut least) = (Vec::new(), 0);
-        while let Some((header, rest)) = numbers.split_first_chunk::<4>() {
-            let [place, version, repairs, count] = header.map(u64::from_le_bytes);
-            let (place, version, is_repaired) = (place as usize, Version(version), repairs == 1);
-            let is_sound = (least..changes).contains(&place) && repairs <= 1;
-            let (positions, rest) = rest.split_at_checked(count as usize).filter(|_| is_sound)?;
-            let positions = positions.iter().copied().map(u64::from_le_bytes).collect();
-            runs.push((place, ErasurePositions { positions, version, is_repaired }));
-            (numbers, least) = (rest, place + 1);
-        }
-        numbers.is_empty().then_some(Self(runs))
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,6 +58,14 @@ pub struct Change<'a> {
     pub row: Row,
     pub embedding: &'a [u8],
     pub has_record: bool,
+    pub position: Option<u64>,
+}
+
+impl Change<'_> {
+    /// Whether it takes back the member's earlier changes to the row, since its table has turned out to be newer.
+    pub fn restores_the_seal(&self) -> bool {
+        self.position == TABLE && is_withheld(self.embedding)
+    }
 }
 
 /// Changes as they are sent and stored. Nothing in them has been checked.
@@ -130,6 +73,9 @@ pub struct Change<'a> {
 pub struct SignedChanges {
     pub changes: Changes,
     pub signature: Signature,
+    /// Set if they were stored before there were streams, to a field that their signature covers. Their rows have no
+    /// positions, and their additions no lives.
+    former: Option<Bytes>,
 }
 
 /// [`SignedChanges::verify`] is the only way to get these, and only these may be applied.
@@ -176,7 +122,8 @@ impl Changes {
     pub fn iter(&self) -> impl Iterator<Item = Change<'_>> {
         let width = self.embeddings.len().checked_div(self.rows.len()).unwrap_or(0).max(1);
         let parts = self.rows.iter().zip(self.embeddings.chunks_exact(width)).zip(&self.records);
-        parts.map(|((&row, embedding), &has_record)| Change { row, embedding, has_record })
+        let change = |(((&row, embedding), &has_record), &position)| Change { row, embedding, has_record, position };
+        parts.zip(&self.positions).map(change)
     }
 
     pub fn sign(
@@ -185,26 +132,46 @@ impl Changes {
         customers: impl Customers,
         secret: &Secret,
     ) -> Result<SignedChanges, BadChanges> {
-        Ok(SignedChanges { signature: self.statement(manifest, customers)?.sign(secret), changes: self })
+        let signature = self.statement(manifest, customers, None)?.sign(secret);
+        Ok(SignedChanges { changes: self, signature, former: None })
     }
 
-    fn statement(&self, manifest: Digest, customers: impl Customers) -> Result<ChangesStatement, BadChanges> {
-        let mut roster_changes = blake3::Hasher::new_keyed(self.salt_key.derive("roster changes").expose());
-        for change in &self.roster_changes {
-            roster_changes
-                .update(&[matches!(change, RosterChange::Erased(_)).into()])
-                .update(&change.key().0);
-        }
-        roster_changes.update(&self.positions_before.to_bytes());
+    fn statement(
+        &self,
+        manifest: Digest,
+        customers: impl Customers,
+        former: Option<&[u8]>,
+    ) -> Result<ChangesStatement, BadChanges> {
         Ok(ChangesStatement {
             version: self.version,
             manifest,
-            since: self.since,
-            until: self.until,
-            roster_changes: roster_changes.finalize().into(),
+            since: self.since.clone(),
+            until: self.until.clone(),
+            roster_changes: self.digest_of_the_rest(former),
             rows: self.rows.len() as u32,
             leaves: Digest::of(&self.leaves(customers)?),
         })
+    }
+
+    /// Covers what no receipt shows.
+    fn digest_of_the_rest(&self, former: Option<&[u8]>) -> Digest {
+        let purpose = if former.is_some() { "roster changes" } else { "roster changes, lives and positions" };
+        let mut hasher = blake3::Hasher::new_keyed(self.salt_key.derive(purpose).expose());
+        for change in &self.roster_changes {
+            hasher.update(&[matches!(change, RosterChange::Erased(_)).into()]).update(&change.key().0);
+            if let (RosterChange::Added(_, life), None) = (change, former) {
+                hasher.update(&life.0);
+            }
+        }
+        match former {
+            Some(field) => hasher.update(field),
+            None => hasher.update(&Vec::from_iter(self.sent_positions().flat_map(u64::to_le_bytes))),
+        };
+        hasher.finalize().into()
+    }
+
+    fn sent_positions(&self) -> impl Iterator<Item = u64> {
+        self.positions.iter().map(|position| position.map_or(0, |it| it.saturating_add(1)))
     }
 
     fn leaves(&self, customers: impl Customers) -> Result<Vec<u8>, BadChanges> {
@@ -231,11 +198,11 @@ impl SignedChanges {
     /// Checks all that can be told from the changes alone. Whoever applies them must also see that `since` is
     /// where the member stood. For the bank, `customers` must cover the additions in these very changes.
     pub fn verify(self, author: Author, customers: impl Customers) -> Result<VerifiedChanges, BadChanges> {
-        let Changes { version, since, until, roster_changes, rows, embeddings, records, .. } = &self.changes;
+        let Changes { version, since, until, roster_changes, rows, embeddings, records, positions, .. } = &self.changes;
         if *version != author.version {
             return Err(BadChanges::OtherVersion);
         }
-        if !until.is_after(*since) {
+        if !until.is_after(since) {
             return Err(BadChanges::NotForward);
         }
         let made = if author.is_bank { until.roster_changes - since.roster_changes } else { 0 };
@@ -243,11 +210,12 @@ impl SignedChanges {
             return Err(BadChanges::RosterChanges);
         }
         if (embeddings.len(), records.len()) != (rows.len() * author.embedding_bytes, rows.len())
+            || positions.len() != rows.len()
             || !rows.is_sorted_by(|a, b| a < b)
         {
             return Err(BadChanges::Malformed("the rows must rise, and each must have one embedding".into()));
         }
-        let statement = self.changes.statement(author.manifest, customers)?;
+        let statement = self.changes.statement(author.manifest, customers, self.former.as_deref())?;
         match statement.is_signed(author.key, &self.signature) {
             true => Ok(VerifiedChanges { signed: self, statement }),
             false => Err(BadChanges::Unsigned),
@@ -268,6 +236,11 @@ impl VerifiedChanges {
         &self.signed
     }
 
+    /// Whether they were stored before there were streams. No answer may come from those, since it could not name its rows.
+    pub fn lack_positions(&self) -> bool {
+        self.signed.former.is_some()
+    }
+
     /// The proof of this row's change, if it is among them.
     pub fn open(&self, row: Row, customers: impl Customers) -> io::Result<Option<ChangeOpening>> {
         let Some((index, change)) = self.iter().enumerate().find(|(_, change)| change.row == row) else {
@@ -280,7 +253,7 @@ impl VerifiedChanges {
             salt: self.salts()[index],
             index: index as u32,
             proof: Tree::default().prove(&leaves.into(), hash_at(index))?,
-            statement: self.statement,
+            statement: self.statement.clone(),
             signature: self.signed.signature.clone(),
         }))
     }
@@ -310,8 +283,8 @@ pub struct ChangeOpening {
 
 impl ChangeOpening {
     /// Where these changes left their author.
-    pub fn until(&self) -> Cursor {
-        self.statement.until
+    pub fn until(&self) -> &Cursor {
+        &self.statement.until
     }
 
     /// The embedding, if this author signed it for this customer.
@@ -319,7 +292,7 @@ impl ChangeOpening {
         let statement = &self.statement;
         let leaves = (statement.leaves, hash_at(statement.rows as usize).start);
         let signed = excerpt::check(leaves, hash_at(self.index as usize), &self.proof)?;
-        let change = Change { row, embedding: &self.value, has_record: self.has_record };
+        let change = Change { row, embedding: &self.value, has_record: self.has_record, position: None };
         let holds = (statement.version, statement.manifest) == (author.version, author.manifest)
             && self.value.len() == author.embedding_bytes
             && signed == leaf(customer, &self.salt, change)
@@ -329,14 +302,16 @@ impl ChangeOpening {
 }
 
 impl From<&SignedChanges> for wire::Changes {
-    fn from(SignedChanges { changes, signature }: &SignedChanges) -> Self {
+    fn from(SignedChanges { changes, signature, former }: &SignedChanges) -> Self {
         let byte = |bits: &[bool]| bits.iter().rev().fold(0, |byte, &bit| byte << 1 | u8::from(bit));
         Self {
             version: changes.version.0,
-            since: Some(changes.since.into()),
-            until: Some(changes.until.into()),
+            since: Some((&changes.since).into()),
+            until: Some((&changes.until).into()),
             roster_changes: wire::RosterChange::list(&changes.roster_changes),
-            positions_before: changes.positions_before.to_bytes().into(),
+            positions_before: former.clone().unwrap_or_default(),
+            positions: changes.sent_positions().collect(),
+            has_positions: former.is_none(),
             rows: changes.rows.iter().map(|row| row.0).collect(),
             embeddings: changes.embeddings.clone(),
             records: changes.records.chunks(8).map(byte).collect(),
@@ -358,21 +333,24 @@ impl TryFrom<wire::Changes> for SignedChanges {
         }
         let roster_changes = wire::RosterChange::parse_list(sent.roster_changes, MAX_ROWS)
             .map_err(|status| BadChanges::Malformed(status.message().into()))?;
-        let positions_before = PositionsBefore::parse(&sent.positions_before, roster_changes.len())
-            .ok_or_else(|| BadChanges::Malformed("the positions do not fit the roster changes".into()))?;
+        let positions = match sent.has_positions {
+            true => sent.positions.iter().take(MAX_ROWS + 1).map(|it| it.checked_sub(1)).collect(),
+            false => vec![None; rows],
+        };
+        let former = (!sent.has_positions).then_some(sent.positions_before);
         let parse = || {
             let changes = Changes {
                 version: Version(sent.version),
-                since: sent.since.unwrap_or_default().into(),
-                until: sent.until.unwrap_or_default().into(),
+                since: sent.since.unwrap_or_default().try_into()?,
+                until: sent.until.unwrap_or_default().try_into()?,
                 roster_changes,
-                positions_before,
+                positions,
                 rows: sent.rows.into_iter().map(Row).collect(),
                 embeddings: sent.embeddings,
                 records: (0..rows).map(|at| sent.records[at / 8] >> (at % 8) & 1 == 1).collect(),
                 salt_key: Secret::new(wire::digest(&sent.salt_key)?.0),
             };
-            wire::signature(&sent.signature).map(|signature| Self { changes, signature })
+            wire::signature(&sent.signature).map(|signature| Self { changes, signature, former })
         };
         parse().map_err(|status| BadChanges::Malformed(status.message().into()))
     }
@@ -380,7 +358,7 @@ impl TryFrom<wire::Changes> for SignedChanges {
 
 #[cfg(test)]
 mod tests {
-    use charter::{CustomerId, RosterSalt};
+    use charter::{CustomerId, Life, RosterSalt};
 
     use super::*;
 
@@ -399,16 +377,13 @@ mod tests {
     fn sent() -> wire::Changes {
         let changes = Changes {
             version: Version(3),
-            since: Cursor { position: 4, roster_changes: 1 },
-            until: Cursor { position: 6, roster_changes: 3 },
+            since: Cursor::converted(4, 1),
+            until: Cursor::converted(6, 3),
             roster_changes: vec![
-                RosterChange::Added(99.into()),
+                RosterChange::Added(99.into(), Life([5; 16])),
                 RosterChange::Erased(CustomerId::from(7).key()),
             ],
-            positions_before: PositionsBefore(vec![(
-                1,
-                ErasurePositions { positions: vec![5, 8], version: Version(2), is_repaired: true },
-            )]),
+            positions: (0..50).map(Some).collect(),
             rows: (50..100).map(Row).collect(),
             embeddings: (0..100).collect(),
             records: (0..50).map(|at| at % 3 == 0).collect(),
@@ -424,15 +399,21 @@ mod tests {
         let verified = verify(sent(), author(&key)).unwrap();
         assert_eq!(
             verified.iter().nth(9),
-            Some(Change { row: Row(59), embedding: &[18, 19], has_record: true })
+            Some(Change { row: Row(59), embedding: &[18, 19], has_record: true, position: Some(9) })
         );
 
-        let forgeries: [fn(&mut wire::Changes); 12] = [
-            |it| it.positions_before.clear(),
-            |it| it.positions_before.truncate(24),
+        let forgeries: [fn(&mut wire::Changes); 14] = [
+            |it| it.positions[3] += 1,
+            |it| it.positions.push(0),
+            |it| it.has_positions = false,
             |it| it.version += 1,
-            |it| it.since.as_mut().unwrap().position += 1,
-            |it| it.until.as_mut().unwrap().position += 1,
+            |it| it.since = Some((&Cursor::converted(5, 1)).into()),
+            |it| it.until = Some((&Cursor::converted(7, 3)).into()),
+            |it| {
+                let mut changes = wire::RosterChange::parse_list(it.roster_changes.clone(), 2).unwrap();
+                changes[0] = RosterChange::Added(99.into(), Life::EMPTY);
+                it.roster_changes = wire::RosterChange::list(&changes);
+            },
             |it| {
                 let mut changes = wire::RosterChange::parse_list(it.roster_changes.clone(), 2).unwrap();
                 changes.swap(0, 1);
@@ -458,19 +439,6 @@ mod tests {
         ] {
             assert!(verify(sent(), other).is_err());
         }
-    }
-
-    #[test]
-    fn each_roster_change_keeps_its_own_positions() {
-        let (changes, mut all) =
-            (SignedChanges::try_from(sent()).unwrap().changes, PositionsBefore::default());
-        [0, 2].into_iter().for_each(|first| all.extend(first, &changes));
-        all.extend(4, &Changes { positions_before: PositionsBefore::default(), ..changes });
-        assert_eq!([0, 1, 2, 3, 4].map(|place| all.of(place, MemberId(1)).position), [0, 8, 0, 8, 0]);
-        assert_eq!(
-            all.of(3, MemberId(1)),
-            ErasedAfter { position: 8, version: Version(2), is_repaired: true }
-        );
     }
 
     #[test]

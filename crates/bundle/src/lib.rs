@@ -9,6 +9,7 @@
 pub mod changes;
 pub mod entries;
 mod excerpt;
+pub mod exchange;
 mod overlay;
 mod receipt;
 mod seal;

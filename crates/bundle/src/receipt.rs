@@ -1,7 +1,7 @@
 //! Receipts: one customer's part of a version at one revision, with proofs that lead to what the members signed.
 //!
 //! A receipt shows that each member signed its contribution for this customer and version, and had done so by this
-//! revision. It cannot show that the member had sent nothing newer. It does give the member's position in its log at
+//! revision. It cannot show that the member had sent nothing newer. It does give the member's cursor at
 //! that revision, over the bank's signature, so the member itself can tell.
 //!
 //! The contributions and the alerts must also belong together: some revision held exactly these for the customer.
@@ -95,11 +95,11 @@ impl Snapshot {
             let head = head.filter(|it| it.is_by(&self.bundle.bank_keys));
             revision = Some(head.ok_or(ReadError::Lost(self.revision))?);
         }
-        let (mut contributions, mut last_change) = (Vec::new(), self.source(Subject::Alerts, row));
+        let (mut contributions, mut last_change) = (Vec::new(), self.last_change(Subject::Alerts, row));
         for subject in charter.everyone().iter().map(Subject::Embeddings) {
             let source = self.source(subject, row);
             contributions.push(self.prove(subject, row, source, &shelf).await?);
-            last_change = last_change.max(source);
+            last_change = last_change.max(self.last_change(subject, row));
         }
         // Every entry signs the alerts of each row that it changes, even if they stay as they were.
         let alerts = self.prove(Subject::Alerts, row, last_change, &shelf).await?;
@@ -216,12 +216,9 @@ impl Claim<'_> {
             Proof::Changed(opening) => {
                 let until = opening.until();
                 let is_in_time = match member {
-                    Some(member) => {
-                        let reached = *self.head.summary.cursors(&self.origin).get(member.index())?;
-                        reached == until || reached.is_after(until)
-                    }
+                    Some(member) => self.head.summary.cursors(&self.origin).get(member.index())?.covers(until),
                     // Alerts are signed with their revision in the place of a position.
-                    None => until.position <= self.head.revision.0,
+                    None => until.log.position() <= self.head.revision.0,
                 };
                 authors(self.charter, &self.layout, self.bank_keys, (version, manifest.digest()), member)
                     .find_map(|author| opening.check(author, self.customer, row))

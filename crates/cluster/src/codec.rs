@@ -78,7 +78,7 @@ mod tests {
         assert!(most * size_of::<ChangesFound>() > 2 << 30, "it would take over 2 GB");
         assert!(reply(most).is_err());
 
-        let addition = RosterChange::list(&[charter::RosterChange::Added(7.into())]);
+        let addition = RosterChange::list(&[charter::RosterChange::Added(7.into(), charter::Life::EMPTY)]);
         assert_eq!(RosterChange::parse_list(repeated(&addition, 3), 3).unwrap().len(), 3);
         assert!(RosterChange::parse_list(repeated(&addition, 4), 3).is_err());
     }

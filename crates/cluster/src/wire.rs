@@ -1,7 +1,9 @@
 //! The generated gRPC types, and their conversions to and from everyone else's.
 
+use std::collections::{BTreeMap, HashMap};
+
 use bytes::Bytes;
-use charter::{CustomerKey, Digest, RunId, Signature, Step, Term, Version};
+use charter::{CursorSet, CustomerKey, Digest, InvalidCursor, Life, LogCursor, RunId, Signature, SignedCursor, Step, Term, Version};
 use commit::training::{self, Message};
 use prost::Message as _;
 use serde::{Serialize, de::DeserializeOwned};
@@ -23,8 +25,10 @@ pub mod mirror {
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 /// How many added customers one question about a backlog may name.
 pub const MAX_ASKED_CUSTOMERS: usize = 4096;
-/// Fits the most members, with the longest names.
-const MAX_DECLARATION_BYTES: usize = 640;
+/// Fits the most members, with the longest names and the most cursors.
+const MAX_DECLARATION_BYTES: usize = 640 + charter::MAX_MEMBERS * CursorSet::MAX_BYTES;
+/// Likewise. A floor nearly always has one cursor for each member, and takes a sixteenth of this at most.
+pub const MAX_FLOOR_BYTES: usize = 2 * MAX_DECLARATION_BYTES + 256;
 const CHUNK_BYTES: usize = 1 << 20;
 
 pub fn bytes(digest: Digest) -> Bytes {
@@ -37,6 +41,24 @@ pub fn digest(bytes: &[u8]) -> Result<Digest, Status> {
 
 pub fn signature(bytes: &[u8]) -> Result<Signature, Status> {
     bytes.try_into().map(Signature).map_err(|_| Status::invalid_argument("a signature must be 64 bytes"))
+}
+
+pub fn log_cursor(bytes: &[u8]) -> Result<LogCursor, Status> {
+    LogCursor::from_bytes(bytes).map_err(invalid_cursor)
+}
+
+/// It does not check the signature.
+pub fn signed_cursor(bytes: &[u8]) -> Result<SignedCursor, Status> {
+    SignedCursor::from_bytes(bytes).map_err(invalid_cursor)
+}
+
+/// It checks no signature.
+pub fn cursor_set(bytes: &[u8]) -> Result<CursorSet, Status> {
+    CursorSet::from_bytes(bytes).map_err(invalid_cursor)
+}
+
+fn invalid_cursor(error: InvalidCursor) -> Status {
+    Status::invalid_argument(error.to_string())
 }
 
 pub fn json(document: &impl Serialize) -> Bytes {
@@ -94,17 +116,26 @@ impl TryFrom<&SignedVersion> for charter::SignedVersion {
     }
 }
 
+fn by_member(cursors: &BTreeMap<String, CursorSet>) -> HashMap<String, Bytes> {
+    cursors.iter().map(|(member, set)| (member.clone(), set.to_bytes().into())).collect()
+}
+
+fn parse_by_member(cursors: HashMap<String, Bytes>) -> BTreeMap<String, CursorSet> {
+    cursors.into_iter().filter_map(|(member, set)| Some((member, cursor_set(&set).ok()?))).collect()
+}
+
 impl From<&commit::Floor> for Floor {
     fn from(floor: &commit::Floor) -> Self {
-        let positions = floor.positions.clone().into_iter().collect();
+        let is_as_declared = floor.declaration.as_ref().is_some_and(|it| it.cursors == floor.cursors);
+        let cursors = if is_as_declared { HashMap::new() } else { by_member(&floor.cursors) };
         let proof = floor.signed_version().as_ref().map(Into::into);
         let declaration = floor.declaration.as_ref().map(|it| Declaration {
             version: it.version.0,
             revision: it.revision.0,
-            positions: it.positions.clone().into_iter().collect(),
+            cursors: by_member(&it.cursors),
             signature: Bytes::copy_from_slice(&it.signature.0),
         });
-        Self { version: floor.version.0, revision: floor.revision.0, positions, proof, declaration }
+        Self { version: floor.version.0, revision: floor.revision.0, cursors, proof, declaration }
     }
 }
 
@@ -116,51 +147,59 @@ impl Declaration {
             version: Version(self.version),
             revision: charter::Revision(self.revision),
             signature: signature(&self.signature).ok()?,
-            positions: self.positions.into_iter().collect(),
+            cursors: parse_by_member(self.cursors),
         })
     }
 }
 
 impl Floor {
-    /// Keeps only the positions of this charter's members, which bounds what a peer can make a node remember.
+    /// Keeps only the cursors of this charter's members, which bounds what a peer can make a node remember.
     pub fn parse(self, charter: &charter::Charter) -> commit::Floor {
         let signed = self.proof.and_then(|it| charter::SignedVersion::try_from(&it).ok());
+        let declaration = self.declaration.and_then(Declaration::parse);
+        let mut cursors = match &declaration {
+            Some(declaration) if self.cursors.is_empty() => declaration.cursors.clone(),
+            _ => parse_by_member(self.cursors),
+        };
+        cursors.retain(|name, _| charter.member(name).is_some());
         commit::Floor {
             version: Version(self.version),
             contents: None,
             entry: None,
-            declaration: self.declaration.and_then(Declaration::parse),
+            declaration,
             proof: signed.map(|it| (it.manifest, it.signature)),
             revision: charter::Revision(self.revision),
-            positions: self
-                .positions
-                .into_iter()
-                .filter(|(name, _)| charter.member(name).is_some())
-                .collect(),
+            cursors,
         }
     }
 }
 
-impl From<charter::Cursor> for Cursor {
-    fn from(charter::Cursor { position, roster_changes }: charter::Cursor) -> Self {
-        Self { position, roster_changes }
+impl From<&charter::Cursor> for Cursor {
+    fn from(cursor: &charter::Cursor) -> Self {
+        Self { converted: 0, log: cursor.log.to_bytes().into(), roster_changes: cursor.roster_changes }
     }
 }
 
-impl From<Cursor> for charter::Cursor {
-    fn from(Cursor { position, roster_changes }: Cursor) -> Self {
-        Self { position, roster_changes }
+impl TryFrom<Cursor> for charter::Cursor {
+    type Error = Status;
+
+    fn try_from(Cursor { converted, log, roster_changes }: Cursor) -> Result<Self, Status> {
+        let log = if log.is_empty() { SignedCursor::converted(converted) } else { signed_cursor(&log)? };
+        Ok(Self { log, roster_changes })
     }
 }
 
 impl RosterChange {
     pub fn list(changes: &[charter::RosterChange]) -> Bytes {
         let encode = |change: &charter::RosterChange| {
-            let change = Some(match change {
-                charter::RosterChange::Added(customer) => roster_change::Change::Added(customer.to_string()),
-                charter::RosterChange::Erased(key) => roster_change::Change::Erased(bytes(Digest(key.0))),
-            });
-            Self { change }.encode_length_delimited_to_vec()
+            let (change, life) = match *change {
+                charter::RosterChange::Added(id, life) => (roster_change::Change::Added(id.to_string()), life),
+                charter::RosterChange::Erased(key) => {
+                    (roster_change::Change::Erased(bytes(Digest(key.0))), Life::EMPTY)
+                }
+            };
+            let life = if life.is_empty() { Bytes::new() } else { Bytes::copy_from_slice(&life.0) };
+            Self { change: Some(change), life }.encode_length_delimited_to_vec()
         };
         changes.iter().flat_map(encode).collect()
     }
@@ -173,11 +212,14 @@ impl RosterChange {
                     "at most {most} roster changes fit one message"
                 )));
             }
-            changes.push(match Self::decode_length_delimited(&mut list).ok().and_then(|it| it.change) {
+            let Self { change, life } = Self::decode_length_delimited(&mut list).unwrap_or_default();
+            changes.push(match change {
                 Some(roster_change::Change::Added(customer)) => {
                     let customer = customer.parse::<charter::CustomerId>();
+                    let life = if life.is_empty() { Ok(Life::EMPTY) } else { life[..].try_into().map(Life) };
                     charter::RosterChange::Added(
                         customer.map_err(|it| Status::invalid_argument(it.to_string()))?,
+                        life.map_err(|_| Status::invalid_argument("a life must be 16 bytes"))?,
                     )
                 }
                 Some(roster_change::Change::Erased(key)) => {

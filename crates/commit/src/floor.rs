@@ -8,9 +8,9 @@
 //! A floor stops answers and nothing else. A gateway that is below its floor still renews its lease and loads what is
 //! announced, so the next version or revision brings it back.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::{BTreeMap, VecDeque}, time::Duration};
 
-use charter::{Charter, Digest, MemberId, Publication, Revision, Secret, Signature, SignedVersion, Version};
+use charter::{Charter, CursorSet, Digest, LogCursor, MemberId, PublicKey, Publication, Revision, Secret, Signature, SignedCursor, SignedVersion, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Moment, Serving, overlay::Head};
@@ -19,6 +19,23 @@ use crate::{Moment, Serving, overlay::Head};
 pub const PATIENCE_FOR_A_LEADER: Duration = Duration::from_secs(5);
 /// That patience begins again with each connection to the ledger. This bounds the time watched over all of them.
 const PATIENCE_IN_ALL: Duration = Duration::from_secs(10);
+/// How many declarations a gateway remembers while the members write them to their disks.
+const UNKEPT_DECLARATIONS: usize = 64;
+
+/// Each member's key in this node's charter, by its name.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PresentKeys(pub BTreeMap<String, PublicKey>);
+
+impl PresentKeys {
+    pub fn of(charter: &Charter) -> Self {
+        Self(charter.members.iter().map(|it| (it.name.clone(), it.public_key.clone())).collect())
+    }
+
+    /// Whether the member is held to this cursor. One under a key that it has replaced may be a thief's.
+    pub fn counts(&self, member: &str, cursor: &SignedCursor) -> bool {
+        self.0.get(member).is_none_or(|key| !cursor.is_under_an_old_key(key))
+    }
+}
 
 /// The least that may still be served. The default admits everything.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,7 +53,8 @@ pub struct Floor {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub entry: Option<(Revision, Digest)>,
     /// How far the log of each of that version's members had come by that revision.
-    pub positions: BTreeMap<String, u64>,
+    #[serde(rename = "positions")]
+    pub cursors: BTreeMap<String, CursorSet>,
     /// The latest that has been seen. It may be behind the rest, but it is believed from any one member.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub declaration: Option<Declaration>,
@@ -47,16 +65,17 @@ pub struct Floor {
 pub struct Declaration {
     pub version: Version,
     pub revision: Revision,
-    pub positions: BTreeMap<String, u64>,
+    #[serde(rename = "positions")]
+    pub cursors: BTreeMap<String, CursorSet>,
     pub signature: Signature,
 }
 
 impl Declaration {
     pub fn sign(head: &Head, active: &Publication, charter: &Charter, secret: &Secret) -> Self {
         let members = active.manifest.contents.members.iter();
-        let positions = members.map(|it| (it.clone(), head.summary.floor(it))).collect();
+        let cursors = members.map(|it| (it.clone(), head.summary.floor(it).clone())).collect();
         let (version, revision) = (active.version, head.revision);
-        let unsigned = Self { version, revision, positions, signature: Signature([0; 64]) };
+        let unsigned = Self { version, revision, cursors, signature: Signature([0; 64]) };
         Self { signature: Signature::on_declaration(unsigned.digest(charter), secret), ..unsigned }
     }
 
@@ -65,13 +84,13 @@ impl Declaration {
         key.has_signed_declaration(self.digest(charter), &self.signature)
     }
 
-    pub fn position(&self, member: &str) -> u64 {
-        self.positions.get(member).copied().unwrap_or(0)
+    pub fn of(&self, member: &str) -> &CursorSet {
+        self.cursors.get(member).unwrap_or(CursorSet::empty())
     }
 
-    /// Given how far each member besides the bank has kept the declaration of the bank's log, how far the bank may report
-    /// that log as served. A restored site waits for all members but one, so it hears one of any two. But no single member
-    /// may hold a report back, so fewer must do if there are only two others.
+    /// Given the revision of the declaration that each member besides the bank has on its disk, the one up to which the bank
+    /// may report its log as served. A restored site waits for all members but one, so it hears one of any two. But no
+    /// single member may hold a report back, so fewer must do if there are only two others.
     pub fn kept_by_enough(mut kept: Vec<u64>) -> u64 {
         kept.sort_unstable();
         match kept[..] {
@@ -87,13 +106,13 @@ impl Declaration {
     }
 
     fn digest(&self, charter: &Charter) -> Digest {
-        Digest::of_json(&(charter.consortium(), self.version, self.revision, &self.positions))
+        Digest::of_json(&(charter.consortium(), self.version, self.revision, &self.cursors))
     }
 }
 
 impl Floor {
-    pub fn position(&self, member: &str) -> u64 {
-        self.positions.get(member).copied().unwrap_or(0)
+    pub fn of(&self, member: &str) -> &CursorSet {
+        self.cursors.get(member).unwrap_or(CursorSet::empty())
     }
 
     /// The rank of the declaration, which is the lowest if there is none.
@@ -148,18 +167,18 @@ impl Floor {
     }
 
     pub fn has_reached(&self, head: &Head) -> bool {
-        self.revision >= head.revision && self.positions.iter().all(|(it, &at)| at >= head.summary.floor(it))
+        self.revision >= head.revision && self.cursors.iter().all(|(it, own)| own.covers_all(head.summary.floor(it)))
     }
 
     pub fn raise_to(&mut self, head: &Head) {
         self.revision = self.revision.max(head.revision);
-        self.positions.iter_mut().for_each(|(member, at)| *at = head.summary.floor(member).max(*at));
+        self.cursors.iter_mut().for_each(|(member, own)| own.merge(head.summary.floor(member)));
     }
 
     /// Takes in a ping's floor. A member may have left in a version that this embedder missed, and come back with a new log.
     pub fn remember(&mut self, gateways: &Self) {
         if gateways.version.0 > self.version.0.saturating_add(1) {
-            self.positions.clear();
+            self.cursors.clear();
         }
         self.follow(gateways);
     }
@@ -167,7 +186,12 @@ impl Floor {
     /// Takes in a gateway's floor. A member that its version lacks is forgotten, since it may return with a new log.
     fn follow(&mut self, gateways: &Self) {
         if gateways.version > self.version {
-            self.positions.retain(|member, _| gateways.positions.contains_key(member));
+            self.cursors.retain(|member, _| gateways.cursors.contains_key(member));
+            // So are its cursors under a key that the gateway's are no longer under.
+            for (member, own) in &mut self.cursors {
+                let told = gateways.of(member);
+                own.retain(|it| told.is_empty() || it.signer().is_none() || told.iter().any(|by| by.signer() == it.signer()));
+            }
         }
         self.merge(gateways);
         // One of the same rank may be under the bank's new key.
@@ -176,7 +200,7 @@ impl Floor {
         }
     }
 
-    /// The positions under an earlier version are left out, since they may be those of a member's former log.
+    /// The cursors under an earlier version are left out, since they may be those of a member's former log.
     fn merge(&mut self, other: &Self) {
         self.revision = self.revision.max(other.revision);
         if other.version > self.version {
@@ -185,18 +209,19 @@ impl Floor {
         if other.version == self.version && self.proof.is_none() {
             self.proof.clone_from(&other.proof);
         }
-        for (member, &position) in other.positions.iter().filter(|_| other.version == self.version) {
-            self.positions.insert(member.clone(), position.max(self.position(member)));
+        for (member, theirs) in other.cursors.iter().filter(|_| other.version == self.version) {
+            self.cursors.entry(member.clone()).or_default().merge(theirs);
         }
     }
 
     /// If this floor comes from entries that the leader's do not continue, a head that is clear of both. The overlay
     /// must begin again after it. `head` must have been read later than the floor was.
-    pub fn lift(&self, head: &Head, active: &Publication) -> Option<Head> {
+    pub fn lift(&self, head: &Head, active: &Publication, keys: &PresentKeys) -> Option<Head> {
         let mut lifted = Head { revision: head.revision.max(self.revision), ..head.clone() };
         for member in &active.manifest.contents.members {
-            if self.position(member) > head.summary.floor(member) {
-                lifted.summary.floors.insert(member.clone(), self.position(member));
+            let is_lacking = |it: &&SignedCursor| keys.counts(member, it) && !head.summary.floor(member).covers(it);
+            for cursor in self.of(member).iter().filter(is_lacking) {
+                lifted.summary.floors.entry(member.clone()).or_default().insert(cursor);
             }
         }
         // The gateway has another entry under this very number, and would never read the leader's.
@@ -214,13 +239,16 @@ pub struct Floors {
     shared: Floor,
     /// What each member that has replied remembers beyond what it was told.
     heard: BTreeMap<MemberId, Floor>,
-    /// Until the record has been read, the floor from the disk may hold the positions of former members.
+    /// Until the record has been read, the floor from the disk may hold the cursors of former members.
     has_read: bool,
+    keys: PresentKeys,
+    /// The latest declarations, oldest first.
+    declared: VecDeque<Declaration>,
 }
 
 impl Floors {
-    pub fn new(remembered: Floor) -> Self {
-        Self { own: remembered, ..Self::default() }
+    pub fn new(remembered: Floor, keys: PresentKeys) -> Self {
+        Self { own: remembered, keys, ..Self::default() }
     }
 
     /// The gateway answers from nothing below this, and says so in its registration.
@@ -235,8 +263,18 @@ impl Floors {
     }
 
     /// How far this member's log is known to have come.
-    pub fn position(&self, member: &str) -> u64 {
-        if self.has_read { self.own.position(member) } else { 0 }
+    pub fn of(&self, member: &str) -> &CursorSet {
+        if self.has_read { self.own.of(member) } else { CursorSet::empty() }
+    }
+
+    /// Whether a snapshot with this cursor has all of the member's updates that the gateway must answer with.
+    pub fn is_reached_by(&self, member: &str, cursor: &LogCursor) -> bool {
+        self.own.of(member).iter().all(|it| cursor.covers(it) || !self.keys.counts(member, it))
+    }
+
+    /// The member's cursors in the latest declaration up to this revision.
+    pub fn declared_by(&self, revision: Revision, member: &str) -> &CursorSet {
+        self.declared.iter().rfind(|it| it.revision <= revision).map_or(CursorSet::empty(), |it| it.of(member))
     }
 
     /// Whether the leader has yet to be seen to declare this head served under the newest version.
@@ -257,17 +295,24 @@ impl Floors {
                 member == bank
                     || knows_all_since && since.clone().all(|it| it.manifest.contents.place(member).is_some())
             };
-            let position = |member: &String| if has_stayed(member) { own.position(member) } else { 0 };
+            let is_switch = active.version > own.version;
+            let standing = |member: &String| {
+                let stands = |it: &&_| has_stayed(member) && (!is_switch || self.keys.counts(member, it));
+                own.of(member).iter().filter(stands).collect()
+            };
             let contents = &active.manifest.contents;
-            own.positions = contents.members.iter().map(|it| (it.clone(), position(it))).collect();
+            own.cursors = contents.members.iter().map(|it| (it.clone(), standing(it))).collect();
             (own.version, own.contents) = (active.version, Some(contents.digest()));
             let signed = contents.place(bank).and_then(|place| active.signed_versions().nth(place.index()));
             proof = signed.map(|it| (it.manifest, it.signature));
         }
-        let positions = own.positions.keys().map(|member| (member.clone(), 0)).collect();
-        self.shared.follow(&Floor { version: own.version, proof, positions, ..Floor::default() });
-        // The version may have been raised before its record was read, with the positions of the one before.
-        self.shared.positions.retain(|member, _| own.positions.contains_key(member));
+        let cursors = own.cursors.keys().map(|member| (member.clone(), CursorSet::default())).collect();
+        self.shared.follow(&Floor { version: own.version, proof, cursors, ..Floor::default() });
+        // The version may have been raised before its record was read, with the cursors of the one before.
+        self.shared.cursors.retain(|member, _| own.cursors.contains_key(member));
+        for (member, shared) in &mut self.shared.cursors {
+            shared.retain(|it| self.keys.counts(member, it) || own.of(member).iter().any(|own| own == it));
+        }
         self.has_read = true;
         self.heed_the_members();
     }
@@ -288,8 +333,12 @@ impl Floors {
 
     /// Takes in a declaration whose signature has been checked.
     pub fn on_declared(&mut self, declaration: Declaration) {
-        let Declaration { version, revision, ref positions, .. } = declaration;
-        self.raise(&Floor { version, revision, positions: positions.clone(), ..Floor::default() });
+        let Declaration { version, revision, ref cursors, .. } = declaration;
+        self.raise(&Floor { version, revision, cursors: cursors.clone(), ..Floor::default() });
+        if self.declared.back().is_none_or(|last| last.revision < revision) {
+            self.declared.drain(..self.declared.len().saturating_sub(UNKEPT_DECLARATIONS));
+            self.declared.push_back(declaration.clone());
+        }
         if declaration.rank() >= self.shared.last_declared() {
             self.shared.declaration = Some(declaration);
         }
@@ -311,12 +360,12 @@ impl Floors {
         }
     }
 
-    /// Believes the second highest of each number, so that one liar stops nothing, and whatever the bank has signed.
+    /// Believes what two members have reached, so that one liar stops nothing, and whatever the bank has signed.
     fn heed_the_members(&mut self) {
         if !self.has_read {
             return;
         }
-        // These come first, since positions count only while theirs is the newest version known.
+        // These come first, since cursors count only while theirs is the newest version known.
         let declared = self.heard.values_mut().filter_map(|it| it.declaration.take());
         if let Some(declaration) = declared.max_by_key(Declaration::rank) {
             self.on_declared(declaration);
@@ -325,10 +374,19 @@ impl Floors {
         let version = proven.fold(second_highest(self.heard.values().map(|it| it.version)), Version::max);
         let revision = second_highest(self.heard.values().map(|it| it.revision));
         let recent = self.heard.values().filter(|it| it.version >= version);
-        let position = |member: &String| second_highest(recent.clone().map(|it| it.position(member)));
-        let members = recent.clone().flat_map(|it| it.positions.keys());
-        let positions = members.map(|it| (it.clone(), position(it))).filter(|&(_, at)| at > 0).collect();
-        self.raise(&Floor { version, revision, positions, ..Floor::default() });
+        let mut cursors = BTreeMap::<String, CursorSet>::new();
+        for (member, claimed) in recent.clone().flat_map(|it| &it.cursors) {
+            // The signature comes last, so that a liar cannot have the gateway check one with every ping.
+            let is_believed = |cursor: &&SignedCursor| {
+                !self.shared.of(member).covers(cursor)
+                    && recent.clone().filter(|it| it.of(member).covers(cursor)).count() >= 2
+                    && self.keys.0.get(member).is_none_or(|key| cursor.is_believed_by(key))
+            };
+            for cursor in claimed.iter().filter(is_believed) {
+                cursors.entry(member.clone()).or_default().insert(cursor);
+            }
+        }
+        self.raise(&Floor { version, revision, cursors, ..Floor::default() });
     }
 
     fn raise(&mut self, served: &Floor) {

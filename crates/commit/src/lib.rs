@@ -13,7 +13,7 @@ mod time;
 pub mod training;
 
 pub use chain::{Chain, ChainError, Link};
-pub use floor::{Declaration, Floor, Floors, LeaderWait, PATIENCE_FOR_A_LEADER};
+pub use floor::{Declaration, Floor, Floors, LeaderWait, PATIENCE_FOR_A_LEADER, PresentKeys};
 pub use record::{
     Draw, DrawNote, Impasse, Next, Nights, Phase, Record, Rejection, ReportEntry, Serving, Spent, Tonight,
 };

@@ -38,7 +38,12 @@ pub struct Bases(BTreeMap<(Row, MemberId), ShortDigest>);
 
 impl Bases {
     pub fn note(&mut self, member: MemberId, changes: &Changes) {
-        self.0.extend(changes.iter().map(|it| ((it.row, member), short(Digest::of(it.embedding)))));
+        for change in changes.iter() {
+            match change.restores_the_seal() {
+                true => self.0.remove(&(change.row, member)),
+                false => self.0.insert((change.row, member), short(Digest::of(change.embedding))),
+            };
+        }
     }
 
     pub fn of(&self, row: Row) -> Basis {

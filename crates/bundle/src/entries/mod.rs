@@ -35,7 +35,7 @@ pub use self::shelf::{Shelf, Stored};
 use crate::{
     Bundle,
     changes::{
-        Author, BadChanges, Changes, Customers, MAX_ROWS, PositionsBefore, SignedChanges, VerifiedChanges,
+        Author, BadChanges, Changes, Customers, MAX_ROWS, SignedChanges, VerifiedChanges,
     },
 };
 
@@ -149,9 +149,9 @@ impl Base {
             let changes = Changes {
                 version,
                 since: Cursor::default(),
-                until: Cursor { position: revision.0, roster_changes: 0 },
+                until: Cursor::converted(revision.0, 0),
                 roster_changes: Vec::new(),
-                positions_before: PositionsBefore::default(),
+                positions: vec![None; alerts.len()],
                 rows: alerts.iter().map(|&(row, ..)| row).collect(),
                 embeddings: alerts
                     .iter()
@@ -313,7 +313,7 @@ fn check(
             let changes = SignedChanges::try_from(part.changes?).ok()?;
             if let Some(member) = member {
                 *cursors.get_mut(member.index()).filter(|it| **it == changes.changes.since)? =
-                    changes.changes.until;
+                    changes.changes.until.clone();
                 for wire::InheritedPeak { row, peak, outlasts_ending } in part.peaks {
                     changes.changes.rows.binary_search(&Row(row)).ok()?;
                     peaks.push((

@@ -42,7 +42,7 @@ impl Overlay {
     pub async fn within(bundle: Arc<Bundle>, store: &Store, head: &Head, limits: &[u64]) -> Arc<Snapshot> {
         let (mut reader, mut writer) = (Reader::new(store, Base::of(&bundle).into()), Writer::new(bundle));
         let is_within =
-            |entry: &Entry| entry.cursors.iter().zip(limits).all(|(it, &most)| it.position <= most);
+            |entry: &Entry| entry.cursors.iter().zip(limits).all(|(it, &most)| it.log.position() <= most);
         while let Ok(Some(entries)) = reader.next(head).await
             && let entries = Vec::from_iter(entries.into_iter().take_while(is_within))
             && !entries.is_empty()

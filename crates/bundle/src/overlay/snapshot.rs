@@ -10,7 +10,7 @@ use std::{
 
 use arrayvec::ArrayVec;
 use charter::{
-    Cursor, CustomerId, CustomerKey, Fingerprint, MAX_MEMBERS, MemberId, MemberSet, Revision, RosterChange,
+    Cursor, CustomerId, CustomerKey, Fingerprint, LogCursor, MAX_MEMBERS, MemberId, MemberSet, Revision, RosterChange,
     Row,
 };
 use model::alerts::Alerts;
@@ -19,16 +19,19 @@ use parking_lot::RwLock;
 use super::cells::{Cells, Column};
 use crate::{
     Bundle, Subject,
-    changes::{Change, is_withheld},
+    changes::{Change, TABLE, is_withheld},
     entries::Entry,
 };
 
-/// The columns before these hold the members' embeddings.
+/// The columns before these are the members'. Each of their cells holds a position, and then an embedding.
 const ALERTS: Column = MAX_MEMBERS as Column;
 /// A cell in this column marks its row as erased. An erased row is never used again.
 const ERASED: Column = ALERTS + 1;
 /// The added customers are spread over this many sets, so that a look-up seldom waits for the writer.
 const ADDED_SHARDS: usize = 256;
+const POSITION_BYTES: usize = size_of::<u64>();
+/// Stands in a cell for the position of no row.
+const NO_ROW: u64 = u64::MAX;
 static NUMBERINGS: AtomicU64 = AtomicU64::new(0);
 
 /// One version at one revision. It never changes, and stays readable for as long as it is held.
@@ -38,9 +41,11 @@ pub struct Snapshot {
     /// The digest of that revision's entry.
     pub entry: charter::Digest,
     /// How far each member's log has been applied.
-    pub positions: Vec<u64>,
+    pub cursors: Vec<LogCursor>,
     /// The members that have acknowledged updates which this lacks.
     pub behind: MemberSet,
+    /// It has changes that were stored before there were streams. A coordinator collects those anew.
+    pub lacks_positions: bool,
     /// The number of rows: those of the roster, and one for each addition.
     rows: u32,
     changes: Arc<Changed>,
@@ -65,6 +70,8 @@ pub struct Inputs {
     /// The members that must count as missing, because they have withheld this row, or have yet to answer for this added
     /// customer. The alert `no_record` is no excuse, since their silence may be its only cause.
     pub awaited: MemberSet,
+    /// For each member, which of its rows this is, as in [`crate::changes::Changes::positions`].
+    pub positions: ArrayVec<Option<u64>, MAX_MEMBERS>,
     width: usize,
 }
 
@@ -108,38 +115,48 @@ impl Snapshot {
         let (members, width) = (&self.bundle.members, self.bundle.embedding_bytes());
         let mut contributions = vec![0; members.len() * width];
         let mut alerts = self.sealed_alerts(row).unwrap_or(Alerts { no_record: true, ..Alerts::default() });
-        let mut unanswered = 0;
-        if (row.0 as usize) < self.bundle.roster.len() {
-            let embeddings = contributions.chunks_mut(width).zip(members);
-            embeddings.for_each(|(embedding, sealed)| embedding.copy_from_slice(sealed.value(row)));
-        } else {
-            unanswered = MemberSet::all(members.len()).bits();
-        }
+        let is_sealed = (row.0 as usize) < self.bundle.roster.len();
+        let mut positions = ArrayVec::from_iter(members.iter().map(|_| None));
+        let mut is_changed = [false; MAX_MEMBERS];
         self.changes.cells.read(row, self.revision, |column, _, value| match column {
             ERASED => {}
             ALERTS => alerts = alerts_in(value),
             member => {
-                let contribution = &mut contributions[usize::from(member) * width..][..width];
-                if is_withheld(&value[..width]) {
-                    contribution.fill(0);
-                    unanswered |= 1 << member;
-                } else {
-                    contribution.copy_from_slice(&value[..width]);
-                    unanswered &= !(1 << member);
-                }
+                let (at, change) = (usize::from(member), self.change_in(row, value));
+                contributions[at * width..][..width].copy_from_slice(change.embedding);
+                (positions[at], is_changed[at]) = (change.position, !change.restores_the_seal());
             }
         });
-        let awaited = MemberSet::from_bits(unanswered);
-        Inputs { contributions, alerts, awaited, width }
+        let mut awaited = MemberSet::EMPTY;
+        for (at, contribution) in contributions.chunks_mut(width).enumerate() {
+            if is_sealed && !is_changed[at] {
+                contribution.copy_from_slice(members[at].value(row));
+                positions[at] = TABLE;
+            } else if !is_changed[at] || is_withheld(contribution) {
+                contribution.fill(0);
+                positions[at] = None;
+                awaited = awaited.with(MemberId(at as u8));
+            }
+        }
+        Inputs { contributions, alerts, awaited, positions, width }
     }
 
-    /// The revision whose entry has this row's embedding or alerts, unless they are still the sealed ones.
+    /// A cell does not say whether the member has a record, which only the alerts need.
+    fn change_in<'a>(&self, row: Row, value: &'a [u8]) -> Change<'a> {
+        let position = Some(u64::from_le_bytes(value.as_chunks().0[0])).filter(|&it| it != NO_ROW);
+        let embedding = &value[POSITION_BYTES..][..self.bundle.embedding_bytes()];
+        Change { row, embedding, has_record: false, position }
+    }
+
+    /// The revision whose entry has this row's embedding or alerts, unless they are the sealed ones.
     pub(crate) fn source(&self, subject: Subject, row: Row) -> Option<Revision> {
-        let column = match subject {
-            Subject::Embeddings(MemberId(member)) => member,
-            Subject::Alerts => ALERTS,
-        };
-        self.newest((row, column), |revision, _| revision)
+        let Subject::Embeddings(MemberId(member)) = subject else { return self.last_change(subject, row) };
+        let source = |revision, value: &[u8]| (!self.change_in(row, value).restores_the_seal()).then_some(revision);
+        self.newest((row, member), source).flatten()
+    }
+
+    pub(crate) fn last_change(&self, subject: Subject, row: Row) -> Option<Revision> {
+        self.newest((row, subject.member().map_or(ALERTS, |member| member.0)), |revision, _| revision)
     }
 
     fn sealed_alerts(&self, row: Row) -> Option<Alerts> {
@@ -183,20 +200,21 @@ impl Snapshot {
         let (rows, contents) = (bundle.roster.len(), &bundle.publication.manifest.contents);
         let changes = Changed {
             numbering: NUMBERINGS.fetch_add(1, Relaxed),
-            cells: Cells::new(rows, bundle.embedding_bytes().max(Alerts::BYTES)),
+            cells: Cells::new(rows, (POSITION_BYTES + bundle.embedding_bytes()).max(Alerts::BYTES)),
             added: (0..ADDED_SHARDS).map(|_| RwLock::default()).collect(),
             fingerprints: RwLock::default(),
         };
         Self {
             revision: Revision(0),
             entry: <_>::default(),
-            positions: bundle
+            cursors: bundle
                 .charter
                 .everyone()
                 .iter()
-                .map(|it| Cursor::at_start(contents, it).position)
+                .map(|it| Cursor::at_start(contents, it).log.cursor().clone())
                 .collect(),
             behind: MemberSet::EMPTY,
+            lacks_positions: false,
             rows: rows as u32,
             changes: changes.into(),
             bundle,
@@ -236,7 +254,8 @@ impl Writer {
             bundle: bundle.clone(),
             revision,
             entry: digest,
-            positions: cursors.iter().map(|cursor| cursor.position).collect(),
+            cursors: cursors.iter().map(|it| it.log.cursor().clone()).collect(),
+            lacks_positions: self.newest.lacks_positions || changes.iter().any(|(_, it)| it.lack_positions()),
             behind,
             rows: *rows,
             changes: shared.clone(),
@@ -245,11 +264,17 @@ impl Writer {
         for (member, changes) in &changes {
             for change in &changes.roster_changes {
                 next.row_of_key(change.key()).inspect(|&row| write((row, ERASED), &[]));
-                if let RosterChange::Added(customer) = change {
+                if let RosterChange::Added(customer, _) = change {
                     next.add(customer.key());
                 }
             }
-            changes.iter().for_each(|change| write((change.row, member.0), change.embedding));
+            let mut value = Vec::new();
+            for change in changes.iter() {
+                value.clear();
+                value.extend(change.position.unwrap_or(NO_ROW).to_le_bytes());
+                value.extend(change.embedding);
+                write((change.row, member.0), &value);
+            }
         }
         // Most changes leave a customer's alerts as they were, and those take no room.
         for Change { row, embedding: value, .. } in alerts.iter().flat_map(|alerts| alerts.iter()) {

@@ -18,10 +18,11 @@ use std::{
     time::Duration,
 };
 
-use charter::{Cursor, Digest, MemberId, MemberSet, Publication, Revision, Version};
+use charter::{Cursor, CursorSet, Digest, MemberId, MemberSet, Publication, Revision, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::sequencer::{Draft, Misconduct, Offer, Question, Sequencer, Wanted};
+use crate::PresentKeys;
 
 /// How long the report of an addition waits for one member's answer, and for those of several.
 const PATIENCE_FOR_ONE: Duration = Duration::from_secs(2);
@@ -35,6 +36,8 @@ pub struct Origin {
     pub members: Vec<String>,
     pub bank: MemberId,
     pub cursors: Vec<Cursor>,
+    /// The bank's log had updates when the version was made, so it may have had erasures.
+    pub follows_updates: bool,
 }
 
 impl Origin {
@@ -42,10 +45,12 @@ impl Origin {
     pub fn of(publication: &Publication, bank: &str) -> Self {
         let contents = &publication.manifest.contents;
         let members = MemberSet::all(contents.members.len()).iter();
+        let bank = contents.place(bank).unwrap_or(MemberId(0));
         Self {
             version: publication.version,
             members: contents.members.clone(),
-            bank: contents.place(bank).unwrap_or(MemberId(0)),
+            bank,
+            follows_updates: contents.positions.get(bank.index()).is_some_and(|&position| position > 0),
             cursors: members.map(|member| Cursor::at_start(contents, member)).collect(),
         }
     }
@@ -67,13 +72,13 @@ pub struct Head {
 
 impl Head {
     /// Returns the later of this head, from the ledger, and the store's newest. Either may have lost entries, so each
-    /// floor is the higher of the two.
+    /// floor is the union of the two.
     #[must_use]
     pub fn or_later(self, stored: Self) -> Self {
         let (mut later, earlier) =
             if stored.revision > self.revision { (stored, self) } else { (self, stored) };
         for (member, floor) in &mut later.summary.floors {
-            *floor = earlier.summary.floor(member).max(*floor);
+            floor.merge(earlier.summary.floor(member));
         }
         later
     }
@@ -85,22 +90,21 @@ impl Head {
 pub struct Summary {
     /// The sequence number of the ledger's record that it was made under.
     pub record: u64,
-    /// A member's *floor* is the furthest position in its log that any version has reached while it was active. An
-    /// update is acknowledged only once it is served, so every acknowledged one is at or below the floor.
-    /// It also covers the whole of a repair, once any version has passed the loss.
-    pub floors: BTreeMap<String, u64>,
+    /// A member's *floor* is all of its log that any version has had while it was active. It covers every update that has
+    /// been reported as served.
+    pub floors: BTreeMap<String, CursorSet>,
     /// For each kept version that has had changes, the entry that its overlay begins with.
     pub firsts: BTreeMap<Version, Revision>,
     /// How far each member's changes have come, in each version that a gateway may still be serving.
     pub cursors: BTreeMap<Version, Vec<Cursor>>,
     /// The versions for which the bank has once answered that it has no more changes. Until then a version may lack
-    /// erasures, whatever the bank's position, since its roster may list a customer who was erased before it began.
+    /// erasures, whatever the bank's cursor, since one that a member has handed back lies beyond the floor.
     pub vetted: BTreeSet<Version>,
 }
 
 impl Summary {
-    pub fn floor(&self, member: &str) -> u64 {
-        self.floors.get(member).copied().unwrap_or(0)
+    pub fn floor(&self, member: &str) -> &CursorSet {
+        self.floors.get(member).unwrap_or(CursorSet::empty())
     }
 
     pub fn cursors<'a>(&'a self, origin: &'a Origin) -> &'a [Cursor] {
@@ -120,7 +124,7 @@ impl Summary {
     /// The same, if the version's members stood at these cursors.
     pub fn below_floors(&self, origin: &Origin, cursors: &[Cursor]) -> MemberSet {
         let members = (0..).map(MemberId).zip(origin.members.iter().zip(cursors));
-        let below = members.filter(|(_, (name, cursor))| cursor.position < self.floor(name));
+        let below = members.filter(|(_, (name, cursor))| !self.floor(name).is_covered_by(&cursor.log));
         below.map(|(member, _)| member).chain(self.awaits_erasures(origin).then_some(origin.bank)).collect()
     }
 
@@ -144,15 +148,18 @@ impl Summary {
         }
     }
 
-    fn raise_floors_to(&mut self, origin: &Origin) {
-        for (member, cursor) in origin.members.iter().zip(self.cursors(origin).to_vec()) {
-            if cursor.position > self.floor(member) {
-                self.floors.insert(member.clone(), cursor.position);
+    /// A member that is behind counts as missing, so nothing of its log is served, and its floor need not rise.
+    fn raise_floors_to(&mut self, origin: &Origin, keys: &PresentKeys) {
+        for (member, Cursor { log, .. }) in origin.members.iter().zip(self.cursors(origin).to_vec()) {
+            if !log.is_empty() && keys.counts(member, &log) && self.floor(member).is_covered_by(&log) {
+                self.floors.insert(member.clone(), log.into());
             }
         }
     }
 
     fn awaits_erasures(&self, origin: &Origin) -> bool {
-        origin.cursors[origin.bank.index()].position > 0 && !self.vetted.contains(&origin.version)
+        // Summaries from before there were streams have no signed floors, and receipts must read them as they were read.
+        let has_served_updates = self.floor(&origin.members[origin.bank.index()]).iter().any(|it| it.signer().is_some());
+        (origin.follows_updates || has_served_updates) && !self.vetted.contains(&origin.version)
     }
 }

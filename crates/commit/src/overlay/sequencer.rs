@@ -1,18 +1,12 @@
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
-use charter::{Cursor, Digest, MemberId, MemberSet, Revision, Version};
+use charter::{Charter, Cursor, CursorSet, Digest, MemberId, MemberSet, Revision, Version};
 
 use super::{Head, Origin, Summary};
-use crate::{Job, Moment, Record, UnchangedTimer};
+use crate::{Job, Moment, PresentKeys, Record, UnchangedTimer};
 
 /// How long everyone waits for a member other than the bank to catch up, where they could go on without it.
 const PATIENCE: Duration = Duration::from_secs(6);
-
-/// How far one reply may raise its member's floor beyond its cursor.
-const LONGEST_REPAIR: u64 = 1 << 32;
 
 /// What the ledger's record asks of the overlay.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -24,11 +18,12 @@ pub struct Wanted {
     pub kept: Vec<Version>,
     pub is_rollback: bool,
     pub is_switching: bool,
+    pub keys: PresentKeys,
 }
 
 impl Wanted {
-    pub fn of(record: &Record, bank: &str) -> Self {
-        let serving = &record.serving;
+    pub fn of(record: &Record, charter: &Charter) -> Self {
+        let (serving, bank) = (&record.serving, &charter.label_holder);
         Self {
             record: record.sequence,
             active: serving.active.as_ref().map(|active| Origin::of(active, bank)),
@@ -36,6 +31,7 @@ impl Wanted {
             kept: serving.departed.iter().chain(serving.kept()).map(|kept| kept.version).collect(),
             is_rollback: record.active_run().is_some_and(|run| matches!(run.job, Job::Rollback { .. })),
             is_switching: record.is_switching(),
+            keys: PresentKeys::of(charter),
         }
     }
 
@@ -49,7 +45,7 @@ impl Wanted {
 }
 
 /// What a member is asked about one version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Question {
     pub version: Version,
     /// The member's place in that version's charter.
@@ -57,8 +53,8 @@ pub struct Question {
     pub since: Cursor,
     /// How many additions and erasures the bank has made under this version.
     pub roster_changes: u64,
-    /// The member's floor. It has caught up once its cursor reaches this position.
-    pub floor: u64,
+    /// The member's floor. It has caught up once its cursor covers this.
+    pub floor: CursorSet,
     /// The bank has yet to catch up, so `roster_changes` may leave out customers whom it has added.
     pub is_bank_behind: bool,
 }
@@ -73,9 +69,6 @@ pub struct Offer<C> {
     pub changes: Option<C>,
     /// The member has nothing more to say for now.
     pub is_all: bool,
-    /// If the changes pass a loss in the member's log and stop short of the rows that replace it, where those end.
-    /// The member's floor rises to there, so that it stays behind until it has sent them. Otherwise 0.
-    pub whole_at: u64,
 }
 
 impl<C> Offer<C> {
@@ -89,7 +82,7 @@ impl<C> Offer<C> {
 pub enum Misconduct {
     #[error("sent changes from another cursor than it was asked for, as a replay of old ones would")]
     Replay,
-    #[error("sent changes that give a second meaning to a position that it had already reported")]
+    #[error("sent changes that give a second meaning to a cursor that it had already reported")]
     Equivocation,
     #[error("answered roster changes that the bank has not made")]
     Invention,
@@ -125,8 +118,6 @@ pub struct Sequencer<C> {
     restart_target: Option<(Revision, u64)>,
     /// The next version, once a switch to it has been allowed.
     in_step: Option<Version>,
-    /// The members that are behind by their own word, until they have sent the whole of a repair.
-    repairing: BTreeSet<String>,
     awaited_for_switch: UnchangedTimer<Version>,
     awaited_for_announcement: UnchangedTimer<(Revision, bool)>,
 }
@@ -146,7 +137,6 @@ impl<C> Sequencer<C> {
             roster_target: None,
             restart_target: None,
             in_step: None,
-            repairing: BTreeSet::new(),
             awaited_for_switch: UnchangedTimer::default(),
             awaited_for_announcement: UnchangedTimer::default(),
         }
@@ -177,16 +167,15 @@ impl<C> Sequencer<C> {
             Some(Question {
                 version: origin.version,
                 member: place,
-                since: cursors[place.index()],
+                since: cursors[place.index()].clone(),
                 roster_changes: summary.roster_changes(origin),
-                floor: summary.floor(member),
+                floor: summary.floor(member).clone(),
                 is_bank_behind: summary.behind(origin).contains(origin.bank),
             })
         };
         let is_moving = |writing: &Summary| {
-            let of =
-                |summary: &Summary, it: &Origin| it.place(member).map(|at| summary.cursors(it)[at.index()]);
-            self.wanted.origins().any(|origin| of(writing, origin) != of(summary, origin))
+            let differs = |it: &Origin, at: MemberId| writing.cursors(it)[at.index()] != summary.cursors(it)[at.index()];
+            self.wanted.origins().any(|origin| origin.place(member).is_some_and(|at| differs(origin, at)))
         };
         if self.restarting
             || self.replies.contains_key(member)
@@ -200,15 +189,20 @@ impl<C> Sequencer<C> {
     /// A reply is taken whole, or not at all.
     pub fn on_reply(&mut self, member: &str, mut offers: Vec<Offer<C>>) -> Result<(), Misconduct> {
         let (summary, wanted) = (&self.head.summary, &self.wanted);
+        let has_old_floor = !summary.floor(member).iter().all(|it| wanted.keys.counts(member, it));
         offers.retain(|offer| {
-            let origin = wanted.origin(offer.question.version);
-            origin.is_some_and(|it| offer.changes.is_some() || offer.vets(it) && summary.awaits_erasures(it))
+            let is_news = |origin| {
+                offer.changes.is_some()
+                    || offer.vets(origin) && summary.awaits_erasures(origin)
+                    || offer.is_all && has_old_floor
+            };
+            wanted.origin(offer.question.version).is_some_and(is_news)
         });
         for Offer { question, since, until, .. } in offers.iter().filter(|offer| offer.changes.is_some()) {
             if *since != question.since {
                 return Err(Misconduct::Replay);
             }
-            if !until.is_after(*since) {
+            if !until.is_after(since) {
                 return Err(Misconduct::Equivocation);
             }
             let answers = wanted.origin(question.version).filter(|it| it.bank != question.member);
@@ -233,7 +227,7 @@ impl<C> Sequencer<C> {
         if self.restarting {
             for origin in self.wanted.origins() {
                 // A gateway may switch with what it has from the lost entries, so the next version counts too.
-                summary.raise_floors_to(origin);
+                summary.raise_floors_to(origin, &self.wanted.keys);
                 summary.firsts.insert(origin.version, revision);
                 summary.cursors.insert(origin.version, origin.cursors.clone());
                 summary.vetted.remove(&origin.version);
@@ -244,11 +238,7 @@ impl<C> Sequencer<C> {
         let is_claim = !self.has_written && self.head.revision > Revision(0) && !self.replies.is_empty();
         let mut offers = Vec::new();
         while !is_claim && let Some((member, reply)) = self.replies.pop_first() {
-            let taken = self.take(&member, reply, &mut summary, revision);
-            if taken.iter().any(|offer| offer.whole_at > offer.until.position) {
-                self.repairing.insert(member);
-            }
-            offers.extend(taken);
+            offers.extend(self.take(&member, reply, &mut summary, revision));
         }
         self.raise_floors(&mut summary);
         if !is_claim && summary == self.head.summary {
@@ -275,21 +265,21 @@ impl<C> Sequencer<C> {
         if let Some(next) = self.imminent()
             && let Some(place) = next.place(member).filter(|&it| !summary.behind(next).contains(it))
         {
-            reply.retain(|offer| offer.whole_at <= offer.until.position);
             let offered = reply.iter().find(|offer| offer.question.version == next.version);
-            let reach = offered.map_or(summary.cursors(next)[place.index()], |offer| offer.until).position;
-            reply.retain(|offer| offer.until.position <= reach);
+            let reach = offered.map_or(&summary.cursors(next)[place.index()], |offer| &offer.until).log.clone();
+            reply.retain(|offer| reach.covers(&offer.until.log));
         }
         for (offer, origin) in reply.iter().filter_map(|offer| Some((offer, origin(offer)?))) {
-            if offer.vets(origin) && summary.awaits_erasures(origin) {
+            // A version that had no erasures to wait for does not begin to wait as the bank's floor rises.
+            if offer.vets(origin) || offer.question.member == origin.bank && !summary.awaits_erasures(origin) {
                 summary.vetted.insert(origin.version);
             }
             summary.firsts.entry(origin.version).or_insert(revision);
             let cursors = summary.cursors.entry(origin.version).or_insert_with(|| origin.cursors.clone());
-            cursors[offer.question.member.index()] = offer.until;
-            let whole_at = offer.whole_at.min(offer.until.position.saturating_add(LONGEST_REPAIR));
-            if whole_at > summary.floor(member) {
-                summary.floors.insert(member.to_owned(), whole_at);
+            cursors[offer.question.member.index()] = offer.until.clone();
+            // A thief of the old key may have made up batches. The member has now sent all that it truly has.
+            if let Some(floor) = summary.floors.get_mut(member).filter(|_| offer.is_all) {
+                floor.retain(|it| self.wanted.keys.counts(member, it));
             }
         }
         reply
@@ -319,7 +309,7 @@ impl<C> Sequencer<C> {
     }
 
     fn raise_floors(&self, summary: &mut Summary) {
-        self.wanted.active.iter().for_each(|active| summary.raise_floors_to(active));
+        self.wanted.active.iter().for_each(|active| summary.raise_floors_to(active, &self.wanted.keys));
     }
 
     /// The entry that was last drafted is in the store, with this digest.
@@ -341,21 +331,10 @@ impl<C> Sequencer<C> {
         if self.restarting || self.head.revision <= self.announced.revision {
             return None;
         }
-        // Nobody waits for those, or a member could hold back everyone's updates again and again.
-        let is_behind = |name: &String, origin: &Origin| {
-            let mut summaries = self.writing.iter().chain([&self.head.summary]);
-            origin.place(name).is_some_and(|at| summaries.any(|it| it.behind(origin).contains(at)))
-        };
-        self.repairing
-            .retain(|name| self.wanted.active.iter().chain(&self.wanted.next).any(|it| is_behind(name, it)));
         let (mut loses_one, mut loses_the_bank) = (self.loses_answers(), false);
         for origin in self.wanted.active.iter().chain(self.imminent()) {
             let (before, after) = (self.announced.summary.behind(origin), self.head.summary.behind(origin));
-            loses_one |= after.iter().any(|member| {
-                let is_repairing =
-                    member != origin.bank && self.repairing.contains(&origin.members[member.index()]);
-                !before.contains(member) && !is_repairing
-            });
+            loses_one |= after.iter().any(|member| !before.contains(member));
             loses_the_bank |= after.contains(origin.bank) && !before.contains(origin.bank);
         }
         // A bank whose store has lost the active version never catches up in it, and no switch is allowed until the
@@ -426,14 +405,18 @@ mod tests {
 
     fn origin(version: u64) -> Origin {
         let members = ["bank", "busy", "dead"].map(String::from).into();
-        Origin { version: Version(version), members, bank: MemberId(0), cursors: vec![Cursor::default(); 3] }
+        Origin { version: Version(version), members, bank: MemberId(0), cursors: vec![Cursor::default(); 3], follows_updates: false }
+    }
+
+    fn offer(question: Question, until: Cursor) -> Offer<()> {
+        Offer { since: question.since.clone(), question, until, changes: Some(()), is_all: true }
     }
 
     #[test]
     fn a_bank_that_can_catch_up_only_in_the_next_version_lets_it_be_served() {
         let at =
-            |position| vec![Cursor { position, roster_changes: 0 }, Cursor::default(), Cursor::default()];
-        let (floors, cursors) = ([("bank".into(), 1)].into(), [(Version(1), at(1))].into());
+            |position| vec![Cursor::converted(position, 0), Cursor::default(), Cursor::default()];
+        let (floors, cursors) = ([("bank".into(), CursorSet::converted(1))].into(), [(Version(1), at(1))].into());
         let summary = Summary { floors, cursors, ..Summary::default() };
         let head = Head { revision: Revision(4), summary, ..Head::default() };
         let mut sequencer = Sequencer::new(head.clone(), head, true);
@@ -446,15 +429,7 @@ mod tests {
         };
         assert_eq!(announce(&mut sequencer, 0), None, "the bank has caught up in neither");
 
-        let question = sequencer.questions("bank")[1];
-        let offer = Offer {
-            question,
-            since: question.since,
-            until: at(1)[0],
-            changes: Some(()),
-            is_all: true,
-            whole_at: 0,
-        };
+        let offer = offer(sequencer.questions("bank").remove(1), Cursor::converted(1, 0));
         sequencer.on_reply("bank", vec![offer]).unwrap();
         sequencer.draft().unwrap();
         sequencer.on_written(Digest::default());
@@ -465,59 +440,15 @@ mod tests {
     }
 
     #[test]
-    fn a_member_stays_behind_until_it_has_sent_the_whole_of_a_repair() {
-        let summary = Summary { floors: [("busy".into(), 3)].into(), ..Summary::default() };
-        let head = Head { summary, ..Head::default() };
-        let mut sequencer = Sequencer::new(head.clone(), head, false);
-        sequencer.on_record(Wanted { active: Some(origin(1)), kept: vec![Version(1)], ..Wanted::default() });
-        let mut is_behind_at = |position, whole_at| {
-            let question = sequencer.questions("busy")[0];
-            let (since, until) = (question.since, Cursor { position, roster_changes: 0 });
-            let offer = Offer { question, since, until, changes: Some(()), is_all: false, whole_at };
-            sequencer.on_reply("busy", vec![offer]).unwrap();
-            sequencer.draft().unwrap();
-            sequencer.on_written(Digest::default());
-            sequencer.head().summary.behind(&origin(1)).contains(MemberId(1))
-        };
-        assert_eq!([is_behind_at(5, 9), is_behind_at(8, 0), is_behind_at(9, 0)], [true, true, false]);
-    }
-
-    #[test]
-    fn a_member_that_raises_its_own_floor_holds_back_nobody() {
-        for (member, is_announced) in [("busy", true), ("bank", false)] {
-            let mut sequencer = Sequencer::new(Head::default(), Head::default(), false);
-            sequencer.on_record(Wanted {
-                active: Some(origin(1)),
-                kept: vec![Version(1)],
-                ..Wanted::default()
-            });
-            let question = sequencer.questions(member)[0];
-            let (since, until) = (question.since, Cursor { position: 1, roster_changes: 0 });
-            let offer = Offer { question, since, until, changes: Some(()), is_all: false, whole_at: 2 };
-            sequencer.on_reply(member, vec![offer]).unwrap();
-            sequencer.draft().unwrap();
-            sequencer.on_written(Digest::default());
-            assert_eq!(sequencer.announcement(Moment(Duration::ZERO)).is_some(), is_announced, "{member}");
-        }
-    }
-
-    #[test]
     fn a_rollback_does_without_a_dead_member_while_another_keeps_updating() {
-        let summary = Summary { floors: [("dead".into(), 1)].into(), ..Summary::default() };
+        let summary = Summary { floors: [("dead".into(), CursorSet::converted(1))].into(), ..Summary::default() };
         let head = Head { summary, ..Head::default() };
         let mut sequencer = Sequencer::new(head.clone(), head, false);
         let (active, next, kept) = (Some(origin(1)), Some(origin(2)), vec![Version(1), Version(2)]);
         sequencer.on_record(Wanted { active, next, kept, is_rollback: true, ..Wanted::default() });
         let offer = |question: Question| {
-            let (since, position) = (question.since, question.since.position + 1);
-            Offer {
-                question,
-                since,
-                until: Cursor { position, ..since },
-                changes: Some(()),
-                is_all: true,
-                whole_at: 0,
-            }
+            let until = Cursor::converted(question.since.log.position() + 1, 0);
+            offer(question, until)
         };
         let allowed = (0..60).map(Duration::from_secs).find(|&now| {
             sequencer.on_reply("busy", sequencer.questions("busy").into_iter().map(offer).collect()).unwrap();

@@ -6,24 +6,24 @@
 //!
 //! A member that lies here makes itself missing for customers of its choice, or present with rows that it had signed.
 
-use charter::Row;
+use charter::{LogCursor, Row};
 use fixedbitset::FixedBitSet;
 
 /// What a gateway has applied of one version, as far as one member's backlog depends on it.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Applied {
+#[derive(Clone, Copy, Debug)]
+pub struct Applied<'a> {
     /// In the member's log.
-    pub position: u64,
+    pub cursor: &'a LogCursor,
     /// How many rows there are, with those of the customers whom the bank has added.
     pub rows: u32,
     /// Added customers have the same rows wherever this is the same.
     pub numbering: u64,
 }
 
-/// What a member says of its updates from one position to `through`.
+/// What a member says of its updates from one cursor to `through`.
 #[derive(Clone, Debug, Default)]
 pub struct Listing {
-    pub through: u64,
+    pub through: LogCursor,
     pub changed: Vec<u32>,
     pub erased: Vec<u32>,
     /// If some are for customers off the sealed roster, the first added row that the member was not asked about.
@@ -32,9 +32,9 @@ pub struct Listing {
 
 #[derive(Clone, Debug, Default)]
 pub struct Backlog {
-    /// It lists the updates after `since`, up to `through`.
-    since: u64,
-    through: u64,
+    /// It lists the batches that `through` has and `since` lacks.
+    since: LogCursor,
+    through: LogCursor,
     numbering: u64,
     changed: FixedBitSet,
     erased: FixedBitSet,
@@ -43,18 +43,26 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    /// The position up to which every update is either applied or listed.
-    pub fn reach(&self, applied: Applied) -> u64 {
-        let follows_on = self.numbering == applied.numbering && self.since <= applied.position;
-        if follows_on { self.through.max(applied.position) } else { applied.position }
+    /// How far the list goes, if it follows on from what is applied, and has a batch beyond that.
+    pub fn listed(&self, applied: Applied) -> Option<&LogCursor> {
+        let follows_on = self.numbering == applied.numbering && applied.cursor.covers(&self.since);
+        (follows_on && !applied.cursor.covers(&self.through)).then_some(&self.through)
+    }
+
+    /// A cursor in which every batch is either applied or listed.
+    pub fn reach<'a>(&'a self, applied: Applied<'a>) -> &'a LogCursor {
+        self.listed(applied).unwrap_or(applied.cursor)
     }
 
     /// Takes in what follows [`Self::reach`].
     pub fn extend(&mut self, applied: Applied, listing: &Listing) {
-        if self.reach(applied) == applied.position {
-            *self = Self { since: applied.position, numbering: applied.numbering, ..Self::default() };
+        if self.listed(applied).is_none() {
+            let (since, through) = (applied.cursor.clone(), applied.cursor.clone());
+            *self = Self { since, through, numbering: applied.numbering, ..Self::default() };
         }
-        self.through = self.through.max(listing.through);
+        if listing.through.covers(&self.through) {
+            self.through.clone_from(&listing.through);
+        }
         for (set, rows) in [(&mut self.changed, &listing.changed), (&mut self.erased, &listing.erased)] {
             set.extend(rows.iter().filter(|&&row| row < applied.rows).map(|&row| row as usize));
         }

@@ -17,10 +17,11 @@ mod memory;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
-use charter::{Digest, LONGEST_LEASE, MAX_MEMBERS, MemberId, MemberSet, ServingTerms, Version};
+use charter::{Digest, LONGEST_LEASE, LogCursor, MAX_MEMBERS, MemberId, MemberSet, ServingTerms, Version};
 
 pub use self::backlog::{Applied, Backlog, Listing};
 use self::{doubt::Doubt, memory::Memory};
@@ -36,6 +37,14 @@ const PATIENCE_FOR_EMBEDDERS: Duration = Duration::from_secs(1);
 pub fn tag_of(address: &str) -> u64 {
     let digest = Digest::of(address.as_bytes());
     u64::from_be_bytes(std::array::from_fn(|at| digest.0[at]))
+}
+
+/// What embedders have left with, once another has left with `cursor`. Only the latest streams are kept, which bounds
+/// what a member can make the bank remember. Their writers had read the others, long after those had ended.
+pub fn retired_with(retired: &LogCursor, cursor: &LogCursor) -> LogCursor {
+    let mut marks = Vec::from_iter(LogCursor::new(retired.marks().chain(cursor.marks()), 0).marks());
+    marks.sort_by_key(|(_, mark)| mark.position);
+    LogCursor::new(marks.into_iter().rev().take(LogCursor::MAX_STREAMS), 0)
 }
 
 /// Every time in the protocol. All but the last two follow from the charter's `serving.presence_ms`, and
@@ -78,18 +87,21 @@ pub struct Reply {
     pub stands_by: Vec<Version>,
     /// The newest link of the ledger's chain that the member remembers.
     pub head: Link,
-    /// The versions that lack an overdue update, each with the [`Backlog::reach`] that the ping stated.
-    pub overdue: BTreeMap<Version, u64>,
+    /// The versions that lack an overdue update, each with the [`Backlog::listed`] that the ping stated.
+    pub overdue: BTreeMap<Version, LogCursor>,
     /// For how long the embedder had not read the member's log in its store.
     pub unseen: Duration,
     /// How far it had read or written that log.
-    pub position: u64,
+    pub cursor: LogCursor,
     /// The [tags](tag_of) of the embedders that it takes its member to have.
     pub peers: Vec<u64>,
 }
 
+/// How far each of the embedders whose word counts took the backlog to reach.
+pub type Listed = Arc<[LogCursor]>;
+
 /// Who is missing for one version at one moment.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Absence {
     pub missing: MemberSet,
     /// The longest that any of them has been away. For one that was never present it is the maximum.
@@ -100,18 +112,18 @@ pub struct Absence {
     pub unheard: MemberSet,
     /// Those of them that say that the gateway lacks an overdue update.
     pub overdue: MemberSet,
-    /// For each member that is present only for the customers outside its backlog, how far that must reach.
-    pub backlogs: [Option<u64>; MAX_MEMBERS],
+    /// For each member that is present only for the customers outside its backlog, the cursors that it must cover.
+    pub backlogs: [Option<Listed>; MAX_MEMBERS],
 }
 
 /// What one member has said of one version.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Standing {
     /// Until when it is present, or last was.
     until: Option<Moment>,
     /// Until when it is present for every customer. After that, its backlog must reach `listed`.
     whole_until: Moment,
-    listed: u64,
+    listed: Listed,
     overdue_until: Moment,
 }
 
@@ -121,8 +133,8 @@ pub struct Presence {
     embedders: Vec<BTreeMap<String, Embedder>>,
     /// By member, the addresses that are pinged, each with when it left the directory, if it has.
     pinged: Vec<BTreeMap<String, Option<Moment>>>,
-    /// By member, the furthest position at which an embedder has taken its leave, and when the gateway learnt of that.
-    retired: Vec<(u64, Moment)>,
+    /// By member, the batches with which embedders have taken their leave, and when the gateway learnt of the last.
+    retired: Vec<(LogCursor, Moment)>,
     versions: BTreeMap<Version, Vec<Standing>>,
     /// The versions that were last dropped. Requests that had already pinned one still ask about it.
     dropped: BTreeMap<Version, Vec<Standing>>,
@@ -217,7 +229,7 @@ impl Presence {
         for &version in reply.stands_by.iter().filter(|_| agrees) {
             let word = match reply.unseen > self.timers.staleness {
                 true => self.common_word(member, version),
-                false => Some((reply.sent, reply.overdue.get(&version).copied())),
+                false => Some((reply.sent, reply.overdue.get(&version).map(|it| [it.clone()].into()))),
             };
             if let Some((sent, listed)) = word {
                 self.stand_by(member, version, sent + self.timers.limit, listed, now);
@@ -229,13 +241,13 @@ impl Presence {
     /// accepted an overdue update, there is none, so an outage of the store need not make the member absent.
     ///
     /// If all stand by this version, this gives when the oldest of those pings was sent, and any backlog that they need.
-    fn common_word(&self, member: MemberId, version: Version) -> Option<(Moment, Option<u64>)> {
+    fn common_word(&self, member: MemberId, version: Version) -> Option<(Moment, Option<Listed>)> {
         if self.has_unlisted[member.index()] {
             return None;
         }
         let (embedders, silence) = (&self.embedders[member.index()], self.timers.silence);
         let store_read = embedders.values().map(|it| it.latest.sent.0.saturating_sub(it.latest.unseen)).max();
-        let (mut sent, mut listed, mut reached) = (None::<Moment>, None, 0);
+        let (mut sent, mut listed, mut reached) = (None::<Moment>, Vec::new(), LogCursor::EMPTY);
         let (mut named, mut heard) = (BTreeSet::new(), BTreeSet::new());
         for (address, left) in &self.pinged[member.index()] {
             let Embedder { latest, last_reply, .. } = embedders.get(address)?;
@@ -247,14 +259,15 @@ impl Presence {
             heard.insert(tag_of(address));
             latest.stands_by.contains(&version).then_some(())?;
             sent = Some(sent.map_or(latest.sent, |sent| sent.min(latest.sent)));
-            listed = listed.max(latest.overdue.get(&version).copied());
-            reached = reached.max(latest.position);
+            listed.extend(latest.overdue.get(&version).cloned());
+            reached = reached.union(&latest.cursor);
         }
         // The bank may have lost every record of one that its peers know of.
         named.is_subset(&heard).then_some(())?;
         // One that retired before this gateway started may have accepted more than any of these has seen.
-        let (position, learnt) = self.retired[member.index()];
-        (reached >= position || store_read.map(Moment) > Some(learnt + silence)).then_some((sent?, listed))
+        let (retired, learnt) = &self.retired[member.index()];
+        let listed = (!listed.is_empty()).then(|| listed.into());
+        (reached.covers(retired) || store_read.map(Moment) > Some(*learnt + silence)).then_some((sent?, listed))
     }
 
     fn stand_by(
@@ -262,7 +275,7 @@ impl Presence {
         member: MemberId,
         version: Version,
         until: Moment,
-        listed: Option<u64>,
+        listed: Option<Listed>,
         now: Moment,
     ) {
         // A late reply makes its member present for no time at all, so it must not renew the grace either.
@@ -286,11 +299,12 @@ impl Presence {
         self.relisted = MemberSet::all(self.embedders.len());
     }
 
-    /// Takes in the furthest position at which one of a member's embedders has taken its leave.
-    pub fn on_retired(&mut self, member: MemberId, position: u64, now: Moment) {
+    /// Takes in the batches with which a member's embedders have taken their leave.
+    pub fn on_retired(&mut self, member: MemberId, cursor: &LogCursor, now: Moment) {
         let retired = &mut self.retired[member.index()];
-        if position > retired.0 {
-            *retired = (position, now);
+        let all = retired_with(&retired.0, cursor);
+        if all != retired.0 {
+            *retired = (all, now);
         }
     }
 
@@ -385,7 +399,7 @@ impl Presence {
 
     fn standing(&self, member: MemberId, version: Version) -> Standing {
         let members = self.versions.get(&version).or(self.dropped.get(&version));
-        members.map(|members| members[member.index()]).unwrap_or_default()
+        members.map(|members| members[member.index()].clone()).unwrap_or_default()
     }
 
     fn members(&self) -> impl Iterator<Item = MemberId> {
