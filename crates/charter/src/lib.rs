@@ -48,4 +48,4 @@ pub use serving::{LONGEST_LEASE, ServingTerms};
 pub use signatures::{Signatures, SignedCharter};
 pub use signed_cursor::{CursorSet, SignedCursor};
 pub use signing::{PublicKey, Signature};
-pub use slopes::{Addition, Hindsight, Slopes};
+pub use slopes::{Addition, ExplainedRows, FormerPositions, Slopes};

@@ -1,9 +1,9 @@
 use serde::{Deserialize, Serialize};
 
-use crate::{Cursor, Digest, ErasedAfter, Revision, Version};
+use crate::{Digest, Life, LogCursor, Version};
 
-/// What the bank hands a member, so that the member can name its reasons against any customer. It holds for one
-/// version and one point in the member's updates, and says nothing of any customer that the member does not know.
+/// What the bank hands a member, so that the member can name its reasons against a customer. It holds for one version,
+/// and says nothing of any customer that the member does not know.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Slopes {
@@ -11,14 +11,7 @@ pub struct Slopes {
     pub version: Version,
     /// The number under which this member signed it, which is an earlier one if a rollback did without it.
     pub signed_as: Version,
-    /// How far the member's updates had been applied. Reasons are for its rows as they stood then.
-    pub cursor: Cursor,
-    /// The customers whom the version had added by then, oldest first. Their sealed rows, if any, no longer counted.
-    pub added: Vec<Addition>,
-    /// Present if the bank has lost the entries that were served, so that `added` may lack some. It lists the keys of
-    /// the customers who may have been erased and added again. Nobody can tell which of their rows was scored.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub in_doubt: Option<Vec<Digest>>,
+    pub rows: ExplainedRows,
     /// How the log-odds of default move with each value of the member's embedding.
     pub slopes: Vec<f32>,
     /// The mean of each of those values, among the customers that the heads were fitted to.
@@ -27,31 +20,33 @@ pub struct Slopes {
     pub charter: String,
 }
 
-/// A customer whom the bank added to a version, and what one member answered for them.
+/// Which of a customer's rows the reasons are for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "snake_case")]
+pub enum ExplainedRows {
+    /// The one that a decision's `positions` name: 0 for the table's, and `None` if there was no record.
+    At(Option<u64>),
+    /// The one that the version serves, or served last.
+    Latest { cursor: LogCursor, added: Vec<Addition> },
+    /// The one that stood when a release before 5.0.0 made a decision.
+    AsOf(FormerPositions),
+}
+
+/// Before 5.0.0 a decision recorded how far each log had been served, and not which rows were scored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FormerPositions {
+    pub members: u64,
+    /// It says which erasures had been made. Without it, a customer who was erased under the version is refused.
+    pub banks: Option<u64>,
+}
+
+/// A customer whom the bank added to a version, after which their sealed row no longer counted.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Addition {
     /// The customer's key.
     pub key: Digest,
-    /// The revision that added them, if the version had known them before and erased them.
-    pub returned: Option<Revision>,
-    /// If the member answered with no record, the position that it had reached. No row up to there was scored.
-    pub no_record_through: Option<u64>,
-    /// Present in place of that if the bank does not have the answer that was served.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub hindsight: Option<Hindsight>,
-    /// No row from before the customer's erasure was scored, even if a repair has handed it in again since.
-    #[serde(default)]
-    pub erased_after: ErasedAfter,
-}
-
-/// All that the bank knows of a member's answer for an added customer, if it lacks the one that was served.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Hindsight {
-    Unanswered,
-    /// The member was asked again after a loss of entries, when it had reached this position.
-    Answered {
-        position: u64,
-        has_record: bool,
-    },
+    /// The life in which they were last added. There is none if the member had not answered for that.
+    pub life: Option<Life>,
 }

@@ -6,7 +6,7 @@ pub mod conduct;
 pub mod ledger;
 pub mod models;
 pub mod operator;
-pub mod outline;
+pub mod last_served;
 pub mod reports;
 pub mod traffic;
 

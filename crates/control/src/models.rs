@@ -10,11 +10,19 @@ use cluster::{
     store::{Store, StoreError, unless_lost},
     wire,
 };
+use serde::{Deserialize, Serialize};
 
-use crate::outline::{self, Outline};
+use crate::last_served::{self, LastServed};
 
-/// The digests of a version's charter and heads, and whom it has done without.
-type Entry = ([Digest; 2], Option<CarriedOver>);
+/// Releases before 5.0.0 wrote the first two fields as a list.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Entry {
+    /// Of the version's charter and heads.
+    digests: [Digest; 2],
+    carried_over: Option<CarriedOver>,
+    #[serde(default)]
+    names_rows: bool,
+}
 
 /// By digest, so that a night which changes neither adds nothing here.
 const OBJECTS: &str = "models/objects";
@@ -36,7 +44,8 @@ pub async fn keep(store: &Store, publication: &Publication) -> Result<(), StoreE
             store.save(OBJECTS, object).await?;
         }
     }
-    store.put(&name(publication.version), wire::json(&(digests, publication.carried_over))).await
+    let entry = Entry { digests, carried_over: publication.carried_over, names_rows: true };
+    store.put(&name(publication.version), wire::json(&entry)).await
 }
 
 /// Gives the store and a coordinator's disk whatever each lacks of the latest versions. A store that is put back is
@@ -54,7 +63,7 @@ pub async fn reconcile(store: &Store, disk: &Store, thorough: bool) -> Result<()
         let (in_store, copy): (Option<Entry>, Option<Entry>) =
             (store.get_json(&name).await?, disk.get_json(&name).await?);
         let Some(entry) = in_store.or(copy) else { continue };
-        for digest in entry.0 {
+        for digest in entry.digests {
             let object = format!("{OBJECTS}/{digest}");
             if thorough && unwanted.contains(&object) && disk.load(OBJECTS, digest).await.is_err() {
                 on_disk.remove(&object);
@@ -74,30 +83,16 @@ pub async fn reconcile(store: &Store, disk: &Store, thorough: bool) -> Result<()
             }
         }
         unwanted.remove(&name);
-        let outline = outline::name(version);
-        // An outline has no digest, and most damage leaves it readable. So the copy is held to the store's.
-        if thorough
-            && stored.contains(&outline)
-            && disk.get(&outline).await.ok() != Some(store.get(&outline).await?)
-        {
-            // A blank one may have been filed before this copy could be put back.
-            let read = async |place| Outline::filed(place, version).await.ok().flatten();
-            match read(store).await.zip(read(disk).await) {
-                Some((filed, copy)) if filed.is_blank() && !copy.is_blank() => {
-                    copy.file(store, version).await?
-                }
-                _ => _ = on_disk.remove(&outline),
+        // This has no digest, and most damage leaves it readable. So the copy is held to the store's.
+        let served = last_served::name(version);
+        if thorough || stored.contains(&served) != on_disk.contains(&served) {
+            match (LastServed::filed(store, version).await?, LastServed::filed(disk, version).await?) {
+                (Some(filed), copy) if copy.as_ref() != Some(&filed) => filed.file(disk, version).await?,
+                (None, Some(copy)) => copy.file(store, version).await?,
+                _ => {}
             }
         }
-        for (has_it, to, from) in [(&stored, store, disk), (&on_disk, disk, store)] {
-            if !has_it.contains(&outline)
-                && let Some(json) = unless_lost(from.get(&outline).await)?.flatten()
-                && wire::document::<Outline>(&json).is_ok()
-            {
-                to.put(&outline, json).await?;
-            }
-        }
-        unwanted.remove(&outline);
+        unwanted.remove(&served);
     }
     for name in unwanted {
         disk.delete(&name).await?;
@@ -107,15 +102,20 @@ pub async fn reconcile(store: &Store, disk: &Store, thorough: bool) -> Result<()
 
 /// The charter that a version was made under, and its heads.
 pub async fn load(store: &Store, version: Version) -> anyhow::Result<(Charter, Bytes)> {
-    let ([charter, heads], _) = entry(store, version).await?;
+    let [charter, heads] = entry(store, version).await?.digests;
     let (charter, heads) = tokio::try_join!(store.load(OBJECTS, charter), store.load(OBJECTS, heads))?;
     Ok((Charter::from_toml(str::from_utf8(&charter)?)?, heads))
 }
 
 /// The number by which a member knows a version. It is an earlier one if a rollback did without that member.
 pub async fn signed_as(store: &Store, version: Version, member: MemberId) -> anyhow::Result<Version> {
-    let (_, carried_over) = entry(store, version).await?;
+    let carried_over = entry(store, version).await?.carried_over;
     Ok(carried_over.filter(|it| it.member == member).map_or(version, |it| it.version))
+}
+
+/// Whether the `positions` in all of a version's decisions name rows. Before 5.0.0 they said how far each log was served.
+pub async fn names_rows(store: &Store, version: Version) -> anyhow::Result<bool> {
+    Ok(entry(store, version).await?.names_rows)
 }
 
 async fn entry(store: &Store, version: Version) -> anyhow::Result<Entry> {
@@ -131,24 +131,20 @@ async fn a_damaged_copy_is_replaced_while_the_store_has_a_sound_one() {
         folders.each_ref().map(|it| Store::open(&cluster::store::StoreConfig::folder(it.path())).unwrap());
     let (version, heads) = (Version(1), store.save(OBJECTS, "heads".into()).await.unwrap());
     store.put(&name(version), wire::json(&([heads; 2], None::<CarriedOver>))).await.unwrap();
-    Outline::default().file(&store, version).await.unwrap();
-    let (outline, sound) = (outline::name(version), wire::json(&Outline::default()));
+    LastServed::default().file(&store, version).await.unwrap();
+    let (served, sound) = (last_served::name(version), wire::json(&LastServed::default()));
     reconcile(&store, &disk, false).await.unwrap();
 
-    for damage in ["{", r#"{"cursors":[],"added":[],"known_from":8}"#] {
-        disk.put(&outline, damage.into()).await.unwrap();
+    for damage in ["{", r#"{"cursors":[],"additions":{}}"#] {
+        disk.put(&served, damage.into()).await.unwrap();
         disk.put(&format!("{OBJECTS}/{heads}"), damage.into()).await.unwrap();
         reconcile(&store, &disk, true).await.unwrap();
         std::fs::remove_dir_all(folders[0].path().join("models")).unwrap();
         reconcile(&store, &disk, false).await.unwrap();
-        assert_eq!(store.get(&outline).await.unwrap(), Some(sound.clone()));
+        assert_eq!(store.get(&served).await.unwrap(), Some(sound.clone()));
         assert_eq!(store.load(OBJECTS, heads).await.unwrap(), "heads");
     }
-    let blank = format!(r#"{{"cursors":[],"added":[],"known_from":{}}}"#, u64::MAX);
-    store.put(&outline, blank.into()).await.unwrap();
+    store.put(&served, "{".into()).await.unwrap();
     reconcile(&store, &disk, true).await.unwrap();
-    assert_eq!(store.get(&outline).await.unwrap(), Some(sound.clone()));
-    store.put(&outline, "{".into()).await.unwrap();
-    reconcile(&store, &disk, true).await.unwrap();
-    assert_eq!(disk.get(&outline).await.unwrap(), Some(sound), "damage in the store has spread");
+    assert_eq!(disk.get(&served).await.unwrap(), Some(sound), "damage in the store has spread");
 }

@@ -20,7 +20,7 @@ mod leader;
 mod member_checks;
 mod metrics;
 mod opening;
-mod outlines;
+mod last_served;
 mod overlay;
 mod pace;
 mod progress;

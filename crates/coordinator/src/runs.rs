@@ -20,7 +20,7 @@ use super::{
     error::RunError,
     excusal::Excusal,
     leader::Leader,
-    outlines,
+    last_served,
     pace::{RELAPSE, backoff},
     progress::Hold,
     reach,
@@ -45,14 +45,14 @@ pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallib
             let span = tracing::info_span!("run", run = run.id.0, job = ?run.job);
             carry_out(leader, gateways, run.id).instrument(span).await;
         } else if let Some(departed) = &record.serving.departed {
-            leader.with_store(|| outlines::file(leader, departed)).await;
+            leader.with_store(|| last_served::file(leader, departed)).await;
             leader.update(|record| record.serving.departed = None).await;
         } else if retired < record.last_run() {
             retired = record.last_run();
             tokio::spawn(retire(leader.hub.clone(), record));
-            // A later loss of entries would spoil the outline. No order waits for this, since the next run tries again.
+            // A later loss of entries would spoil the record. No order waits for this, since the next run tries again.
             let leader = leader.clone();
-            tokio::spawn(async move { outlines::file_past(&leader).await.ok() });
+            tokio::spawn(async move { last_served::file_past(&leader).await.ok() });
         } else {
             match keys::read::<Order>(&leader.hub.ledger, keys::ORDER).await {
                 Ok((Some(order), _)) if record.awaits(&order) => {

@@ -29,7 +29,7 @@ use super::{
     labels::{self, Pinned},
     leader::{BEAT, Leader},
     opening::{self, Reading},
-    outlines, overlay, reach, steps,
+    last_served, overlay, reach, steps,
     trainers::{TrainerQueues, Trainers},
 };
 
@@ -261,7 +261,7 @@ impl Attempt<'_> {
         }
         self.leader.with_store(|| control::models::keep(self.store(), &publication)).await;
         self.leader.hub.model_kept.notify_one();
-        self.leader.with_store(|| outlines::file_past(self.leader)).await;
+        self.leader.with_store(|| last_served::file_past(self.leader)).await;
         self.leader.promptly(crate::overlay::until_another_version_is_allowed(self.leader)).await;
         let announce = move |record: &mut Record| {
             record.run_mut().reach(Stage::Rollout, clock::unix_ms());

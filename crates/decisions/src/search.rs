@@ -6,15 +6,16 @@ use std::{
     ops::Range,
 };
 
-use anyhow::{Context, Result, ensure};
-use arrow_array::{BooleanArray, RecordBatch, cast::AsArray};
+use anyhow::{Context, Result, bail, ensure};
+use arrow_array::{ArrayRef, BooleanArray, RecordBatch, cast::AsArray, types::UInt64Type};
 use arrow_json::{WriterBuilder, writer::LineDelimited};
 use arrow_select::filter::filter_record_batch;
-use charter::{CustomerId, Digest};
+use charter::{CustomerId, Digest, Version};
 use chrono::NaiveDate;
 use cluster::{blocking, store::Store};
 use futures::{StreamExt, TryStreamExt, stream};
 use parquet::{arrow::ArrowWriter, file::metadata::KeyValue};
+use serde_json::{Map, Value};
 
 use crate::{
     columns::{self, APPLICATION_ID, CUSTOMER_ID, Logged, Rows},
@@ -98,6 +99,27 @@ impl Search {
         let coverage = self.each(store, |table| Ok(writer.write(&table)?)).await?;
         writer.append_key_value_metadata(KeyValue::new(COVERAGE.into(), serde_json::to_string(&coverage)?));
         Ok((writer.close()?.file_metadata().num_rows() as u64, coverage))
+    }
+
+    /// The first record of an answer under this version and revision, as [`Self::print`] would write it.
+    pub async fn first_at(&self, store: &Store, version: Version, revision: u64) -> Result<Option<Map<String, Value>>> {
+        let mut writer = WriterBuilder::new().with_explicit_nulls(true).build::<_, LineDelimited>(Vec::new());
+        let take = |table: RecordBatch| {
+            let column = |name| table.column_by_name(name).context("a file of the log lacks a column");
+            let (versions, revisions, risks) = (column("version")?, column("revision")?, column("risk")?);
+            let number = |column: &ArrayRef, row| Some(column.as_primitive_opt::<UInt64Type>()?.value(row));
+            let is_wanted = |&row: &usize| {
+                risks.is_valid(row) && number(versions, row).zip(number(revisions, row)) == Some((version.0, revision))
+            };
+            let Some(row) = (0..table.num_rows()).find(is_wanted) else { return Ok(()) };
+            writer.write(&table.slice(row, 1))?;
+            bail!("the search need go no further")
+        };
+        let searched = self.each(store, take).await;
+        match &writer.into_inner()[..] {
+            [] => searched.map(|_| None),
+            line => Ok(serde_json::from_slice(line)?),
+        }
     }
 
     /// Reads every file, only to check it.

@@ -84,7 +84,7 @@ pub struct Serving {
     pub next: Option<Next>,
     /// What a rollback can return to, oldest first.
     pub past: Vec<Publication>,
-    /// If no past version is kept, the one that has just been replaced, until the outline of its updates has been filed.
+    /// If no past version is kept, the one that has just been replaced, until what it served last has been filed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub departed: Option<Publication>,
 }

@@ -9,7 +9,7 @@ use bundle::{
     entries::{Base, Reader, Shelf, bank_keys},
 };
 use charter::{
-    Charter, Contents, Cursor, CustomerId, CustomerKey, MemberId, Publication, Revision, RosterChange, Row,
+    Charter, Contents, CustomerId, CustomerKey, ExplainedRows, MemberId, Publication, Revision, RosterChange, Row,
     Slopes, Version,
 };
 use commit::overlay::Head;
@@ -20,7 +20,7 @@ use super::Operator;
 use crate::{
     ledger::keys,
     models,
-    outline::{Lost, Outline},
+    last_served::LastServed,
 };
 
 const NO_VERSION: &str = "no version is served yet; run `tribunal train`";
@@ -163,7 +163,7 @@ impl Operator {
         Ok(models::load(&self.store, self.or_served(version).await?).await?.1)
     }
 
-    async fn or_served(&self, version: Option<Version>) -> anyhow::Result<Version> {
+    pub async fn or_served(&self, version: Option<Version>) -> anyhow::Result<Version> {
         if let Some(version) = version { Ok(version) } else { self.served_version().await }
     }
 
@@ -175,68 +175,38 @@ impl Operator {
     /// What a member needs to give its reasons under a published version, by default the served one.
     /// It covers all of that version's updates so far.
     pub async fn slopes(&self, version: Option<Version>, member: &str) -> anyhow::Result<Slopes> {
-        self.slopes_at(version, (None, None), member).await
+        let version = self.or_served(version).await?;
+        let (charter, _) = models::load(&self.store, version).await?;
+        let id = charter.member_named(member).with_context(|| format!("in version {version}"))?;
+        let rows = self.last_served(version).await?.and_then(|it| it.rows(id, charter.bank()));
+        let rows = rows.with_context(|| {
+            format!(
+                "the bank's store has lost which rows version {version} served last; export slopes with the member's \
+                 `--position` from the decision"
+            )
+        })?;
+        self.slopes_for(version, member, rows).await
     }
 
-    /// The same, but for the member's rows at `position`. Whoever was erased and added again after `revision` still
-    /// has their place from before.
-    pub async fn slopes_at(
-        &self,
-        version: Option<Version>,
-        (position, revision): (Option<u64>, Option<Revision>),
-        member: &str,
-    ) -> anyhow::Result<Slopes> {
-        let version = self.or_served(version).await?;
+    pub async fn slopes_for(&self, version: Version, member: &str, rows: ExplainedRows) -> anyhow::Result<Slopes> {
         let (charter, heads) = models::load(&self.store, version).await?;
         let id = charter.member_named(member).with_context(|| format!("in version {version}"))?;
         let heads = Heads::from_bytes(&Layout::of(&charter), &heads)?;
         let (slopes, typical) = (heads.slopes(id).to_vec(), heads.typical(id).to_vec());
         let signed_as = models::signed_as(&self.store, version, id).await?;
-        let outline = self.outline(version).await?;
-        // The outline is needed to say where the updates ended, and who had returned by a revision.
-        let is_needless = position.is_some() && revision.unwrap_or_default() == Revision::default();
-        let outline = outline.filter(|it| position.is_some() || !it.is_blank());
-        let outline = outline.or_else(|| is_needless.then(Outline::default)).with_context(|| {
-            format!(
-                "{}; for a customer whom that version did not add, or add again, export slopes with the decision's \
-                 `--position` and no `--revision`",
-                Lost(version)
-            )
-        })?;
-        let cursor = outline.cursor(id);
-        anyhow::ensure!(
-            !outline.doubts_everyone(revision),
-            "the bank's store has lost entries that were served under version {version}, and its log of updates does \
-             not say who was erased and added again, so nobody can tell which row was scored; for a decision since \
-             that loss, export slopes with its `--position` and `--revision`"
-        );
-        Ok(Slopes {
-            cursor: Cursor { position: position.unwrap_or(cursor.position), ..cursor },
-            added: outline.additions(id, revision).collect(),
-            in_doubt: outline.in_doubt((position, revision)),
-            member: member.into(),
-            version,
-            signed_as,
-            slopes,
-            typical,
-            charter: charter.to_toml(),
-        })
+        Ok(Slopes { member: member.into(), version, signed_as, rows, slopes, typical, charter: charter.to_toml() })
     }
 
     /// `None` if the bank's store has lost it, and the version is no longer kept.
-    pub async fn outline(&self, version: Version) -> anyhow::Result<Option<Outline>> {
+    async fn last_served(&self, version: Version) -> anyhow::Result<Option<LastServed>> {
         let (announced, serving) = (self.head().await?, self.record().await?.serving);
         // A ledger that has been put back announces less than was served, and may want a version that has since gone.
         let shelf = Shelf(self.store.clone());
         let is_behind = shelf.newest().await?.revision > announced.revision;
         if (is_behind || serving.wanted().all(|it| it.version != version))
-            && let Some(outline) = Outline::filed(&self.store, version).await?
+            && let Some(filed) = LastServed::filed(&self.store, version).await?
         {
-            let recovered = match serving.past.iter().find(|it| it.version == version && outline.is_blank()) {
-                Some(past) => Outline::recover(&self.store, &self.charter, past, &announced).await,
-                None => None,
-            };
-            return Ok(recovered.or(Some(outline)));
+            return Ok(Some(filed));
         }
         let Some(kept) = serving.kept().chain(&serving.departed).find(|it| it.version == version) else {
             return Ok(None);
@@ -247,7 +217,7 @@ impl Operator {
             }
             false => announced,
         };
-        Outline::read(&self.store, &self.charter, kept, &head).await.map(Some)
+        LastServed::read(&self.store, &self.charter, kept, &head).await.map(Some)
     }
 
     /// The charter that a version was made under.

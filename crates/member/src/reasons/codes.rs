@@ -1,9 +1,11 @@
 //! Reason codes: what a member is willing to tell the bank about why it counted against a customer.
 
 use anyhow::{Context, Result, ensure};
-use charter::{CustomerId, Revision, Version};
+use charter::{CustomerId, Version};
 use data::reasons::{Reason, principal};
 use serde::{Deserialize, Serialize};
+
+use super::Cited;
 
 /// A member's own grouping of its columns, as it writes that in TOML.
 #[derive(Deserialize)]
@@ -37,11 +39,7 @@ pub struct Release {
     pub member: String,
     pub customer_id: CustomerId,
     pub version: Version,
-    /// The codes fit any decision that was made at one of these positions in the member's log of updates.
-    pub stood: std::ops::RangeInclusive<u64>,
-    /// See [`Notice::returned`](super::Notice::returned).
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub returned: Option<Revision>,
+    pub row: Cited,
     /// The code that counted most against the customer comes first.
     pub codes: Vec<Code>,
 }

@@ -2,25 +2,25 @@
 //! customer. This is a command on the member's machine, and no node serves it.
 
 mod codes;
-
-use std::ops::RangeInclusive;
+mod rows;
 
 use anyhow::{Result, bail, ensure};
-use charter::{Charter, CustomerId, Revision, Slopes, Version};
+use charter::{Charter, CustomerId, Slopes, Version};
 use cluster::{
     blocking,
     config::{NodeConfig, RoleConfig, TrainerConfig},
     store::Store,
 };
 use data::{
-    DataError, MISSING, Record, has_record,
+    DataError, MISSING, Record,
     reasons::{Reason, principal},
 };
 use model::{Layout, Towers};
 use serde::{Deserialize, Serialize};
 
-pub use self::codes::{Code, Codebook, Release};
-use crate::archive::{Snapshot, StandingRow};
+use self::rows::ScoredRow;
+pub use self::{codes::{Code, Codebook, Release}, rows::Cited};
+use crate::archive::Snapshot;
 
 /// What one member holds against one customer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,11 +28,7 @@ pub struct Notice {
     pub customer_id: String,
     pub version: Version,
     pub member: String,
-    /// The positions in the member's log at which this row is known to have stood. A sealed row's begin at 0.
-    pub stood: RangeInclusive<u64>,
-    /// If the customer had been erased, the revision that added them again. Earlier decisions were on another row.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub returned: Option<Revision>,
+    pub row: Cited,
     /// What the member's values add to the log-odds of default, beside a typical customer's. With `scores`
     /// it has the sign of the member's driver in the answer.
     pub log_odds: f32,
@@ -68,16 +64,11 @@ pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<Customer
     };
     Ok(blocking(move || {
         let scales = Scales { snapshot, unrounded: towers.clone().unrounded(), towers, slopes, peers };
-        let notice = |(&customer, StandingRow { cells, update, addition }): (&CustomerId, _)| {
+        let notice = |(&customer, ScoredRow { cells, cited, update }): (&CustomerId, _)| {
             let notice = match (update, &file) {
-                (Some((position, record)), _) => {
-                    let notice = scales.notice(customer, &cells, Some(&record));
-                    Notice { stood: position..=*notice.stood.end(), ..notice }
-                }
+                (Some(record), _) => scales.notice(customer, &cells, Some(&record)),
                 // These nulls came from no file.
-                (None, _) if addition.is_some() && !has_record(&cells) => {
-                    scales.notice(customer, &cells, None)
-                }
+                (None, _) if cited.position != Some(0) => scales.notice(customer, &cells, None),
                 (None, Ok((records, _))) => match records.get(&customer) {
                     Some(record) if !is_sealed_file => scales.notice_beside(customer, &cells, record),
                     record => scales.notice(customer, &cells, record),
@@ -87,7 +78,7 @@ pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<Customer
                     ..scales.notice(customer, &cells, None)
                 },
             };
-            Notice { returned: addition.and_then(|it| it.returned), ..notice }
+            Notice { row: cited, ..notice }
         };
         customers.iter().zip(rows).map(notice).collect()
     })
@@ -95,22 +86,21 @@ pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<Customer
 }
 
 /// Fails unless these are the grades that the version had. A raw table that gives others would not
-/// explain the decision. For each, it returns what [`Notice::stood`] and [`Notice::returned`] would be.
+/// explain the decision. For each, it returns what [`Notice::row`] would be.
 pub async fn confirm_grades(
     config: NodeConfig,
     slopes: &Slopes,
     grades: Vec<(CustomerId, Option<i8>)>,
-) -> Result<Vec<(RangeInclusive<u64>, Option<Revision>)>> {
+) -> Result<Vec<Cited>> {
     let ((_, snapshot), version) = (open(config, slopes).await?, slopes.version);
     let (rows, _) = snapshot.rows(&grades.iter().map(|&(it, _)| it).collect::<Vec<_>>(), slopes).await?;
-    let confirm = |((customer, grade), row): ((CustomerId, Option<i8>), StandingRow)| {
+    let confirm = |((customer, grade), row): ((CustomerId, Option<i8>), ScoredRow)| {
         ensure!(
             snapshot.preprocessing.bin_numbers(&[grade.map_or(f64::NAN, f64::from)]) == row.cells,
             "version {version} sealed another grade for customer {customer}, or was sent one; give the grader and \
              the table that it was made from"
         );
-        let stood = row.update.map_or(0, |(position, _)| position)..=snapshot.position(slopes.cursor);
-        Ok((stood, row.addition.and_then(|it| it.returned)))
+        Ok(row.cited)
     };
     grades.into_iter().zip(rows).map(confirm).collect()
 }
@@ -151,8 +141,7 @@ impl Scales {
             customer_id: customer.to_string(),
             version: self.slopes.version,
             member: self.slopes.member.clone(),
-            stood: 0..=self.snapshot.position(self.slopes.cursor),
-            returned: None,
+            row: Cited::default(),
             log_odds: self.push(&self.towers, &[cells.to_vec()]),
             reasons: principal(&effects, |reason| reason.log_odds),
             no_record: effects.is_empty(),

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Context;
-use charter::{CustomerId, Version};
+use charter::{Charter, CustomerId, FormerPositions, Version};
 use clap::Args;
 use client::Answer;
 use decisions::{Day, Gap, Loss, Search, Stream};
 use gateway::auditor::Auditor;
+use member::reasons::Cited;
 use serde_json::{Deserializer, Map, Value};
 
 use super::decisions::witnessed_up_to_now;
@@ -30,10 +31,10 @@ pub struct Logged {
 }
 
 impl Logged {
-    /// The answer, with its explanation, and the position that each member's updates had reached. It needs only the
+    /// The answer, with its explanation, and the row that each member was scored on. It needs only the
     /// bank's store, and fails unless it is as logged. It first waits for what the gateways have answered, and warns of
     /// each gap that could hide a later decision.
-    pub async fn recompute(&self, cluster: &Target) -> anyhow::Result<(Answer, BTreeMap<String, u64>)> {
+    pub async fn recompute(&self, cluster: &Target) -> anyhow::Result<(Answer, BTreeMap<String, Cited>)> {
         let Self { application_id, logged: customer, token, day } = self;
         anyhow::ensure!(
             application_id.is_some() || customer.is_some(),
@@ -98,14 +99,25 @@ impl Logged {
 
         let version = Version(record["version"].as_u64().unwrap_or_default());
         let (charter, heads) = control::models::load(&store, version).await?;
-        let positions: Vec<u64> = serde_json::from_value(record["positions"].clone())?;
-        let positions = charter.member_names().into_iter().zip(positions).collect();
+        let rows = scored_rows(record, &charter)?;
         let answer = Auditor::new(charter, &heads)?.recompute_logged(version, record);
-        Ok((serde_json::from_value(answer.context("the record is not what its version gives")?)?, positions))
+        Ok((serde_json::from_value(answer.context("the record is not what its version gives")?)?, rows))
     }
 }
 
 type Record = Map<String, Value>;
+
+/// By member.
+pub fn scored_rows(record: &Record, charter: &Charter) -> anyhow::Result<BTreeMap<String, Cited>> {
+    let positions: Vec<Option<u64>> = serde_json::from_value(record["positions"].clone())?;
+    let banks = positions.get(charter.bank().index()).copied().flatten();
+    let is_former = record.get("positions_are_cursors") == Some(&Value::Bool(true));
+    let row = |position: Option<u64>| Cited {
+        position,
+        as_of: position.filter(|_| is_former).map(|members| FormerPositions { members, banks }),
+    };
+    Ok(charter.member_names().into_iter().zip(positions.into_iter().map(row)).collect())
+}
 
 /// The latest record, and whether only the gateways' clocks say that it follows one with another outcome.
 fn latest(records: &[Record]) -> (Option<&Record>, bool) {

@@ -1,20 +1,19 @@
 //! `tribunal notice`: each member releases its reason codes, and the bank ranks them in one list.
 
 use std::{
-    collections::BTreeMap,
     fmt,
     io::{self, Write},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, bail, ensure};
-use charter::{CustomerId, Digest, MemberId, Revision};
+use charter::CustomerId;
 use clap::{Args, Subcommand};
 use client::{Action, Answer};
 use member::reasons::{self, Code, Codebook, Release};
 use serde::Serialize;
 
-use super::{logged::Logged, reasons::read_slopes};
+use super::{logged::Logged, reasons::{Position, read_slopes}};
 use crate::{
     common::{Reporting, enter_node, read_input},
     grading::read_grader,
@@ -83,19 +82,18 @@ impl Releasing {
         let effects: Vec<_> = if let Some((grader, table)) = self.grader.as_ref().zip(self.table.as_ref()) {
             let notices = read_grader(grader)?.notices(&cluster::tables::at(table)?, &self.customers)?;
             let grades = self.customers.iter().copied().zip(notices.iter().map(|notice| notice.grade));
-            let stood = reasons::confirm_grades(enter_node(&self.config)?, &slopes, grades.collect()).await?;
-            notices.into_iter().map(|notice| notice.effects).zip(stood).collect()
+            let rows = reasons::confirm_grades(enter_node(&self.config)?, &slopes, grades.collect()).await?;
+            notices.into_iter().map(|notice| notice.effects).zip(rows).collect()
         } else {
             let notices = reasons::notices(enter_node(&self.config)?, slopes, self.customers.clone()).await?;
-            notices.into_iter().map(|notice| (notice.effects, (notice.stood, notice.returned))).collect()
+            notices.into_iter().map(|notice| (notice.effects, notice.row)).collect()
         };
-        for (customer_id, (effects, (stood, returned))) in self.customers.into_iter().zip(effects) {
+        for (customer_id, (effects, row)) in self.customers.into_iter().zip(effects) {
             let release = Release {
                 member: member.clone(),
                 customer_id,
                 version,
-                stood,
-                returned,
+                row,
                 codes: codebook.rank(&effects)?,
             };
             writeln!(io::stdout(), "{}", serde_json::to_string(&release)?)?;
@@ -123,19 +121,20 @@ struct Reason {
 
 impl Writing {
     async fn run(self) -> anyhow::Result<()> {
-        let (answer, positions) = self.decision.recompute(&self.target.cluster).await?;
+        let (answer, rows) = self.decision.recompute(&self.target.cluster).await?;
         let mut releases = Vec::<Release>::new();
         for file in &self.releases {
             let release = release_for(&answer, file)?;
             let member = cluster::quote(release.member.clone());
-            let position = positions.get(&release.member);
-            let position = position
-                .with_context(|| format!("{} is from {member}, which is no member", file.display()))?;
+            let scored = rows.get(&release.member);
+            let scored = scored.with_context(|| format!("{} is from {member}, which is no member", file.display()))?;
             ensure!(
-                release.stood.contains(position),
-                "the codes in {} may be for another row than the one that was scored, since {member} has sent updates; \
-                 ask again, with slopes from `tribunal export slopes --position {position}`",
-                file.display()
+                release.row.fits(*scored),
+                "the codes in {} are for another row than the one that was scored; ask {member} again, with slopes from \
+                 `tribunal export slopes --position {} --revision {}`",
+                file.display(),
+                Position(scored.position),
+                answer.revision.unwrap_or_default()
             );
             ensure!(
                 releases.iter().all(|it| it.member != release.member),
@@ -143,40 +142,10 @@ impl Writing {
             );
             releases.push(release);
         }
-        self.require_same_place(&answer, &releases, &positions).await?;
         let reasons = rank(&answer, &releases).into_iter().take(self.most).collect();
         let Answer { customer_id, version, action, .. } = answer;
         let notice = Notice { customer_id, version, action, reasons };
         self.target.print(&notice, &notice)
-    }
-
-    /// A customer who is erased and added again gets other rows, though no member's position moves.
-    async fn require_same_place(
-        &self,
-        answer: &Answer,
-        releases: &[Release],
-        positions: &BTreeMap<String, u64>,
-    ) -> anyhow::Result<()> {
-        let Some(first) = releases.first() else { return Ok(()) };
-        let (key, revision) = (Digest(first.customer_id.key().0), answer.revision.unwrap_or_default());
-        let operator = self.target.cluster.operator()?;
-        // Only an update of the bank's own brings a customer back.
-        let has_no_returns = positions.get(&operator.charter.label_holder) == Some(&0);
-        let outline = operator.outline(first.version).await?.or_else(|| has_no_returns.then(<_>::default));
-        let outline = outline.ok_or(control::outline::Lost(first.version))?;
-        if !has_no_returns {
-            outline.require_returns(Revision(revision), key)?;
-        }
-        let additions = outline.additions(MemberId(0), Some(Revision(revision)));
-        let returned = additions.filter(|it| it.key == key).last().and_then(|it| it.returned);
-        if let Some(Release { member, .. }) = releases.iter().find(|it| it.returned != returned) {
-            bail!(
-                "the codes from {member} are for another row than the one that was scored, since the customer has been \
-                 erased and added again; ask again, with slopes from `tribunal export slopes --position {} --revision {revision}`",
-                positions[member]
-            );
-        }
-        Ok(())
     }
 }
 

@@ -3,16 +3,20 @@
 use std::{
     fmt,
     path::{Path, PathBuf},
+    str::FromStr,
 };
 
 use anyhow::Context;
-use charter::{CustomerId, Revision, Role, Version};
+use charter::{CustomerId, ExplainedRows, FormerPositions, Role, Version};
 use clap::Args;
+use control::models;
 use data::reasons::Reason;
+use decisions::{Day, Search};
 use local::LocalCluster;
 use member::reasons::{Notice, notices};
 use serde::Serialize;
 
+use super::logged::scored_rows;
 use crate::common::{Target, enter_node, read_input, write_file};
 
 #[derive(Args)]
@@ -25,29 +29,68 @@ pub struct Slopes {
     /// Any version that was published [default: the served one]
     #[arg(long)]
     version: Option<Version>,
-    /// For the member's rows at this position in its log, as in a logged decision's `positions` [default: now]
+    /// For the row that a logged decision's `positions` name: 0 is the table's, and `null` is no record [default: each
+    /// customer's latest]
     #[arg(long)]
-    position: Option<u64>,
-    /// With --position, that decision's `revision`. It matters for a customer who was later erased and added again
+    position: Option<Position>,
+    /// With --position, that decision's `revision`. It matters only for a version from before release 5.0.0
     #[arg(long, requires = "position")]
     revision: Option<u64>,
+    /// With --revision, that decision's day in UTC, which is much quicker
+    #[arg(long, value_name = "YYYY-MM-DD", requires = "revision")]
+    day: Option<Day>,
     /// The JSON file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
 }
 
+/// One of a decision's `positions`, as JSON spells it.
+#[derive(Clone, Copy)]
+pub struct Position(pub Option<u64>);
+
+impl FromStr for Position {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        serde_json::from_str(text).map(Self).map_err(|_| "it must be a whole number, or `null`")
+    }
+}
+
+impl fmt::Display for Position {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        serde_json::json!(self.0).fmt(f)
+    }
+}
+
 impl Slopes {
     pub async fn run(self) -> anyhow::Result<()> {
-        let (operator, revision) = (self.cluster.operator()?, self.revision.map(Revision));
-        let slopes = operator.slopes_at(self.version, (self.position, revision), &self.member).await?;
-        if operator.outline(slopes.version).await?.is_none() {
-            eprintln!(
-                "warning: the bank's store has lost the outline of version {}'s updates, so these slopes are not for a \
-                 customer whom it added, or added again",
-                slopes.version
-            );
-        }
+        let operator = self.cluster.operator()?;
+        let version = operator.or_served(self.version).await?;
+        let slopes = match self.position {
+            Some(Position(position)) => {
+                operator.slopes_for(version, &self.member, self.rows_at(version, position).await?).await?
+            }
+            None => operator.slopes(Some(version), &self.member).await?,
+        };
         write_file(&self.out, serde_json::to_vec(&slopes)?)
+    }
+
+    /// Under a version from before 5.0.0, a position may instead say how far the log had been served. Any decision from
+    /// the same revision shows whether it does, and how far the bank's erasures had come.
+    async fn rows_at(&self, version: Version, position: Option<u64>) -> anyhow::Result<ExplainedRows> {
+        let store = self.cluster.store()?;
+        let (Some(members), false) = (position, models::names_rows(&store, version).await?) else {
+            return Ok(ExplainedRows::At(position));
+        };
+        let mut banks = None;
+        if let Some(revision) = self.revision
+            && let Some(record) = (Search { day: self.day, ..Search::default() }).first_at(&store, version, revision).await?
+        {
+            let rows = scored_rows(&record, &models::load(&store, version).await?.0)?;
+            let Some(as_of) = rows.values().find_map(|it| it.as_of) else { return Ok(ExplainedRows::At(position)) };
+            banks = as_of.banks;
+        }
+        Ok(ExplainedRows::AsOf(FormerPositions { members, banks }))
     }
 }
 
@@ -114,7 +157,7 @@ impl Reasons {
 
 pub fn read_slopes(file: &Path) -> anyhow::Result<charter::Slopes> {
     serde_json::from_slice(&read_input(file)?)
-        .with_context(|| format!("{} is not what `tribunal export slopes` writes", file.display()))
+        .with_context(|| format!("{} is not what `tribunal export slopes` writes in this release", file.display()))
 }
 
 impl fmt::Display for Notices {
@@ -127,8 +170,7 @@ impl fmt::Display for Notices {
             reasons,
             no_record,
             changed,
-            stood,
-            returned,
+            row,
             ..
         } in &self.notices
         {
@@ -139,14 +181,8 @@ impl fmt::Display for Notices {
             for Reason { column, value, log_odds } in reasons {
                 writeln!(f, "  {log_odds:+.2}  {column} = {value}")?;
             }
-            if *stood.start() > 0 {
-                writeln!(f, "  This explains the row in its update at position {}.", stood.start())?;
-            }
-            if let Some(revision) = returned {
-                writeln!(
-                    f,
-                    "  This explains decisions from revision {revision}, which added the customer again."
-                )?;
+            if let Some(position @ 1..) = row.position {
+                writeln!(f, "  This explains the row in its update at position {position}.")?;
             }
             if *no_record {
                 writeln!(f, "  It had no record of this customer.")?;

@@ -1,10 +1,10 @@
-//! Filing the [`Outline`] of each version that has been replaced, before its entries go.
+//! Filing what each replaced version [served last](LastServed), before its entries go.
 
 use bundle::entries::ReadError;
 use charter::Publication;
 use cluster::store::StoreError;
 use commit::Job;
-use control::outline::Outline;
+use control::last_served::LastServed;
 
 use super::{leader::Leader, overlay};
 
@@ -17,17 +17,8 @@ pub async fn file_past(leader: &Leader) -> Result<(), StoreError> {
         _ => past.len(),
     };
     for publication in past.iter().take(due) {
-        match Outline::filed(hub.store(), publication.version).await {
-            // The entries may have been away only for a while, as when a store is being copied back.
-            Ok(Some(filed)) if filed.is_blank() => {
-                let head = overlay::announced_head(hub).await;
-                if let Some(full) = Outline::recover(hub.store(), hub.charter(), publication, &head).await {
-                    full.file(hub.store(), publication.version).await?;
-                    hub.model_kept.notify_one();
-                }
-            }
-            Ok(Some(_)) => {}
-            _ => file(leader, publication).await?,
+        if LastServed::filed(hub.store(), publication.version).await?.is_none() {
+            file(leader, publication).await?;
         }
     }
     Ok(())
@@ -36,12 +27,12 @@ pub async fn file_past(leader: &Leader) -> Result<(), StoreError> {
 pub async fn file(leader: &Leader, publication: &Publication) -> Result<(), StoreError> {
     let (hub, version) = (&leader.hub, publication.version);
     let head = overlay::announced_head(hub).await;
-    match Outline::read(hub.store(), hub.charter(), publication, &head).await {
-        Ok(outline) => outline.file(hub.store(), version).await.inspect(|()| hub.model_kept.notify_one()),
+    match LastServed::read(hub.store(), hub.charter(), publication, &head).await {
+        Ok(served) => served.file(hub.store(), version).await.inspect(|()| hub.model_kept.notify_one()),
         Err(error) => match error.downcast::<ReadError>().map_err(anyhow::Error::downcast::<StoreError>) {
             Ok(ReadError::Store(error)) | Err(Ok(error)) if !error.is_lost() => Err(error),
             _ => {
-                tracing::warn!(%version, "its updates are lost, so their outline cannot be filed");
+                tracing::warn!(%version, "its entries are lost, so its reasons will need a decision's position");
                 Ok(())
             }
         },
