@@ -116,6 +116,9 @@ pub struct Run {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Inputs {
     pub roster: Digest,
+    /// The roster's [`charter::Lives`], unless nobody on it was ever erased.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lives: Option<Digest>,
     /// The roster of the bank's history, if it has one. Every row below is then a row of this.
     pub history: Option<Digest>,
     /// The rows that training learns from, which members may know.

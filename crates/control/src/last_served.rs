@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use bundle::entries::{Base, Reader, bank_keys};
 use charter::{
-    Addition, Charter, Cursor, Digest, ExplainedRows, FormerPositions, Life, MemberId, Publication, RosterChange,
-    Version,
+    Addition, Charter, Cursor, Digest, ExplainedRows, FormerPositions, Life, MemberId, Publication,
+    RosterChange, Version,
 };
 use cluster::{
     store::{Store, StoreError},
@@ -31,10 +31,16 @@ pub struct LastServed {
 
 impl LastServed {
     /// Reads a kept version's entries, up to `head`. `present` is the charter in force.
-    pub async fn read(store: &Store, present: &Charter, publication: &Publication, head: &Head) -> Result<Self> {
+    pub async fn read(
+        store: &Store,
+        present: &Charter,
+        publication: &Publication,
+        head: &Head,
+    ) -> Result<Self> {
         let (origin, summary) = (Origin::of(publication, &present.label_holder), &head.summary);
         let (mut cursors, mut additions) = (summary.cursors(&origin).to_vec(), BTreeMap::new());
-        let is_summarised = summary.cursors.contains_key(&origin.version) && summary.roster_changes(&origin) == 0;
+        let is_summarised =
+            summary.cursors.contains_key(&origin.version) && summary.roster_changes(&origin) == 0;
         if summary.firsts.contains_key(&origin.version) && !is_summarised {
             let contents = &publication.manifest.contents;
             let folder = bundle::folder(contents.run);
@@ -62,11 +68,15 @@ impl LastServed {
     pub fn rows(&self, member: MemberId, bank: MemberId) -> Option<ExplainedRows> {
         let (own, banks) = (self.cursors.get(member.index())?, self.cursors.get(bank.index())?);
         let Some(additions) = &self.additions else {
-            let (members, banks) = (own.log.cursor.position(), Some(banks.log.cursor.position()));
+            let (members, banks) = (own.log.position(), Some(banks.log.position()));
             return Some(ExplainedRows::AsOf(FormerPositions { members, banks }));
         };
-        let addition = |(&key, &(life, index))| Addition { key, life: (index < own.roster_changes).then_some(life) };
-        Some(ExplainedRows::Latest { cursor: own.log.cursor.clone(), added: additions.iter().map(addition).collect() })
+        let addition =
+            |(&key, &(life, index))| Addition { key, life: (index < own.roster_changes).then_some(life) };
+        Some(ExplainedRows::Latest {
+            cursor: own.log.cursor().clone(),
+            added: additions.iter().map(addition).collect(),
+        })
     }
 
     pub async fn file(&self, store: &Store, version: Version) -> Result<(), StoreError> {

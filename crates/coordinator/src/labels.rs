@@ -4,13 +4,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use charter::{Digest, Epsilon, MemberSet, Row, RunId};
+use charter::{Digest, Epsilon, Lives, MemberSet, Row, RunId};
 use cluster::{blocking, cache::Cache, folders, tables::watched};
 use commit::{Draw, Inputs, Job, Record, Run};
 use data::{CustomerList, Labelled, LoanTerms, Roster, Tensor};
 use model::Plan;
 use rayon::prelude::*;
 use safetensors::Dtype;
+use tokio::runtime::Handle;
+use updates::tables::{self, MembersLog};
 
 use super::{
     draws,
@@ -41,6 +43,7 @@ impl Labels {
 pub struct Pinned {
     pub inputs: Inputs,
     pub roster: Roster,
+    pub lives: Lives,
     pub customers: CustomerList,
     pub history: Option<(Roster, CustomerList)>,
     /// Row numbers in this field and those below refer to the roster that [`Self::training`] returns.
@@ -134,6 +137,12 @@ async fn load(cache: &Cache, run: RunId, inputs: &Inputs) -> Result<Pinned, RunE
             Some(digest) => LoanTerms::from_bytes(&load(digest).await?)?,
             None => LoanTerms::default(),
         },
+        lives: match inputs.lives {
+            Some(digest) => {
+                Lives::from_bytes(&load(digest).await?).map_err(|it| RunError::Erasures(it.into()))?
+            }
+            None => Lives::default(),
+        },
         roster,
         customers,
         history,
@@ -146,6 +155,8 @@ struct BankFile {
     current: Option<(Roster, CustomerList)>,
     roster: Roster,
     customers: CustomerList,
+    /// Of the roster that is scored.
+    lives: Lives,
     /// By row.
     outcomes: Vec<Option<bool>>,
     loan_terms: LoanTerms,
@@ -158,26 +169,31 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
     let (data, bank, secret) = (hub.data.clone(), hub.charter().label_holder.clone(), hub.secret.clone());
     let fields = hub.charter().application.clone();
     // The bank's files may still hold a customer whom it has erased. No new version may.
-    let erased = updates::erased(hub.store()).await.map_err(RunError::Erasures)?;
+    let served = super::overlay::announced(hub).await.floor(&bank).clone();
+    let log = MembersLog::once_refilled(hub.store(), &bank, &served).await.map_err(RunError::Erasures)?;
+    let runtime = Handle::current();
     let read = move || {
         let history = watched::history_in(&data)?;
         let table = watched::find(&data, &bank)?;
+        let digest = table.digest()?;
+        let contains = runtime.block_on(tables::expect(&log, table.stated_position()?, digest));
+        let erased = contains.and_then(|contains| Ok(log.erased(&contains)?)).map_err(RunError::Erasures)?;
         let current = history.as_ref().map(|_| {
-            let customers = table.customers()?.without(&erased, &mut Vec::<()>::new());
+            let customers = table.customers()?.without(&erased.gone, &mut Vec::<()>::new());
             Roster::new(&customers, &secret).map(|roster| (roster, customers))
         });
         let current = current.transpose()?;
         let history = history.map(|folder| watched::find(&folder, &bank)).transpose()?;
-        let sources = data::digest_of_both((&table, table.digest()?), history.as_ref())?;
+        let sources = data::digest_of_both((&table, digest), history.as_ref())?;
         let source = history.unwrap_or(table);
         let (customers, mut outcomes) = source.labels()?;
-        let customers = customers.without(&erased, &mut outcomes);
+        let customers = customers.without(&erased.gone, &mut outcomes);
         let roster = Roster::new(&customers, &secret)?;
         let loan_terms = LoanTerms::read(&source, &fields, &roster)?;
         let profiles = fields.into_iter().zip(loan_terms.profiles(&outcomes)).collect();
-        source.label_copies(true, &roster, &outcomes).map(|copies| {
-            (BankFile { current, roster, customers, outcomes, loan_terms, sources }, profiles, copies)
-        })
+        let copies = source.label_copies(true, &roster, &outcomes)?;
+        let lives = erased.lives_on(current.as_ref().map_or(&roster, |(scored, _)| scored));
+        Ok((BankFile { current, roster, customers, lives, outcomes, loan_terms, sources }, profiles, copies))
     };
     // The pause goes on through the next try, so that a standby has the time to take over.
     let pause = hub.table.is_failing(run.id).then(|| {
@@ -185,7 +201,7 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
         leader.progress.hold(MemberSet::only(hub.charter().bank()), reason)
     });
     let read = blocking(read).await;
-    hub.table.note(run.id, read.as_ref().is_err_and(|error| !error.is_bad_input()));
+    hub.table.note(run.id, matches!(&read, Err(RunError::Data(error)) if !error.is_bad_input()));
     drop(pause);
     let (file, profiles, copies) = read?;
     let scored = file.current.as_ref().map_or(&file.roster, |(roster, _)| roster);
@@ -198,7 +214,7 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
 async fn read(
     leader: &Arc<Leader>,
     run: &Run,
-    BankFile { current, roster, customers, outcomes, loan_terms, sources }: BankFile,
+    BankFile { current, roster, customers, lives, outcomes, loan_terms, sources }: BankFile,
 ) -> Result<(Inputs, Option<Draw>, Option<&'static str>), RunError> {
     let (hub, charter) = (&leader.hub, leader.hub.charter());
     let (hash, share, everyone) = (HoldOutHash::new(&hub.secret), charter.held_out, customers.clone());
@@ -262,6 +278,10 @@ async fn read(
 
     let inputs = Inputs {
         roster: scored,
+        lives: match lives.is_empty() {
+            true => None,
+            false => Some(hub.cache.save(&folder, lives.to_bytes().into()).await?),
+        },
         history,
         labelled: hub.cache.save(&folder, Labelled::new(&rows, &roster)?.to_bytes()).await?,
         labels: hub.cache.save(&folder, LABELS.write(&[rows.len(), 2], &labels)?).await?,
@@ -311,6 +331,7 @@ mod tests {
         let nobody = save(Sample::default().to_bytes().unwrap()).await;
         let inputs = Inputs {
             roster: save(roster.to_bytes()).await,
+            lives: None,
             history: None,
             labelled: save(Labelled::new(&[Row(7)], &roster).unwrap().to_bytes()).await,
             labels: save(LABELS.write(&[1, 2], &[1, 0]).unwrap()).await,

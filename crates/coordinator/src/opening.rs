@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use charter::{Contents, Digest, MemberId, Version};
+use charter::{Contents, Digest, LogCursor, MemberId, Version};
 use cluster::wire;
 use commit::{Ingested, Record};
 use futures::{StreamExt, stream};
@@ -54,6 +54,7 @@ impl Attempt<'_> {
                 (inputs.roster, pinned.roster.to_bytes()),
                 (inputs.labelled, pinned.labelled.to_bytes()),
             ]);
+            files.extend(inputs.lives.map(|digest| (digest, pinned.lives.to_bytes().into())));
             files.extend(inputs.history.map(|digest| (digest, pinned.training().0.to_bytes())));
         }
         let open = async |member, mut trainer| {
@@ -105,7 +106,7 @@ impl Attempt<'_> {
         self.leader.settled().await;
         let (at, inputs) = (member.index(), &pinned.inputs);
         let known = self.pinned(|run| run.ingested[at]);
-        let floor = super::overlay::announced(&self.leader.hub).await.floor(self.charter().name(member));
+        let served = super::overlay::announced(&self.leader.hub).await;
         let request = wire::IngestRequest {
             term: self.term.0,
             roster: wire::bytes(inputs.roster),
@@ -116,7 +117,8 @@ impl Attempt<'_> {
             pinned: known.map(Into::into),
             accept_change: self.pinned(|run| run.accepted_changes.contains(member)),
             served_run: self.leader.record().serving.active.as_ref().map(|it| it.manifest.contents.run.0),
-            floor,
+            floor: served.floor(self.charter().name(member)).to_bytes().into(),
+            lives: inputs.lives.map(wire::bytes).unwrap_or_default(),
             sources: inputs
                 .sources
                 .filter(|_| member == self.charter().bank())
@@ -126,7 +128,7 @@ impl Attempt<'_> {
         let wire::IngestReply { ingested, warning, columns, records, history_records } =
             trainer.ingest(request).await?.into_inner();
         let ingested = Ingested::try_from(ingested.unwrap_or_default())?;
-        if ingested.position > bundle::changes::furthest_position() {
+        if ingested.position >= LogCursor::POSITION_LIMIT {
             return Err(
                 tonic::Status::invalid_argument("its table is at a position that no log can reach").into()
             );

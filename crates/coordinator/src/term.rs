@@ -27,9 +27,10 @@ use super::{
     error::RunError,
     label_checks,
     labels::{self, Pinned},
+    last_served,
     leader::{BEAT, Leader},
     opening::{self, Reading},
-    last_served, overlay, reach, steps,
+    overlay, reach, steps,
     trainers::{TrainerQueues, Trainers},
 };
 
@@ -157,7 +158,7 @@ async fn pin_labels(
             history,
             preprocessing: served
                 .map(|served| wire::Earlier::new(served.run, served.preprocessing[member.index()])),
-            floor: summary.floor(leader.hub.charter().name(member)),
+            floor: summary.floor(leader.hub.charter().name(member)).to_bytes().into(),
         };
         queues.prepare(leader, request).await;
         std::future::pending().await
@@ -370,6 +371,9 @@ impl Attempt<'_> {
             positions: ingested.iter().map(|member| member.position).collect(),
             lives: Some(pinned.lives.digest()),
         };
+        if contents.lives_file().is_some() {
+            store.save(&folder, pinned.lives.to_bytes().into()).await?;
+        }
         let heads = Heads::from_bytes(&self.layout, &heads)?;
         let assessment = self.assessment(pinned).await?;
         // At full size each of these is about a gigabyte, which can be on its way while the members seal.

@@ -7,7 +7,7 @@ use data::{DataError, Problem};
 use model::WeightsError;
 use tokio::task::JoinError;
 use tonic::Status;
-use updates::position::PositionError;
+use updates::tables::TableError;
 
 /// These cross to the bank, whose operator reads them after the member's name. None may hold a cell's value.
 #[derive(Debug, thiserror::Error)]
@@ -23,7 +23,7 @@ pub enum TrainerError {
     #[error("cannot read its log of updates: {0:#}")]
     Log(anyhow::Error),
     #[error(transparent)]
-    Position(PositionError),
+    Updates(TableError),
     /// A message from the coordinator was malformed, or did not arrive.
     #[error("{}", explain(.0))]
     Call(#[from] Status),
@@ -115,13 +115,13 @@ impl From<DataError> for TrainerError {
     }
 }
 
-impl From<PositionError> for TrainerError {
-    fn from(error: PositionError) -> Self {
+impl From<TableError> for TrainerError {
+    fn from(error: TableError) -> Self {
         match error {
-            PositionError::Table(error) => error.into(),
-            PositionError::Store(error) => error.into(),
-            PositionError::Log(error) => Self::Log(error),
-            halt => Self::Position(halt),
+            TableError::Table(error) => error.into(),
+            TableError::Store(error) => error.into(),
+            TableError::Log(error) => Self::Log(error),
+            halt => Self::Updates(halt),
         }
     }
 }

@@ -3,6 +3,7 @@
 use charter::Digest;
 use data::Profile;
 use serde::{Deserialize, Serialize};
+use updates::rule::Contains;
 
 /// The bank knows a table by the digest of this, and has the member load it by that digest.
 #[derive(Serialize, Deserialize)]
@@ -11,8 +12,11 @@ pub struct Listing {
     pub current: Part,
     /// The table as it stood in the past, for training. Its shards are deleted when the run ends.
     pub history: Option<Part>,
-    /// The last position in the log of updates that `current` contains.
+    /// The highest position in the log of updates that `current` contains.
     pub position: u64,
+    /// Exactly which updates those are. A listing from before 5.0.0 does not say, and its run cannot be resumed.
+    #[serde(default)]
+    pub contains: Contains,
     /// A salt from the member's secret. Without it, the bank could find a small table's cells by trying them all.
     pub salt: Digest,
 }

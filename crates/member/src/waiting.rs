@@ -3,7 +3,10 @@
 //! The shards have only the roster's rows. But if the table contains an update for a customer whom the bank adds later,
 //! the table's row is the newer. So the run keeps what the table says of each customer who has a row waiting in the log.
 
-use std::collections::HashMap;
+use std::{
+    collections::{BTreeSet, HashMap},
+    io::BufReader,
+};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -13,24 +16,33 @@ use cluster::{
     store::{Store, StoreError, unless_lost},
     wire,
 };
-use data::{Preprocessing, Roster};
-use serde_json::Value;
+use data::{DataError, Preprocessing, Roster, SortedFile};
+use serde::{Deserialize, Serialize};
 use updates::{
+    Loss,
     rule::Contains,
-    version_table::{KeptRow, RosterLives, VersionTable},
+    tables::MembersLog,
+    version_table::{KeptRow, RosterLives, VersionTable, hint},
 };
 
 use crate::archive::TableId;
 
 /// The format that is written. The earlier ones are still read, since a kept version may be from an earlier release.
 const FORMAT: u8 = 4;
+/// If a table has more customers than this who are not on the roster, it counts as having anyone.
+const LISTED_STRANGERS: usize = 1 << 20;
 
-#[derive(Debug, Default, PartialEq)]
+/// See [`VersionTable`] for the fields.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Waiting {
     contains: Contains,
+    #[serde(skip)]
     kept: HashMap<CustomerKey, KeptRow>,
-    /// Only in an earlier format: some updates were lost when the table was read, so their customers were not kept.
-    had_lost_rows: bool,
+    strangers: Option<Vec<u32>>,
+    /// Only in an earlier format: the updates that were lost when the table was read, whose customers were not kept.
+    #[serde(skip_serializing)]
+    lost: Vec<Loss>,
 }
 
 /// Nothing stores these rows again once their version has been announced.
@@ -58,42 +70,64 @@ pub async fn table_with_bank(
     bank: &str,
     roster: Roster,
 ) -> Result<VersionTable> {
-    let place = |name| contents.place(name).map(|it| it.index()).context("its manifest leaves a member out");
     let (table, is_banks) = (TableId::of(contents, member), member == bank);
-    let position = contents.positions[place(member)?];
-    let preprocessing = table.load(store, "preprocessing", contents.preprocessing[place(member)?]).await?;
+    let place = contents.place(member).context("its manifest leaves this member out")?;
+    let preprocessing = table.load(store, "preprocessing", contents.preprocessing[place.index()]).await?;
     let columns = wire::document::<Preprocessing>(&preprocessing)?.columns().len();
-    if contents.lives.is_none() {
-        // Earlier releases stored nothing for the bank, or for a table that contained no update.
-        let Waiting { kept, had_lost_rows, .. } = if is_banks || position == 0 {
-            Waiting::default()
-        } else {
-            Waiting::load(store, table, columns).await?
-        };
-        let lives = RosterLives::Unlisted {
-            bank: bank.into(),
-            banks_position: contents.positions[place(bank)?],
-            saw_every_row: !had_lost_rows,
-        };
-        return Ok(VersionTable { contains: Contains::up_to(position), roster, lives, kept, is_banks });
-    }
-    let Waiting { contains, kept, .. } = Waiting::load(store, table, columns).await?;
-    let lives = match contents.lives_file() {
-        Some(digest) => Lives::from_bytes(&table.load(store, "lives", digest).await?)?,
-        None => Lives::default(),
+    let former = formerly_contained(contents, member);
+    // Earlier releases stored nothing for the bank, or for a table that contained no update.
+    let Waiting { contains, kept, strangers, lost } = match &former {
+        Some(contains) if is_banks || *contains == Contains::NOTHING => Waiting::default(),
+        _ => Waiting::load(store, table, columns).await?,
     };
-    Ok(VersionTable { contains, roster, lives: RosterLives::Listed(lives), kept, is_banks })
+    let lives = match (formerly_contained(contents, bank), contents.lives_file()) {
+        (Some(banks), _) => RosterLives::Unlisted {
+            bank: bank.into(),
+            banks_position: banks.stated,
+            saw_every_row: lost.is_empty(),
+        },
+        (None, Some(digest)) => {
+            RosterLives::Listed(Lives::from_bytes(&table.load(store, "lives", digest).await?)?)
+        }
+        (None, None) => RosterLives::Listed(Lives::default()),
+    };
+    Ok(VersionTable { contains: former.unwrap_or(contains), roster, lives, kept, strangers, is_banks })
+}
+
+/// What the member's table in a version contains, unless the store has lost that.
+pub async fn contains(store: &Store, contents: &Contents, member: &str) -> Result<Option<Contains>> {
+    if let Some(contains) = formerly_contained(contents, member) {
+        return Ok(Some(contains));
+    }
+    let Some(object) = find(store, TableId::of(contents, member), FORMAT).await? else { return Ok(None) };
+    let mut line = serde_json::Deserializer::from_reader(BufReader::new(zstd::Decoder::new(&object[..])?));
+    Ok(Some(Waiting::deserialize(&mut line)?.contains))
+}
+
+/// Before 5.0.0, the manifest's position said all.
+fn formerly_contained(contents: &Contents, member: &str) -> Option<Contains> {
+    let position = contents.place(member).and_then(|place| contents.positions.get(place.index()));
+    contents.lives.is_none().then(|| Contains::up_to(position.copied().unwrap_or(0)))
 }
 
 impl Waiting {
-    pub fn new(contains: Contains, kept: HashMap<CustomerKey, KeptRow>) -> Self {
-        Self { contains, kept, had_lost_rows: false }
+    /// It blocks.
+    pub fn of(
+        log: &MembersLog,
+        file: &SortedFile,
+        contains: Contains,
+        roster: &Roster,
+        lives: &Lives,
+    ) -> Result<Self, DataError> {
+        let strangers = file.strangers(roster, LISTED_STRANGERS);
+        let strangers = strangers.map(|all| BTreeSet::from_iter(all.iter().map(hint)).into_iter().collect());
+        Ok(Self { contains, kept: log.kept_rows(file, roster, lives)?, strangers, lost: Vec::new() })
     }
 
     /// One line of JSON comes first. Each customer then has a key, a life, a byte that says whether cells follow, and those.
     pub async fn save(self, store: &Store, table: TableId) -> Result<(), StoreError> {
         let compress = move || {
-            let mut bytes = [&wire::json(&self.contains)[..], b"\n"].concat();
+            let mut bytes = [&wire::json(&self)[..], b"\n"].concat();
             let mut rows = Vec::from_iter(self.kept);
             rows.sort_unstable_by_key(|&(customer, _)| customer);
             for (customer, KeptRow { life, cells }) in rows {
@@ -125,13 +159,11 @@ impl Waiting {
         let mut parts = bytes.splitn(2, |&byte| byte == b'\n');
         let line = parts.next().unwrap_or_default();
         let mut rest = if format == 1 { &bytes[..] } else { parts.next().unwrap_or_default() };
-        let mut waiting = Self::default();
-        match format {
-            1 => {}
-            2 => waiting.had_lost_rows = line != b"[]",
-            3 => waiting.had_lost_rows = serde_json::from_slice::<Value>(line)?["lost"].get(0).is_some(),
-            _ => waiting.contains = serde_json::from_slice(line)?,
-        }
+        let mut waiting = match format {
+            1 => Self::default(),
+            2 => Self { lost: serde_json::from_slice(line)?, ..Self::default() },
+            _ => serde_json::from_slice(line)?,
+        };
         while !rest.is_empty() {
             let mut take = |bytes| rest.split_off(..bytes).context("they end in part of a row");
             let customer = CustomerKey(take(size_of::<CustomerKey>())?.try_into()?);
@@ -183,7 +215,7 @@ mod tests {
         let waiting = || {
             let present = (CustomerKey([1; 32]), KeptRow { life: Life::EMPTY, cells: Some(vec![7]) });
             let absent = (CustomerKey([0; 32]), KeptRow { life: Life([3; 16]), cells: None });
-            Waiting::new(Contains::up_to(5), [present, absent].into())
+            Waiting { contains: Contains::up_to(5), kept: [present, absent].into(), ..Waiting::default() }
         };
         waiting().save(&store, TABLE).await.unwrap();
         assert!(store.list(&folder(TABLE, 1)).await.unwrap().is_empty(), "an earlier build would misread it");

@@ -3,7 +3,7 @@
 //! Embedders, runs and `reasons` all call it. It reads no file and no clock, and it does not matter in which order the
 //! batches arrived, so a restore cannot change an answer once the same batches are back.
 
-use charter::{BatchId, CustomerKey, ErasureBounds, Life, LogCursor, Register};
+use charter::{BatchId, CustomerKey, ErasureBounds, Life, LogCursor, Register, StreamId, StreamMark};
 use serde::{Deserialize, Serialize};
 
 /// One of a customer's rows in the log, without its cells.
@@ -14,6 +14,8 @@ pub trait Logged {
     fn life(&self) -> Life;
     /// Whether both come from one submission, as when a retry could not see its first attempt. A row is its own copy.
     fn is_copy_of(&self, other: &Self) -> bool;
+    /// A repair has handed it in, in place of a batch that was lost.
+    fn is_repaired(&self) -> bool;
     /// A repair has handed it in without its first position, so it may be older than its position says.
     fn is_undated(&self) -> bool;
     /// It says that the member has no record.
@@ -46,6 +48,22 @@ impl Contains {
 
     pub fn has(&self, batch: BatchId, position: u64) -> bool {
         position <= self.stated || self.compared.contains(batch)
+    }
+
+    pub fn includes(&self, other: &Self) -> bool {
+        self.stated >= other.stated && other.compared.marks().all(|mark| self.reaches(mark))
+    }
+
+    /// No more than both contain.
+    #[must_use]
+    pub fn common_with(&self, other: &Self) -> Self {
+        let own = self.compared.marks().filter(|&mark| other.reaches(mark));
+        let others = other.compared.marks().filter(|&mark| self.reaches(mark));
+        Self { stated: self.stated.min(other.stated), compared: LogCursor::new(own.chain(others), 0) }
+    }
+
+    fn reaches(&self, (stream, mark): (StreamId, StreamMark)) -> bool {
+        self.has(BatchId { stream, number: mark.number }, mark.position)
     }
 
     /// A new submission must be numbered above this.
@@ -151,7 +169,9 @@ impl<'a, R: Logged> History<'a, R> {
 
     /// Whether the table contains this row's submission, by any of its copies.
     pub fn is_in(&self, table: &Contains, row: &R) -> bool {
-        self.copies(row).any(|copy| table.has(copy.batch(), copy.position()))
+        // Nothing says from which batch a repaired row came, so it goes by its position.
+        let was_compared = |copy: &R| copy.is_repaired() && copy.position() <= table.highest_position();
+        self.copies(row).any(|copy| table.has(copy.batch(), copy.position()) || was_compared(copy))
     }
 
     pub fn has_a_good_row(&self) -> bool {
@@ -185,7 +205,7 @@ impl<'a, R: Logged> History<'a, R> {
 
 #[cfg(test)]
 mod tests {
-    use charter::{Digest, Erasure, Secret, StreamId};
+    use charter::{Digest, Erasure, Secret};
 
     use super::*;
 
@@ -213,6 +233,9 @@ mod tests {
         }
         fn is_copy_of(&self, other: &Self) -> bool {
             self.submission == other.submission
+        }
+        fn is_repaired(&self) -> bool {
+            self.is_undated
         }
         fn is_undated(&self) -> bool {
             self.is_undated

@@ -13,6 +13,8 @@ pub struct VersionTable {
     pub lives: RosterLives,
     /// What the table says of some customers who are not sealed.
     pub kept: HashMap<CustomerKey, KeptRow>,
+    /// The [`hint`]s of the table's customers who are not on the roster, in rising order. `None` stands for anyone.
+    pub strangers: Option<Vec<u32>>,
     pub is_banks: bool,
 }
 
@@ -52,6 +54,12 @@ impl VersionTable {
     /// The customer's place on the roster, unless their life has changed since it was made.
     pub fn sealed_row(&self, customer: &CustomerKey, register: &Register) -> Option<Row> {
         self.roster.row_of_key(customer).filter(|_| self.lives.is_unchanged(customer, register))
+    }
+
+    /// Whether the table may have a row for this customer, kept or not.
+    pub fn may_have(&self, customer: &CustomerKey) -> bool {
+        self.roster.row_of_key(customer).is_some()
+            || self.strangers.as_ref().is_none_or(|hints| hints.binary_search(&hint(customer)).is_ok())
     }
 
     pub fn hold(&self, customer: &CustomerKey, register: &Register) -> Hold {
@@ -107,6 +115,11 @@ impl VersionTable {
         self.hold(customer, register) == Hold::Speaks
             && history.winner(&self.contains).is_none_or(|winner| history.is_in(&self.contains, winner))
     }
+}
+
+/// Too few bits of a key to name anyone.
+pub fn hint(customer: &CustomerKey) -> u32 {
+    (customer.prefix() >> 32) as u32
 }
 
 impl RosterLives {

@@ -23,7 +23,7 @@ use cluster::{
 
 use self::patch::Patch;
 pub use self::{
-    snapshot::{Snapshot, StandingRow},
+    snapshot::{Sample, Snapshot},
     whole::TableId,
 };
 use crate::signed;
@@ -103,10 +103,10 @@ impl Archive {
         if let Some(&oldest) = signed::versions(&self.store).await?.first() {
             // A manifest that is absent without having been forgotten may be lost, and a backup may yet bring it.
             let oldest = match expired.is_empty() {
-                true => oldest.min(updates::compact::expired_below(&self.store).await?),
+                true => oldest.min(updates::expired_below(&self.store).await?),
                 false => oldest,
             };
-            updates::compact::expire(&self.store, oldest).await?;
+            updates::expire(&self.store, oldest).await?;
         }
         // If the bank keeps a version after all, its days start again when it is retired.
         versions.retain(|version| !expired.contains(version) && !kept.versions.contains(version));
@@ -117,7 +117,7 @@ impl Archive {
     /// Deletes what neither these tables need, nor those that they lean on. Returns the whole ones, oldest first.
     async fn sweep(&self, kept: &Kept, mut tables: BTreeSet<TableId>) -> Result<Vec<TableId>> {
         let signed = tables.iter().flat_map(|table| {
-            ["lives", "nulls", "preprocessing", "source", "stated", "towers", "waiting"].map(|kind| (table.run, kind))
+            ["lives", "nulls", "preprocessing", "source", "towers", "waiting"].map(|kind| (table.run, kind))
         });
         let (mut needed, mut whole) = (BTreeSet::from_iter(signed), Vec::new());
         while let Some(table) = tables.pop_first() {

@@ -90,7 +90,8 @@ impl Patch {
             if !has_same_columns {
                 new = patch.rearranged(&new);
             }
-            let has_changed_hands = || earlier.last_tag().zip(later.last_tag()).is_some_and(|(was, is)| was != is);
+            let has_changed_hands =
+                || earlier.last_tag().zip(later.last_tag()).is_some_and(|(was, is)| was != is);
             if old != new || has_changed_hands() {
                 let (key, check) = match (old[0], new[0]) {
                     // A newcomer had no cells, so theirs need not be undone.

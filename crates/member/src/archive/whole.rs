@@ -31,19 +31,6 @@ impl TableId {
         format!("{}/{}", folders::sealed(self.run, "source"), self.listing)
     }
 
-    /// Notes how far the table's position is stated or proved. See [`updates::Reach`].
-    pub async fn note_stated(self, store: &Store, position: u64) -> Result<(), StoreError> {
-        if position > 0 { store.put(&self.statement(), wire::json(&position)).await } else { Ok(()) }
-    }
-
-    pub async fn stated(self, store: &Store) -> Result<u64, StoreError> {
-        Ok(store.get_json(&self.statement()).await?.unwrap_or(0))
-    }
-
-    fn statement(self) -> String {
-        format!("{}/{}", folders::sealed(self.run, "stated"), self.listing)
-    }
-
     /// Fails unless the store has this table's listing, and every shard that it names. The shards are not read.
     pub async fn require_whole(self, store: &Store) -> Result<()> {
         let listing: Listing = wire::document(&self.load(store, "listing", self.listing).await?)?;

@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
-use charter::{Digest, RunId};
+use charter::{Digest, Lives, RunId};
 use cluster::{blocking, cache::Cache, folders, store::unless_lost, wire};
 use commit::Ingested;
 use data::{Doubt, HISTORY, Labelled, Preprocessing, Roster, Shard, SortedFile, Table};
@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
-use updates::{Reach, position::Extent};
+use updates::{rule::Contains, tables::MembersLog};
 
 use super::{
     reading::{CancelOnDrop, Files, Wanted},
@@ -37,6 +37,8 @@ const PARALLEL_SHARDS: usize = 8;
 #[derive(Clone, Copy, PartialEq)]
 pub struct Order {
     pub roster: Digest,
+    /// The roster's [`Lives`], unless nobody on it was ever erased.
+    pub lives: Option<Digest>,
     /// The roster of the history, if the run is to learn from one.
     pub history: Option<Digest>,
     pub labelled: Digest,
@@ -98,9 +100,9 @@ impl Session {
         self.refuse_if_graded(&preprocessing).await?;
         let training = history.as_ref().unwrap_or(&current);
         let labelled = Labelled::from_bytes(self.input(order.labelled).await?, &training.roster)?;
-        let (roster_digest, epochs) = (order.roster, order.epochs);
+        let (roster_digest, lives, epochs) = (order.roster, order.lives, order.epochs);
         let material =
-            Material { roster_digest, labelled, epochs, ingested, preprocessing, current, history };
+            Material { roster_digest, lives, labelled, epochs, ingested, preprocessing, current, history };
         let mut warnings = self.check(&material, &order).await?;
         for doubt in doubts {
             tracing::warn!(run = self.run.0, %doubt, "the table is doubtful");
@@ -151,7 +153,7 @@ impl Session {
         {
             return Err(TrainerError::OtherRoster);
         }
-        if !self.store_holds(ingested).await? {
+        if !self.store_holds(ingested, order.lives).await? {
             return Ok(None);
         }
         let Some(preprocessing) = load(folders::sealed(self.run, "preprocessing"), preprocessing).await?
@@ -181,16 +183,22 @@ impl Session {
 
     /// Whether the store itself, and not only the cache, has all of the table that a version will need. The shards
     /// are only looked for.
-    pub async fn store_holds(&self, ingested: Ingested) -> Result<bool, TrainerError> {
+    pub async fn store_holds(&self, ingested: Ingested, lives: Option<Digest>) -> Result<bool, TrainerError> {
         let load = async |kind, digest| {
             unless_lost(self.store().load(&folders::sealed(self.run, kind), digest).await)
         };
         let Some(listing) = load("listing", ingested.table).await? else { return Ok(false) };
         let Listing { preprocessing, current, .. } = wire::document(&listing)?;
+        if let Some(lives) = lives
+            && load("lives", lives).await?.is_none()
+        {
+            return Ok(false);
+        }
         let folder = self.current_folder();
         let stored = self.store().list(&folder).await?;
         Ok(current.shards.iter().all(|shard| stored.binary_search(&format!("{folder}/{shard}")).is_ok())
             && load("preprocessing", preprocessing).await?.is_some()
+            && Waiting::is_stored(self.store(), TableId { run: self.run, listing: ingested.table }).await?
             && load("roster", current.roster).await?.is_some())
     }
 
@@ -219,43 +227,19 @@ impl Session {
             Wanted { run: self.run, history: order.history.is_some(), preprocessing: order.preprocessing };
         let save = async |kind, bytes| self.store().save(&folders::sealed(self.run, kind), bytes).await;
         let roster = async { Ok(save("roster", self.input(order.roster).await?).await?) };
-        let tables = async {
-            let files = self.seek_former_rows(self.home.read(wanted).await?, order).await?;
-            let Files { preprocessing, current, source, history, sources, position, stated, warning } = files;
-            // A table that is pinned already is compared with its pin instead.
-            if order.pinned.is_none() && order.sources.is_some_and(|read| Some(read) != sources) {
-                return Err(TrainerError::TwoReadings);
-            }
-            self.require_readable_updates(order, &preprocessing, position).await?;
-            let current = self.require_one_reading(current, order.roster, Reach { position, stated }).await?;
-            let (current, waiting) = self.waiting(current, order.roster, Reach { position, stated }).await?;
-            let cache = self.home.cache.for_shards(&preprocessing);
-            let current = self.shard(current, order.roster, (&cache, &folders[0])).await?;
-            Ok::<_, TrainerError>((
-                preprocessing,
-                cache,
-                current,
-                history,
-                (position, stated),
-                warning,
-                waiting,
-                source,
-            ))
-        };
+        let files = async { self.seek_former_rows(self.home.read(wanted).await?, order).await };
         // The roster goes to the store while the files are still being read.
-        let (
-            (
-                preprocessing,
-                cache,
-                (current, mut doubts),
-                history,
-                (position, stated),
-                warning,
-                waiting,
-                source,
-            ),
-            _,
-        ) = tokio::try_join!(tables, roster)?;
+        let (files, _) = tokio::try_join!(files, roster)?;
+        let Files { preprocessing, current, source, history, sources, contains, warning } = files;
+        // A table that is pinned already is compared with its pin instead.
+        if order.pinned.is_none() && order.sources.is_some_and(|read| Some(read) != sources) {
+            return Err(TrainerError::TwoReadings);
+        }
+        let log = self.home.read_log().await?;
+        self.require_readable_updates(order, &preprocessing, &log, &contains).await?;
+        let (current, waiting) = self.waiting(current, order, log, contains.clone()).await?;
+        let cache = self.home.cache.for_shards(&preprocessing);
+        let (current, mut doubts) = self.shard(current, order.roster, (&cache, &folders[0])).await?;
         let history = match history.zip(order.history) {
             Some((file, roster)) => {
                 let (part, more) = self.shard(file, roster, (&cache, &folders[1])).await?;
@@ -267,14 +251,12 @@ impl Session {
         };
         let preprocessing = save("preprocessing", wire::json(&preprocessing)).await?;
         let salt = Digest(*self.home.secret.derive("listings' salt").expose());
-        let listing = wire::json(&Listing { preprocessing, current, history, position, salt });
+        let position = contains.highest_position();
+        let listing = wire::json(&Listing { preprocessing, current, history, position, contains, salt });
         let table = save("listing", listing.clone()).await?;
         let id = TableId { run: self.run, listing: table };
         self.store().save(&id.sources(), wire::json(&source)).await?;
-        id.note_stated(self.store(), stated).await?;
-        if let Some(waiting) = waiting {
-            waiting.save(self.store(), self.run, table).await?;
-        }
+        waiting.save(self.store(), id).await?;
         self.store().save(&self.listing_folder(), listing).await?;
         let doubts = warning.into_iter().chain(doubts.iter().map(Doubt::to_string)).collect();
         Ok((Ingested { preprocessing, table, position }, doubts))
@@ -285,14 +267,13 @@ impl Session {
         &self,
         order: &Order,
         preprocessing: &Preprocessing,
-        position: u64,
+        log: &MembersLog,
+        table: &Contains,
     ) -> Result<(), TrainerError> {
         let accepted = match order.served_run {
             _ if order.pinned.is_some() => 0,
             // Only a `train` halts on such an update, so the operator of a refresh has accepted something else.
-            _ if order.accept_change && order.preprocessing.is_none() => {
-                Extent::of(self.store(), 0).await.map_err(TrainerError::Log)?.head
-            }
+            _ if order.accept_change && order.preprocessing.is_none() => log.position(),
             Some(served) => nulls::accepted_through(self.store(), served).await?,
             None => 0,
         };
@@ -301,8 +282,7 @@ impl Session {
             return Ok(());
         }
         let served = self.served_preprocessing(order).await?;
-        let column =
-            updates::position::unreadable_column(self.store(), position, preprocessing, served).await;
+        let column = log.unreadable_column(table, preprocessing, served).await;
         let member = self.charter().name(self.member()).into();
         column
             .map_err(TrainerError::Log)?
@@ -324,37 +304,38 @@ impl Session {
         Ok(json.map(|json| wire::document(&json)).transpose()?)
     }
 
-    /// The roster comes from the coordinator's reading of the bank's table and log, and the position from this one. If
-    /// they differ, a customer whom the bank has added could be neither on the roster nor among the later updates.
-    async fn require_one_reading(
-        &self,
-        file: SortedFile,
-        roster: Digest,
-        table: Reach,
-    ) -> Result<SortedFile, TrainerError> {
-        if self.member() != self.charter().bank() || table.position == 0 {
-            return Ok(file);
-        }
-        let roster = Roster::from_bytes(self.input(roster).await?)?;
-        let erased = updates::position::erased_for(self.store(), table).await.map_err(TrainerError::Log)?;
-        let matching = move || file.matches(&roster, |key| erased.contains(key)).then_some(file);
-        blocking(matching).await.ok_or(TrainerError::TwoReadings)
-    }
-
-    /// The bank needs none, since each of its additions comes with a row that is later than its table.
+    /// The roster comes from the coordinator's reading of the bank's table and log, and `table` from this one. If they
+    /// differ, a customer whom the bank has added could be neither on the roster nor among the later updates.
     async fn waiting(
         &self,
         file: SortedFile,
-        roster: Digest,
-        table: Reach,
-    ) -> Result<(SortedFile, Option<Waiting>), TrainerError> {
-        if self.member() == self.charter().bank() || table.position == 0 {
-            return Ok((file, None));
-        }
-        let (customers, lost) =
-            updates::position::contained(self.store(), table).await.map_err(TrainerError::Log)?;
-        let roster = Roster::from_bytes(self.input(roster).await?)?;
-        Ok(blocking(move || Waiting::of(&file, &roster, &customers, lost).map(|it| (file, Some(it)))).await?)
+        order: &Order,
+        log: MembersLog,
+        table: Contains,
+    ) -> Result<(SortedFile, Waiting), TrainerError> {
+        let (roster, lives) =
+            (Roster::from_bytes(self.input(order.roster).await?)?, self.keep_lives(order).await?);
+        let must_agree =
+            self.member() == self.charter().bank() && (table != Contains::NOTHING || !lives.is_empty());
+        blocking(move || {
+            let agrees = || {
+                log.agrees_with(&roster, &lives, &file, &table).map_err(|loss| TrainerError::Log(loss.into()))
+            };
+            if must_agree && !agrees()? {
+                return Err(TrainerError::TwoReadings);
+            }
+            let waiting = Waiting::of(&log, &file, table, &roster, &lives)?;
+            Ok((file, waiting))
+        })
+        .await
+    }
+
+    async fn keep_lives(&self, order: &Order) -> Result<Lives, TrainerError> {
+        let Some(digest) = order.lives else { return Ok(Lives::default()) };
+        let file = self.input(digest).await?;
+        let lives = Lives::from_bytes(&file).map_err(|error| Status::invalid_argument(error.to_string()))?;
+        self.store().save(&folders::sealed(self.run, "lives"), file).await?;
+        Ok(lives)
     }
 
     /// Stores a file's rows in a roster's order.

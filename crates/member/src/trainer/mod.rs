@@ -209,7 +209,7 @@ impl trainer_server::Trainer for Trainer {
 
     async fn prepare(&self, request: Request<wire::PrepareRequest>) -> Reply<wire::Empty> {
         let wire::PrepareRequest { run, history, preprocessing, floor } = request.into_inner();
-        self.home.reader.note_floor(floor);
+        self.home.note_floor(&wire::cursor_set(&floor)?);
         let preprocessing = preprocessing.as_ref().map(wire::Earlier::parse).transpose()?;
         self.home.read_ahead(Wanted { run: RunId(run), history, preprocessing });
         Ok(Response::new(wire::Empty {}))
@@ -265,6 +265,7 @@ impl trainer_server::Trainer for Trainer {
         let order = ingest::Order {
             roster: wire::digest(&request.roster)?,
             history: (!request.history.is_empty()).then(|| wire::digest(&request.history)).transpose()?,
+            lives: (!request.lives.is_empty()).then(|| wire::digest(&request.lives)).transpose()?,
             labelled: wire::digest(&request.labelled)?,
             epochs: request.epochs,
             preprocessing: request.preprocessing.as_ref().map(wire::Earlier::parse).transpose()?,
@@ -274,7 +275,7 @@ impl trainer_server::Trainer for Trainer {
             sources: (!request.sources.is_empty()).then(|| wire::digest(&request.sources)).transpose()?,
         };
         let session = self.session(request.term)?;
-        self.home.reader.note_floor(request.floor);
+        self.home.note_floor(&wire::cursor_set(&request.floor)?);
         let (ingested, warnings) = session.in_turn(session.ingest(order)).await?;
         let material = session.material()?;
         let counted = material.clone();

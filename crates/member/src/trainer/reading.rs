@@ -4,19 +4,22 @@ use std::{
     path::Path,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        atomic::{AtomicBool, Ordering},
     },
 };
 
-use charter::{Charter, Contents, Cursor, Digest, RunId};
+use charter::{Charter, CursorSet, Digest, RunId};
 use cluster::{blocking, folders, tables::watched, wire};
 use data::{HISTORY, Preprocessing, SortedFile};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
-use updates::position::{self, Extent, Found, Table};
+use updates::{
+    rule::Contains,
+    tables::{self, Found, MembersLog, Table},
+};
 
 use super::Home;
-use crate::{described, error::TrainerError, signed};
+use crate::{described, error::TrainerError, signed, waiting};
 
 /// What a run wants read.
 #[derive(Clone, Copy, PartialEq)]
@@ -35,11 +38,9 @@ pub struct Files {
     pub history: Option<SortedFile>,
     /// At the bank, a digest of both tables' bytes, and of how they are read.
     pub sources: Option<Digest>,
-    /// The last position in the log of updates that `current` contains.
-    pub position: u64,
-    /// See [`updates::Reach::stated`].
-    pub stated: u64,
-    /// A reason to doubt that position.
+    /// The updates that `current` contains.
+    pub contains: Contains,
+    /// A reason to doubt that.
     pub warning: Option<String>,
 }
 
@@ -49,14 +50,10 @@ pub struct Reader {
     /// Held until a reading has really stopped, so that no number of calls can have two under way.
     turn: Arc<tokio::sync::Mutex<()>>,
     /// How far the bank last said that the log has been served. It moves during a run, so it is no part of [`Wanted`].
-    floor: AtomicU64,
+    floor: Mutex<CursorSet>,
 }
 
 impl Reader {
-    pub fn note_floor(&self, floor: u64) {
-        self.floor.store(floor, Ordering::Relaxed);
-    }
-
     pub fn is_reading(&self) -> bool {
         self.turn.try_lock().is_err()
     }
@@ -110,9 +107,8 @@ impl Home {
         };
         let (turn, cancel) = (self.reader.turn.clone().lock_owned().await, CancelOnDrop::default());
         let (cancelled, store) = (cancel.0.clone(), self.cache.store().clone());
-        let floor = self.reader.floor.load(Ordering::Relaxed);
-        let log = Extent::settled(&store, floor).await.map_err(TrainerError::Log)?;
-        let signed = self.signed_position().await.map_err(TrainerError::Log)?;
+        let log = self.read_log().await?;
+        let signed = self.last_signed().await.map_err(TrainerError::Log)?;
         let read = move || {
             let charter = &self.node.charter;
             let name = self.node.identity.name();
@@ -145,19 +141,36 @@ impl Home {
         let (preprocessing, source) = (table.preprocessing.clone(), table.digest);
         let find = async move {
             let _turn = turn;
-            position::find(&store, table, log, signed).await
+            tables::find(&log, table, signed.as_ref()).await
         };
-        let Found { position, stated, warning } = tokio::spawn(find).await??;
-        Ok(Files { preprocessing, current, source, history, sources, position, stated, warning })
+        let Found { contains, warning } = tokio::spawn(find).await??;
+        Ok(Files { preprocessing, current, source, history, sources, contains, warning })
     }
 
-    /// The position of the last table that this member has signed for. A rollback signs for an earlier one again.
-    async fn signed_position(&self) -> anyhow::Result<u64> {
+    pub async fn read_log(&self) -> Result<MembersLog, TrainerError> {
+        let floor = self.reader.floor.lock().clone();
+        MembersLog::once_refilled(self.cache.store(), self.node.identity.name(), &floor)
+            .await
+            .map_err(TrainerError::Log)
+    }
+
+    /// It believes only cursors that this member has signed, so that the bank cannot make up a loss.
+    pub fn note_floor(&self, floor: &CursorSet) {
+        let key = &self.node.charter.members[self.node.identity.peer().member.index()].public_key;
+        let mut believed = CursorSet::default();
+        floor
+            .iter()
+            .filter(|cursor| cursor.is_believed_by(key))
+            .for_each(|cursor| _ = believed.insert(cursor));
+        *self.reader.floor.lock() = believed;
+    }
+
+    /// What the last table contains that this member has signed for. A rollback signs for an earlier one again.
+    async fn last_signed(&self) -> anyhow::Result<Option<Contains>> {
         let manifests = signed::manifests(self.cache.store()).await?;
-        let newest = manifests.iter().map(|manifest| &manifest.contents).max_by_key(|contents| contents.run);
-        let start = |contents: &Contents| {
-            Some(Cursor::at_start(contents, contents.place(self.node.identity.name())?))
-        };
-        Ok(newest.and_then(start).map_or(0, |start| start.position))
+        match manifests.iter().map(|manifest| &manifest.contents).max_by_key(|contents| contents.run) {
+            Some(newest) => waiting::contains(self.cache.store(), newest, self.node.identity.name()).await,
+            None => Ok(None),
+        }
     }
 }

@@ -2,13 +2,13 @@
 
 use bundle::{SealedRows, Subject};
 use bytes::Bytes;
-use charter::{Contents, Cursor, Digest, Manifest, Row, Seal, Secret, Signature, Version};
+use charter::{Contents, Digest, LogCursor, Manifest, Row, Seal, Secret, Signature, Version};
 use cluster::{blocking, folders, store::unless_lost, wire};
 use data::SHARD_ROWS;
-use updates::position::{require_later_updates, require_order_with_repairs};
+use updates::tables::{MembersLog, require_later_updates};
 
 use super::session::Session;
-use crate::{disclosure::View, error::TrainerError, signed};
+use crate::{disclosure::View, error::TrainerError, signed, waiting};
 
 impl Session {
     /// Returns every customer's embedding, and the key to the seal's salts.
@@ -21,6 +21,8 @@ impl Session {
             == (self.run, self.charter().digest(), material.roster_digest)
             && contents.members == self.charter().member_names()
             && contents.salt == material.current.roster.salt()
+            && contents.lives.is_some()
+            && contents.lives_file() == material.lives
             && lists(&contents.towers, towers_digest)
             && lists(&contents.preprocessing, material.ingested.preprocessing)
             && lists(&contents.tables, material.ingested.table)
@@ -45,7 +47,7 @@ impl Session {
         let view = material.vouch(View::of(&material.current.roster, &material.current.table, &values))?;
         view.keep(self.store(), towers_digest).await?;
         self.discard_damaged_shards(&material).await?;
-        let ingested = material.ingested;
+        let (ingested, lives) = (material.ingested, material.lives);
         let seal = {
             let (contents, salt_key, values) = (contents.clone(), salt_key.clone(), values.clone());
             blocking(move || {
@@ -58,7 +60,7 @@ impl Session {
         self.store().save(&seals(contents), statement(contents, &seal.await)).await?;
         // The store may have been put back since the term began. If that happens after this, the seal's note goes too.
         self.store().load(&folders::sealed(self.run, "towers"), towers_digest).await?;
-        if !self.store_holds(ingested).await? {
+        if !self.store_holds(ingested, lives).await? {
             return Err(TrainerError::TableNotKept);
         }
         Ok((values, salt_key))
@@ -87,15 +89,21 @@ impl Session {
             );
         }
 
-        let start = Cursor::at_start(&manifest.contents, self.member()).position;
-        require_later_updates(self.store(), start).await?;
+        let name = self.home.node.identity.name();
+        let table =
+            waiting::contains(self.store(), &manifest.contents, name).await.map_err(TrainerError::Log)?;
+        let Some(table) = table else {
+            return refuse("its store has lost which updates that version's table contains");
+        };
+        require_later_updates(self.store(), &table).await?;
         if !signed::claim(self.store(), version, manifest).await? {
             return refuse("it has signed a later version, or another manifest under that number");
         }
         // A sweep that had yet to see this version may have just begun.
-        require_later_updates(self.store(), start).await?;
+        require_later_updates(self.store(), &table).await?;
         // So may a repair.
-        require_order_with_repairs(self.store(), start).await?;
+        let log = MembersLog::read(self.store(), name, LogCursor::EMPTY).await.map_err(TrainerError::Log)?;
+        log.require_order_with_repairs(&table)?;
         self.keep_profile(manifest).await?;
         Ok(manifest.sign(version, &self.home.secret))
     }

@@ -36,6 +36,8 @@ pub struct Session {
 /// The member's data as the run has pinned it.
 pub struct Material {
     pub roster_digest: Digest,
+    /// See [`charter::Contents::lives_file`].
+    pub lives: Option<Digest>,
     /// Rows of [`Self::training`].
     pub labelled: Labelled,
     pub epochs: Option<u32>,

@@ -1,0 +1,62 @@
+use cluster::store::StoreError;
+use data::DataError;
+
+use crate::Loss;
+
+/// These cross to the bank. The advice comes first, in case they are cut short on the way.
+#[derive(Debug, thiserror::Error)]
+pub enum TableError {
+    #[error(
+        "cannot tell which updates its table contains. In the table's TOML file, add `contains_updates = {head}` if \
+         it was exported after them all, `contains_updates = {since}` if it has none since that position, or else \
+         the position of the last that it has (see docs/updates.md). The table has changed or its store has forgotten \
+         it, and {differing} of its rows differ from the latest updates"
+    )]
+    InDoubt { since: u64, head: u64, differing: usize },
+    #[error(
+        "its table states `contains_updates = {stated}`, which no update was given. State the position that \
+         `update --json` printed for the last that it has. Its log of updates ends at position {head}"
+    )]
+    NoSuchPosition { stated: u64, head: u64 },
+    #[error(
+        "its table contains the updates up to position {position}, but its log no longer keeps those up to {dropped}, \
+         which later tables had; export a table that has them, and state `contains_updates = {dropped}` or more"
+    )]
+    TooOld { position: u64, dropped: u64 },
+    #[error(
+        "cannot tell which updates its table contains, since its store has lost those at positions {} to {}. Start its \
+         embedders, which put back what their journals have, run `repair lost-updates` for any that are left, and order \
+         the run again. Or state the table's `contains_updates` in its TOML file (see docs/updates.md)",
+        .0.first,
+        .0.last
+    )]
+    Lost(Loss),
+    #[error(
+        "cannot tell which updates its table contains. In the table's TOML file, add `contains_updates = {head}` if \
+         it was exported after them all, or else the position of the last that it has (see docs/updates.md). The \
+         table has changed, and cannot be compared with the updates up to position {lost}, which its store has lost"
+    )]
+    FollowsARepair { lost: u64, head: u64 },
+    #[error(
+        "cannot tell which updates its table contains, since the one before it lacked some that its log no longer \
+         keeps. If this one has them, state `contains_updates = {dropped}` or more in its TOML file"
+    )]
+    FollowsOneTooOld { dropped: u64 },
+    #[error(
+        "cannot tell which updates its table contains. State its `contains_updates` in its TOML file, which is {head} \
+         if it has them all (see docs/updates.md). It is dated before the last table, so it may be an older export"
+    )]
+    DatedEarlier { head: u64 },
+    #[error(
+        "its table contains the updates up to position {position}, but a repair has handed in those up to {lost} \
+         without their positions, so nobody can tell which of them it has; export a table that has them all, and state \
+         `contains_updates = {lost}` or more"
+    )]
+    WithinARepair { position: u64, lost: u64 },
+    #[error(transparent)]
+    Table(#[from] DataError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Log(#[from] anyhow::Error),
+}

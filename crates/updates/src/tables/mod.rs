@@ -1,0 +1,145 @@
+//! Which updates a table contains. That is stated or proved, and never guessed from a date.
+//!
+//! Too many would discard updates, and too few would let them outrank newer rows. So the first of these rules that fits
+//! decides:
+//!
+//! 1. The table's description states a position.
+//! 2. An earlier run read the same bytes, and found what they contain.
+//! 3. The table has each customer's latest update that the last table lacked. It then contains the batches that were
+//!    compared, and what the last table did. None of those updates may be lost, even if a repair has made up for them.
+//!    A table that is dated before the last one may be an older export, and does not get this far on trust.
+//! 4. Otherwise the run halts. A row that differs from its update may be older or newer, and only its owner knows.
+
+mod dropped;
+mod error;
+mod pending;
+mod readings;
+mod roster;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use charter::Digest;
+use cluster::store::Store;
+use data::{Preprocessing, Source};
+
+use self::readings::Reading;
+pub use self::{
+    dropped::{require_later_updates, will_drop},
+    error::TableError,
+    pending::MembersLog,
+    roster::Erased,
+};
+use crate::rule::Contains;
+
+/// A member's table, as a run has opened it.
+pub struct Table {
+    pub source: Source,
+    /// What [`Source::digest`] gave.
+    pub digest: Digest,
+    pub preprocessing: Preprocessing,
+    pub is_label_holder: bool,
+}
+
+#[derive(Debug)]
+pub struct Found {
+    pub contains: Contains,
+    pub warning: Option<String>,
+}
+
+/// Finds what the table contains, and remembers it. `log` was read before the table was opened, so that updates which
+/// come meanwhile are not held against it. `signed` is what the member's last signed table contains.
+pub async fn find(
+    log: &MembersLog,
+    table: Arc<Table>,
+    signed: Option<&Contains>,
+) -> Result<Found, TableError> {
+    let store = log.store();
+    let readings = Reading::all(store).await?;
+    let known = readings.iter().find(|it| it.digest == table.digest);
+    let found = match (table.source.stated_position()?, known) {
+        (Some(stated), _) => check_statement(log, &table, stated, &readings, signed).await?,
+        (None, Some(known)) => Found { contains: known.contains(), warning: None },
+        (None, None) => {
+            Found { contains: compare(log, &table, readings.last(), signed).await?, warning: None }
+        }
+    };
+    // One that is too old is remembered too, since the next export may be made from it.
+    let reading = Reading::of(&table, &found.contains);
+    if readings.last() != Some(&reading) {
+        reading.remember(store).await?;
+    }
+    require_later_updates(store, &found.contains).await?;
+    log.require_order_with_repairs(&found.contains)?;
+    Ok(found)
+}
+
+/// What [`find`] will give for a table, unless it halts the run. The coordinator makes the roster from this, while the
+/// bank's trainer is still comparing.
+pub async fn expect(log: &MembersLog, stated: Option<u64>, digest: Digest) -> anyhow::Result<Contains> {
+    if let Some(stated) = stated {
+        return Ok(Contains::up_to(stated));
+    }
+    let known = Reading::all(log.store()).await?.into_iter().find(|it| it.digest == digest);
+    Ok(known.map_or_else(|| Contains::up_to(log.position()), |it| it.contains()))
+}
+
+async fn check_statement(
+    log: &MembersLog,
+    table: &Arc<Table>,
+    stated: u64,
+    readings: &[Reading],
+    signed: Option<&Contains>,
+) -> Result<Found, TableError> {
+    let was_accepted = stated <= log.position() && readings.iter().any(|it| it.contains().stated == stated);
+    if stated > 0 && !was_accepted && !log.has_given_out(stated) {
+        let later = log.again().await?;
+        if !later.has_given_out(stated) {
+            return Err(TableError::NoSuchPosition { stated, head: later.position() });
+        }
+    }
+    let (contains, known) = (Contains::up_to(stated), readings.iter().find(|it| it.digest == table.digest));
+    let is_repeated = known.is_none() && stated > 0 && signed == Some(&contains);
+    let put_back =
+        known.filter(|&known| readings.last() != Some(known)).map(|it| it.contains().highest_position());
+    let warning = if is_repeated && log.differing(table, &contains).await? > 0 {
+        Some(format!(
+            "its table has changed, but still states `contains_updates = {stated}`, so the later updates outrank its \
+             rows; raise that if the table was exported after them"
+        ))
+    } else {
+        put_back.filter(|&had| had < stated).map(|had| {
+            format!(
+                "its table has been put back to one that contained the updates up to position {had}, but states \
+                 `contains_updates = {stated}`; correct that line unless it has the later ones"
+            )
+        })
+    };
+    Ok(Found { contains, warning })
+}
+
+async fn compare(
+    log: &MembersLog,
+    table: &Arc<Table>,
+    last: Option<&Reading>,
+    signed: Option<&Contains>,
+) -> Result<Contains, TableError> {
+    // A table that was read and never signed may show that the exports have gone back, and this may follow it.
+    let earlier = last.map(Reading::contains).into_iter().chain(signed.cloned());
+    let inherited = earlier.reduce(|one, other| one.common_with(&other)).unwrap_or_default();
+    if let Some(dropped) = dropped::lacked_by(log.store(), &inherited).await? {
+        return Err(TableError::FollowsOneTooOld { dropped });
+    }
+    log.require_no_loss_beyond(&inherited)?;
+    let (since, head) = (inherited.highest_position(), log.position());
+    let differing = log.differing(table, &inherited).await?;
+    if differing > 0 {
+        return Err(TableError::InDoubt { since, head, differing });
+    }
+    // The inherited updates were not compared, and only a table that follows the last one need have them.
+    if since > 0 && last.is_some_and(|last| table.source.written() < last.written) {
+        return Err(TableError::DatedEarlier { head });
+    }
+    Ok(log.with_every_row(inherited))
+}

@@ -1,0 +1,185 @@
+//! A run's view of the log, and of the updates in it that a table lacks.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use charter::{CursorSet, CustomerKey, LogCursor, StreamMark};
+use cluster::{blocking, store::Store};
+use data::{Comparison, Preprocessing, RowBinner, Rows};
+use tokio::time::{Instant, sleep};
+
+use super::{Table, TableError};
+use crate::{
+    Index, LogView, LoggedRow,
+    rule::{Contains, History, Verdict},
+};
+
+/// How long a run gives the embedders to put back what a restored store has lost, and how often it looks.
+const REFILL_PATIENCE: Duration = Duration::from_secs(5);
+const REFILL_POLL: Duration = Duration::from_millis(250);
+/// So many rows' cells are in memory at once.
+const FETCHED_ROWS: usize = 1 << 16;
+
+#[derive(Clone)]
+pub struct MembersLog {
+    store: Store,
+    member: Arc<str>,
+    floor: LogCursor,
+    pub(super) view: Arc<LogView>,
+}
+
+impl MembersLog {
+    /// `floor` is what has been served. Whatever the store lacks of it is a gap.
+    pub async fn read(store: &Store, member: &str, floor: LogCursor) -> Result<Self> {
+        let view = LogView::read(store, &floor).await?.into();
+        Ok(Self { store: store.clone(), member: member.into(), floor, view })
+    }
+
+    /// The same, but if there is a gap it waits a little. The store may have been put back a moment ago.
+    pub async fn once_refilled(store: &Store, member: &str, served: &CursorSet) -> Result<Self> {
+        let floor = served.iter().fold(LogCursor::EMPTY, |floor, cursor| floor.union(cursor));
+        let mut log = Self::read(store, member, floor).await?;
+        let deadline = Instant::now() + REFILL_PATIENCE;
+        while log.view.index().gap().is_some() && Instant::now() < deadline {
+            sleep(REFILL_POLL).await;
+            log = log.again().await?;
+        }
+        Ok(log)
+    }
+
+    pub(super) async fn again(&self) -> Result<Self> {
+        Self::read(&self.store, &self.member, self.floor.clone()).await
+    }
+
+    pub(super) fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// The highest that is known.
+    pub fn position(&self) -> u64 {
+        self.view.index().cursor().position()
+    }
+
+    pub(super) fn has_given_out(&self, position: u64) -> bool {
+        self.view.index().has_given_out(position)
+    }
+
+    /// Shows `visit` the history of each customer who has rows, in no order.
+    pub(super) fn each_history(
+        &self,
+        index: &Index,
+        mut visit: impl FnMut(CustomerKey, History<'_, LoggedRow>),
+    ) {
+        for customer in index.customers() {
+            let rows = index.history(&customer);
+            visit(customer, History::new(&customer, &rows, index, index.register(), &self.member));
+        }
+    }
+
+    /// Adds every batch that has rows. The others are left out, so that a later table which states the position of the
+    /// last update contains no less.
+    pub(super) fn with_every_row(&self, Contains { stated, compared }: Contains) -> Contains {
+        let (index, mut marks) = (self.view.index(), BTreeMap::from_iter(compared.marks()));
+        for row in
+            index.customers().flat_map(|customer| index.history(&customer)).filter(|it| it.position > stated)
+        {
+            let mark = marks.entry(row.batch.stream).or_default();
+            *mark = StreamMark::whole(mark.number.max(row.batch.number), mark.position.max(row.position));
+        }
+        Contains { stated, compared: LogCursor::new(marks, 0) }
+    }
+
+    /// Lost updates cannot be compared, and would outrank the table if a journal brought them back.
+    pub(super) fn require_no_loss_beyond(&self, table: &Contains) -> Result<(), TableError> {
+        let index = self.view.index();
+        let lacks = |batches: &LogCursor| !table.includes(&Contains { stated: 0, compared: batches.clone() });
+        if let Some(loss) =
+            index.gap().filter(|loss| loss.last > table.stated && lacks(&index.gaps().cursor()))
+        {
+            return Err(TableError::Lost(loss));
+        }
+        let beyond = index
+            .write_offs()
+            .into_iter()
+            .filter(|it| it.loss.last > table.stated && lacks(&it.batches.cursor()));
+        let follows = |lost| Err(TableError::FollowsARepair { lost, head: index.cursor().position() });
+        beyond.map(|it| it.loss.last).max().map_or(Ok(()), follows)
+    }
+
+    /// Fails if a repair has handed in rows that may be older than this table, or newer.
+    pub fn require_order_with_repairs(&self, table: &Contains) -> Result<(), TableError> {
+        let (index, position) = (self.view.index(), table.highest_position());
+        let losses = index.write_offs().into_iter().map(|it| it.loss).chain(index.gap());
+        for loss in losses.filter(|loss| (loss.first..loss.last).contains(&position)) {
+            let mut rows = index.customers().flat_map(|customer| index.history(&customer));
+            if rows.any(|row| row.is_undated && (loss.first..=loss.last).contains(&row.position)) {
+                return Err(TableError::WithinARepair { position, lost: loss.last });
+            }
+        }
+        Ok(())
+    }
+
+    /// For how many customers the table lacks the latest update, of those outside `inherited`.
+    pub(super) async fn differing(
+        &self,
+        table: &Arc<Table>,
+        inherited: &Contains,
+    ) -> Result<usize, TableError> {
+        let comparison = Comparison::new(&table.source, &table.preprocessing, table.is_label_holder);
+        let (comparison, table) =
+            (self.fold_pending(inherited, comparison, Comparison::update).await?, table.clone());
+        Ok(blocking(move || comparison.differing(&table.source)).await?)
+    }
+
+    /// A column that a version with this preprocessing would read as null in an update that it must apply, because the
+    /// update lacks it or has another kind of value in it. What the `served` version already reads as null there has
+    /// been accepted, and does not count again.
+    pub async fn unreadable_column(
+        &self,
+        table: &Contains,
+        preprocessing: &Preprocessing,
+        served: Option<Preprocessing>,
+    ) -> Result<Option<String>> {
+        let state = (RowBinner::new(preprocessing.clone()), served.map(RowBinner::new), None);
+        let found = self.fold_pending(table, state, |(binner, served, first), rows| {
+            let mut columns = binner.unreadable(rows);
+            if let Some(served) = served.as_ref().filter(|_| !columns.is_empty()) {
+                let accepted = served.unreadable(rows);
+                columns.retain(|column| !accepted.contains(column));
+            }
+            *first = columns.into_iter().map(String::from).chain(first.take()).min();
+        });
+        Ok(found.await?.2)
+    }
+
+    /// Gives `visit` each customer's latest row, unless the table contains it or an erasure has ended it. It may block.
+    async fn fold_pending<T: Send + 'static>(
+        &self,
+        table: &Contains,
+        mut state: T,
+        visit: fn(&mut T, &Rows),
+    ) -> Result<T> {
+        let (log, table) = (self.clone(), table.clone());
+        for some in blocking(move || log.pending(&table)).await.chunks(FETCHED_ROWS) {
+            let fetched = self.view.rows(some).await?;
+            state = blocking(move || {
+                fetched.iter().for_each(|it| visit(&mut state, &it.rows));
+                state
+            })
+            .await;
+        }
+        Ok(state)
+    }
+
+    /// In order of position, which keeps each pack's rows together.
+    fn pending(&self, table: &Contains) -> Vec<LoggedRow> {
+        let mut rows = Vec::<LoggedRow>::new();
+        self.each_history(&self.view.index(), |_, history| {
+            let counts =
+                |row: &&LoggedRow| !history.is_in(table, row) && history.judge(row) != Verdict::Ended;
+            rows.extend(history.winner(table).filter(counts));
+        });
+        rows.sort_unstable_by_key(|row| (row.position, row.batch, row.row));
+        rows
+    }
+}

@@ -1,0 +1,83 @@
+//! Whom a run leaves off its roster, and for whom it keeps a row beside it.
+
+use std::collections::{HashMap, HashSet};
+
+use charter::{CustomerKey, Life, Lives};
+use data::{DataError, Roster, SortedFile};
+
+use super::MembersLog;
+use crate::{Loss, rule::Contains, version_table::KeptRow};
+
+/// Everyone whom the bank has ever erased, as one of its tables finds them.
+#[derive(Default)]
+pub struct Erased {
+    /// They stay off the roster, even if the table still has them.
+    pub gone: HashSet<CustomerKey>,
+    /// The table contains the update that added them again, so the members' tables count for them once more.
+    pub returned: HashMap<CustomerKey, Life>,
+}
+
+impl Erased {
+    pub fn lives_on(&self, roster: &Roster) -> Lives {
+        let listed = self.returned.iter().filter(|(customer, _)| roster.row_of_key(customer).is_some());
+        listed.map(|(&customer, &life)| (customer, life)).collect()
+    }
+}
+
+/// These block.
+impl MembersLog {
+    /// At the bank. It fails while the log has a gap, which may hide an erasure or a return.
+    pub fn erased(&self, table: &Contains) -> Result<Erased, Loss> {
+        let index = self.view.index();
+        index.gap().map_or(Ok(()), Err)?;
+        let mut erased =
+            Erased { gone: index.register().customers().copied().collect(), ..Erased::default() };
+        self.each_history(&index, |customer, history| {
+            if !history.life().is_empty() && history.has_returned_in(table) {
+                erased.gone.remove(&customer);
+                erased.returned.insert(customer, history.life());
+            }
+        });
+        Ok(erased)
+    }
+
+    /// At the bank: whether the coordinator made this roster from the same table, and took it to contain the same returns.
+    /// Erasures that have come since do not matter, since they change their customers' lives.
+    pub fn agrees_with(
+        &self,
+        roster: &Roster,
+        lives: &Lives,
+        file: &SortedFile,
+        table: &Contains,
+    ) -> Result<bool, Loss> {
+        let gone = self.erased(table)?.gone;
+        let index = self.view.index();
+        let is_premature =
+            |(customer, life)| gone.contains(&customer) && index.register().life(&customer) == life;
+        Ok(file.matches(roster, |customer| gone.contains(customer)) && !lives.iter().any(is_premature))
+    }
+
+    /// What the file says of each customer who has a good row in the log, and will not be sealed.
+    pub fn kept_rows(
+        &self,
+        file: &SortedFile,
+        roster: &Roster,
+        lives: &Lives,
+    ) -> Result<HashMap<CustomerKey, KeptRow>, DataError> {
+        let mut waiting = HashMap::new();
+        self.each_history(&self.view.index(), |customer, history| {
+            let is_sealed = lives.of(&customer) == history.life() && roster.row_of_key(&customer).is_some();
+            if !is_sealed && history.has_a_good_row() {
+                waiting.insert(customer, history.life());
+            }
+        });
+        let mut cells = match waiting.is_empty() {
+            true => HashMap::new(),
+            false => file.cells_of(&waiting.keys().copied().collect())?,
+        };
+        Ok(waiting
+            .into_iter()
+            .map(|(customer, life)| (customer, KeptRow { life, cells: cells.remove(&customer) }))
+            .collect())
+    }
+}
