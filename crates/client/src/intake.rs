@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
 use charter::CustomerId;
+use futures::future::select_ok;
 use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use http_body_util::BodyExt;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -30,7 +31,7 @@ const QUIET_FOR: Duration = Duration::from_secs(3);
 
 pub struct Intake {
     embedders: Vec<Endpoint>,
-    /// The one that answered last. Two that append at once only get in each other's way.
+    /// The one that answered last.
     preferred: AtomicUsize,
     made_after: Option<u64>,
     tell: fn(&str),
@@ -40,11 +41,35 @@ pub struct Intake {
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Accepted {
     pub rows: u64,
-    /// Where it ends in the member's log.
+    /// Its place in the order of the member's submissions.
     pub position: u64,
     /// Of an erasure, the IDs that are no customer's in the served version.
     #[serde(default)]
     pub unknown: Vec<CustomerId>,
+    #[serde(flatten)]
+    pub withheld: Withheld,
+}
+
+/// A submission that every live gateway serves.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Served {
+    /// One that all of them have reached.
+    pub revision: u64,
+    #[serde(flatten)]
+    pub withheld: Withheld,
+    /// How many of its rows were for no known customer, unless no embedder can tell. The bank's add theirs.
+    pub unmatched: Option<u64>,
+}
+
+/// The rows of a submission that crossed an erasure, so that nobody can tell which came first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(default)]
+pub struct Withheld {
+    #[serde(rename = "withheld")]
+    pub rows: u64,
+    /// The first thousand.
+    #[serde(rename = "withheld_ids")]
+    pub customers: Vec<CustomerId>,
 }
 
 /// Positions in a member's log.
@@ -119,7 +144,7 @@ impl Intake {
         self.call("/v1/erasures", Call::submit(id, erasures(customers), None)).await
     }
 
-    /// Hands in lost rows, less those of customers of whom the log has anything after this position.
+    /// Hands in lost rows, which everything after this position outranks. So do the rows that were handed in before them.
     pub async fn update_again(&self, id: &str, rows: Bytes, after: u64) -> Result<Accepted> {
         self.call("/v1/updates", Call::submit(id, rows, Some(after))).await
     }
@@ -139,11 +164,6 @@ impl Intake {
     /// Hands in lost erasures, less those of customers of whom the log has anything after this position.
     pub async fn erase_again(&self, id: &str, customers: &[CustomerId], after: u64) -> Result<Accepted> {
         self.call("/v1/erasures", Call::submit(id, erasures(customers), Some(after))).await
-    }
-
-    /// Says that these customers were erased and then added again within the loss. Their rows must come first.
-    pub async fn return_again(&self, id: &str, customers: &[CustomerId], after: u64) -> Result<Accepted> {
-        self.call("/v1/returns", Call::submit(id, erasures(customers), Some(after))).await
     }
 
     /// What the member's store has lost, unless that has been put back or repaired.
@@ -182,27 +202,38 @@ impl Intake {
 
     /// Waits until every live gateway serves this position, and returns a revision that all have reached.
     pub async fn served(&self, position: u64) -> Result<u64> {
-        self.wait_for(position, None).await
+        Ok(self.wait_for(position, None).await?.revision)
     }
 
     /// The same for the submission with this ID, which was accepted there. It fails if the store has lost it.
-    pub async fn served_as(&self, id: &str, position: u64) -> Result<u64> {
-        self.wait_for(position, Some(id)).await
+    pub async fn served_as(&self, id: &str, position: u64) -> Result<Served> {
+        let mut served = self.wait_for(position, Some(id)).await?;
+        if served.unmatched.is_none() {
+            // Only the embedder that the coordinator asks knows whom the bank has added.
+            let path = format!("/v1/served/{position}");
+            let ask = async |embedder| {
+                let (_, reply) = attempt(embedder, &path, HeaderMap::new(), None).await?;
+                reply["unmatched"].as_u64().context("it cannot tell")
+            };
+            let first = timeout(SILENCE, select_ok(self.embedders.iter().map(|it| Box::pin(ask(it))))).await;
+            served.unmatched = first.ok().and_then(Result::ok).map(|(unmatched, _)| unmatched);
+        }
+        Ok(served)
     }
 
-    async fn wait_for(&self, position: u64, id: Option<&str>) -> Result<u64> {
+    async fn wait_for(&self, position: u64, id: Option<&str>) -> Result<Served> {
         loop {
             let reply: Value =
                 self.call(&format!("/v1/served/{position}"), Call { id, ..Call::default() }).await?;
-            match reply["revision"].as_u64() {
-                Some(revision) => return Ok(revision),
-                // This embedder may be the one that the gateways cannot reach.
-                None => self.preferred.fetch_add(1, Relaxed),
-            };
+            if !reply["revision"].is_null() {
+                return Ok(serde_json::from_value(reply)?);
+            }
+            // This embedder may be the one that the gateways cannot reach.
+            self.preferred.fetch_add(1, Relaxed);
         }
     }
 
-    /// The customers whom the bank has added, and for whom the member has handed in no row.
+    /// The customers whom the bank has added, and for whom the member has handed in no row that counts.
     pub async fn new_customers(&self) -> Result<Vec<CustomerId>> {
         let mut reply: Value = self.call("/v1/new-customers", Call::default()).await?;
         Ok(serde_json::from_value(reply["customer_ids"].take())?)

@@ -38,7 +38,7 @@ pub use call::Exchange;
 use call::{Shared, Tally};
 pub use endpoint::Http;
 pub use error::Error;
-pub use intake::{Accepted, Intake, Losses, MAX_UPDATE_BYTES, Span};
+pub use intake::{Accepted, Intake, Losses, MAX_UPDATE_BYTES, Served, Span, Withheld};
 pub use pool::Reply;
 
 pub const SCORE_PATH: &str = "/v1/score";

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use charter::Role;
+use charter::{LogCursor, Role};
 use cluster::{
     LastRun, Node, clock,
     config::EnlistConfig,
@@ -60,13 +60,13 @@ impl Enlistment {
     }
 
     /// Keeps this node in the directory until it is told to stop, and then takes it out. It first waits for
-    /// `last_position`, beyond which the node will never have acknowledged an update. `on_enlisted` is given the
+    /// `last_cursor`, outside which the node will never have acknowledged an update. `on_enlisted` is given the
     /// tags of the embedders that are listed beside an embedder.
     pub async fn keep(
         mut self,
         node: &Node,
         on_enlisted: impl Fn(&[u64]),
-        last_position: impl Future<Output = u64>,
+        last_cursor: impl Future<Output = LogCursor>,
     ) {
         let stay = async {
             let mut failing = false;
@@ -88,19 +88,19 @@ impl Enlistment {
             }
         };
         node.stopping.run_until_cancelled(stay).await;
-        if let Err(error) = self.tell(Some(last_position.await)).await {
+        if let Err(error) = self.tell(Some(last_cursor.await)).await {
             tracing::info!(error, "leaving without telling the coordinators");
         }
     }
 
-    async fn tell(&self, leaving_at: Option<u64>) -> Result<EnlistReply, String> {
+    async fn tell(&self, leaving_at: Option<LogCursor>) -> Result<EnlistReply, String> {
         let calls = self.coordinators.iter().cloned().map(|mut coordinator| {
             let request = EnlistRequest {
                 address: self.address.clone(),
                 stay: self.stay,
                 follows: self.follows.clone(),
                 leaving: leaving_at.is_some(),
-                position: leaving_at.unwrap_or(0),
+                cursor: leaving_at.as_ref().map(LogCursor::to_bytes).unwrap_or_default().into(),
                 name: self.name.clone(),
                 last_run: self.last_run.as_ref().map_or(0, |it| it.get().0),
                 unix_ms: clock::unix_ms(),

@@ -7,10 +7,10 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use charter::{Charter, CustomerId};
 use clap::{Args, Subcommand};
-use client::{Accepted, Intake, Losses, Span};
+use client::{Accepted, Intake, Served, Withheld};
 use serde_json::json;
 
 use crate::common::{print, read_input};
@@ -71,41 +71,6 @@ pub struct NewCustomers {
     member: String,
 }
 
-/// Give everything that was handed in since the store's backup was made. Whatever you leave out is given up for good,
-/// unless an embedder's journal has it.
-#[derive(Args)]
-pub struct LostUpdates {
-    /// The folder that `up` made, or the one that holds the member's updates.toml
-    #[arg(long)]
-    dir: PathBuf,
-    /// Whose store has lost them
-    #[arg(long)]
-    member: String,
-    /// At the bank: a customer who must stay erased. Repeat it for each
-    #[arg(long, value_name = "CUSTOMER", allow_negative_numbers = true)]
-    erase: Vec<CustomerId>,
-    /// At the bank: a customer who was erased, and whom one of the files added again. Repeat it for each
-    #[arg(long, value_name = "CUSTOMER", allow_negative_numbers = true, requires = "files")]
-    returned: Vec<CustomerId>,
-    // This spares the operator the lost files, which has no gain to measure. It is off by default when files are
-    // given, since those are then taken for all that was lost. Give it if some lost rows are only in the table. See
-    // `journal/bugs/R3-repair-without-files.md`.
-    /// The lost rows are in the member's next table, and in no file. That is taken for granted if you give nothing
-    #[arg(long, conflicts_with = "files")]
-    in_table: bool,
-    // This brings the member back when no copy survives, which has no gain to measure. It is off by default, since it
-    // loses acknowledged updates. Give it only once every embedder's disk is known to be gone. See
-    // `journal/bugs/U9-U10-R8-what-a-repair-left-out.md`.
-    /// Go on although no embedder has a copy of what was lost, and give up whatever is not handed in here
-    #[arg(long)]
-    give_up: bool,
-    /// The position at which a file was first acknowledged. Give one for each file if the repair asks for them
-    #[arg(long, value_name = "POSITION")]
-    first_at: Vec<u64>,
-    /// The files of rows, oldest first
-    files: Vec<PathBuf>,
-}
-
 impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
@@ -139,7 +104,7 @@ impl Submitting {
             None => (random_id()?, intake.position().await?),
         };
         let intake = intake.made_after(made_after);
-        let Accepted { rows, position, unknown } = send(&intake, &id).await?;
+        let Accepted { rows, position, unknown, .. } = send(&intake, &id).await?;
         for customer in &unknown {
             eprintln!(
                 "warning: the served version has no customer {customer}; the ID is kept off later versions"
@@ -149,8 +114,8 @@ impl Submitting {
         let accepted =
             format!("it is durable at position {position} of the member's log, and need not be sent again");
         let mut served = pin!(intake.served_as(&id, position));
-        let revision = match tokio::time::timeout(USUAL_WAIT, &mut served).await {
-            Ok(revision) => revision,
+        let served = match tokio::time::timeout(USUAL_WAIT, &mut served).await {
+            Ok(served) => served,
             Err(_) => {
                 eprintln!(
                     "{accepted}; waiting for a coordinator and the gateways to take it up. A change of the bank's \
@@ -162,93 +127,22 @@ impl Submitting {
         let unknown_fate = || {
             format!("it was accepted at position {position} with the ID {id}, but is not known to be served")
         };
-        let revision = revision.with_context(unknown_fate)?;
+        let Served { revision, withheld, unmatched } = served.with_context(unknown_fate)?;
+        if let Some(unmatched @ 1..) = unmatched {
+            eprintln!(
+                "warning: {unmatched} of {rows} rows matched no customer. Such a row of the bank's adds one, and \
+                 another member's waits until the bank does. If you meant known customers, check how the IDs are written"
+            );
+        }
+        ensure!(withheld.rows == 0, "{}. The other rows are served, from position {position}", in_doubt(&withheld));
         let customers = if rows == 1 { "customer" } else { "customers" };
         let in_words =
             format!("{rows} {customers} {done}, as every live gateway shows from revision {revision} on");
         print(
             self.json,
-            &json!({ "revision": revision, "rows": rows, "position": position, "unknown": unknown }),
+            &json!({ "revision": revision, "rows": rows, "position": position, "unknown": unknown, "unmatched": unmatched }),
             in_words,
         )
-    }
-}
-
-impl LostUpdates {
-    pub async fn run(self) -> anyhow::Result<()> {
-        let Self { dir, member, erase, returned, in_table, give_up, first_at, files } = self;
-        ensure!(
-            first_at.is_empty() || (first_at.len() == files.len() && first_at.is_sorted()),
-            "give one `--first-at` for each file, oldest first"
-        );
-        let in_table = in_table || (erase.is_empty() && files.is_empty());
-        let intake = intake_in(&dir, &member)?;
-        // A file that cannot be read must stop the repair before any of it is served.
-        let files = files.iter().map(|file| read_rows(file)).collect::<anyhow::Result<Vec<_>>>()?;
-        let Losses { lost, recovered, has_erasures, may_be_more } = intake.losses_to_repair().await?;
-        let span =
-            lost.or(recovered).with_context(|| format!("{member} has lost no updates that it knows of"))?;
-        ensure!(
-            give_up || !may_be_more,
-            "positions {} to {} of {member}'s log are lost, and later ones may be, since nobody has told its embedder \
-             how far the log had come. Start a gateway or a coordinator. If none can be started, hand in everything \
-             since the backup, with `--give-up`",
-            span.first,
-            span.last
-        );
-        // A table makes up for every lost row, but nothing can show that files or a list of erasures are complete.
-        if let Some(Span { first, last }) = lost.filter(|_| !give_up && (has_erasures || !in_table)) {
-            let at_stake = match has_erasures {
-                true => {
-                    "A lost erasure that you list with neither `--erase` nor `--returned` is undone, and a customer whose return was lost stays erased until you add them again"
-                }
-                false => "A lost row that is in none of your files is gone",
-            };
-            bail!(
-                "no running embedder has a copy of positions {first} to {last} of {member}'s log. Start any that is \
-                 down and still has its disk. If there is none, run this again with `--give-up`. {at_stake}. The lost \
-                 IDs stay lost, so for about two days a feed that names its submissions must send `Made-After`"
-            );
-        }
-        // Nothing is replaced that the log has after this position, so whatever is newest goes in first.
-        let (Span { first, last }, after) = (span, lost.map_or(span.first - 1, |lost| lost.last));
-        if !erase.is_empty() {
-            intake.erase_again(&random_id()?, &erase, after).await?;
-        }
-        for (at, rows) in files.into_iter().enumerate().rev() {
-            let (id, rows) = (random_id()?, rows.into());
-            match first_at.get(at).filter(|_| lost.is_some()) {
-                Some(&position) => intake.update_again_as_of(&id, rows, after, position).await?,
-                None => intake.update_again(&id, rows, after).await?,
-            };
-        }
-        if !returned.is_empty() && lost.is_some() {
-            intake.return_again(&random_id()?, &returned, after).await?;
-        }
-        match in_table {
-            true => intake.repair_by_table(&random_id()?, span).await?,
-            false => intake.repair(&random_id()?, span).await?,
-        };
-        if let Some(Span { first, last }) = intake.lost().await? {
-            bail!("{member}'s store has meanwhile lost positions {first} to {last}; run the repair again");
-        }
-        match lost {
-            Some(_) if in_table => println!(
-                "Positions {first} to {last} of {member}'s log are left to its table. Export that afresh, state \
-                 `contains_updates = {last}` or more, and have the bank run `train`. Earlier versions cannot get those \
-                 rows back. No table makes up for a lost erasure, or adds a customer whom the backup has as erased. \
-                 A member other than the bank must then hand in its rows for those whom `export new-customers` lists."
-            ),
-            Some(_) => println!(
-                "Positions {first} to {last} of {member}'s log are replaced, and no version waits for them. \
-                 No embedder had a copy of them all, so whatever you left out is given up. The next table that has \
-                 changed must state its `contains_updates`, unless one has already stated {last} or more."
-            ),
-            None => println!(
-                "The embedders had already put back positions {first} to {last} of {member}'s log from their journals."
-            ),
-        }
-        Ok(())
     }
 }
 
@@ -260,11 +154,21 @@ impl NewCustomers {
     }
 }
 
-fn intake_in(dir: &Path, member: &str) -> anyhow::Result<Intake> {
+pub fn in_doubt(Withheld { rows, customers }: &Withheld) -> String {
+    let named = Vec::from_iter(customers.iter().map(CustomerId::as_str)).join(", ");
+    let more = rows.checked_sub(customers.len() as u64).filter(|&it| it > 0).map(|it| format!(" and {it} more"));
+    format!(
+        "the rows for {named}{} are withheld, since they may be from before those customers' erasure; if they are \
+         customers again, hand in their present rows with `tribunal update`",
+        String::from_iter(more)
+    )
+}
+
+pub fn intake_in(dir: &Path, member: &str) -> anyhow::Result<Intake> {
     Ok(local::intake_in(dir, member)?.telling(|why| eprintln!("still trying the member's embedders ({why})")))
 }
 
-fn read_rows(file: &Path) -> anyhow::Result<Vec<u8>> {
+pub fn read_rows(file: &Path) -> anyhow::Result<Vec<u8>> {
     let (rows, name) = (read_input(file)?, file.display());
     ensure!(
         rows.len() <= client::MAX_UPDATE_BYTES,
@@ -273,6 +177,6 @@ fn read_rows(file: &Path) -> anyhow::Result<Vec<u8>> {
     Ok(rows)
 }
 
-fn random_id() -> anyhow::Result<String> {
+pub fn random_id() -> anyhow::Result<String> {
     Ok(format!("{:032x}", u128::from_le_bytes(local::random()?)))
 }

@@ -3,23 +3,29 @@
 use std::{
     collections::{BTreeMap, HashMap},
     sync::Arc,
-    time::Duration,
 };
 
 use anyhow::Result;
-use charter::SignedVersion;
+use charter::{CustomerKey, LogCursor, SignedVersion};
 use cluster::{
     on_own_thread,
-    wire::{BacklogReply, BacklogRequest, MAX_ASKED_CUSTOMERS},
+    wire::{self, BacklogReply, BacklogRequest, MAX_ASKED_CUSTOMERS},
 };
-use tokio::time::Instant;
 use tonic::Status;
-use updates::ENTRY_ROWS;
+use updates::{PART_ROWS, StepKind};
 
 use super::Home;
 
-/// How long one call spends reading the log.
-const TURN: Duration = Duration::from_millis(300);
+/// One call reads at most this many of the log's rows, or this many submissions.
+const ROWS_PER_CALL: usize = 8 * PART_ROWS;
+const SUBMISSIONS_PER_CALL: usize = 4096;
+
+/// One submission that a gateway lacks, or a piece of a large one.
+struct Waiting {
+    customers: Vec<CustomerKey>,
+    erases: bool,
+    through: LogCursor,
+}
 
 impl Home {
     pub async fn backlog(self: &Arc<Self>, request: BacklogRequest) -> Result<BacklogReply, Status> {
@@ -29,59 +35,73 @@ impl Home {
                 "ask about a version that this member has signed, and at most {MAX_ASKED_CUSTOMERS} added customers"
             )));
         }
+        let span = [wire::log_cursor(&request.since)?, wire::log_cursor(&request.through)?];
         let (home, turn) = (self.clone(), self.listing.clone().lock_owned().await);
         let list = async move {
             let _turn = turn;
-            home.list(&signed, &request).await
+            home.list(&signed, &request, span).await
         };
         on_own_thread(list).await.map_err(|error| Status::unavailable(cluster::quote(format!("{error:#}"))))
     }
 
     /// The bank must not hear of a customer whom it does not have, so the reply holds rows, and no keys.
-    /// Nobody knows whose rows a loss held, so no list goes past one.
-    async fn list(&self, signed: &SignedVersion, request: &BacklogRequest) -> Result<BacklogReply> {
-        let (_, roster) = self.versions.with_roster(signed).await?;
-        let (began, has_sealed) = (Instant::now(), request.added_through == 0);
-        let end = self.log.head().min(if has_sealed { u64::MAX } else { request.added_through });
-        let mut reply = BacklogReply { through: request.since, ..BacklogReply::default() };
+    async fn list(
+        &self,
+        signed: &SignedVersion,
+        request: &BacklogRequest,
+        span: [LogCursor; 2],
+    ) -> Result<BacklogReply> {
+        let (_, table) = self.versions.with_table(signed).await?;
+        let [mut listed, through] = span.map(|it| self.log.index().expand(&it));
+        let (waiting, has_more) = self.waiting(&listed, &through);
+        let mut reply = BacklogReply { has_more, ..BacklogReply::default() };
         // For each customer who has an update, whether one erases them.
         let mut sealed = BTreeMap::<u32, bool>::new();
         let mut added: HashMap<u64, Option<bool>> = request.added.iter().map(|&it| (it, None)).collect();
-        let is_late = |through| through > request.since && began.elapsed() >= TURN;
-        'log: while reply.through < end
-            && let Some(segment) = self.log.segment(reply.through + 1).await?
-        {
-            let first = reply.through + 1;
-            for entry in segment.entries().iter().filter(|entry| entry.position >= first) {
-                if entry.loss().is_some() || reply.through >= end {
-                    break 'log;
-                }
-                let rows = roster.rows_of_keys(&Vec::from_iter(entry.keys().filter(|_| has_sealed)));
-                // Customers who are not on the roster take no room in the reply.
-                let is_full = !sealed.is_empty() && sealed.len() + rows.iter().flatten().count() > ENTRY_ROWS;
-                if is_full || is_late(reply.through) {
-                    reply.has_more = true;
-                    break 'log;
-                }
-                reply.has_others |= rows.contains(&None);
-                rows.iter().flatten().for_each(|row| *sealed.entry(row.0).or_default() |= entry.erases);
-                for key in entry.keys() {
-                    if let Some(erases) = added.get_mut(&key.prefix()) {
-                        *erases.get_or_insert_default() |= entry.erases;
-                    }
-                }
-                reply.through = entry.position;
-            }
-            reply.through = segment.last().max(first);
-            if reply.through < end && is_late(reply.through) {
+        for Waiting { customers, erases, through } in waiting {
+            let rows = table.roster.rows_of_keys(if added.is_empty() { &customers } else { &[] });
+            // Customers who are not on the roster take no room in the reply.
+            if !sealed.is_empty() && sealed.len() + rows.iter().flatten().count() > PART_ROWS {
                 reply.has_more = true;
                 break;
             }
+            reply.has_others |= rows.contains(&None);
+            rows.iter().flatten().for_each(|row| *sealed.entry(row.0).or_default() |= erases);
+            for customer in customers {
+                if let Some(is_erased) = added.get_mut(&customer.prefix()) {
+                    *is_erased.get_or_insert_default() |= erases;
+                }
+            }
+            listed = through;
         }
         let asked = (request.first_added..=u32::MAX).zip(&request.added);
         for (row, erases) in sealed.into_iter().chain(asked.filter_map(|(row, it)| Some((row, added[it]?)))) {
             if erases { &mut reply.erased } else { &mut reply.changed }.push(row);
         }
+        reply.through = self.log.index().shorten(&listed).to_bytes().into();
         Ok(reply)
+    }
+
+    /// What `through` has and `since` lacks, and whether there is more of it. Nobody knows whose rows a gap held, so
+    /// this goes past none.
+    fn waiting(&self, since: &LogCursor, through: &LogCursor) -> (Vec<Waiting>, bool) {
+        let index = self.log.index();
+        let (mut waiting, mut reached, mut rows) = (Vec::new(), since.clone(), 0);
+        for step in index.outside(since) {
+            let mut further = reached.clone();
+            step.advance(&mut further);
+            if !through.covers(&further) {
+                continue;
+            }
+            if rows >= ROWS_PER_CALL || waiting.len() >= SUBMISSIONS_PER_CALL {
+                return (waiting, true);
+            }
+            let erases = step.kind() == StepKind::Erasure;
+            // Another member's copy of an erasure changes nothing that it has sent.
+            let customers = if erases && !self.is_bank { Vec::new() } else { step.customers() };
+            (rows, reached) = (rows + customers.len(), further);
+            waiting.push(Waiting { customers, erases, through: reached.clone() });
+        }
+        (waiting, false)
     }
 }

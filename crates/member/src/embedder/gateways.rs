@@ -3,7 +3,7 @@
 
 use std::{convert::Infallible, time::Duration};
 
-use charter::{Revision, SignedVersion, Version};
+use charter::{CursorSet, Revision, SignedVersion, Version};
 use cluster::{
     FloorFile,
     store::{Store, StoreError},
@@ -21,13 +21,24 @@ const FLOOR_WRITE_SPACING: Duration = Duration::from_millis(200);
 const STORE_WRITE_SPACING: Duration = Duration::from_secs(1);
 /// A series of floors in the member's store, numbered by version. It outlasts the loss of every disk.
 const SERVED: &str = "served";
-/// A series of the bank's declarations in the member's store, numbered by the position in the bank's log. Through it an
+/// A series of the bank's declarations in the member's store, numbered by [`number_of`]. Through it an
 /// embedder that was down or cut off learns of the erasures that its peers were told of.
 const DECLARED: &str = "declared";
 
 pub async fn stored_declaration(store: &Store) -> Result<Option<Declaration>, StoreError> {
     let json = store.series(DECLARED).newest().await?;
     Ok(json.and_then(|json| wire::document(&json).ok()))
+}
+
+/// It rises with each declaration. Stores from before 5.0.0 have declarations under the position alone.
+fn number_of(declaration: &Declaration, bank: &str) -> u64 {
+    declaration.of(bank).position().saturating_add(declaration.revision.0)
+}
+
+/// Whether `own` is a later declaration than `stored`, and has more of the bank's log.
+fn is_news(own: Option<&Declaration>, stored: Option<&Declaration>, bank: &str) -> bool {
+    let known = stored.map_or(CursorSet::empty(), |it| it.of(bank));
+    own.map(Declaration::rank) > stored.map(Declaration::rank) && own.is_some_and(|it| !known.covers_all(it.of(bank)))
 }
 
 /// The floor with which this member's embedders first heard of the newest version.
@@ -44,19 +55,17 @@ pub struct Gateways {
     listed_at: Option<Instant>,
     /// One that a ping has named beside it, since this was last taken.
     pub next_version: Option<SignedVersion>,
-    /// The highest position in this member's log that a gateway or a coordinator has reported.
-    pub highest_position: u64,
-    /// The last position of the log's open loss, or 0. It is kept here so that a ping need not wait for the log.
-    pub lost_through: u64,
+    /// Whether a gateway or a coordinator has shown how far this member's log had come.
+    pub has_word: bool,
     /// At the bank, the floor of the gateway that has come furthest. Each ping wakes its watchers.
     pub furthest: watch::Sender<Floor>,
-    /// The latest that a ping has said is served, with this member's position. What the disk remembers does not count,
+    /// The latest that a ping has said is served, with this member's cursors. What the disk remembers does not count,
     /// since the member may have been admitted anew, with a new log.
-    served: Option<(Version, Revision, u64)>,
-    /// At the bank, how far enough of the other members have kept the declaration of its log.
-    kept_by_others: u64,
-    /// The position in the bank's log that the declaration on this node's disk names.
-    kept: watch::Sender<u64>,
+    served: Option<(Version, Revision, CursorSet)>,
+    /// At the bank: what the other members would know of its log, if its whole site were put back.
+    pub kept_by_others: CursorSet,
+    /// The revision of the declaration on this node's disk.
+    kept: watch::Sender<Revision>,
     /// The highest floor that any gateway has sent, which this node remembers on the bank's behalf.
     floor: watch::Sender<Floor>,
 }
@@ -68,7 +77,13 @@ impl Gateways {
 
     /// Takes in a ping's floor, and returns the one remembered if that is higher. `member` is this one's name.
     pub fn hear(&mut self, told: &Floor, member: &str) -> Option<Floor> {
-        self.served = self.served.max(Some((told.version, told.revision, told.position(member))));
+        match &mut self.served {
+            Some((version, revision, _)) if (*version, *revision) > (told.version, told.revision) => {}
+            Some((version, revision, cursors)) if (*version, *revision) == (told.version, told.revision) => {
+                cursors.merge(told.of(member));
+            }
+            served => *served = Some((told.version, told.revision, told.of(member).clone())),
+        }
         self.floor.send_if_modified(|floor| {
             let before = floor.clone();
             floor.remember(told);
@@ -77,22 +92,12 @@ impl Gateways {
         Some(self.floor.borrow().clone()).filter(|floor| floor != told)
     }
 
-    /// Takes in a ping's word on what the other members have kept. It counts only as far as that ping says is served.
-    pub fn hear_of_keepers(&mut self, kept: u64, served: u64) {
-        self.kept_by_others = self.kept_by_others.max(kept.min(served));
+    pub fn hear_of_version(&mut self, active: SignedVersion) {
+        (self.version, self.has_word) = (Some(active), true);
+        self.note_listed();
     }
 
-    /// Whether the other members would know of this position in the bank's log, if its whole site were put back.
-    pub fn outlasts_the_bank(&self, position: u64) -> bool {
-        position <= self.kept_by_others
-    }
-
-    /// Whether a gateway or a coordinator has said how far this member's log had come.
-    pub fn has_word(&self) -> bool {
-        self.version.is_some() || self.highest_position > 0
-    }
-
-    pub fn kept(&self) -> u64 {
+    pub fn kept(&self) -> Revision {
         *self.kept.borrow()
     }
 
@@ -128,15 +133,15 @@ impl Gateways {
         self.listed_at.is_some() && !self.is_isolated()
     }
 
-    /// If no gateway will answer without this position, a revision that all of them have reached.
-    pub fn revision_serving(&self, position: u64) -> Option<u64> {
-        self.served.filter(|&(.., served)| served >= position).map(|(_, revision, _)| revision.0)
+    /// A revision that every gateway has reached, and the batches of this member's that none will answer without.
+    pub fn served(&self) -> Option<(Revision, CursorSet)> {
+        self.served.clone().map(|(_, revision, cursors)| (revision, cursors))
     }
 
     /// Writes the floor to the disk whenever it has risen.
-    pub fn keep_floor(&self, file: FloorFile, bank: &str) -> impl Future<Output = Infallible> + use<> {
+    pub fn keep_floor(&self, file: FloorFile) -> impl Future<Output = Infallible> + use<> {
         let (mut floor, mut failing) = (self.floor.subscribe(), false);
-        let (kept, bank) = (self.kept.clone(), bank.to_owned());
+        let kept = self.kept.clone();
         // The declaration may have come from the store, and not be on this disk yet.
         if floor.borrow().declaration.is_some() {
             floor.mark_changed();
@@ -153,7 +158,7 @@ impl Gateways {
                 }
                 failing = written.is_err();
                 if !failing {
-                    kept.send_replace(newest.declaration.map_or(0, |it| it.position(&bank)));
+                    kept.send_replace(newest.last_declared().1);
                 }
                 sleep(FLOOR_WRITE_SPACING).await;
             }
@@ -188,25 +193,24 @@ impl Gateways {
     pub fn share_declarations(&self, store: &Store, bank: &str) -> impl Future<Output = Infallible> + use<> {
         let (floor, store, bank) = (self.floor.clone(), store.clone(), bank.to_owned());
         async move {
-            let position = |it: &Option<Declaration>| it.as_ref().map_or(0, |it| it.position(&bank));
             let (mut floors, series) = (floor.subscribe(), store.series(DECLARED));
             loop {
                 let share = async {
-                    let declaration = stored_declaration(&store).await?;
-                    let stored = position(&declaration);
-                    floor.send_if_modified(|floor| floor.take_if_later(declaration));
+                    let stored = stored_declaration(&store).await?;
+                    floor.send_if_modified(|floor| floor.take_if_later(stored.clone()));
                     let own = floor.borrow().declaration.clone();
-                    if position(&own) > stored {
-                        series.save(position(&own), wire::json(&own)).await?;
-                        series.delete_below(position(&own)).await?;
-                    }
-                    Ok::<_, StoreError>(position(&own))
+                    let Some(own) = own.filter(|it| is_news(Some(it), stored.as_ref(), &bank)) else {
+                        return Ok(stored);
+                    };
+                    series.save(number_of(&own, &bank), wire::json(&own)).await?;
+                    series.delete_below(number_of(&own, &bank)).await?;
+                    Ok::<_, StoreError>(Some(own))
                 };
                 let shared =
                     share.await.inspect_err(|error| tracing::debug!("cannot share the floor: {error}"));
                 sleep(STORE_WRITE_SPACING).await;
                 if let Ok(shared) = shared {
-                    let news = floors.wait_for(|it| position(&it.declaration) > shared);
+                    let news = floors.wait_for(|it| is_news(it.declaration.as_ref(), shared.as_ref(), &bank));
                     timeout(super::RECALL_EVERY - STORE_WRITE_SPACING, news).await.ok();
                 }
             }
@@ -219,8 +223,8 @@ mod tests {
     use super::*;
 
     fn floor(version: u64, revision: u64, position: u64) -> Floor {
-        let positions = [("payroll".into(), position)].into();
-        Floor { version: Version(version), revision: Revision(revision), positions, ..Floor::default() }
+        let cursors = [("payroll".into(), CursorSet::converted(position))].into();
+        Floor { version: Version(version), revision: Revision(revision), cursors, ..Floor::default() }
     }
 
     #[tokio::test(start_paused = true)]
@@ -241,9 +245,9 @@ mod tests {
         for it in [&peer, &cut_off] {
             tokio::spawn(it.share_declarations(&store, "bank"));
         }
-        let (positions, signature) = ([("bank".into(), 3)].into(), charter::Signature([0; 64]));
+        let (cursors, signature) = ([("bank".into(), CursorSet::converted(3))].into(), charter::Signature([0; 64]));
         let declaration =
-            Some(Declaration { version: Version(1), revision: Revision(9), positions, signature });
+            Some(Declaration { version: Version(1), revision: Revision(9), cursors, signature });
         peer.hear(&Floor { declaration: declaration.clone(), ..floor(1, 9, 0) }, "payroll");
         let mut floors = cut_off.floor.subscribe();
         let learnt =
@@ -254,11 +258,11 @@ mod tests {
     #[test]
     fn a_position_is_served_once_a_ping_says_so_and_a_gateway_that_knows_less_is_told() {
         let mut gateways = Gateways::new(floor(1, 14, 4));
-        assert_eq!(gateways.revision_serving(4), None, "that may have been a position in a former log");
+        assert_eq!(gateways.served(), None, "that may have been a position in a former log");
         assert_eq!(gateways.hear(&floor(1, 14, 4), "payroll"), None);
-        assert_eq!([4, 5].map(|it| gateways.revision_serving(it)), [Some(14), None]);
+        assert_eq!(gateways.served(), Some((Revision(14), CursorSet::converted(4))));
         assert_eq!(gateways.hear(&floor(1, 15, 5), "payroll"), None);
         assert_eq!(gateways.hear(&floor(1, 0, 0), "payroll"), Some(floor(1, 15, 5)));
-        assert_eq!(gateways.revision_serving(5), Some(15));
+        assert_eq!(gateways.served(), Some((Revision(15), CursorSet::converted(5))));
     }
 }

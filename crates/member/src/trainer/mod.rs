@@ -93,7 +93,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
     let admit = move |peer| peer == coordinator;
     let serve = net::serve(listener, &node.identity, admit, Routes::new(service), node.stopping.clone());
     let enlist = async {
-        enlistment.keep(&node, |_| node.note_contact(), async { 0 }).await;
+        enlistment.keep(&node, |_| node.note_contact(), async { charter::LogCursor::EMPTY }).await;
         Ok(())
     };
     let tidy = async {

@@ -2,10 +2,12 @@
 
 mod alerts;
 mod ledger;
+mod lost_updates;
 
 use clap::Subcommand;
 
-use crate::{common::Target, updates::LostUpdates};
+use self::lost_updates::LostUpdates;
+use crate::common::Target;
 
 #[derive(Subcommand)]
 pub enum Command {

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use charter::{CustomerKey, ErasedAfter, Fingerprint, RosterChange, Row};
+use charter::{CustomerKey, Fingerprint, Life, RosterChange, Row};
 use data::Roster;
 
 /// This bounds what the bank can make an embedder hold for one version, at about 600 MB.
@@ -23,14 +23,16 @@ struct Held {
     added: Option<Box<str>>,
     /// What `latest` held for the customer before.
     earlier: Option<u32>,
-    /// How far this member's log had come before the customer's latest erasure.
-    erased_after: ErasedAfter,
+    /// The life for which the customer was added.
+    life: Life,
 }
 
 /// A customer whom the bank has added, and has not erased since.
 pub struct Addition<'a> {
     pub customer: &'a str,
     pub key: CustomerKey,
+    /// How many changes come before it.
+    pub place: usize,
 }
 
 impl RosterChanges {
@@ -38,12 +40,14 @@ impl RosterChanges {
         self.changes.len()
     }
 
-    pub fn push(&mut self, change: &RosterChange, erased_after: ErasedAfter) {
+    pub fn push(&mut self, change: &RosterChange) {
         let (key, place) = (change.key(), self.changes.len() as u32);
-        let added =
-            if let RosterChange::Added(customer) = change { Some(customer.as_str().into()) } else { None };
+        let (added, life) = match *change {
+            RosterChange::Added(customer, life) => (Some(customer.as_str().into()), life),
+            RosterChange::Erased(_) => (None, Life::EMPTY),
+        };
         self.additions.extend(added.is_some().then_some(place));
-        self.changes.push(Held { key, added, earlier: self.latest.insert(key, place), erased_after });
+        self.changes.push(Held { key, added, earlier: self.latest.insert(key, place), life });
     }
 
     pub fn truncate(&mut self, len: usize) {
@@ -63,20 +67,10 @@ impl RosterChanges {
         counts.then(|| Row((roster.len() + self.additions_before(place as usize)) as u32))
     }
 
-    /// Everyone who is in a change, with [`Self::erased_after`].
-    pub fn customers(&self) -> impl Iterator<Item = (CustomerKey, ErasedAfter)> {
-        self.latest.iter().map(|(&key, &place)| (key, self.changes[place as usize].erased_after))
-    }
-
-    /// The customer's erasure has ended the rows that were first sent up to here. It is the default if there was none.
-    pub fn erased_after(&self, key: &CustomerKey) -> ErasedAfter {
-        self.latest.get(key).map(|&place| self.changes[place as usize].erased_after).unwrap_or_default()
-    }
-
-    /// The same, if the customer has since been added again.
-    pub fn returned_after(&self, key: &CustomerKey) -> Option<ErasedAfter> {
+    /// The life for which the customer was added, if that is their latest change.
+    pub fn added_for(&self, key: &CustomerKey) -> Option<Life> {
         let latest = &self.changes[*self.latest.get(key)? as usize];
-        latest.added.is_some().then_some(latest.erased_after)
+        latest.added.is_some().then_some(latest.life)
     }
 
     pub fn fingerprint(&self, roster: &Roster, row: Row) -> Option<Fingerprint> {
@@ -91,7 +85,7 @@ impl RosterChanges {
         places.filter_map(|place| {
             let Held { key, added, .. } = &self.changes[place];
             let customer = added.as_deref().filter(|_| self.latest[key] as usize == place)?;
-            Some(Addition { customer, key: *key })
+            Some(Addition { customer, key: *key, place })
         })
     }
 
@@ -114,12 +108,13 @@ mod tests {
         let mut changes = RosterChanges::default();
         let rows =
             |changes: &RosterChanges, counted| [old, new].map(|it| changes.row(&roster, &it.key(), counted));
-        [RosterChange::Added(new), RosterChange::Erased(old.key()), RosterChange::Added(old)]
+        [RosterChange::Added(new, Life::EMPTY), RosterChange::Erased(old.key()), RosterChange::Added(old, Life([1; 16]))]
             .iter()
-            .for_each(|change| changes.push(change, ErasedAfter::default()));
+            .for_each(|change| changes.push(change));
         assert_eq!(rows(&changes, 3), [Some(Row(4)), Some(Row(3))]);
         assert_eq!(rows(&changes, 2), [None, Some(Row(3))]);
         assert_eq!(changes.fingerprint(&roster, Row(4)), Some(old.key().fingerprint(&roster.salt())));
+        assert_eq!(changes.added_for(&old.key()), Some(Life([1; 16])));
         changes.truncate(2);
         assert_eq!((rows(&changes, 3), changes.fingerprint(&roster, Row(4))), ([None, Some(Row(3))], None));
         changes.truncate(0);

@@ -1,0 +1,226 @@
+//! How far one reply moves the cursor, and whom it touches on the way.
+//!
+//! While the log has a gap, nobody knows whose rows are in it. A reply then goes only as far as every value in it is
+//! the same whatever the gap holds. So a version that had the lost batches still gets new rows, and every version
+//! still gets the bank's erasures.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use anyhow::{Result, ensure};
+use charter::{CustomerKey, LogCursor};
+use updates::{
+    Index, Loss, StepKind,
+    rule::{Hold, Logged},
+};
+
+use super::{Barred, Draft, MAX_ROSTER_CHANGES};
+
+/// A reply takes at most this many submissions, since each may need a read from the store.
+const REPLY_STEPS: usize = 512;
+/// Additions leave the rest of a version's room to erasures, even if two embedders have each let in all that fits.
+const MAX_WITH_ADDITIONS: usize = MAX_ROSTER_CHANGES / 16 * 15;
+
+pub struct Reach {
+    /// The new cursor in the log, with every stream listed.
+    pub until: LogCursor,
+    /// How many of the bank's roster changes the member will have answered.
+    pub answered: usize,
+    pub touched: BTreeMap<CustomerKey, Touch>,
+    pub has_more: bool,
+    /// What it has stopped at, if another question will not get past that.
+    pub obstacle: Option<anyhow::Error>,
+}
+
+/// Why a customer's value may have changed. The later includes the earlier.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Touch {
+    Erasure,
+    Row,
+    Addition,
+}
+
+/// An [`updates::Step`] that outlives the lock on the index.
+struct Stride {
+    touch: Touch,
+    customers: Vec<CustomerKey>,
+    until: LogCursor,
+    /// The log had it before this question was sent.
+    was_offered: bool,
+}
+
+impl Draft<'_> {
+    pub fn reach(&mut self) -> Result<Reach> {
+        self.require_no_loss_left_to_a_later_table()?;
+        let mut reach = Reach {
+            until: self.since.clone(),
+            answered: self.followed.since.roster_changes as usize,
+            touched: BTreeMap::new(),
+            has_more: false,
+            obstacle: None,
+        };
+        if self.home.is_bank && self.followed.vetted.is_none() {
+            self.touch_ended_places(&mut reach)?;
+        }
+        if reach.touched.is_empty() {
+            self.take_batches(&mut reach);
+        }
+        if !self.home.is_bank {
+            self.take_roster_changes(&mut reach);
+        } else if reach.obstacle.is_some() && reach.touched.is_empty() {
+            self.touch_ended_places(&mut reach)?;
+        }
+        reach.has_more |= reach.obstacle.is_some();
+        Ok(reach)
+    }
+
+    /// Whether the customer's value over these batches is the same whatever the gap holds.
+    pub fn is_certain(&self, index: &Index, customer: &CustomerKey, until: &LogCursor) -> bool {
+        let Some(gap) = index.gap() else { return true };
+        if self.table_contains(gap) && self.table.hold(customer, index.register()) == Hold::Speaks {
+            return true;
+        }
+        let rows = index.history_within(customer, until);
+        // Whether a repeat counts depends on the rows between its copies.
+        rows.split_last().is_some_and(|(last, earlier)| {
+            last.position() > gap.last && !earlier.iter().any(|it| it.is_copy_of(last))
+        })
+    }
+
+    /// The bank's table may make up for lost rows, but never for lost erasures.
+    fn table_contains(&self, gap: Loss) -> bool {
+        !self.home.is_bank && gap.last <= self.table.contains.stated
+    }
+
+    fn require_no_loss_left_to_a_later_table(&self) -> Result<()> {
+        let contains = &self.table.contains;
+        for write_off in self.home.log.index().write_offs().into_iter().filter(|it| it.in_table) {
+            let has_rows = write_off.loss.last <= contains.stated
+                || [&self.since, &contains.compared].into_iter().any(|it| it.covers(&write_off.batches.cursor()));
+            ensure!(has_rows, Barred::LeftToTable(write_off.loss));
+        }
+        Ok(())
+    }
+
+    /// Finds the erased customers who still have a place, wherever in the log their erasures are.
+    fn touch_ended_places(&mut self, reach: &mut Reach) -> Result<()> {
+        let digest = self.home.log.index().register().digest();
+        if self.followed.vetted == Some(digest) {
+            return Ok(());
+        }
+        let erasures = Vec::from_iter(self.home.log.index().register().iter().map(Arc::clone));
+        let erased = erasures.iter().flat_map(|it| &it.customers);
+        let ended = self.home.with_index(erased, |index, &customer| {
+            self.place(index, &customer, reach.answered).filter(|it| it.has_ended).map(|_| customer)
+        });
+        reach.touched = ended.take(self.limit).map(|customer| (customer, Touch::Erasure)).collect();
+        ensure!(reach.touched.len() <= self.room(MAX_ROSTER_CHANGES), Barred::Full);
+        reach.has_more |= !reach.touched.is_empty();
+        self.followed.vetted = reach.touched.is_empty().then_some(digest);
+        Ok(())
+    }
+
+    /// Takes what the cursor lacks, in order, each submission whole or not at all.
+    fn take_batches(&self, reach: &mut Reach) {
+        let (strides, is_all) = self.strides();
+        let mut roster_changes = 0;
+        for stride in strides {
+            roster_changes += self.roster_changes_in(&stride, reach);
+            reach.obstacle = self.obstacle_in(&stride, reach, roster_changes);
+            if reach.obstacle.is_some() || self.must_wait(&stride) {
+                reach.has_more = true;
+                return;
+            }
+            for customer in stride.customers {
+                let touch = reach.touched.entry(customer).or_insert(stride.touch);
+                *touch = stride.touch.max(*touch);
+            }
+            reach.until = stride.until;
+        }
+        reach.has_more |= !is_all;
+
+        let index = self.home.log.index();
+        if let Some(gap) = index.gap().filter(|_| is_all && !reach.until.covers(&index.gaps().cursor())) {
+            // A table says nothing for added customers, so it passes a gap only while none has been answered for.
+            let has_additions = self.followed.roster_changes.additions(0..reach.answered).next().is_some();
+            match self.table_contains(gap) && !has_additions {
+                true => (reach.until, reach.has_more) = (reach.until.union(&index.gaps().cursor()), true),
+                false => reach.obstacle = Some(gap.into()),
+            }
+        }
+    }
+
+    /// As many as fit, and whether that is all of them.
+    fn strides(&self) -> (Vec<Stride>, bool) {
+        let index = self.home.log.index();
+        let (mut strides, mut until, mut rows) = (Vec::new(), self.since.clone(), 0);
+        for step in index.outside(&self.since) {
+            if rows >= self.limit || strides.len() >= REPLY_STEPS {
+                return (strides, false);
+            }
+            rows += step.len();
+            step.advance(&mut until);
+            // The bank will end no place for an erasure that it has lost together with its key.
+            let is_lost = step.erasure().is_some_and(|it| !self.home.is_bank && it.signer != self.home.bank_key);
+            strides.push(Stride {
+                touch: if step.kind() == StepKind::Erasure && !is_lost { Touch::Erasure } else { Touch::Row },
+                customers: step.customers(),
+                until: until.clone(),
+                was_offered: self.followed.offered.contains(step.batch()),
+            });
+        }
+        (strides, true)
+    }
+
+    /// An unknown customer may have been added by the bank since this question was sent. Passing their row would tell
+    /// its sender too soon that it is served, so it waits for the next question.
+    fn must_wait(&self, stride: &Stride) -> bool {
+        let changes = &self.followed.roster_changes;
+        let is_unknown = |customer| changes.row(&self.table.roster, customer, changes.len()).is_none();
+        !self.home.is_bank && !stride.was_offered && stride.customers.iter().any(is_unknown)
+    }
+
+    fn obstacle_in(&self, stride: &Stride, reach: &Reach, roster_changes: usize) -> Option<anyhow::Error> {
+        let most = if stride.touch == Touch::Erasure { MAX_ROSTER_CHANGES } else { MAX_WITH_ADDITIONS };
+        if roster_changes > self.room(most) {
+            return Some(Barred::Full.into());
+        }
+        let gap = self.home.log.index().gap().filter(|_| stride.touch == Touch::Row)?;
+        let mut uncertain = self.home.with_index(&stride.customers, |index, customer| {
+            let matters = self.home.is_bank || self.place(index, customer, reach.answered).is_some();
+            (matters && !self.is_certain(index, customer, &stride.until)).then_some(gap)
+        });
+        uncertain.next().map(Into::into)
+    }
+
+    /// The most roster changes that the bank could make of it.
+    fn roster_changes_in(&self, stride: &Stride, reach: &Reach) -> usize {
+        let is_ample = self.room(MAX_WITH_ADDITIONS) > bundle::changes::MAX_ROWS;
+        if is_ample || !self.home.is_bank {
+            return 0;
+        }
+        let changed = self.home.with_index(&stride.customers, |index, customer| {
+            let place = self.place(index, customer, reach.answered);
+            place.map_or(stride.touch == Touch::Row, |it| it.has_ended).then_some(())
+        });
+        changed.count()
+    }
+
+    fn room(&self, most: usize) -> usize {
+        most.saturating_sub(self.followed.roster_changes.len())
+    }
+
+    fn take_roster_changes(&self, reach: &mut Reach) {
+        let changes = &self.followed.roster_changes;
+        let places = reach.answered..changes.len().min(reach.answered + self.limit / 2);
+        let uncertain = self.home.with_index(changes.additions(places.clone()), |index, addition| {
+            let gap = index.gap().filter(|_| !self.is_certain(index, &addition.key, &reach.until))?;
+            Some((addition.place, gap))
+        });
+        let (end, gap) = { uncertain }.next().unzip();
+        reach.answered = end.unwrap_or(places.end);
+        reach.obstacle = reach.obstacle.take().or(gap.map(Into::into));
+        reach.has_more |= reach.answered < changes.len();
+        let added = changes.additions(places.start..reach.answered);
+        reach.touched.extend(added.map(|it| (it.key, Touch::Addition)));
+    }
+}

@@ -1,0 +1,143 @@
+//! Turns a reply's decisions into signed changes: it fetches their rows, embeds them, and at the bank gives out places.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Context, Result};
+use bundle::changes::{Changes, TABLE, WITHHELD};
+use charter::{Cursor, CustomerId, CustomerKey, Digest, RosterChange, Row, SignedCursor};
+use cluster::wire;
+use data::MISSING;
+use updates::Fetched;
+
+use super::{
+    Draft,
+    reach::Reach,
+    values::{Contribution, Decision},
+};
+
+/// For each customer whose row was fetched: their ID, and the row's cells unless the version cannot read them.
+type Found = HashMap<CustomerKey, (CustomerId, Option<Vec<u8>>)>;
+
+/// One changed row. With no cells it gets no embedding of its own.
+struct Line {
+    cells: Option<Vec<u8>>,
+    position: Option<u64>,
+}
+
+impl Draft<'_> {
+    /// Gives nothing if the cursor has not moved.
+    pub async fn sign(&mut self, reach: &Reach, decisions: Vec<Decision>) -> Result<Option<wire::Changes>> {
+        let found = self.fetch(&decisions).await?;
+        let held = self.followed.roster_changes.len();
+        let signed = self.apply(decisions, found).and_then(|(made, lines)| self.embed(reach, made, &lines));
+        // The bank's new roster changes may never be committed. If they are, the coordinator relays them back.
+        self.followed.roster_changes.truncate(held);
+        signed
+    }
+
+    async fn fetch(&self, decisions: &[Decision]) -> Result<Found> {
+        let wanted = Vec::from_iter(decisions.iter().filter_map(|decision| match decision {
+            Decision::Give(_, Contribution::Logged(row)) | Decision::Add { named_in: row, .. } => Some(*row),
+            _ => None,
+        }));
+        let mut found = Found::with_capacity(wanted.len());
+        for Fetched { rows, asked } in self.home.log.rows(&wanted).await? {
+            let Some(&first) = asked.first() else { continue };
+            let lines = rows.customers().zip(self.sealed.cells(&rows, wanted[first].position));
+            found.extend(asked.into_iter().map(|at| wanted[at].customer).zip(lines));
+        }
+        Ok(found)
+    }
+
+    /// Returns the roster changes that it has made, and the changed rows.
+    fn apply(
+        &mut self,
+        decisions: Vec<Decision>,
+        mut found: Found,
+    ) -> Result<(Vec<RosterChange>, BTreeMap<Row, Line>)> {
+        let (mut made, mut lines) = (Vec::new(), BTreeMap::new());
+        for decision in decisions {
+            let held = &mut self.followed.roster_changes;
+            let (row, contribution) = match decision {
+                Decision::Give(row, contribution) => (row, contribution),
+                Decision::Remove(customer) => {
+                    made.push(RosterChange::Erased(customer));
+                    held.push(&RosterChange::Erased(customer));
+                    continue;
+                }
+                Decision::Add { named_in, life, contribution } => {
+                    // A row is thinned only once a later one has replaced it, which will add the customer.
+                    let Some(&(customer, _)) = found.get(&named_in.customer) else { continue };
+                    made.push(RosterChange::Added(customer, life));
+                    held.push(&RosterChange::Added(customer, life));
+                    let row = held.row(&self.table.roster, &named_in.customer, held.len());
+                    (row.context("an added customer has no row")?, contribution)
+                }
+            };
+            lines.insert(row, self.line(contribution, &mut found));
+        }
+        Ok((made, lines))
+    }
+
+    fn line(&self, contribution: Contribution, found: &mut Found) -> Line {
+        match contribution {
+            Contribution::Logged(row) => {
+                let cells = found.remove(&row.customer).and_then(|(_, cells)| cells);
+                Line { position: cells.is_some().then_some(row.position), cells }
+            }
+            Contribution::Kept(cells) => Line { cells: Some(cells), position: TABLE },
+            Contribution::Sealed => Line { cells: None, position: TABLE },
+            Contribution::NoRecord => Line { cells: Some(self.nulls()), position: None },
+            Contribution::Withheld => Line { cells: None, position: None },
+        }
+    }
+
+    fn nulls(&self) -> Vec<u8> {
+        vec![MISSING; self.sealed.binner.preprocessing.columns().len()]
+    }
+
+    fn embed(
+        &self,
+        reach: &Reach,
+        roster_changes: Vec<RosterChange>,
+        lines: &BTreeMap<Row, Line>,
+    ) -> Result<Option<wire::Changes>> {
+        let (version, since) = (self.followed.version, self.followed.since.clone());
+        let log = match reach.until == self.since {
+            true => since.log.clone(),
+            false => SignedCursor::sign(self.home.log.index().shorten(&reach.until), &self.home.secret),
+        };
+        let until = Cursor { log, roster_changes: (reach.answered + roster_changes.len()) as u64 };
+        if until == since {
+            return Ok(None);
+        }
+        let withheld = lines.values().filter(|it| it.cells.is_none() && it.position.is_none()).count();
+        if withheld > 0 && !reach.has_more {
+            tracing::warn!(
+                "this member counts as missing for {withheld} customers in version {version}, since their rows are in \
+                 doubt; `tribunal export new-customers` lists those who need a new one"
+            );
+        }
+
+        let nulls = self.nulls();
+        let cells = Vec::from_iter(lines.values().map(|it| it.cells.as_deref().unwrap_or(&nulls)));
+        let mut embeddings = self.sealed.embed(&cells);
+        let each = embeddings.chunks_mut(self.sealed.embedding_bytes).zip(lines.values());
+        each.filter(|(_, line)| line.cells.is_none()).for_each(|(embedding, _)| embedding.fill(WITHHELD));
+        let span = Digest::of_json(&(&since, &until));
+        let changes = Changes {
+            version,
+            since,
+            until,
+            roster_changes,
+            rows: lines.keys().copied().collect(),
+            embeddings: embeddings.into(),
+            records: cells.iter().map(|cells| data::has_record(cells)).collect(),
+            positions: lines.values().map(|it| it.position).collect(),
+            salt_key: self.home.secret.derive(&format!("salts for changes to {version} over {span}")),
+        };
+        self.home.metrics.rows_sent.inc_by(cells.len() as u64);
+        let customers = |row| self.followed.roster_changes.fingerprint(&self.table.roster, row);
+        Ok(Some((&changes.sign(self.followed.signed.manifest, customers, &self.home.secret)?).into()))
+    }
+}

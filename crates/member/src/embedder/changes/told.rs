@@ -1,0 +1,107 @@
+//! What the coordinator has told this embedder of the versions that it asks about.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Result;
+use bundle::changes::MAX_ROWS;
+use bytes::Bytes;
+use charter::{Cursor, CursorSet, Digest, LogCursor, SignedVersion, Version};
+use cluster::wire;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+use tonic::Status;
+use updates::version_table::VersionTable;
+
+use super::roster_changes::{MAX_ROSTER_CHANGES, RosterChanges};
+use crate::embedder::sealed::Sealed;
+
+/// An embedder that has had no question for this long is not the one that the coordinator asks.
+const ASKED_WITHIN: Duration = Duration::from_secs(3);
+
+type Loading = AbortOnDropHandle<Result<(Arc<Sealed>, Arc<VersionTable>)>>;
+
+/// A [`wire::ChangesWanted`]. The roster changes are parsed later, on a thread that no ping needs.
+pub struct Question {
+    version: Version,
+    pub signed: SignedVersion,
+    pub since: Cursor,
+    pub floor: CursorSet,
+    first_roster_change: usize,
+    roster_changes: Bytes,
+}
+
+#[derive(Default)]
+pub struct Told {
+    /// The versions of the latest question, the active one first.
+    pub(super) versions: Vec<Followed>,
+    pub(super) asked_at: Option<Instant>,
+}
+
+pub struct Followed {
+    pub(super) version: Version,
+    pub signed: SignedVersion,
+    pub(super) since: Cursor,
+    pub roster_changes: RosterChanges,
+    /// All of the log that any active version has had.
+    pub(super) floor: CursorSet,
+    /// The whole log when the previous question was answered.
+    pub(super) offered: LogCursor,
+    /// At the bank, the digest of a register whose erasures have all ended their customers' places in this version.
+    pub(super) vetted: Option<Digest>,
+    /// The load carries on between questions, but only while they name this version, so that loads cannot pile up.
+    pub(super) loading: Option<Loading>,
+}
+
+impl Question {
+    pub fn parse(wanted: wire::ChangesWanted) -> Result<Self, Status> {
+        Ok(Self {
+            version: Version(wanted.version),
+            signed: (&wanted.signed.unwrap_or_default()).try_into()?,
+            since: wanted.since.unwrap_or_default().try_into()?,
+            floor: wire::cursor_set(&wanted.floor)?,
+            first_roster_change: wanted.first_roster_change as usize,
+            roster_changes: wanted.roster_changes,
+        })
+    }
+}
+
+impl Told {
+    /// The active version, if the coordinator is asking this embedder, and has sent it the roster changes.
+    pub fn active(&self) -> Option<&Followed> {
+        let is_asked = self.asked_at.is_some_and(|at| at.elapsed() < ASKED_WITHIN);
+        self.versions.first().filter(|it| is_asked && it.roster_changes.len() as u64 >= it.since.roster_changes)
+    }
+
+    pub(super) fn take_in(
+        &mut self,
+        questions: Vec<Question>,
+        asked_at: Instant,
+        head: &LogCursor,
+    ) -> Result<(), Status> {
+        self.asked_at = Some(asked_at);
+        let mut before = std::mem::take(&mut self.versions);
+        for Question { version, signed, since, floor, first_roster_change: first, roster_changes } in questions {
+            let known = before.iter().position(|it| (it.version, &it.signed) == (version, &signed));
+            let mut followed = known.map(|at| before.swap_remove(at)).unwrap_or_else(|| Followed {
+                version,
+                signed,
+                since: Cursor::default(),
+                roster_changes: RosterChanges::default(),
+                floor: CursorSet::default(),
+                offered: head.clone(),
+                vetted: None,
+                loading: None,
+            });
+            if first <= followed.roster_changes.len() {
+                followed.roster_changes.truncate(first);
+                let changes = wire::RosterChange::parse_list(roster_changes, MAX_ROWS)?;
+                changes.iter().take(MAX_ROSTER_CHANGES - first).for_each(|it| followed.roster_changes.push(it));
+            }
+            // The version's updates are being collected anew.
+            followed.vetted.take_if(|_| !since.covers(&followed.since));
+            (followed.since, followed.floor) = (since, floor);
+            self.versions.push(followed);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,168 @@
+//! What a reply says of each customer whom it touches: their value by the rule, fitted to their place in the version.
+
+use charter::{CustomerKey, Life, Row};
+use updates::{
+    Index, LoggedRow,
+    rule::{History, Hold, Logged, Verdict},
+    version_table::{Given, VersionTable},
+};
+
+use super::{
+    Draft,
+    reach::{Reach, Touch},
+};
+use crate::embedder::Home;
+
+/// What is to be embedded for a customer.
+#[derive(Clone, Debug)]
+pub enum Contribution {
+    Logged(LoggedRow),
+    /// The cells that the run kept from the table, for a customer who is not sealed.
+    Kept(Vec<u8>),
+    /// The embedding that the version sealed.
+    Sealed,
+    NoRecord,
+    /// The member counts as missing.
+    Withheld,
+}
+
+pub enum Decision {
+    Give(Row, Contribution),
+    /// The bank ends the customer's place.
+    Remove(CustomerKey),
+    /// The bank gives the customer a new place. It finds their ID in the row that `named_in` stands for.
+    Add { named_in: LoggedRow, life: Life, contribution: Contribution },
+}
+
+#[derive(Clone, Copy)]
+pub struct Place {
+    row: Row,
+    /// It is for another of the customer's lives than the one in this member's register.
+    pub has_ended: bool,
+}
+
+impl Home {
+    pub fn history<'a>(
+        &self,
+        index: &'a Index,
+        customer: &CustomerKey,
+        rows: &'a [LoggedRow],
+    ) -> History<'a, LoggedRow> {
+        History::new(customer, rows, index, index.register(), self.node.identity.name())
+    }
+
+    /// The customer's value over these of their rows.
+    pub fn contribution(
+        &self,
+        index: &Index,
+        table: &VersionTable,
+        customer: &CustomerKey,
+        rows: &[LoggedRow],
+    ) -> Contribution {
+        let history = self.history(index, customer, rows);
+        // Their row may be among those that a repair has left to the table, and nulls would pass for it.
+        let may_be_lost = || {
+            !self.is_bank
+                && history.winner(&table.contains).is_none_or(|it| history.judge(it) == Verdict::Ended)
+                && table.hold(customer, index.register()) == Hold::Nothing
+                && index.write_offs().iter().any(|it| it.in_table)
+                && table.may_have(customer)
+        };
+        match table.value(customer, &history, index.register()) {
+            Given::Row(row) => Contribution::Logged(*row),
+            Given::Kept(cells) => Contribution::Kept(cells.to_vec()),
+            Given::Sealed(_) => Contribution::Sealed,
+            Given::NoRecord if !may_be_lost() => Contribution::NoRecord,
+            Given::NoRecord | Given::Withheld => Contribution::Withheld,
+        }
+    }
+}
+
+impl Draft<'_> {
+    /// The customer's place after the first `changes` of the version's roster changes.
+    pub fn place(&self, index: &Index, customer: &CustomerKey, changes: usize) -> Option<Place> {
+        let row = self.followed.roster_changes.row(&self.table.roster, customer, changes)?;
+        let is_current = match self.followed.roster_changes.added_for(customer) {
+            Some(life) => life == index.register().life(customer),
+            None => self.table.lives.is_unchanged(customer, index.register()),
+        };
+        Some(Place { row, has_ended: !is_current })
+    }
+
+    pub fn decide(&self, reach: &Reach) -> Vec<Decision> {
+        let decisions = self.home.with_index(&reach.touched, |index, (customer, &touch)| {
+            let place = self.place(index, customer, reach.answered);
+            if touch == Touch::Erasure && !self.is_certain(index, customer, &reach.until) {
+                let removes = self.home.is_bank && place.is_some_and(|it| it.has_ended);
+                return removes.then_some(Decision::Remove(*customer));
+            }
+            let rows = index.history_within(customer, &reach.until);
+            match self.home.is_bank {
+                true => self.decide_at_bank(index, customer, place, &rows),
+                false => self.decide_at_member(index, customer, place?, &rows, touch),
+            }
+        });
+        decisions.collect()
+    }
+
+    fn decide_at_bank(
+        &self,
+        index: &Index,
+        customer: &CustomerKey,
+        place: Option<Place>,
+        rows: &[LoggedRow],
+    ) -> Option<Decision> {
+        let contribution = self.home.contribution(index, self.table, customer, rows);
+        let is_known = matches!(contribution, Contribution::Logged(_) | Contribution::Kept(_));
+        match place.filter(|it| !it.has_ended) {
+            // A sealed place outlasts the bank's withdrawal of its record, since the members' seals are for that place.
+            Some(place) if is_known || self.is_sealed(place) => self.give(place, contribution, rows),
+            _ if is_known => {
+                let named_in = match contribution {
+                    Contribution::Logged(row) => Some(row),
+                    _ => rows.iter().rfind(|it| !it.is_thinned).copied(),
+                };
+                let life = index.register().life(customer);
+                let added = named_in.map(|named_in| Decision::Add { named_in, life, contribution });
+                added.or(place.map(|_| Decision::Remove(*customer)))
+            }
+            _ => place.map(|_| Decision::Remove(*customer)),
+        }
+    }
+
+    fn decide_at_member(
+        &self,
+        index: &Index,
+        customer: &CustomerKey,
+        place: Place,
+        rows: &[LoggedRow],
+        touch: Touch,
+    ) -> Option<Decision> {
+        let contribution = self.home.contribution(index, self.table, customer, rows);
+        let is_lost_at_bank = || index.register().of(customer).iter().any(|it| it.signer != self.home.bank_key);
+        match contribution {
+            _ if !place.has_ended => self.give(place, contribution, rows),
+            // The bank is about to end this place.
+            _ if touch == Touch::Erasure => None,
+            // It never will, so a row from after the erasure has no other.
+            Contribution::Logged(_) if is_lost_at_bank() => Some(Decision::Give(place.row, contribution)),
+            _ => Some(Decision::Give(place.row, Contribution::Withheld)),
+        }
+    }
+
+    fn give(&self, place: Place, contribution: Contribution, rows: &[LoggedRow]) -> Option<Decision> {
+        let may_have_been_sent = |row: &LoggedRow| {
+            self.since.contains_row(row.batch(), row.row) && !self.table.contains.has(row.batch(), row.position())
+        };
+        match contribution {
+            Contribution::Sealed if !self.is_sealed(place) => Some(Contribution::Withheld),
+            Contribution::Sealed if !rows.iter().any(may_have_been_sent) => None,
+            contribution => Some(contribution),
+        }
+        .map(|contribution| Decision::Give(place.row, contribution))
+    }
+
+    fn is_sealed(&self, place: Place) -> bool {
+        (place.row.0 as usize) < self.table.roster.len()
+    }
+}

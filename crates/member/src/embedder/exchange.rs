@@ -1,0 +1,43 @@
+//! The member's side of [the exchange of registers](bundle::exchange), by which every member keeps every erasure.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use bundle::exchange;
+use charter::Erasure;
+use cluster::{
+    on_own_thread,
+    wire::{ExchangeReply, ExchangeRequest},
+};
+use tonic::Status;
+
+use super::{Home, lack::LACKS_THE_VERSION};
+
+impl Home {
+    pub async fn exchange(self: &Arc<Self>, request: ExchangeRequest) -> Result<ExchangeReply, Status> {
+        let (home, turn) = (self.clone(), self.exchanging.clone().lock_owned().await);
+        on_own_thread(async move {
+            let _turn = turn;
+            let pushed = exchange::pushed(&request, &home.bank_key)
+                .map_err(|error| Status::invalid_argument(format!("the coordinator {error}")))?;
+            let stored = home.store_erasures(pushed).await;
+            stored.map_err(|error| Status::unavailable(cluster::quote(format!("{error:#}"))))?;
+            Ok(exchange::answer(home.log.index().register(), &request))
+        })
+        .await
+    }
+
+    /// After a new key, the bank also signs its register again here, or it would leave the exchange.
+    async fn store_erasures(&self, mut erasures: Vec<Erasure>) -> Result<()> {
+        if self.is_bank {
+            let stale = Vec::from_iter(self.log.index().register().under_old_keys().cloned());
+            erasures.extend(stale.iter().map(|it| it.signed_again(&self.secret)));
+        }
+        erasures.retain(|it| !self.log.index().register().has(it));
+        if !erasures.is_empty() {
+            ensure!(self.is_mounted().await?, LACKS_THE_VERSION);
+            self.log.store_erasures(erasures).await?;
+        }
+        Ok(())
+    }
+}

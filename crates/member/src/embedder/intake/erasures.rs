@@ -1,0 +1,105 @@
+//! `POST /v1/erasures`: the bank signs an erasure, which says where it falls in each member's log.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use axum::http::StatusCode;
+use bundle::entries::Shelf;
+use charter::{CustomerId, CustomerKey, Digest, Erasure, ErasureBounds};
+use cluster::blocking;
+use commit::overlay::Head;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::time::timeout;
+use updates::Submission;
+
+use super::{
+    Intake,
+    request::{Posted, Refusal, malformed},
+};
+
+/// How long an erasure waits for the next ping, which says what was served before it.
+const PING_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Erasures {
+    customer_ids: Vec<CustomerId>,
+}
+
+impl Intake {
+    pub async fn take_erasures(&self, posted: Posted<'_>) -> Result<Value, Refusal> {
+        if !self.home.is_bank {
+            return Err(Refusal(StatusCode::FORBIDDEN, "only the bank can erase a customer".into()));
+        }
+        // No version can be made until the bank has repaired a loss, so an erasure cannot wait for one then.
+        let is_urgent = posted.repair_after.is_some() || self.home.log.index().gap().is_some();
+        if self.home.served_version().is_none() && !is_urgent {
+            return Err(self.no_version().await);
+        }
+        self.require_fit_to_write(&posted).await?;
+        let (body, parser) = (posted.body.clone(), self.parsers.clone().acquire_owned().await);
+        let (ids, mut keys, digest) = blocking(move || {
+            let (_parser, ids) = (parser, parse(&body)?);
+            let keys = Vec::from_iter(ids.iter().map(CustomerId::key));
+            // Two clients may write the same list as different JSON.
+            let digest = Digest::of(&Vec::from_iter(keys.iter().flat_map(|key| key.0)));
+            Ok((ids, keys, digest))
+        })
+        .await?;
+
+        let mut bounds = self.bounds_of_members().await;
+        if let Some(after) = posted.repair_after {
+            keys = self.with_nothing_after(after, keys).await?;
+            // It was first made long ago, so the rows that have been served since may be later.
+            bounds.values_mut().for_each(|it| it.ends = 0);
+        }
+        let (rows, home) = (keys.len(), self.home.clone());
+        let sign = move |name, customers, position: u64| {
+            let mut bounds = bounds.clone();
+            bounds.values_mut().for_each(|it| it.after = it.after.map(|served| served.max(position)));
+            // A row of the bank's adds a customer again only if it knew of the erasure, whatever its position.
+            bounds.insert(home.node.identity.name().into(), ErasureBounds { ends: position, after: None });
+            Erasure::sign(name, customers, bounds, &home.secret)
+        };
+        let position = match rows {
+            0 => self.home.log.index().cursor().position(),
+            _ => self.commit(&posted, Submission::of_erasures(posted.id, digest, keys, sign)).await?,
+        };
+        Ok(json!({ "rows": rows, "position": position, "unknown": self.unknown(ids).await }))
+    }
+
+    /// How far each member of the served version has been served. The pings may be old, or may not reach this embedder, so
+    /// the newest entry in the bank's store counts too. Only a fresh ping shows that nothing further was served.
+    async fn bounds_of_members(&self) -> BTreeMap<String, ErasureBounds> {
+        let mut furthest = self.home.gateways().furthest.subscribe();
+        let is_pinged = timeout(PING_PATIENCE, furthest.changed()).await.is_ok();
+        let (shelf, keys) = (Shelf(self.home.store.clone()), std::slice::from_ref(&self.home.key));
+        let stored = shelf.later_than(Head::default(), keys).await.unwrap_or_default().summary;
+        let pinged = furthest.borrow();
+        let bounds = |member: &String| {
+            let ends = pinged.of(member).position().max(stored.floor(member).position());
+            let after = (is_pinged && pinged.cursors.contains_key(member)).then_some(ends);
+            (member.clone(), ErasureBounds { ends, after })
+        };
+        pinged.cursors.keys().chain(stored.floors.keys()).map(bounds).collect()
+    }
+
+    /// An erasure stands even for these, since an older version or a later file may have the customer.
+    async fn unknown(&self, ids: Vec<CustomerId>) -> Vec<CustomerId> {
+        let (home, Some(version)) = (self.home.clone(), self.home.served_version()) else { return Vec::new() };
+        let Ok((_, table)) = home.versions.with_table(&version).await else { return Vec::new() };
+        blocking(move || {
+            let unknown = home.with_index(ids, |index, id| {
+                let key: CustomerKey = id.key();
+                (table.roster.row_of_key(&key).is_none() && index.history(&key).is_empty()).then_some(id)
+            });
+            unknown.collect()
+        })
+        .await
+    }
+}
+
+fn parse(body: &[u8]) -> Result<Vec<CustomerId>, Refusal> {
+    let Erasures { customer_ids } = serde_json::from_slice(body).map_err(malformed)?;
+    if customer_ids.is_empty() { Err(malformed("name at least one customer")) } else { Ok(customer_ids) }
+}

@@ -1,0 +1,140 @@
+//! What the member's store has lost, and the repair by hand of whatever no journal has.
+
+use std::collections::BTreeSet;
+
+use charter::{CustomerKey, Digest};
+use cluster::blocking;
+use data::Rows;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use updates::{Index, Loss, Submission};
+
+use super::{
+    Intake,
+    request::{Posted, Refusal, conflict, malformed, unavailable},
+};
+
+#[derive(Deserialize)]
+struct Repair {
+    #[serde(flatten)]
+    lost: Loss,
+    #[serde(default)]
+    in_table: bool,
+}
+
+impl Intake {
+    pub async fn lost(&self) -> Result<Value, Refusal> {
+        self.home.log.look().await.map_err(unavailable)?;
+        let index = self.home.log.index();
+        Ok(json!({ "lost": index.gap(), "recovered": index.recovered(), "has_erasures": self.home.is_bank }))
+    }
+
+    /// Only the bank can say whether more is lost than the log shows.
+    pub async fn begin_repair(&self) -> Result<Value, Refusal> {
+        let has_word = self.home.gateways().has_word;
+        let mut reply = self.lost().await?;
+        if !has_word && reply["lost"].is_null() {
+            return Err(unavailable(
+                "this embedder cannot tell yet what is lost, since nobody has told it how far the log had come; start \
+                 a gateway or a coordinator",
+            ));
+        }
+        reply["may_be_more"] = json!(!has_word);
+        Ok(reply)
+    }
+
+    /// Writes the gaps off. An empty body stands for all of them.
+    pub async fn end_repair(&self, posted: Posted<'_>) -> Result<Value, Refusal> {
+        let Repair { lost, in_table } = match posted.body.is_empty() {
+            true => Repair { lost: Loss { first: 0, last: u64::MAX }, in_table: false },
+            false => serde_json::from_slice(&posted.body).map_err(malformed)?,
+        };
+        self.require_contact()?;
+        let position = self.home.log.write_off(lost, in_table).await.map_err(unavailable)?;
+        Ok(json!({ "rows": 0, "position": position }))
+    }
+
+    /// Stores lost rows at the position that they first had, or else at the end of the gap. Returns that position.
+    pub async fn repair_rows(
+        &self,
+        posted: &Posted<'_>,
+        after: u64,
+        digest: Digest,
+        pieces: Vec<Rows>,
+    ) -> Result<u64, Refusal> {
+        self.home.log.look().await.map_err(unavailable)?;
+        if after > self.home.log.index().cursor().position() {
+            return Err(malformed("the log has not come as far as the position in `Repair-After`"));
+        }
+        let gap = self.home.log.index().gap().filter(|gap| gap.first <= after);
+        if let Some(gap) = gap.filter(|_| posted.first_at.is_none()) {
+            self.require_nothing_inside(Loss { first: gap.first, last: after }, pieces.clone()).await?;
+        }
+        // With no gap, the journals have put back all that is known to be lost. These rows then go below that.
+        let position = posted.first_at.unwrap_or(after + u64::from(gap.is_none()));
+        let (home, id, is_undated) = (self.home.clone(), posted.id, posted.first_at.is_none());
+        let submission = blocking(move || {
+            // The files of one repair share a position, and the newest comes first.
+            let is_first = |index: &Index, key| index.history(&key).iter().all(|it| it.position != position);
+            let unrepaired = |rows: &Rows| {
+                let chosen = home.with_index(rows.customers(), |index, id| Some(is_first(index, id.key())));
+                rows.filter(&Vec::from_iter(chosen))
+            };
+            let pieces = Vec::from_iter(pieces.iter().map(unrepaired).filter(|it| it.len() > 0));
+            Submission::of_rows(id, digest, &pieces).repaired_at(position, is_undated)
+        });
+        match submission.await {
+            submission if submission.rows() == 0 => Ok(position),
+            submission => self.commit(posted, submission).await,
+        }
+    }
+
+    /// Rows that come without their old position would outrank whatever has survived from inside the gap.
+    async fn require_nothing_inside(&self, gap: Loss, pieces: Vec<Rows>) -> Result<(), Refusal> {
+        let (home, inside) = (self.home.clone(), gap.first..gap.last);
+        let mut tables = BTreeSet::from_iter(home.positions_of_kept_tables().await.map_err(unavailable)?);
+        if let Some(served) = home.served_version() {
+            tables.insert(home.versions.get(&served).await.map_err(unavailable)?.highest_position);
+        }
+        let tables = Vec::from_iter(tables.range(inside.clone()).map(u64::to_string)).join(" or ");
+        let surviving_row = move || {
+            let mut found = home.with_index(pieces.iter().flat_map(Rows::customers), |index, id| {
+                let row = index.history(&id.key()).into_iter().find(|it| inside.contains(&it.position))?;
+                Some(format!("the log still has a row for customer {id} at position {}", row.position))
+            });
+            found.next()
+        };
+        let survivor = match tables.is_empty() {
+            true => blocking(surviving_row).await,
+            false => Some(format!("a kept version's table contains the updates up to position {tables}")),
+        };
+        survivor.map_or(Ok(()), |survivor| {
+            Err(conflict(format!(
+                "{survivor}, so it may be newer than these rows or older. Give the position at which each file was \
+                 first acknowledged, with one `--first-at` for each, or the header `First-At`. If you no longer know it, \
+                 give {} for a file that is older than that, and {} for one that is newer",
+                gap.first, gap.last
+            )))
+        })
+    }
+
+    /// A repair's erasure leaves out the customers whom the bank has added or erased since the loss.
+    pub async fn with_nothing_after(
+        &self,
+        after: u64,
+        customers: Vec<CustomerKey>,
+    ) -> Result<Vec<CustomerKey>, Refusal> {
+        let home = self.home.clone();
+        home.log.look().await.map_err(unavailable)?;
+        let filter = move || {
+            let left = home.with_index(customers, |index, key| {
+                let erasures = index.register().bounds(&key, home.node.identity.name());
+                let has_later = index.history(&key).iter().any(|it| it.position > after)
+                    || erasures.iter().any(|it| it.ends > after);
+                (!has_later).then_some(key)
+            });
+            left.collect()
+        };
+        Ok(blocking(filter).await)
+    }
+}

@@ -1,0 +1,100 @@
+//! `POST /v1/updates`: checks a member's rows against the served version, and commits them.
+
+use std::{path::Path, time::Duration};
+
+use charter::{Digest, SignedVersion};
+use cluster::blocking;
+use data::Rows;
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+use updates::{PART_ROWS, Submission};
+
+use super::{
+    Intake,
+    request::{Posted, Refusal, malformed, unavailable},
+};
+use crate::signed;
+
+/// How long a refusal waits for a ping to name a newer version, and how often it looks.
+const SWITCH_PATIENCE: Duration = Duration::from_secs(2);
+const SWITCH_POLL: Duration = Duration::from_millis(20);
+const EXPORT_AFRESH: &str =
+    "if the store has lost the served version, export the table afresh, repair with no files, and train";
+
+impl Intake {
+    pub async fn take_rows(&self, posted: Posted<'_>) -> Result<Value, Refusal> {
+        let is_repair = posted.repair_after.is_some();
+        let version = match self.home.served_version() {
+            Some(version) => version,
+            None if is_repair => return Err(unavailable(format!("no gateway has named a version; {EXPORT_AFRESH}"))),
+            None => return Err(self.no_version().await),
+        };
+        self.require_fit_to_write(&posted).await?;
+        let (digest, pieces) = match self.parse(&posted, &version).await {
+            Ok(parsed) => parsed,
+            Err(refusal) => return self.refuse(&posted, &version, refusal).await,
+        };
+
+        let rows: usize = pieces.iter().map(Rows::len).sum();
+        let (id, sent) = (posted.id, pieces.clone());
+        let position = match posted.repair_after {
+            Some(after) => self.repair_rows(&posted, after, digest, pieces).await?,
+            None => self.commit(&posted, blocking(move || Submission::of_rows(id, digest, &pieces)).await).await?,
+        };
+        let mut reply = json!(self.outcome(position, Some(sent)).await.unwrap_or_default());
+        (reply["rows"], reply["position"]) = (json!(rows), json!(position));
+        Ok(reply)
+    }
+
+    /// Gives the body's digest, and its rows in pieces that each fit one reply to the coordinator.
+    async fn parse(&self, posted: &Posted<'_>, version: &SignedVersion) -> Result<(Digest, Vec<Rows>), Refusal> {
+        let advice = String::from_iter(posted.repair_after.map(|_| format!("; {EXPORT_AFRESH}")));
+        let sealed = self.home.versions.get(version).await;
+        let sealed = sealed.map_err(|error| unavailable(format!("{error:#}{advice}")))?;
+        self.home.log.number_above(sealed.highest_position);
+        let (description, body, is_bank) = (self.description().await?, posted.body.clone(), self.home.is_bank);
+        let parser = self.parsers.clone().acquire_owned().await;
+        blocking(move || {
+            let (_parser, digest) = (parser, Digest::of(&body));
+            let source = description.open_rows(Path::new("the update"), body);
+            // No column is left out, since a version that was made under another charter may read it.
+            let pieces = source.and_then(|it| it.whole_rows(is_bank, &sealed.binner, PART_ROWS));
+            Ok((digest, pieces.map_err(malformed)?))
+        })
+        .await
+    }
+
+    /// Rows that were taken once are acknowledged again, although the version that is served now would refuse them.
+    async fn refuse(
+        &self,
+        posted: &Posted<'_>,
+        version: &SignedVersion,
+        refusal: Refusal,
+    ) -> Result<Value, Refusal> {
+        let body = posted.body.clone();
+        let (digest, body) = blocking(move || (Digest::of(&body), body)).await;
+        let Some(known) = self.known(posted.id).await?.filter(|it| it.body == digest) else {
+            return Err(match self.is_replaced(version).await {
+                true => unavailable("the served version has just changed; send this again"),
+                false => refusal,
+            });
+        };
+        let description = self.description().await.ok();
+        let count = move || {
+            let source = description?.open_rows(Path::new("the update"), body).ok()?;
+            Some(source.customers().ok()?.len())
+        };
+        Ok(json!({ "rows": blocking(count).await.unwrap_or(0), "position": known.position }))
+    }
+
+    /// `train` can return before a ping has named its version here. So if a later one is signed, this waits for that.
+    async fn is_replaced(&self, version: &SignedVersion) -> bool {
+        let highest = signed::highest(&self.home.store).await.ok();
+        let replaced = async {
+            while self.home.served_version().as_ref() == Some(version) {
+                sleep(SWITCH_POLL).await;
+            }
+        };
+        highest > Some(version.version) && timeout(SWITCH_PATIENCE, replaced).await.is_ok()
+    }
+}

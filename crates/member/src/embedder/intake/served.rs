@@ -1,0 +1,192 @@
+//! What has become of a submission: whether the gateways serve it, and which of its rows reach nobody.
+
+use std::{collections::HashSet, time::Duration};
+
+use anyhow::{Context, Result};
+use axum::http::StatusCode;
+use charter::{CursorSet, CustomerId, CustomerKey, Digest, Revision};
+use cluster::blocking;
+use data::Rows;
+use serde::Serialize;
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+use updates::{
+    Index, LoggedRow,
+    rule::{Logged, Verdict},
+    version_table::VersionTable,
+};
+
+use super::{
+    Intake,
+    request::{Refusal, unavailable},
+};
+use crate::embedder::{Home, changes::Contribution};
+
+/// How long one call waits for the gateways, and how often it looks.
+const SERVED_PATIENCE: Duration = Duration::from_secs(2);
+const SERVED_POLL: Duration = Duration::from_millis(20);
+/// A reply names at most this many customers whose rows are withheld.
+const NAMED_WITHHELD: usize = 1000;
+
+#[derive(Default, Serialize)]
+pub struct Outcome {
+    /// How many rows crossed an erasure, so that nobody can tell which came first.
+    withheld: usize,
+    withheld_ids: Vec<CustomerId>,
+    /// How many rows were for no known customer. The bank's add theirs, and another member's wait for theirs. Of that
+    /// member's embedders, only the one that the coordinator asks knows whom the bank has added.
+    unmatched: Option<usize>,
+}
+
+enum Fate {
+    Withheld(LoggedRow),
+    OffRoster(LoggedRow),
+}
+
+impl Intake {
+    /// With an ID, it also checks that the log still has that submission.
+    pub async fn served(&self, mut position: u64, id: Option<Digest>) -> Result<Value, Refusal> {
+        self.home.log.look().await.map_err(unavailable)?;
+        let mut own_position = position;
+        if let Some(id) = id {
+            let known = self.home.log.index().submission(id);
+            let Some(known) = known else {
+                self.require_served_version_in_store().await?;
+                let advice = "the member's log does not have that submission, as after a restore of its store; \
+                              send it again under the same ID";
+                return Err(Refusal(StatusCode::GONE, advice.into()));
+            };
+            (own_position, position) = (known.position, known.position.max(position));
+        }
+        let served = async {
+            loop {
+                match self.revision_serving(position) {
+                    Some(revision) => return revision,
+                    None => sleep(SERVED_POLL).await,
+                }
+            }
+        };
+        let Ok(revision) = timeout(SERVED_PATIENCE, served).await else {
+            return Ok(json!({ "revision": null }));
+        };
+        let mut reply = json!(self.outcome(own_position, None).await.map_err(unavailable)?);
+        reply["revision"] = json!(revision);
+        Ok(reply)
+    }
+
+    /// If no gateway will answer without the batches up to this position, a revision that all of them have reached.
+    fn revision_serving(&self, position: u64) -> Option<Revision> {
+        let (revision, served) = self.home.gateways().served()?;
+        let kept_by_others = self.home.gateways().kept_by_others.clone();
+        let index = self.home.log.index();
+        let reaches = |cursors: &CursorSet| {
+            position == 0 || cursors.iter().any(|it| it.position() >= position && index.covers_through(it, position))
+        };
+        (reaches(&served) && (!self.home.is_bank || reaches(&kept_by_others))).then_some(revision)
+    }
+
+    /// Of the submission at this position. Its rows are fetched if they are needed, and were not just `sent`.
+    pub async fn outcome(&self, position: u64, sent: Option<Vec<Rows>>) -> Result<Outcome> {
+        let (home, rows) = (self.home.clone(), self.home.log.index().rows_at(position));
+        if rows.is_empty() {
+            return Ok(Outcome { unmatched: Some(0), ..Outcome::default() });
+        }
+        let version = home.served_version().context("no gateway has named a version")?;
+        let (_, table) = home.versions.with_table(&version).await?;
+        let fates = move || Vec::from_iter(home.with_index(rows, |index, row| home.fate(index, &table, row)));
+        let (mut withheld, mut off_roster) = (Vec::new(), Vec::new());
+        for fate in blocking(fates).await {
+            match fate {
+                Fate::Withheld(row) => withheld.push(row),
+                Fate::OffRoster(row) => off_roster.push(row.customer),
+            }
+        }
+
+        let mut unmatched = Some(off_roster.len());
+        if !self.home.is_bank && !off_roster.is_empty() {
+            // An acknowledgement does not wait for the answer to the coordinator's question.
+            let told = match sent {
+                Some(_) => self.home.told.clone().try_lock_owned().ok(),
+                None => Some(self.home.told.clone().lock_owned().await),
+            };
+            let count = move || {
+                let changes = &told.as_ref()?.active().filter(|it| it.signed == version)?.roster_changes;
+                Some(off_roster.iter().filter(|it| changes.added_for(it).is_none()).count())
+            };
+            unmatched = blocking(count).await;
+        }
+        let withheld_ids = self.ids_of(&withheld[..withheld.len().min(NAMED_WITHHELD)], sent).await?;
+        Ok(Outcome { withheld: withheld.len(), withheld_ids, unmatched })
+    }
+
+    async fn ids_of(&self, rows: &[LoggedRow], sent: Option<Vec<Rows>>) -> Result<Vec<CustomerId>> {
+        let pieces = match sent {
+            _ if rows.is_empty() => return Ok(Vec::new()),
+            Some(pieces) => pieces,
+            None => self.home.log.rows(rows).await?.into_iter().map(|it| it.rows).collect(),
+        };
+        let keys: HashSet<_> = rows.iter().map(|it| it.customer).collect();
+        let find = move || pieces.iter().flat_map(Rows::customers).filter(|id| keys.contains(&id.key())).collect();
+        Ok(blocking(find).await)
+    }
+
+    /// The customers whom the bank has added to the served version, and for whom this member has nothing that counts.
+    /// At the bank, those whom it has tried to add with a row that is withheld.
+    pub async fn new_customers(&self) -> Result<Value, Refusal> {
+        self.home.log.look().await.map_err(unavailable)?;
+        let not_asked = || unavailable("the coordinator is not asking this embedder");
+        let version = self.home.told.lock().await.active().ok_or_else(not_asked)?.signed.clone();
+        let (_, table) = self.home.versions.with_table(&version).await.map_err(unavailable)?;
+        let home = self.home.clone();
+        if home.is_bank {
+            let withheld = blocking(move || home.withheld_winners(&table)).await;
+            return Ok(json!({ "customer_ids": self.ids_of(&withheld, None).await.map_err(unavailable)? }));
+        }
+        let told = home.told.clone().lock_owned().await;
+        blocking(move || {
+            let changes = &told.active().filter(|it| it.signed == version).ok_or_else(not_asked)?.roster_changes;
+            let lacking = home.with_index(changes.additions(0..changes.len()), |index, addition| {
+                let rows = index.history(&addition.key);
+                let history = home.history(index, &addition.key, &rows);
+                let is_lacking = match home.contribution(index, &table, &addition.key, &rows) {
+                    Contribution::NoRecord => !history.has_a_good_row(),
+                    contribution => matches!(contribution, Contribution::Withheld),
+                };
+                is_lacking.then_some(addition.customer)
+            });
+            Ok(json!({ "customer_ids": Vec::from_iter(lacking) }))
+        })
+        .await
+    }
+}
+
+impl Home {
+    /// It is `None` for an ordinary row of a known customer.
+    fn fate(&self, index: &Index, table: &VersionTable, row: LoggedRow) -> Option<Fate> {
+        let customer = &row.customer;
+        if self.withheld_winner(index, table, customer).is_some_and(|it| it.is_copy_of(&row)) {
+            return Some(Fate::Withheld(row));
+        }
+        let was_added = || {
+            let mut earlier = index.history(customer);
+            earlier.retain(|it| it.position < row.position && !it.is_copy_of(&row));
+            let before = self.contribution(index, table, customer, &earlier);
+            matches!(before, Contribution::Logged(_) | Contribution::Kept(_))
+        };
+        let is_known = table.sealed_row(customer, index.register()).is_some() || self.is_bank && was_added();
+        (!is_known).then_some(Fate::OffRoster(row))
+    }
+
+    fn withheld_winner(&self, index: &Index, table: &VersionTable, customer: &CustomerKey) -> Option<LoggedRow> {
+        index.register().of(customer).first()?;
+        let rows = index.history(customer);
+        let history = self.history(index, customer, &rows);
+        history.winner(&table.contains).filter(|it| history.judge(it) == Verdict::Withheld).copied()
+    }
+
+    fn withheld_winners(&self, table: &VersionTable) -> Vec<LoggedRow> {
+        let erasures = Vec::from_iter(self.log.index().register().iter().cloned());
+        let erased: HashSet<_> = erasures.iter().flat_map(|it| &it.customers).collect();
+        self.with_index(erased, |index, customer| self.withheld_winner(index, table, customer)).collect()
+    }
+}

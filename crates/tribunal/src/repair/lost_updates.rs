@@ -1,0 +1,120 @@
+//! Handing in again what a member's store has lost, and no embedder's journal has.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, bail, ensure};
+use charter::CustomerId;
+use clap::Args;
+use client::{Losses, Span};
+
+use crate::updates::{in_doubt, intake_in, random_id, read_rows};
+
+/// Give everything that was handed in since the store's backup was made. Whatever you leave out is given up for good,
+/// unless an embedder's journal has it.
+#[derive(Args)]
+pub struct LostUpdates {
+    /// The folder that `up` made, or the one that holds the member's updates.toml
+    #[arg(long)]
+    dir: PathBuf,
+    /// Whose store has lost them
+    #[arg(long)]
+    member: String,
+    /// At the bank: a customer who must stay erased. Repeat it for each
+    #[arg(long, value_name = "CUSTOMER", allow_negative_numbers = true)]
+    erase: Vec<CustomerId>,
+    // This spares the operator the lost files, which has no gain to measure. It is off by default when files are
+    // given, since those are then taken for all that was lost. Give it if some lost rows are only in the table. See
+    // `journal/bugs/R3-repair-without-files.md`.
+    /// The lost rows are in the member's next table, and in no file. That is taken for granted if you give nothing
+    #[arg(long, conflicts_with = "files")]
+    in_table: bool,
+    // This brings the member back when no copy survives, which has no gain to measure. It is off by default, since it
+    // loses acknowledged updates. Give it only once every embedder's disk is known to be gone. See
+    // `journal/bugs/U9-U10-R8-what-a-repair-left-out.md`.
+    /// Go on although no embedder has a copy of what was lost, and give up whatever is not handed in here
+    #[arg(long)]
+    give_up: bool,
+    /// The position at which a file was first acknowledged. Give one for each file if the repair asks for them
+    #[arg(long, value_name = "POSITION")]
+    first_at: Vec<u64>,
+    /// The files of rows, oldest first
+    files: Vec<PathBuf>,
+}
+
+impl LostUpdates {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let Self { dir, member, erase, in_table, give_up, first_at, files } = self;
+        ensure!(
+            first_at.is_empty() || (first_at.len() == files.len() && first_at.is_sorted()),
+            "give one `--first-at` for each file, oldest first"
+        );
+        let in_table = in_table || (erase.is_empty() && files.is_empty());
+        let intake = intake_in(&dir, &member)?;
+        // A file that cannot be read must stop the repair before any of it is served.
+        let files = files.iter().map(|file| read_rows(file)).collect::<anyhow::Result<Vec<_>>>()?;
+        let Losses { lost, recovered, has_erasures, may_be_more } = intake.losses_to_repair().await?;
+        let span =
+            lost.or(recovered).with_context(|| format!("{member} has lost no updates that it knows of"))?;
+        ensure!(
+            give_up || !may_be_more,
+            "positions {} to {} of {member}'s log are lost, and later ones may be, since nobody has told its embedder \
+             how far the log had come. Start a gateway or a coordinator. If none can be started, hand in everything \
+             since the backup, with `--give-up`",
+            span.first,
+            span.last
+        );
+        // A table makes up for every lost row, but nothing can show that files or a list of erasures are complete.
+        if let Some(Span { first, last }) = lost.filter(|_| !give_up && (has_erasures || !in_table)) {
+            let at_stake = match has_erasures {
+                true => {
+                    "A lost erasure that no other member has, and that you do not list with `--erase`, is undone, and a customer whose return was lost stays erased until you add them again"
+                }
+                false => "A lost row that is in none of your files is gone",
+            };
+            bail!(
+                "no running embedder has a copy of positions {first} to {last} of {member}'s log. Start any that is \
+                 down and still has its disk. If there is none, run this again with `--give-up`. {at_stake}. The lost \
+                 IDs stay lost, so for about two days a feed that names its submissions must send `Made-After`"
+            );
+        }
+        // Nothing is replaced that the log has after this position, so whatever is newest goes in first.
+        let (Span { first, last }, after) = (span, lost.map_or(span.first - 1, |lost| lost.last));
+        if !erase.is_empty() {
+            intake.erase_again(&random_id()?, &erase, after).await?;
+        }
+        for (at, rows) in files.into_iter().enumerate().rev() {
+            let (id, rows) = (random_id()?, rows.into());
+            let accepted = match first_at.get(at).filter(|_| lost.is_some()) {
+                Some(&position) => intake.update_again_as_of(&id, rows, after, position).await?,
+                None => intake.update_again(&id, rows, after).await?,
+            };
+            if accepted.withheld.rows > 0 {
+                eprintln!("warning: {}", in_doubt(&accepted.withheld));
+            }
+        }
+        match in_table {
+            true => intake.repair_by_table(&random_id()?, span).await?,
+            false => intake.repair(&random_id()?, span).await?,
+        };
+        if let Some(Span { first, last }) = intake.lost().await? {
+            bail!("{member}'s store has meanwhile lost positions {first} to {last}; run the repair again");
+        }
+        match lost {
+            Some(_) if in_table => println!(
+                "Positions {first} to {last} of {member}'s log are left to its table. Export that afresh, state \
+                 `contains_updates = {last}` or more, and have the bank run `train`. Earlier versions cannot get those \
+                 rows back. No table makes up for a lost erasure, or adds a customer whom the backup has as erased. \
+                 A member other than the bank must then hand in its rows for those whom `export new-customers` lists."
+            ),
+            Some(_) => println!(
+                "Positions {first} to {last} of {member}'s log are replaced, and no version waits for them. \
+                 No embedder had a copy of them all, so whatever you left out is given up. The next table that has \
+                 changed must state its `contains_updates`, unless one has already stated {last} or more."
+            ),
+            None => println!(
+                "The embedders had already put back positions {first} to {last} of {member}'s log from their journals."
+            ),
+        }
+        Ok(())
+    }
+}
