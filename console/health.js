@@ -37,7 +37,7 @@ export function showHealth(overview) {
   const columns = [
     "Member",
     "State",
-    ["Data", { title: "How fresh its data is at this gateway, and how many updates it has had since it was sealed" }],
+    ["Data", { title: "How fresh its data is at this gateway, and how many rows it has changed since it was sealed" }],
     "Embedders",
     "Trainers",
     share("Silent", "that it did not contribute to"),
@@ -106,7 +106,7 @@ function freshnessCell(freshness) {
   const { updates, wait_seconds: wait, behind } = freshness;
   if (wait >= LATE_SECONDS) return html("td", { class: "warn" }, `${Math.round(wait)} s behind`);
   if (behind) return html("td", { class: "warn" }, "Catching up");
-  return html("td", { class: "muted" }, updates > 0 ? `Fresh, ${plural(updates, "update")}` : "As sealed");
+  return html("td", { class: "muted" }, updates > 0 ? `Fresh, ${plural(updates, "updated row")}` : "As sealed");
 }
 
 const hubLabel = (node) =>

@@ -7,8 +7,7 @@ use std::{io, ops::Deref};
 
 use bytes::Bytes;
 use charter::{
-    ChangesStatement, Cursor, Digest, Fingerprint, PublicKey,
-    RosterChange, Row, Secret, Signature, Version,
+    ChangesStatement, Cursor, Digest, Fingerprint, PublicKey, RosterChange, Row, Secret, Signature, Version,
 };
 use cluster::wire;
 use schemars::JsonSchema;
@@ -122,7 +121,8 @@ impl Changes {
     pub fn iter(&self) -> impl Iterator<Item = Change<'_>> {
         let width = self.embeddings.len().checked_div(self.rows.len()).unwrap_or(0).max(1);
         let parts = self.rows.iter().zip(self.embeddings.chunks_exact(width)).zip(&self.records);
-        let change = |(((&row, embedding), &has_record), &position)| Change { row, embedding, has_record, position };
+        let change =
+            |(((&row, embedding), &has_record), &position)| Change { row, embedding, has_record, position };
         parts.zip(&self.positions).map(change)
     }
 
@@ -198,7 +198,8 @@ impl SignedChanges {
     /// Checks all that can be told from the changes alone. Whoever applies them must also see that `since` is
     /// where the member stood. For the bank, `customers` must cover the additions in these very changes.
     pub fn verify(self, author: Author, customers: impl Customers) -> Result<VerifiedChanges, BadChanges> {
-        let Changes { version, since, until, roster_changes, rows, embeddings, records, positions, .. } = &self.changes;
+        let Changes { version, since, until, roster_changes, rows, embeddings, records, positions, .. } =
+            &self.changes;
         if *version != author.version {
             return Err(BadChanges::OtherVersion);
         }

@@ -22,12 +22,15 @@ const PAGE_LISTED: usize = 16_384;
 const BUCKET_DIGEST_BYTES: usize = 8;
 
 /// Each message is printed after the sender's name.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadExchange {
     #[error("sent a malformed part of its register of erasures")]
     Malformed,
-    #[error("sent an erasure that the bank's present key has not signed")]
+    #[error("sent an erasure that the bank has not signed")]
     Unsigned,
+    /// An honest node may, while the nodes are being restarted under the bank's new key.
+    #[error("sent an erasure under another key than the bank has in this node's charter")]
+    OtherKey,
 }
 
 /// The records that a member must store before it answers. `bank` is the bank's present key.
@@ -46,6 +49,9 @@ fn verified(records: &[Bytes], bank: &PublicKey) -> Result<Vec<Erasure>, BadExch
     }
     let verify = |json: &Bytes| {
         let erasure: Erasure = wire::document(json).map_err(|_| BadExchange::Malformed)?;
+        if erasure.signer != *bank {
+            return Err(BadExchange::OtherKey);
+        }
         erasure.is_signed_by(bank).then_some(erasure).ok_or(BadExchange::Unsigned)
     };
     records.iter().map(verify).collect()
@@ -121,7 +127,8 @@ impl Exchange {
                 return Err(BadExchange::Malformed);
             }
             let pairs = register.bucket_digests().into_iter().map(shortened).zip(reply.buckets.as_chunks().0);
-            self.differing = (0..).zip(pairs).filter(|(_, (ours, theirs))| ours != *theirs).map(|it| it.0).collect();
+            self.differing =
+                (0..).zip(pairs).filter(|(_, (ours, theirs))| ours != *theirs).map(|it| it.0).collect();
         }
         self.has_compared |= request.wants_buckets;
         if reply.lacking.len() > request.held.len() {
@@ -214,12 +221,15 @@ mod tests {
     #[test]
     fn nobody_takes_an_erasure_that_the_bank_has_not_signed() {
         let key = PublicKey::of(&bank());
-        let widened = Erasure { customers: vec![CustomerId::from(2).key()], ..Erasure::clone(&erasure(1, &bank())) };
-        for forged in [&widened, &erasure(1, &Secret::new([2; 32]))] {
+        let widened =
+            Erasure { customers: vec![CustomerId::from(2).key()], ..Erasure::clone(&erasure(1, &bank())) };
+        for (forged, why) in
+            [(&widened, BadExchange::Unsigned), (&erasure(1, &Secret::new([2; 32])), BadExchange::OtherKey)]
+        {
             let erasures = vec![wire::json(forged)];
             let reply = ExchangeReply { erasures: erasures.clone(), ..ExchangeReply::default() };
-            assert_eq!(handed_back(&reply, &key), Err(BadExchange::Unsigned));
-            assert_eq!(pushed(&ExchangeRequest { erasures, ..<_>::default() }, &key), Err(BadExchange::Unsigned));
+            assert_eq!(handed_back(&reply, &key), Err(why));
+            assert_eq!(pushed(&ExchangeRequest { erasures, ..<_>::default() }, &key), Err(why));
         }
     }
 

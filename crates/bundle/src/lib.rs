@@ -22,7 +22,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use model::{Heads, Layout, WeightsError, alerts::Alerts, scoring::Recipe};
 
 pub use self::{
-    overlay::{Inputs, Overlay, Snapshot},
+    overlay::{Inputs, Overlay, Positions, Snapshot},
     receipt::{NoReceipt, Proven, Receipt, Unproven},
     seal::{SealedRows, Subject},
 };
@@ -64,10 +64,13 @@ pub enum BundleError {
     Misshapen(&'static str),
 }
 
-/// The objects in a version's [`folder`] that a gateway needs.
+/// The objects in a version's [`folder`] that a gateway or a coordinator needs.
 pub fn parts(manifest: &charter::Manifest, heads: charter::Digest) -> Vec<charter::Digest> {
     let (contents, embeddings) = (&manifest.contents, manifest.seals.iter().map(|seal| seal.embeddings));
-    embeddings.chain([contents.charter, heads, contents.roster, manifest.alerts]).collect()
+    embeddings
+        .chain([contents.charter, heads, contents.roster, manifest.alerts])
+        .chain(contents.lives_file())
+        .collect()
 }
 
 impl Bundle {

@@ -216,7 +216,9 @@ impl Claim<'_> {
             Proof::Changed(opening) => {
                 let until = opening.until();
                 let is_in_time = match member {
-                    Some(member) => self.head.summary.cursors(&self.origin).get(member.index())?.covers(until),
+                    Some(member) => {
+                        self.head.summary.cursors(&self.origin).get(member.index())?.covers(until)
+                    }
                     // Alerts are signed with their revision in the place of a position.
                     None => until.log.position() <= self.head.revision.0,
                 };

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Contents, CustomerId, CustomerKey, Digest, Life, MemberId, PublicKey, Secret, Signature, SignedCursor, Version,
+    Contents, CustomerId, CustomerKey, Digest, Life, MemberId, PublicKey, Secret, Signature, SignedCursor,
+    Version,
 };
 
 /// How far one member's changes reach under one version.

@@ -45,7 +45,8 @@ impl SignedCursor {
     }
 
     pub fn is_by(&self, key: &PublicKey) -> bool {
-        let holds = |(signer, signature): &(_, _)| signer == key && key.has_signed(statement(self), signature);
+        let holds =
+            |(signer, signature): &(_, _)| signer == key && key.has_signed(statement(self), signature);
         self.seal.as_ref().is_some_and(holds)
     }
 
@@ -71,7 +72,9 @@ impl SignedCursor {
     /// For messages. The default gives no bytes.
     pub fn to_bytes(&self) -> Vec<u8> {
         match &self.seal {
-            Some((signer, signature)) => [&[1], &signer.0[..], &signature.0, &self.cursor.to_bytes()].concat(),
+            Some((signer, signature)) => {
+                [&[1], &signer.0[..], &signature.0, &self.cursor.to_bytes()].concat()
+            }
             None if self.cursor == LogCursor::EMPTY => Vec::new(),
             None => [&[0], &self.cursor.to_bytes()[..]].concat(),
         }
@@ -185,7 +188,8 @@ impl CursorSet {
         let mut cursors = Vec::new();
         while !bytes.is_empty() && cursors.len() < Self::MAX_CURSORS {
             let (&length, rest) = bytes.split_first_chunk().ok_or(InvalidCursor)?;
-            let (cursor, rest) = rest.split_at_checked(u16::from_be_bytes(length).into()).ok_or(InvalidCursor)?;
+            let (cursor, rest) =
+                rest.split_at_checked(u16::from_be_bytes(length).into()).ok_or(InvalidCursor)?;
             cursors.push(SignedCursor::from_bytes(cursor)?);
             bytes = rest;
         }
@@ -226,7 +230,9 @@ impl From<SignedCursor> for WrittenCursor {
 impl From<WrittenCursor> for SignedCursor {
     fn from(written: WrittenCursor) -> Self {
         match written {
-            WrittenCursor::Signed { cursor, signer, signature } => Self { cursor, seal: Some((signer, signature)) },
+            WrittenCursor::Signed { cursor, signer, signature } => {
+                Self { cursor, seal: Some((signer, signature)) }
+            }
             WrittenCursor::Unsigned(cursor) => Self::unsigned(cursor),
         }
     }
@@ -279,13 +285,15 @@ mod tests {
         let further = signed(&[(1, 6)], 2);
         let forged = SignedCursor { cursor: further.cursor.clone(), ..cursor.clone() };
         let bare = SignedCursor::unsigned(cursor.cursor.clone());
-        let believed = [cursor, further, forged, bare, SignedCursor::converted(3)].map(|it| it.is_believed_by(&key));
+        let believed =
+            [cursor, further, forged, bare, SignedCursor::converted(3)].map(|it| it.is_believed_by(&key));
         assert_eq!(believed, [true, false, false, false, true]);
     }
 
     #[test]
     fn a_set_keeps_what_nothing_covers_whatever_the_order_of_arrival() {
-        let all = [SignedCursor::converted(0), signed(&[(1, 4)], 1), signed(&[(2, 9)], 1), signed(&[(1, 5)], 1)];
+        let all =
+            [SignedCursor::converted(0), signed(&[(1, 4)], 1), signed(&[(2, 9)], 1), signed(&[(1, 5)], 1)];
         let set = CursorSet::from_iter(&all);
         assert!(set.iter().eq([&all[3], &all[2]]));
         assert_eq!(set, all.iter().rev().collect());
@@ -315,7 +323,10 @@ mod tests {
     fn an_integer_position_keeps_its_bytes() {
         for text in ["0", "1207"] {
             assert_eq!(serde_json::json!(serde_json::from_str::<CursorSet>(text).unwrap()).to_string(), text);
-            assert_eq!(serde_json::json!(serde_json::from_str::<SignedCursor>(text).unwrap()).to_string(), text);
+            assert_eq!(
+                serde_json::json!(serde_json::from_str::<SignedCursor>(text).unwrap()).to_string(),
+                text
+            );
         }
     }
 }

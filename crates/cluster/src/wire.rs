@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
-use charter::{CursorSet, CustomerKey, Digest, InvalidCursor, Life, LogCursor, RunId, Signature, SignedCursor, Step, Term, Version};
+use charter::{
+    CursorSet, CustomerKey, Digest, InvalidCursor, Life, LogCursor, RunId, Signature, SignedCursor, Step,
+    Term, Version,
+};
 use commit::training::{self, Message};
 use prost::Message as _;
 use serde::{Serialize, de::DeserializeOwned};
@@ -27,8 +30,6 @@ pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 pub const MAX_ASKED_CUSTOMERS: usize = 4096;
 /// Fits the most members, with the longest names and the most cursors.
 const MAX_DECLARATION_BYTES: usize = 640 + charter::MAX_MEMBERS * CursorSet::MAX_BYTES;
-/// Likewise. A floor nearly always has one cursor for each member, and takes a sixteenth of this at most.
-pub const MAX_FLOOR_BYTES: usize = 2 * MAX_DECLARATION_BYTES + 256;
 const CHUNK_BYTES: usize = 1 << 20;
 
 pub fn bytes(digest: Digest) -> Bytes {
@@ -193,7 +194,9 @@ impl RosterChange {
     pub fn list(changes: &[charter::RosterChange]) -> Bytes {
         let encode = |change: &charter::RosterChange| {
             let (change, life) = match *change {
-                charter::RosterChange::Added(id, life) => (roster_change::Change::Added(id.to_string()), life),
+                charter::RosterChange::Added(id, life) => {
+                    (roster_change::Change::Added(id.to_string()), life)
+                }
                 charter::RosterChange::Erased(key) => {
                     (roster_change::Change::Erased(bytes(Digest(key.0))), Life::EMPTY)
                 }

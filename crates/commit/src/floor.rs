@@ -8,9 +8,15 @@
 //! A floor stops answers and nothing else. A gateway that is below its floor still renews its lease and loads what is
 //! announced, so the next version or revision brings it back.
 
-use std::{collections::{BTreeMap, VecDeque}, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
-use charter::{Charter, CursorSet, Digest, LogCursor, MemberId, PublicKey, Publication, Revision, Secret, Signature, SignedCursor, SignedVersion, Version};
+use charter::{
+    Charter, CursorSet, Digest, LogCursor, MemberId, PublicKey, Publication, Revision, Secret, Signature,
+    SignedCursor, SignedVersion, Version,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Moment, Serving, overlay::Head};
@@ -167,7 +173,8 @@ impl Floor {
     }
 
     pub fn has_reached(&self, head: &Head) -> bool {
-        self.revision >= head.revision && self.cursors.iter().all(|(it, own)| own.covers_all(head.summary.floor(it)))
+        self.revision >= head.revision
+            && self.cursors.iter().all(|(it, own)| own.covers_all(head.summary.floor(it)))
     }
 
     pub fn raise_to(&mut self, head: &Head) {
@@ -190,7 +197,11 @@ impl Floor {
             // So are its cursors under a key that the gateway's are no longer under.
             for (member, own) in &mut self.cursors {
                 let told = gateways.of(member);
-                own.retain(|it| told.is_empty() || it.signer().is_none() || told.iter().any(|by| by.signer() == it.signer()));
+                own.retain(|it| {
+                    told.is_empty()
+                        || it.signer().is_none()
+                        || told.iter().any(|by| by.signer() == it.signer())
+                });
             }
         }
         self.merge(gateways);
@@ -219,7 +230,8 @@ impl Floor {
     pub fn lift(&self, head: &Head, active: &Publication, keys: &PresentKeys) -> Option<Head> {
         let mut lifted = Head { revision: head.revision.max(self.revision), ..head.clone() };
         for member in &active.manifest.contents.members {
-            let is_lacking = |it: &&SignedCursor| keys.counts(member, it) && !head.summary.floor(member).covers(it);
+            let is_lacking =
+                |it: &&SignedCursor| keys.counts(member, it) && !head.summary.floor(member).covers(it);
             for cursor in self.of(member).iter().filter(is_lacking) {
                 lifted.summary.floors.entry(member.clone()).or_default().insert(cursor);
             }
@@ -274,7 +286,10 @@ impl Floors {
 
     /// The member's cursors in the latest declaration up to this revision.
     pub fn declared_by(&self, revision: Revision, member: &str) -> &CursorSet {
-        self.declared.iter().rfind(|it| it.revision <= revision).map_or(CursorSet::empty(), |it| it.of(member))
+        self.declared
+            .iter()
+            .rfind(|it| it.revision <= revision)
+            .map_or(CursorSet::empty(), |it| it.of(member))
     }
 
     /// Whether the leader has yet to be seen to declare this head served under the newest version.

@@ -2,11 +2,18 @@
 //!
 //! A run starts from the history of the served version. So a rollback takes the history back too, and a
 //! candidate that is never published leaves no mark on it. The run then adds what updates have said since.
+//! It carries nothing over from one of a customer's lives to another.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
-use charter::{CustomerId, Manifest, MemberSet, Publication, Revision, Row};
-use cluster::{blocking, store::unless_lost};
+use charter::{
+    Charter, Contents, CustomerId, CustomerKey, Fingerprint, Life, Lives, Manifest, MemberSet, Publication,
+    Revision, Row,
+};
+use cluster::{
+    blocking,
+    store::{Store, StoreError, unless_lost},
+};
 use commit::{
     Clearance, Record,
     overlay::{Head, Origin},
@@ -22,7 +29,7 @@ use super::{
     labels::Pinned,
     overlay::{
         self, Track,
-        peaks::{self, Peaks},
+        peaks::{self, LifeTag, Peaks},
         replaced,
     },
 };
@@ -31,7 +38,50 @@ pub const KIND: &str = "alert-history";
 /// A warning lies in the ledger's record, which must stay small.
 const NAMED_CUSTOMERS: usize = 5;
 
+/// The life in which each customer on a version's roster was sealed.
+pub struct SealedLives {
+    returned: HashMap<Fingerprint, (CustomerKey, Life)>,
+    of_the_rest: LifeTag,
+}
+
+impl SealedLives {
+    /// If the file is lost, those who had returned are taken to have begun afresh since.
+    pub async fn load(store: &Store, contents: &Contents, charter: &Charter) -> Result<Self, StoreError> {
+        let mut lives = Lives::default();
+        if let Some(digest) = contents.lives_file() {
+            let file = unless_lost(store.load(&bundle::folder(contents.run), digest).await)?;
+            lives = file.and_then(|file| Lives::from_bytes(&file).ok()).unwrap_or_default();
+        }
+        let of_the_rest = match (contents.lives, contents.place(&charter.label_holder)) {
+            (None, Some(bank)) => LifeTag::placed_at(contents.positions[bank.index()]),
+            _ => LifeTag::of(Life::EMPTY),
+        };
+        Ok(Self {
+            returned: lives.iter().map(|it| (it.0.fingerprint(&contents.salt), it)).collect(),
+            of_the_rest,
+        })
+    }
+
+    pub fn of(&self, customer: Fingerprint) -> LifeTag {
+        self.returned(customer).map_or(self.of_the_rest, |(_, life)| LifeTag::of(life))
+    }
+
+    /// The customer's key and life, if the version lists them as having been erased before.
+    pub fn returned(&self, customer: Fingerprint) -> Option<(CustomerKey, Life)> {
+        self.returned.get(&customer).copied()
+    }
+}
+
 impl Attempt<'_> {
+    /// Tells whether something from one of a customer's lives is from the life that they have on this run's roster.
+    fn is_present_life(&self, pinned: &Pinned) -> impl Fn(CustomerKey, LifeTag) -> bool + use<> {
+        let (lives, erasures) = (pinned.lives.clone(), self.leader.hub.overlay.erasures.clone());
+        move |customer, then| {
+            let now = lives.of(&customer);
+            now.is_empty() || then.stands_for((customer, now), &erasures)
+        }
+    }
+
     /// The history to compare this run's seals with, in the order of this run's roster. Its loss must not
     /// stop every later version, so an older one is used, or none, and the operator is warned.
     pub async fn alert_history(&self, pinned: &Pinned) -> Result<History, RunError> {
@@ -91,21 +141,21 @@ impl Attempt<'_> {
         let unsent = self.unsent_peaks(served, track.as_deref(), (revision, &head)).await?;
         let (charter, roster, customers) =
             (hub.node.charter.clone(), pinned.roster.clone(), pinned.customers.clone());
-        let contents = served.manifest.contents.clone();
+        let (contents, is_present_life) = (served.manifest.contents.clone(), self.is_present_life(pinned));
         Ok(blocking(move || {
-            let find = |stable| roster.rows_with(stable).map(|row| (customers.key(row), row)).collect();
+            let find = |stable, life| {
+                let namesakes = roster.rows_with(stable).map(|row| (customers.key(row), row));
+                Vec::from_iter(namesakes.filter(|&(customer, _)| is_present_life(customer, life)))
+            };
             for member in charter.everyone().iter() {
                 for (row, trace) in track.iter().flat_map(|it| it.traces(charter.name(member), find)) {
                     history.take_in(member, row, trace);
                 }
                 let place = contents.place(charter.name(member));
                 for (owner, &peak) in unsent.iter().filter(|(owner, _)| Some(owner.member) == place) {
-                    let stands =
-                        |&row: &Row| track.as_ref().is_none_or(|it| !it.has_ended(customers.key(row), owner));
-                    roster
-                        .rows_with(owner.stable)
-                        .filter(stands)
-                        .for_each(|row| history.raise(member, row, peak));
+                    find(owner.stable, owner.life)
+                        .into_iter()
+                        .for_each(|(_, row)| history.raise(member, row, peak));
                 }
             }
             history
@@ -175,7 +225,8 @@ impl Attempt<'_> {
         };
         let places = self.charter().members.iter().map(|member| contents.place(&member.name));
         let history = history.reseated(&places.collect::<Vec<_>>());
-        if contents.roster == pinned.inputs.roster {
+        let has_the_same_lives = pinned.lives.is_empty() || contents.lives == Some(pinned.lives.digest());
+        if contents.roster == pinned.inputs.roster && has_the_same_lives {
             return Ok(Some(history));
         }
         let Some(roster) = unless_lost(store.load(&bundle::folder(contents.run), contents.roster).await)?
@@ -183,9 +234,17 @@ impl Attempt<'_> {
             return Ok(None);
         };
         let (earlier, customers) = (Roster::from_bytes(roster)?, pinned.customers.clone());
+        let lives = SealedLives::load(store, contents, self.charter()).await?;
+        let is_present_life = self.is_present_life(pinned);
         let reorder = move || {
-            let rows = (0..customers.len() as u32).into_par_iter();
-            history.reordered(&rows.map(|row| earlier.row(customers.customer(Row(row)))).collect::<Vec<_>>())
+            let earlier_row = |row| {
+                let customer = customers.key(Row(row));
+                earlier
+                    .row_of_key(&customer)
+                    .filter(|&it| is_present_life(customer, lives.of(earlier.fingerprint(it))))
+            };
+            history
+                .reordered(&(0..customers.len() as u32).into_par_iter().map(earlier_row).collect::<Vec<_>>())
         };
         Ok(Some(blocking(reorder).await))
     }

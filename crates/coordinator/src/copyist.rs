@@ -72,7 +72,7 @@ impl Copyist {
         }
     }
 
-    /// The ledger is read last. It then has the position of each that has left.
+    /// The ledger is read last. It then has the cursor of each that has left.
     async fn compare(&self, directory: &Directory, store: &Store) -> anyhow::Result<()> {
         let left = Vec::from_iter(self.members.iter().map(|it| it.lock().left.clone()));
         let copies = DirectoryCopy::read(store, &directory.charter).await?;
@@ -88,7 +88,7 @@ impl Copyist {
                 let gone = embedders.gone(&copies[at], listed, &stays[at], Instant::now());
                 (embedders.callers.clone(), present, gone)
             };
-            copies[at].update(store, &member.name, (&present, *retired), &gone).await?;
+            copies[at].update(store, &member.name, (&present, retired), &gone).await?;
             let mut embedders = self.members[at].lock();
             embedders.callers.retain(|address, number| callers.get(address) != Some(&*number));
             embedders.left.retain(|address, leave| left[at].get(address) != Some(&*leave));
@@ -203,9 +203,11 @@ mod tests {
             let present = Embedders::default().present(&copy, &listed, &stays);
             let left = left.iter().map(|it| (digest_of(it), (0, Moment::default()))).collect();
             let gone = Embedders { left, ..<_>::default() }.gone(&copy, &listed, &stays, Instant::now());
-            copy.update(&store, "payroll", (&present, retired), &gone).await.unwrap();
+            copy.update(&store, "payroll", (&present, &charter::LogCursor::converted(retired)), &gone)
+                .await
+                .unwrap();
             let copy = read(&store).await;
-            (copy.stays.len(), copy.retired())
+            (copy.stays.len(), copy.retired().position())
         };
         assert_eq!(compare(&["a:1", "b:1", "c:1"], 3, &[]).await, (3, 3));
         assert_eq!(compare(&["a:1", "b:1"], 8, &["b:1", "c:1"]).await, (2, 8), "one has come back");

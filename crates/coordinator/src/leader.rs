@@ -255,7 +255,8 @@ impl Leader {
             let lacks_served = self.hub.lacks_served.load(std::sync::atomic::Ordering::Relaxed);
             let (lagging, is_cut_off) =
                 (self.hub.overlay.lagging(), self.hub.overlay.is_cut_off() || lacks_served);
-            let pulse = Pulse { lagging, is_cut_off, vouches, remembered, ..pulse };
+            let lost_erasures = self.hub.overlay.erasures.lost();
+            let pulse = Pulse { lagging, lost_erasures, is_cut_off, vouches, remembered, ..pulse };
             self.hub.metrics.show(&written.0, &pulse);
             self.hub.metrics.count_pause(&written.0, &pulse, BEAT);
             let seat = [(LEADER, self.seat)];

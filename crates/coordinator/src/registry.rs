@@ -167,13 +167,17 @@ impl Writer {
             }
         });
         let (stored, asked) = (self.copyist.last_read(self.peer.member), control::clock::now());
-        let retires = |(request, _): &Call| request.leaving && request.position > 0;
-        if let Some(position) = calls.iter().filter(|it| retires(it)).map(|it| it.0.position).max() {
+        let retires = |(request, _): &Call| request.leaving && !request.cursor.is_empty();
+        let cursors = calls
+            .iter()
+            .filter(|it| retires(it))
+            .filter_map(|it| cluster::wire::log_cursor(&it.0.cursor).ok());
+        if let Some(cursor) = cursors.reduce(|all, it| commit::presence::retired_with(&all, &it)) {
             if let Err(exceeded) = self.account.may_change_addresses() {
                 let refusal = Status::from(exceeded);
                 calls.extract_if(.., |it| retires(it)).for_each(|it| _ = it.1.send(Err(refusal.clone())));
             } else {
-                let Ok(has_written) = self.directory.note_retired(self.peer, position).await else { return };
+                let Ok(has_written) = self.directory.note_retired(self.peer, &cursor).await else { return };
                 self.account.charge_address_changes(has_written.into());
             }
         }

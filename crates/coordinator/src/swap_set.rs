@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bundle::{Bundle, BundleError, Overlay, Snapshot};
-use charter::{Candidate, Cursor, FieldValues, MemberSet};
+use charter::{Candidate, FieldValues, MemberSet};
 use cluster::blocking;
 use control::{clock, ledger::keys};
 use decisions::recent::{self, Application};
@@ -52,9 +52,8 @@ impl Attempt<'_> {
     async fn on_the_same_data(&self, served: Bundle, candidate: &Candidate) -> Arc<Snapshot> {
         let (hub, contents) = (&self.leader.hub, &candidate.manifest.contents);
         let head = keys::overlay(&hub.ledger).await.map(|(head, _)| head).unwrap_or_default();
-        let contained = |name: &String| {
-            contents.place(name).map_or(u64::MAX, |it| Cursor::at_start(contents, it).position)
-        };
+        let contained =
+            |name: &String| contents.place(name).map_or(u64::MAX, |it| contents.positions[it.index()]);
         let limits = Vec::from_iter(served.publication.manifest.contents.members.iter().map(contained));
         Overlay::within(served.into(), hub.store(), &head, &limits).await
     }

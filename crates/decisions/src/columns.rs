@@ -11,7 +11,7 @@ use arrow_array::{
     },
     cast::AsArray,
 };
-use arrow_schema::{ArrowError, DataType, Field};
+use arrow_schema::{ArrowError, DataType, Field, Schema};
 use arrow_select::filter::filter_record_batch;
 use charter::{MemberSet, Revision, Version};
 use cluster::config::OPERATOR_TOKEN;
@@ -28,6 +28,7 @@ pub const CUSTOMER_ID: &str = "customer_id";
 pub const APPLICATION: &str = "application";
 pub const APPLICATION_ID: &str = "application_id";
 const CONTRIBUTIONS: &str = "contributions";
+const POSITIONS_ARE_CURSORS: &str = "positions_are_cursors";
 
 /// One answer, in the words that its client read.
 ///
@@ -71,8 +72,11 @@ pub struct Decision<'a> {
     /// The names of the version's members, if an amendment has made them differ from the stream's [`Origin`].
     #[serde(borrow)]
     pub members: Vec<&'a str>,
-    /// How far each member's log of updates had been applied. The entries that say so go when their version does.
-    pub positions: Cow<'a, [u64]>,
+    /// For each member, the position of the update that was scored, or 0 for its table's row, or `None` for no row.
+    pub positions: Cow<'a, [Option<u64>]>,
+    /// Always set. Before release 5, `positions` said how far each member's log had been applied.
+    #[serde(default)]
+    pub positions_name_rows: bool,
 }
 
 /// Consecutive decisions of one stream, with the time of each.
@@ -148,8 +152,10 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
         column(decisions, BinaryBuilder::new(), |bytes, decision| bytes.append_value(decision.contributions));
 
     let positions = column(decisions, ListBuilder::new(UInt64Builder::new()), |lists, decision| {
-        lists.values().append_slice(&decision.positions);
-        lists.append(true);
+        lists.append_value(decision.positions.iter().copied())
+    });
+    let are_cursors = column(decisions, BooleanBuilder::new(), |flags, decision| {
+        flags.append_value(!decision.positions_name_rows)
     });
 
     let (required, nullable) = (false, true);
@@ -177,7 +183,20 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
         ("reason", words(|decision| decision.reason), nullable),
         ("positions", positions, required),
         (CONTRIBUTIONS, contributions, required),
+        (POSITIONS_ARE_CURSORS, are_cursors, required),
     ])
+}
+
+/// Gives a table from before release 5 the column that says what its positions mean.
+pub fn brought_up_to_date(table: RecordBatch) -> Result<RecordBatch, ArrowError> {
+    if table.column_by_name(POSITIONS_ARE_CURSORS).is_some() {
+        return Ok(table);
+    }
+    let (schema, mut columns, rows) = table.into_parts();
+    let mut fields = schema.fields().to_vec();
+    fields.push(Field::new(POSITIONS_ARE_CURSORS, DataType::Boolean, false).into());
+    columns.push(Arc::new(BooleanArray::from(vec![true; rows])));
+    RecordBatch::try_new(Schema::new(fields).into(), columns)
 }
 
 /// The rows that are applications. An operator's look-ups and tests are in the log too, but count in no figures.

@@ -102,14 +102,20 @@ impl Search {
     }
 
     /// The first record of an answer under this version and revision, as [`Self::print`] would write it.
-    pub async fn first_at(&self, store: &Store, version: Version, revision: u64) -> Result<Option<Map<String, Value>>> {
+    pub async fn first_at(
+        &self,
+        store: &Store,
+        version: Version,
+        revision: u64,
+    ) -> Result<Option<Map<String, Value>>> {
         let mut writer = WriterBuilder::new().with_explicit_nulls(true).build::<_, LineDelimited>(Vec::new());
         let take = |table: RecordBatch| {
             let column = |name| table.column_by_name(name).context("a file of the log lacks a column");
             let (versions, revisions, risks) = (column("version")?, column("revision")?, column("risk")?);
             let number = |column: &ArrayRef, row| Some(column.as_primitive_opt::<UInt64Type>()?.value(row));
             let is_wanted = |&row: &usize| {
-                risks.is_valid(row) && number(versions, row).zip(number(revisions, row)) == Some((version.0, revision))
+                risks.is_valid(row)
+                    && number(versions, row).zip(number(revisions, row)) == Some((version.0, revision))
             };
             let Some(row) = (0..table.num_rows()).find(is_wanted) else { return Ok(()) };
             writer.write(&table.slice(row, 1))?;
@@ -290,7 +296,7 @@ impl Search {
             (reader.metadata().file_metadata().num_rows() as u64 == rows).then_some(())?;
             let mut tables = Vec::new();
             for table in reader.build().ok()? {
-                let table = table.ok()?;
+                let table = columns::brought_up_to_date(table.ok()?).ok()?;
                 // Anyone can add a stream, but its rows must not pass for those of another.
                 is_forged |= keep_equal(table.clone(), &own).ok()?.num_rows() < table.num_rows();
                 tables.push(wanted.iter().try_fold(table, keep_equal).ok()?);

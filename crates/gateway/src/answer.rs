@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bundle::{Bundle, NoReceipt, Receipt, Snapshot};
+use bundle::{Bundle, NoReceipt, Positions, Receipt, Snapshot};
 use charter::{Charter, CustomerId, FieldMap, FieldValues, MemberId, MemberSet, Revision, Version};
 use cluster::store::Store;
 use decisions::Decision;
@@ -38,6 +38,8 @@ pub struct Answer {
     pub alerts: Alerts,
     /// What the members contributed for this customer, side by side. It goes to the log, and not to the client.
     pub contributions: Vec<u8>,
+    /// Which rows those were made from, likewise.
+    pub positions: Positions,
     /// Present if the client asked.
     pub explanation: Option<Box<Explanation>>,
     pub receipt: Option<Box<Receipt>>,
@@ -120,6 +122,7 @@ impl Answer {
             missing: MemberSet::EMPTY,
             alerts: Alerts::default(),
             contributions: Vec::new(),
+            positions: Positions::new(),
             explanation: None,
             receipt: None,
         }
@@ -219,7 +222,12 @@ impl Answer {
             out_of_range: self.alerts.out_of_range,
             withdrawn: self.alerts.withdrawn,
             contributions: &self.contributions,
-            positions: self.version.as_ref()?.positions.as_slice().into(),
+            positions: if self.positions.is_empty() {
+                vec![None; members.len()].into()
+            } else {
+                self.positions[..].into()
+            },
+            positions_name_rows: true,
             members: if members.clone().eq(usual) { Vec::new() } else { members.collect() },
         })
     }

@@ -152,15 +152,12 @@ pub const DIAL_SPACING: Duration = Duration::from_millis(40);
 pub const REDIAL_AFTER: Duration = Duration::from_millis(200);
 pub const MAX_DIALS_IN_FLIGHT: usize = 4;
 pub const MAX_PINGS_IN_FLIGHT: usize = 16;
-/// A member may be hostile, so no longer reply is read.
-pub const MAX_PING_REPLY_BYTES: usize = 2048;
+/// A member may be hostile, so no longer reply is read. It fits four cursors of each of the most members.
+pub const MAX_PING_REPLY_BYTES: usize = 32 << 10;
 /// Between questions about one member's backlog. With the size of a reply, it keeps to the member's quota of bytes.
 pub const BACKLOG_SPACING: Duration = Duration::from_millis(250);
 pub const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
 pub const MAX_BACKLOG_REPLY_BYTES: usize = 50 << 10;
-/// A member's log is believed to be at most this far beyond what has been announced. Pings repeat the claim to the
-/// member's other embedders, which would blame the bank for a wild one, and skip towards it after every repair.
-pub const LONGEST_BACKLOG: u64 = 1 << 31;
 
 // The decision log.
 

@@ -124,7 +124,7 @@ impl Metrics {
         self.revisions_behind.set(announced.0.saturating_sub(served.revision.0) as i64);
         for own in &self.members {
             if let Some(member) = served.bundle.charter.member(&own.name) {
-                own.update_position.set(served.positions[member.index()] as i64);
+                own.update_position.set(served.cursors[member.index()].position() as i64);
             }
         }
     }

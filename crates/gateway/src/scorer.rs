@@ -39,7 +39,7 @@ impl Scorer {
             let absence = presence.roll_call(versions.patience).await?;
             let partly = presence.partly(&absence);
             if let Some((snapshot, behind)) = versions.confirm(&presence) {
-                let mut scorer = Self::new(snapshot, absence, partly, behind);
+                let mut scorer = Self::new(snapshot, &absence, partly, behind);
                 // Those who are missing may be the only ones to remember a later version.
                 scorer.is_withheld |= absence.missing.len() > 1 && !versions.has_heard();
                 return Ok(scorer);
@@ -49,7 +49,7 @@ impl Scorer {
     }
 
     /// A member that is `behind`, whose acknowledged updates the snapshot lacks, is missing too, and has no grace.
-    fn new(snapshot: Arc<Snapshot>, absence: Absence, partly: Vec<Partly>, behind: MemberSet) -> Self {
+    fn new(snapshot: Arc<Snapshot>, absence: &Absence, partly: Vec<Partly>, behind: MemberSet) -> Self {
         let (charter, bank) = (&snapshot.bundle.charter, snapshot.bundle.charter.bank());
         let unlisted = partly.iter().filter(|it| !it.holds_for(&snapshot)).map(|it| it.member);
         let behind: MemberSet = unlisted.chain(behind.iter()).collect();
@@ -99,7 +99,8 @@ impl Scorer {
             let case = Case { embeddings, alerts, fields, missing, recently_present };
             bundle.recipe.apply(&bundle.heads, &case, explain)
         };
-        let contributions = if ruling.is_some() { inputs.contributions } else { Vec::new() };
-        Answer { version, application, missing, contributions, ..Answer::ruled(customer, ruling) }
+        let (contributions, positions) =
+            if ruling.is_some() { (inputs.contributions, inputs.positions) } else { Default::default() };
+        Answer { version, application, missing, contributions, positions, ..Answer::ruled(customer, ruling) }
     }
 }

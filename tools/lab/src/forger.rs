@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail};
 use bundle::{Bundle, changes::Changes};
-use charter::{Cursor, MemberId, Row, Secret};
+use charter::{Cursor, LogCursor, MemberId, Row, Secret, SignedCursor, StreamId, StreamMark};
 use cluster::{
     cache::Cache,
     config::{self, NodeConfig, RoleConfig},
@@ -16,7 +16,7 @@ use local::LocalCluster;
 pub enum Forgery {
     /// Changes from the start of the version, which it has long passed.
     Replay,
-    /// Other rows for the position that it has already reported.
+    /// Other rows for the cursor that it has already reported.
     Equivocation,
     /// A new embedding for every customer, as often as it is asked.
     Flood,
@@ -24,6 +24,8 @@ pub enum Forgery {
     Amnesia,
     /// Changes that end at a position which no log can reach.
     Leap,
+    /// Changes that end at a cursor which the member has not signed, and so could later disown.
+    BareCursor,
 }
 
 /// It forges under the version that was served when it was made.
@@ -56,31 +58,41 @@ impl Forger {
             if forgery == Forgery::Amnesia {
                 return wire::ChangesFound::default();
             }
-            let since: Cursor = wanted.since.unwrap_or_default().into();
-            let changes = (wanted.version == self.bundle.version().0).then(|| self.forge(forgery, since));
+            let since = Cursor::try_from(wanted.since.clone().unwrap_or_default()).unwrap_or_default();
+            let changes =
+                (wanted.version == self.bundle.version().0).then(|| self.forge(forgery, since.clone()));
             wire::ChangesFound { changes, roster_changes_held: since.roster_changes, ..Default::default() }
         };
-        wire::ChangesReply { versions: request.versions.iter().map(found).collect(), ..Default::default() }
+        wire::ChangesReply {
+            versions: request.versions.iter().map(found).collect(),
+            register: request.register.clone(),
+            ..Default::default()
+        }
     }
 
     fn forge(&self, forgery: Forgery, asked: Cursor) -> wire::Changes {
         let Bundle { publication, roster, .. } = &self.bundle;
-        let later = Cursor { position: asked.position + 1, ..asked };
+        let at = |position| Cursor { log: made_up(&asked.log, 1, position, &self.secret), ..asked };
+        let (later, far) = (at(asked.log.position() + 1), at(1 << 62));
         let (since, until) = match forgery {
             Forgery::Replay => (Cursor::at_start(&publication.manifest.contents, self.member), later),
-            Forgery::Equivocation => (asked, asked),
-            Forgery::Leap => (asked, Cursor { position: 1 << 62, ..asked }),
+            Forgery::Equivocation => (asked.clone(), asked),
+            Forgery::Leap => (asked, far),
+            Forgery::BareCursor => {
+                (asked, Cursor { log: SignedCursor::unsigned(later.log.cursor().clone()), ..later })
+            }
             Forgery::Flood | Forgery::Amnesia => (asked, later),
         };
         let (rows, width) = (roster.len(), self.bundle.layout.embedding_bytes(self.member));
+        let position = until.log.position();
         let changes = Changes {
-            positions_before: bundle::changes::PositionsBefore::default(),
+            positions: vec![Some(position); rows],
             version: publication.version,
             since,
             until,
             roster_changes: Vec::new(),
             rows: (0..rows as u32).map(Row).collect(),
-            embeddings: vec![until.position as u8; rows * width].into(),
+            embeddings: vec![position as u8; rows * width].into(),
             records: vec![true; rows],
             salt_key: self.secret.derive("forgeries"),
         };
@@ -88,4 +100,11 @@ impl Forger {
             changes.sign(publication.manifest.digest(), |row| Some(roster.fingerprint(row)), &self.secret);
         (&signed.expect("every row is on the roster")).into()
     }
+}
+
+/// This cursor, and a stream that no embedder has written, with a batch at every position up to this one.
+pub fn made_up(cursor: &LogCursor, stream: u64, position: u64, secret: &Secret) -> SignedCursor {
+    let mut cursor = cursor.clone();
+    cursor.advance(StreamId { first_position: 1, random: stream }, StreamMark::whole(position, position));
+    SignedCursor::sign(cursor, secret)
 }

@@ -2,23 +2,26 @@
 
 use std::time::Duration;
 
-use charter::Role;
+use charter::{CustomerId, Digest, Erasure, LogCursor, PublicKey, Role, Secret};
 use cluster::{
+    config::{self, NodeConfig, RoleConfig},
     net::Channel,
     wire::{
-        self, BacklogReply, BacklogRequest, ChangesReply, ChangesRequest, PresenceReply, PresenceRequest,
+        self, BacklogReply, BacklogRequest, ChangesReply, ChangesRequest, ExchangeReply, ExchangeRequest,
+        PresenceReply, PresenceRequest,
         embedder_client::EmbedderClient,
         embedder_server::{Embedder, EmbedderServer},
     },
 };
 use commit::Link;
+use control::operator::Operator;
 use local::LocalCluster;
 use tokio::{sync::watch, time::sleep};
 use tokio_util::sync::DropGuard;
 use tonic::{Request, Response, Status, service::Routes};
 
 use crate::{
-    forger::{Forger, Forgery},
+    forger::{Forger, Forgery, made_up},
     imposter::Imposter,
 };
 
@@ -32,6 +35,12 @@ pub enum Lie {
     Endless,
     /// Its store has lost more updates than any log can have.
     Bereft,
+    /// Its log has another new stream with each ping.
+    Inventive,
+    /// It hands back an erasure of the customer with this number, in the bank's name.
+    HandingBack(u64),
+    /// Its register always has more erasures, and it never sends one.
+    NeverLevel,
     /// It has overdue updates, which erase every customer with an even row, and rows that do not exist.
     Erasing,
     /// It lists its backlog for the sealed roster, and answers no question about the added customers.
@@ -55,12 +64,25 @@ pub struct Liar {
 impl Liar {
     /// Restarts the named embedder behind a liar, which at first tells the truth.
     pub async fn stand_before(cluster: &mut LocalCluster, embedder: &str) -> anyhow::Result<Self> {
+        let RoleConfig::Embedder(own) = config::read::<NodeConfig>(&cluster.node(embedder)?.config)?.role
+        else {
+            anyhow::bail!("{embedder} is not an embedder");
+        };
+        let (secret, charter) =
+            (config::read_secret(&own.secret)?, Operator::new(&cluster.operator_config()?)?.charter);
+        let bank = charter.members[charter.bank().index()].public_key.clone();
         let imposter = Imposter::displace(cluster.node(embedder)?).await?;
         let (lie, told) = watch::channel(None);
         let (forgery, forging) = watch::channel(None);
         let line = |role| imposter.line_as(cluster, role).map(EmbedderClient::new);
-        let service =
-            Service { honest: line(Role::Gateway)?, changes: line(Role::Coordinator)?, told, forging };
+        let service = Service {
+            honest: line(Role::Gateway)?,
+            changes: line(Role::Coordinator)?,
+            told,
+            forging,
+            secret,
+            bank,
+        };
         Ok(Self {
             lie,
             forgery,
@@ -83,6 +105,8 @@ struct Service {
     changes: EmbedderClient<Channel>,
     told: watch::Receiver<Option<Lie>>,
     forging: watch::Receiver<Option<(Forgery, Forger)>>,
+    secret: Secret,
+    bank: PublicKey,
 }
 
 #[tonic::async_trait]
@@ -90,12 +114,15 @@ impl Embedder for Service {
     async fn ping(&self, request: Request<PresenceRequest>) -> Result<Response<PresenceReply>, Status> {
         let lie = *self.told.borrow();
         let mut reply = self.honest.clone().ping(request.into_inner()).await?.into_inner();
+        let claim =
+            |stream, position| made_up(&LogCursor::EMPTY, stream, position, &self.secret).to_bytes().into();
         match lie {
-            None | Some(Lie::Reticent) => {}
+            None | Some(Lie::Reticent | Lie::HandingBack(_) | Lie::NeverLevel) => {}
             Some(Lie::Disowning) => reply.stands_by.fill(false),
             Some(Lie::Ahead) => reply.head_json = wire::json(&Link { height: u64::MAX, ..Link::default() }),
-            Some(Lie::Endless) => reply.head = u64::MAX,
-            Some(Lie::Bereft) => reply.lost_through = u64::MAX,
+            Some(Lie::Endless) => reply.cursor = claim(1, u64::MAX),
+            Some(Lie::Bereft) => reply.lost = claim(1, u64::MAX),
+            Some(Lie::Inventive) => reply.cursor = claim(cluster::clock::unix_us() as u64, 1),
             Some(Lie::Erasing) => {
                 reply.waited_ms.fill(u64::MAX);
                 reply.unlisted_ms = u64::MAX;
@@ -111,7 +138,11 @@ impl Embedder for Service {
     async fn backlog(&self, request: Request<BacklogRequest>) -> Result<Response<BacklogReply>, Status> {
         if *self.told.borrow() == Some(Lie::Erasing) {
             let erased = (0..4096).map(|it| 2 * it).chain([u32::MAX]).collect();
-            return Ok(Response::new(BacklogReply { through: u64::MAX, erased, ..BacklogReply::default() }));
+            return Ok(Response::new(BacklogReply {
+                through: request.into_inner().through,
+                erased,
+                ..BacklogReply::default()
+            }));
         }
         if *self.told.borrow() == Some(Lie::Reticent) && !request.get_ref().added.is_empty() {
             return Err(Status::unavailable("not yet"));
@@ -128,6 +159,27 @@ impl Embedder for Service {
             .max_decoding_message_size(wire::MAX_MESSAGE_BYTES)
             .changes(request.into_inner())
             .await
+    }
+
+    async fn exchange(&self, request: Request<ExchangeRequest>) -> Result<Response<ExchangeReply>, Status> {
+        let mut reply = self.changes.clone().exchange(request.into_inner()).await?.into_inner();
+        match *self.told.borrow() {
+            Some(Lie::HandingBack(customer)) => {
+                let own = Erasure::sign(
+                    Digest::default(),
+                    vec![CustomerId::from(customer).key()],
+                    [].into(),
+                    &self.secret,
+                );
+                reply.erasures.push(wire::json(&Erasure { signer: self.bank.clone(), ..own }));
+            }
+            Some(Lie::NeverLevel) => {
+                (reply.register, reply.buckets) = (vec![1; 32].into(), vec![1; 32 << 10].into());
+                reply.has_more = true;
+            }
+            _ => {}
+        }
+        Ok(Response::new(reply))
     }
 
     async fn recall(&self, request: Request<wire::Empty>) -> Result<Response<wire::Floor>, Status> {

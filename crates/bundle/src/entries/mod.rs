@@ -34,9 +34,7 @@ use self::shelf::{ALWAYS_LOOSE, Span};
 pub use self::shelf::{Shelf, Stored};
 use crate::{
     Bundle,
-    changes::{
-        Author, BadChanges, Changes, Customers, MAX_ROWS, SignedChanges, VerifiedChanges,
-    },
+    changes::{Author, BadChanges, Changes, Customers, MAX_ROWS, SignedChanges, VerifiedChanges},
 };
 
 const PACKS_AT_ONCE: usize = 4;
@@ -73,6 +71,11 @@ pub enum ReadError {
     /// What has been read so far must be set aside, and read afresh.
     #[error("the updates to version {0} have been collected anew, because the bank's store lost some")]
     Restarted(Version),
+    /// The leader must collect them anew.
+    #[error(
+        "the updates to version {0} were stored by an earlier release, which did not record their positions"
+    )]
+    Outdated(Version),
 }
 
 /// All that it takes to check changes to one version.
@@ -105,7 +108,7 @@ impl Base {
 
     /// The customers whom these roster changes add.
     pub fn additions(&self, changes: &[RosterChange]) -> impl Iterator<Item = Fingerprint> {
-        let added = changes.iter().filter(|change| matches!(change, RosterChange::Added(_)));
+        let added = changes.iter().filter(|change| matches!(change, RosterChange::Added(..)));
         added.map(|change| change.key().fingerprint(&self.roster.salt()))
     }
 

@@ -96,7 +96,8 @@ async fn an_old_ledger_and_a_damaged_or_forged_entry_lower_no_floor() {
         let shelf = Shelf(Store::open(&StoreConfig::folder(folder.path())).unwrap());
         let mut heads = vec![Head::default()];
         for (floor, signer) in [(1, "bank"), (7, "bank"), (9, if is_forged { "telecom" } else { "bank" })] {
-            let (last, floors) = (heads.last().unwrap(), [("telecom".into(), charter::CursorSet::converted(floor))].into());
+            let (last, floors) =
+                (heads.last().unwrap(), [("telecom".into(), charter::CursorSet::converted(floor))].into());
             let summary = Summary { floors, ..Summary::default() };
             let entry =
                 Stored::sign((last.revision.next(), last.digest), summary, Vec::new(), &secret(signer));

@@ -14,7 +14,7 @@ use commit::overlay::Head;
 use tokio::sync::Mutex;
 
 use self::snapshot::Writer;
-pub use self::snapshot::{Inputs, Snapshot};
+pub use self::snapshot::{Inputs, Positions, Snapshot};
 use crate::{
     Bundle,
     entries::{Base, Entry, ReadError, Reader, Shelf},

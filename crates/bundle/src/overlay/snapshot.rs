@@ -10,8 +10,8 @@ use std::{
 
 use arrayvec::ArrayVec;
 use charter::{
-    Cursor, CustomerId, CustomerKey, Fingerprint, LogCursor, MAX_MEMBERS, MemberId, MemberSet, Revision, RosterChange,
-    Row,
+    Cursor, CustomerId, CustomerKey, Fingerprint, LogCursor, MAX_MEMBERS, MemberId, MemberSet, Revision,
+    RosterChange, Row,
 };
 use model::alerts::Alerts;
 use parking_lot::RwLock;
@@ -42,6 +42,8 @@ pub struct Snapshot {
     pub entry: charter::Digest,
     /// How far each member's log has been applied.
     pub cursors: Vec<LogCursor>,
+    /// How many rows each member has sent.
+    pub changed_rows: Vec<u64>,
     /// The members that have acknowledged updates which this lacks.
     pub behind: MemberSet,
     /// It has changes that were stored before there were streams. A coordinator collects those anew.
@@ -62,6 +64,9 @@ struct Changed {
     fingerprints: RwLock<Vec<Fingerprint>>,
 }
 
+/// For each member, which of its rows is scored, as in [`crate::changes::Changes::positions`].
+pub type Positions = ArrayVec<Option<u64>, MAX_MEMBERS>;
+
 /// All that a version holds about one customer at one revision.
 pub struct Inputs {
     /// Every member's embedding, side by side in the charter's order.
@@ -70,8 +75,7 @@ pub struct Inputs {
     /// The members that must count as missing, because they have withheld this row, or have yet to answer for this added
     /// customer. The alert `no_record` is no excuse, since their silence may be its only cause.
     pub awaited: MemberSet,
-    /// For each member, which of its rows this is, as in [`crate::changes::Changes::positions`].
-    pub positions: ArrayVec<Option<u64>, MAX_MEMBERS>,
+    pub positions: Positions,
     width: usize,
 }
 
@@ -151,7 +155,8 @@ impl Snapshot {
     /// The revision whose entry has this row's embedding or alerts, unless they are the sealed ones.
     pub(crate) fn source(&self, subject: Subject, row: Row) -> Option<Revision> {
         let Subject::Embeddings(MemberId(member)) = subject else { return self.last_change(subject, row) };
-        let source = |revision, value: &[u8]| (!self.change_in(row, value).restores_the_seal()).then_some(revision);
+        let source =
+            |revision, value: &[u8]| (!self.change_in(row, value).restores_the_seal()).then_some(revision);
         self.newest((row, member), source).flatten()
     }
 
@@ -215,6 +220,7 @@ impl Snapshot {
                 .collect(),
             behind: MemberSet::EMPTY,
             lacks_positions: false,
+            changed_rows: vec![0; bundle.members.len()],
             rows: rows as u32,
             changes: changes.into(),
             bundle,
@@ -256,6 +262,7 @@ impl Writer {
             entry: digest,
             cursors: cursors.iter().map(|it| it.log.cursor().clone()).collect(),
             lacks_positions: self.newest.lacks_positions || changes.iter().any(|(_, it)| it.lack_positions()),
+            changed_rows: self.newest.changed_rows.clone(),
             behind,
             rows: *rows,
             changes: shared.clone(),
@@ -268,6 +275,7 @@ impl Writer {
                     next.add(customer.key());
                 }
             }
+            next.changed_rows[member.index()] += changes.rows.len() as u64;
             let mut value = Vec::new();
             for change in changes.iter() {
                 value.clear();

@@ -46,7 +46,6 @@ pub(crate) struct Quota {
 impl Quota {
     /// At most 32 nodes, each of which calls `Enlist` every 2 s, or 10 times a second while that fails.
     /// It also covers a member that has no business at a node, and may only probe it with a handshake.
-    /// The replies are the registry's, or those to one gateway's 160 pings a second.
     const ENLISTING: Self = Self {
         handshakes: Rate::per_second(25),
         connections: 128,
@@ -77,7 +76,7 @@ impl Quota {
         connections: 512,
         calls_in_flight: 4096,
         calls: Rate::per_second(5000),
-        message_bytes: 8 * MAX_ASKED_CUSTOMERS + (1 << 10),
+        message_bytes: 8 * MAX_ASKED_CUSTOMERS + (16 << 10),
         bytes: Rate::per_second(16 << 20),
         ..Self::ENLISTING
     };
@@ -111,6 +110,8 @@ impl Quota {
             Role::Gateway if for_the_bank => {
                 Self { reply_bytes: Rate::per_second(32 << 20), ..Self::ENLISTING }
             }
+            // Each reply to its 160 pings a second may hold every member's cursor.
+            Role::Gateway => Self { reply_bytes: Rate::per_second(4 << 20), ..Self::ENLISTING },
             Role::Embedder if for_the_bank && for_its_own => Self::MIRRORING,
             Role::Embedder if for_the_bank => Self::SERVING,
             Role::Ledger if for_the_bank => Self::LEDGER,
@@ -148,6 +149,10 @@ pub const CHANGED_ROWS_TRICKLE: u32 = 200;
 /// The roster changes that a coordinator sends to one member, whose embedders ask for them anew when they restart.
 /// The burst covers all that two versions can have.
 pub const RELAYED_CHANGES: Rate = Rate::per_second(50_000).with_burst(10_000_000);
+
+/// The bytes of the register of erasures that cross between a coordinator and one member, both ways. The burst covers
+/// a whole register of 1.5 million single erasures, or of 15 million customers in long lists.
+pub const EXCHANGED_BYTES: Rate = Rate::per_second(2 << 20).with_burst(1 << 30);
 
 /// The TLS handshakes that this node begins with one member's addresses, whatever those turn out to be.
 /// Exceeding it is no breach, because a proxy in front of an honest member's dead nodes has the same effect.

@@ -159,7 +159,8 @@ impl Summary {
 
     fn awaits_erasures(&self, origin: &Origin) -> bool {
         // Summaries from before there were streams have no signed floors, and receipts must read them as they were read.
-        let has_served_updates = self.floor(&origin.members[origin.bank.index()]).iter().any(|it| it.signer().is_some());
+        let has_served_updates =
+            self.floor(&origin.members[origin.bank.index()]).iter().any(|it| it.signer().is_some());
         (origin.follows_updates || has_served_updates) && !self.vetted.contains(&origin.version)
     }
 }

@@ -55,8 +55,6 @@ pub struct Question {
     pub roster_changes: u64,
     /// The member's floor. It has caught up once its cursor covers this.
     pub floor: CursorSet,
-    /// The bank has yet to catch up, so `roster_changes` may leave out customers whom it has added.
-    pub is_bank_behind: bool,
 }
 
 /// A member's answer to one [`Question`].
@@ -170,11 +168,12 @@ impl<C> Sequencer<C> {
                 since: cursors[place.index()].clone(),
                 roster_changes: summary.roster_changes(origin),
                 floor: summary.floor(member).clone(),
-                is_bank_behind: summary.behind(origin).contains(origin.bank),
             })
         };
         let is_moving = |writing: &Summary| {
-            let differs = |it: &Origin, at: MemberId| writing.cursors(it)[at.index()] != summary.cursors(it)[at.index()];
+            let differs = |it: &Origin, at: MemberId| {
+                writing.cursors(it)[at.index()] != summary.cursors(it)[at.index()]
+            };
             self.wanted.origins().any(|origin| origin.place(member).is_some_and(|at| differs(origin, at)))
         };
         if self.restarting
@@ -266,12 +265,14 @@ impl<C> Sequencer<C> {
             && let Some(place) = next.place(member).filter(|&it| !summary.behind(next).contains(it))
         {
             let offered = reply.iter().find(|offer| offer.question.version == next.version);
-            let reach = offered.map_or(&summary.cursors(next)[place.index()], |offer| &offer.until).log.clone();
+            let reach =
+                offered.map_or(&summary.cursors(next)[place.index()], |offer| &offer.until).log.clone();
             reply.retain(|offer| reach.covers(&offer.until.log));
         }
         for (offer, origin) in reply.iter().filter_map(|offer| Some((offer, origin(offer)?))) {
             // A version that had no erasures to wait for does not begin to wait as the bank's floor rises.
-            if offer.vets(origin) || offer.question.member == origin.bank && !summary.awaits_erasures(origin) {
+            if offer.vets(origin) || offer.question.member == origin.bank && !summary.awaits_erasures(origin)
+            {
                 summary.vetted.insert(origin.version);
             }
             summary.firsts.entry(origin.version).or_insert(revision);
@@ -405,7 +406,13 @@ mod tests {
 
     fn origin(version: u64) -> Origin {
         let members = ["bank", "busy", "dead"].map(String::from).into();
-        Origin { version: Version(version), members, bank: MemberId(0), cursors: vec![Cursor::default(); 3], follows_updates: false }
+        Origin {
+            version: Version(version),
+            members,
+            bank: MemberId(0),
+            cursors: vec![Cursor::default(); 3],
+            follows_updates: false,
+        }
     }
 
     fn offer(question: Question, until: Cursor) -> Offer<()> {
@@ -414,9 +421,9 @@ mod tests {
 
     #[test]
     fn a_bank_that_can_catch_up_only_in_the_next_version_lets_it_be_served() {
-        let at =
-            |position| vec![Cursor::converted(position, 0), Cursor::default(), Cursor::default()];
-        let (floors, cursors) = ([("bank".into(), CursorSet::converted(1))].into(), [(Version(1), at(1))].into());
+        let at = |position| vec![Cursor::converted(position, 0), Cursor::default(), Cursor::default()];
+        let (floors, cursors) =
+            ([("bank".into(), CursorSet::converted(1))].into(), [(Version(1), at(1))].into());
         let summary = Summary { floors, cursors, ..Summary::default() };
         let head = Head { revision: Revision(4), summary, ..Head::default() };
         let mut sequencer = Sequencer::new(head.clone(), head, true);
@@ -441,7 +448,8 @@ mod tests {
 
     #[test]
     fn a_rollback_does_without_a_dead_member_while_another_keeps_updating() {
-        let summary = Summary { floors: [("dead".into(), CursorSet::converted(1))].into(), ..Summary::default() };
+        let summary =
+            Summary { floors: [("dead".into(), CursorSet::converted(1))].into(), ..Summary::default() };
         let head = Head { summary, ..Head::default() };
         let mut sequencer = Sequencer::new(head.clone(), head, false);
         let (active, next, kept) = (Some(origin(1)), Some(origin(2)), vec![Version(1), Version(2)]);

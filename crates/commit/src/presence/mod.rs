@@ -267,7 +267,8 @@ impl Presence {
         // One that retired before this gateway started may have accepted more than any of these has seen.
         let (retired, learnt) = &self.retired[member.index()];
         let listed = (!listed.is_empty()).then(|| listed.into());
-        (reached.covers(retired) || store_read.map(Moment) > Some(*learnt + silence)).then_some((sent?, listed))
+        (reached.covers(retired) || store_read.map(Moment) > Some(*learnt + silence))
+            .then_some((sent?, listed))
     }
 
     fn stand_by(

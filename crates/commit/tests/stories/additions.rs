@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use charter::{Cursor, Digest, MemberId, Revision, Version};
+use charter::{Cursor, CursorSet, Digest, MemberId, Revision, Version};
 use commit::{
     Moment,
     overlay::{Head, Offer, Origin, Sequencer, Summary, Wanted},
@@ -12,21 +12,28 @@ const VERSION: Version = Version(1);
 
 fn origin() -> Origin {
     let members = ["bank", "payroll", "telecom"].map(String::from).into();
-    Origin { version: VERSION, members, bank: MemberId(0), cursors: vec![Cursor::default(); 3] }
+    Origin {
+        version: VERSION,
+        members,
+        bank: MemberId(0),
+        cursors: vec![Cursor::default(); 3],
+        follows_updates: false,
+    }
 }
 
 /// The bank's count of roster changes, and how many of them each other member has answered.
 fn summary(counts: [u64; 3]) -> Summary {
-    let cursors = counts.map(|roster_changes| Cursor { position: 0, roster_changes });
+    let cursors = counts.map(|roster_changes| Cursor::converted(0, roster_changes));
     let (firsts, cursors) = ([(VERSION, Revision(1))].into(), [(VERSION, cursors.into())].into());
     Summary { firsts, cursors, ..Summary::default() }
 }
 
 /// A leader whose bank has added five customers, with `Sequencer::new`'s `lost`.
 fn leader(lost: bool) -> Sequencer<()> {
-    let summary = Summary { floors: [("bank".into(), u64::from(lost))].into(), ..summary([5; 3]) };
+    let summary =
+        Summary { floors: [("bank".into(), CursorSet::converted(lost.into()))].into(), ..summary([5; 3]) };
     let mut head = Head { revision: Revision(4), summary, ..Head::default() };
-    head.summary.cursors.get_mut(&VERSION).unwrap()[0].position = lost.into();
+    head.summary.cursors.get_mut(&VERSION).unwrap()[0] = Cursor::converted(lost.into(), 5);
     let mut sequencer = Sequencer::new(head.clone(), head, lost);
     sequencer.on_record(Wanted { active: Some(origin()), kept: vec![VERSION], ..Wanted::default() });
     write(&mut sequencer);
@@ -40,9 +47,9 @@ fn write(sequencer: &mut Sequencer<()>) {
 }
 
 fn reply(sequencer: &mut Sequencer<()>, member: &str, position: u64, roster_changes: u64) {
-    let (question, until) = (sequencer.questions(member)[0], Cursor { position, roster_changes });
-    let offer =
-        Offer { question, since: question.since, until, changes: Some(()), is_all: true, whole_at: 0 };
+    let (question, until) =
+        (sequencer.questions(member).remove(0), Cursor::converted(position, roster_changes));
+    let offer = Offer { since: question.since.clone(), question, until, changes: Some(()), is_all: true };
     sequencer.on_reply(member, vec![offer]).unwrap();
     write(sequencer);
 }
@@ -63,14 +70,6 @@ fn updates_that_are_collected_anew_are_announced_once_the_added_customers_are_an
     reply(&mut sequencer, "bank", 2, 6);
     reply(&mut sequencer, "telecom", 0, 5);
     assert!(announces(&mut sequencer, 2));
-}
-
-#[test]
-fn members_are_told_that_additions_may_be_missing_until_the_bank_has_caught_up_again() {
-    let mut sequencer = leader(true);
-    assert!(sequencer.questions("payroll")[0].is_bank_behind);
-    reply(&mut sequencer, "bank", 1, 5);
-    assert!(!sequencer.questions("payroll")[0].is_bank_behind);
 }
 
 #[test]

@@ -1,9 +1,9 @@
 use charter::{
-    Charter, Contents, Manifest, Member, MemberId, PublicKey, Publication, Revision, RunId, Secret,
-    Signature, Version,
+    Charter, Contents, CursorSet, Manifest, Member, MemberId, PublicKey, Publication, Revision, RunId,
+    Secret, Signature, Version,
 };
 use commit::{
-    Declaration, Floor, Floors, Record, Serving,
+    Declaration, Floor, Floors, PresentKeys, Record, Serving,
     overlay::{Head, Summary},
 };
 
@@ -21,7 +21,8 @@ fn serving(version: u64) -> Serving {
 }
 
 fn head(revision: u64, payroll: u64) -> Head {
-    let summary = Summary { floors: [("payroll".into(), payroll)].into(), ..Summary::default() };
+    let summary =
+        Summary { floors: [("payroll".into(), CursorSet::converted(payroll))].into(), ..Summary::default() };
     Head { revision: Revision(revision), summary, ..Head::default() }
 }
 
@@ -35,7 +36,7 @@ fn having_served(version: u64, head: &Head) -> Floors {
 
 #[test]
 fn a_floor_admits_no_earlier_version_and_no_other_under_the_same_number() {
-    let mut floors = Floors::new(having_served(2, &head(9, 4)).own().clone());
+    let mut floors = Floors::new(having_served(2, &head(9, 4)).own().clone(), PresentKeys::default());
     floors.on_record(&serving(1), "bank");
     let namesake = Publication { version: Version(2), ..publication(7, BOTH) };
     let offered = [publication(1, BOTH), namesake, publication(2, BOTH), publication(3, BOTH)];
@@ -83,7 +84,8 @@ fn one_member_raises_the_positions_in_a_floor_if_it_has_the_banks_declaration() 
     let founded = |seed| Charter::new(["bank", "payroll", "telecom"].map(card).into(), "bank", seed);
     let sign = |by| Declaration::sign(&head(9, 4), &publication(1, BOTH), &founded(1), &secret(by));
     let (declaration, mut before) = (sign("bank"), having_served(1, &head(0, 0)));
-    let further = Declaration { positions: [("payroll".into(), 5)].into(), ..declaration.clone() };
+    let further =
+        Declaration { cursors: [("payroll".into(), CursorSet::converted(5))].into(), ..declaration.clone() };
     let believed = [&declaration, &further, &sign("payroll")].map(|it| it.is_by_the_bank(&founded(1)));
     assert_eq!((believed, declaration.is_by_the_bank(&founded(2))), ([true, false, false], false));
 
@@ -92,7 +94,7 @@ fn one_member_raises_the_positions_in_a_floor_if_it_has_the_banks_declaration() 
         let mut floors = having_served(version, &head(3, 1));
         floors.on_reply(MemberId(1), Some(before.shared()));
         assert_eq!(floors.own().revision, Revision(9));
-        floors.position("payroll")
+        floors.of("payroll").position()
     };
     assert_eq!([1, 3].map(position_under), [4, 1], "under a later version, it may have a new log");
 }
@@ -101,17 +103,17 @@ fn one_member_raises_the_positions_in_a_floor_if_it_has_the_banks_declaration() 
 fn members_hear_only_of_revisions_that_every_gateway_has_reached() {
     let mut floors = having_served(1, &head(3, 1));
     floors.pledge(&head(4, 2));
-    assert_eq!((floors.own().position("payroll"), floors.shared().position("payroll")), (2, 1));
+    assert_eq!((floors.own().of("payroll").position(), floors.shared().of("payroll").position()), (2, 1));
     assert_eq!(floors.shared().revision, Revision(3));
 }
 
 #[test]
 fn a_member_that_left_while_the_gateway_was_down_is_not_held_to_its_former_log() {
     let position_after = |between: &[&str]| {
-        let mut floors = Floors::new(having_served(1, &head(9, 4)).own().clone());
+        let mut floors = Floors::new(having_served(1, &head(9, 4)).own().clone(), PresentKeys::default());
         let past = vec![publication(1, BOTH), publication(2, between)];
         floors.on_record(&Serving { past, ..serving(3) }, "bank");
-        floors.position("payroll")
+        floors.of("payroll").position()
     };
     assert_eq!([position_after(BOTH), position_after(&["bank"])], [4, 0]);
 }
@@ -119,7 +121,7 @@ fn a_member_that_left_while_the_gateway_was_down_is_not_held_to_its_former_log()
 #[test]
 fn the_leader_goes_on_above_a_floor_from_entries_that_it_has_lost() {
     let (floor, active): (Floor, _) = (having_served(1, &head(9, 4)).own().clone(), publication(1, BOTH));
-    let lift = |revision, payroll| floor.lift(&head(revision, payroll), &active);
+    let lift = |revision, payroll| floor.lift(&head(revision, payroll), &active, &PresentKeys::default());
     assert_eq!([lift(9, 4), lift(10, 5)], [None, None]);
     assert_eq!(lift(5, 2), Some(head(9, 4)));
     assert_eq!(lift(12, 2), Some(head(12, 4)));
@@ -132,9 +134,9 @@ fn an_entry_with_a_gateways_last_number_and_every_update_that_it_had_is_still_an
     let (had, other, active) = (entry(b"had"), entry(b"other"), publication(1, BOTH));
     let mut floors = having_served(1, &head(8, 3));
     [&had, &other, &head(7, 2)].into_iter().for_each(|head| floors.pledge(head));
-    assert_eq!(floors.own().lift(&had, &active), None);
-    assert_eq!(floors.own().lift(&other, &active), Some(other.clone()));
-    assert_eq!(floors.own().lift(&head(10, 4), &active), None);
+    assert_eq!(floors.own().lift(&had, &active, &PresentKeys::default()), None);
+    assert_eq!(floors.own().lift(&other, &active, &PresentKeys::default()), Some(other.clone()));
+    assert_eq!(floors.own().lift(&head(10, 4), &active, &PresentKeys::default()), None);
 }
 
 #[test]
@@ -142,7 +144,7 @@ fn an_embedder_that_slept_through_a_version_holds_no_member_to_what_may_be_a_for
     let position_after = |version| {
         let mut remembered = having_served(1, &head(9, 4)).shared().clone();
         remembered.remember(having_served(version, &head(12, 0)).shared());
-        remembered.position("payroll")
+        remembered.of("payroll").position()
     };
     assert_eq!([2, 3].map(position_after), [4, 0]);
 }
@@ -162,7 +164,7 @@ fn members_are_not_told_an_expelled_members_position_under_a_version_that_came_b
     let mut floors = having_served(1, &head(9, 4));
     floors.on_pulse(Version(2));
     floors.on_record(&Serving { active: Some(publication(2, &["bank"])), ..Serving::default() }, "bank");
-    assert_eq!(floors.shared().position("payroll"), 0);
+    assert_eq!(floors.shared().of("payroll").position(), 0);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use charter::{MemberId, MemberSet, Row, ServingTerms, Version};
+use charter::{LogCursor, MemberId, MemberSet, Row, ServingTerms, Version};
 use commit::{
     Chain, Moment,
     presence::{Absence, Applied, Backlog, Listing, Presence, Reply, Timers},
@@ -103,15 +103,20 @@ fn an_embedder_has_a_say_for_as_long_as_a_peer_names_it() {
 
 #[test]
 fn a_backlog_begins_afresh_when_it_no_longer_follows_on_from_what_is_applied() {
-    let applied = |position| Applied { position, rows: 10, numbering: 1 };
-    let listing = |through, row| Listing { through, changed: vec![row, 99], ..Listing::default() };
+    let cursors = Vec::from_iter((0..10).map(LogCursor::converted));
+    let applied = |position: usize| Applied { cursor: &cursors[position], rows: 10, numbering: 1 };
+    let listing = |through, row| Listing {
+        through: LogCursor::converted(through),
+        changed: vec![row, 99],
+        ..Listing::default()
+    };
     let concerned = |backlog: &Backlog| Vec::from_iter((0..100).filter(|&row| backlog.concerns(Row(row))));
     let mut backlog = Backlog::default();
     backlog.extend(applied(4), &listing(6, 1));
     backlog.extend(applied(5), &listing(8, 2));
     assert_eq!(concerned(&backlog), [1, 2]);
-    assert_eq!([3, 4, 9].map(|position| backlog.reach(applied(position))), [3, 8, 9]);
-    assert_eq!(backlog.reach(Applied { numbering: 2, ..applied(5) }), 5);
+    assert_eq!([3, 4, 9].map(|position| backlog.reach(applied(position)).position()), [3, 8, 9]);
+    assert_eq!(backlog.reach(Applied { numbering: 2, ..applied(5) }).position(), 5);
 
     backlog.extend(applied(8), &Listing { unasked_from: Some(10), ..listing(9, 3) });
     assert_eq!(concerned(&backlog)[..3], [3, 10, 11], "whoever is added later may be among the others");
@@ -177,11 +182,17 @@ fn is_present_at_a_new_gateway(has_unlisted: bool, retired_at: u64, position: u6
     let (member, mut presence) = (MemberId(0), Presence::new(1, Timers::new(&ServingTerms::default())));
     let (listed, began, now) = (["first".to_owned()], at(100_000), at(200_000));
     presence.on_ledger(&[VERSION], Chain::default(), began);
-    presence.on_retired(member, retired_at, began);
+    presence.on_retired(member, &LogCursor::converted(retired_at), began);
     presence.on_unlisted(member, has_unlisted);
     presence.on_directory(member, &listed, &listed, began);
     let unseen = now.since(at(read_ms));
-    let reply = Reply { sent: now, stands_by: vec![VERSION], unseen, position, ..Reply::default() };
+    let reply = Reply {
+        sent: now,
+        stands_by: vec![VERSION],
+        unseen,
+        cursor: LogCursor::converted(position),
+        ..Reply::default()
+    };
     presence.on_reply(member, "first", &reply, now);
     presence.absence(VERSION, MemberSet::only(member), now).missing.is_empty()
 }

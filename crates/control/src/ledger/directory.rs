@@ -6,12 +6,13 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use charter::{Charter, MemberId, Role};
+use charter::{Charter, LogCursor, MemberId, Role};
 use cluster::{
     identity::Peer,
     ledger::{Entry, Ledger, LedgerError, Revision},
     wire,
 };
+use commit::presence::retired_with;
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
@@ -64,9 +65,9 @@ impl Directory {
         Ok(self.nodes(role).await?.into_iter().map(|it| listed(it.0)).collect())
     }
 
-    /// The same with their names, and with those that have lately been struck off. Beside each member's is the
-    /// furthest position at which one has taken its leave.
-    pub async fn nodes(&self, role: Role) -> Result<Vec<(Nodes, u64)>, LedgerError> {
+    /// The same with their names, and with those that have lately been struck off. Beside each member's are the
+    /// batches with which some have taken their leave.
+    pub async fn nodes(&self, role: Role) -> Result<Vec<(Nodes, LogCursor)>, LedgerError> {
         let entries = self.ledger.list(&format!("{NODES}{role}/")).await?;
         let of = |member| {
             let peer = Peer { member, role };
@@ -133,20 +134,12 @@ impl Directory {
         }
     }
 
-    /// Notes that an embedder is leaving at this position, and returns whether that took a write. Call this before its
+    /// Notes that an embedder is leaving with this cursor, and returns whether that took a write. Call this before its
     /// address is removed.
-    pub async fn note_retired(&self, peer: Peer, position: u64) -> Result<bool, LedgerError> {
-        let key = self.retired_key(peer);
-        loop {
-            let entry = self.ledger.get(&key).await?;
-            if position <= read(&key, entry.as_slice()) {
-                return Ok(false);
-            }
-            let unchanged = [(key.as_str(), entry.map_or(Revision::ABSENT, |entry| entry.revision))];
-            if self.ledger.put(&key, wire::json(&position), &unchanged).await?.is_some() {
-                return Ok(true);
-            }
-        }
+    pub async fn note_retired(&self, peer: Peer, cursor: &LogCursor) -> Result<bool, LedgerError> {
+        let note =
+            |retired: &mut LogCursor| std::mem::replace(retired, retired_with(retired, cursor)) != *retired;
+        self.change(self.retired_key(peer), note).await
     }
 
     /// A list that cannot be read counts as empty, since live nodes will enlist again.

@@ -7,12 +7,13 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use charter::{Charter, Digest};
+use charter::{Charter, Digest, LogCursor, StreamId, StreamMark};
 use cluster::store::{Store, StoreError};
+use commit::presence::retired_with;
 
 use super::{directory::Nodes, stays::Stay};
 
-/// Followed by `<member>/`, and then [`RETIRED`] and a position, or the digest of an address. After that come a dash
+/// Followed by `<member>/`, and then [`RETIRED`] and a batch, or the digest of an address. After that come a dash
 /// and the number of the stay, unless that is 0.
 const FOLDER: &str = "embedders";
 const RETIRED: &str = "retired-";
@@ -21,7 +22,8 @@ const RETIRED: &str = "retired-";
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct DirectoryCopy {
     pub stays: BTreeSet<Stay>,
-    retired: BTreeSet<u64>,
+    /// What follows [`RETIRED`] in each name.
+    retired: BTreeSet<String>,
 }
 
 pub fn digest_of(address: &str) -> Digest {
@@ -44,13 +46,13 @@ impl DirectoryCopy {
         };
         Self {
             stays: names.clone().filter_map(stay).collect(),
-            retired: names.filter_map(|name| name.strip_prefix(RETIRED)?.parse().ok()).collect(),
+            retired: names.filter_map(|name| name.strip_prefix(RETIRED)).map(String::from).collect(),
         }
     }
 
-    /// The furthest position at which an embedder has taken its leave.
-    pub fn retired(&self) -> u64 {
-        self.retired.last().copied().unwrap_or(0)
+    /// The batches with which embedders have taken their leave.
+    pub fn retired(&self) -> LogCursor {
+        LogCursor::new(self.retired.iter().filter_map(|name| parse_mark(name)), 0)
     }
 
     /// The numbers of the stays at this address.
@@ -69,7 +71,7 @@ impl DirectoryCopy {
         &self,
         store: &Store,
         member: &str,
-        (present, retired): (&BTreeSet<Stay>, u64),
+        (present, retired): (&BTreeSet<Stay>, &LogCursor),
         gone: &BTreeSet<Stay>,
     ) -> Result<(), StoreError> {
         let name = |rest: String| format!("{FOLDER}/{member}/{rest}");
@@ -80,15 +82,31 @@ impl DirectoryCopy {
         for stay in present.difference(&self.stays) {
             store.put(&name_of(stay), Bytes::new()).await?;
         }
-        if retired > self.retired() {
-            store.put(&name(format!("{RETIRED}{retired}")), Bytes::new()).await?;
+        let retired = BTreeSet::from_iter(retired_with(&self.retired(), retired).marks().map(name_of_mark));
+        for batch in retired.difference(&self.retired) {
+            store.put(&name(format!("{RETIRED}{batch}")), Bytes::new()).await?;
         }
-        for position in self.retired.range(..self.retired().max(retired)) {
-            store.delete(&name(format!("{RETIRED}{position}"))).await?;
+        for batch in self.retired.difference(&retired) {
+            store.delete(&name(format!("{RETIRED}{batch}"))).await?;
         }
         for stay in self.stays.intersection(gone) {
             store.delete(&name_of(stay)).await?;
         }
         Ok(())
+    }
+}
+
+fn name_of_mark((stream, StreamMark { number, position, .. }): (StreamId, StreamMark)) -> String {
+    format!("{position}-{stream}-{number}")
+}
+
+/// A position alone is from before there were streams.
+fn parse_mark(name: &str) -> Option<(StreamId, StreamMark)> {
+    match Vec::from_iter(name.split('-'))[..] {
+        [position] => LogCursor::converted(position.parse().ok()?).marks().next(),
+        [position, stream, number] => {
+            Some((stream.parse().ok()?, StreamMark::whole(number.parse().ok()?, position.parse().ok()?)))
+        }
+        _ => None,
     }
 }

@@ -66,6 +66,9 @@ pub struct Pulse {
     pub refusal: Option<String>,
     /// The members whose updates are not being taken as they come, each with the reason.
     pub lagging: BTreeMap<String, String>,
+    /// As in [`crate::operator::Status`].
+    #[serde(default)]
+    pub lost_erasures: BTreeMap<String, u64>,
     /// The highest version that it has found in any gateway's floor.
     #[serde(default)]
     pub remembered: Version,

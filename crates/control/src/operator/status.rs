@@ -42,6 +42,9 @@ pub struct Status {
     pub revision: charter::Revision,
     /// The members whose updates are not being served as they come, each with the reason.
     pub lagging: BTreeMap<String, String>,
+    /// By member, how many erasures it has that the bank has lost, and cannot take back since it has changed its key.
+    #[serde(default)]
+    pub lost_erasures: BTreeMap<String, u64>,
     pub model_digest: Option<Digest>,
     /// How long it has been served, by this machine's clock.
     pub version_age_seconds: Option<u64>,
@@ -245,6 +248,7 @@ impl Operator {
             version_is_unconfirmed: false,
             revision: charter::Revision(0),
             lagging: mem::take(&mut pulse.lagging),
+            lost_erasures: mem::take(&mut pulse.lost_erasures),
             model_digest: active.map(|active| active.candidate().model_digest()),
             past_versions: serving.past.iter().map(|past| past.version).collect(),
             label_privacy: seen.record.label_privacy(),

@@ -9,19 +9,15 @@ use bundle::{
     entries::{Base, Reader, Shelf, bank_keys},
 };
 use charter::{
-    Charter, Contents, CustomerId, CustomerKey, ExplainedRows, MemberId, Publication, Revision, RosterChange, Row,
-    Slopes, Version,
+    Charter, Contents, CustomerId, CustomerKey, ExplainedRows, MemberId, Publication, Revision, RosterChange,
+    Row, Slopes, Version,
 };
 use commit::overlay::Head;
 use data::{CustomerList, Roster};
 use model::{Heads, Layout};
 
 use super::Operator;
-use crate::{
-    ledger::keys,
-    models,
-    last_served::LastServed,
-};
+use crate::{last_served::LastServed, ledger::keys, models};
 
 const NO_VERSION: &str = "no version is served yet; run `tribunal train`";
 
@@ -54,7 +50,7 @@ impl Customers {
 
     fn apply(&mut self, change: &RosterChange) {
         self.erased.extend(self.row(&change.key()));
-        if let RosterChange::Added(customer) = *change {
+        if let RosterChange::Added(customer, _) = *change {
             self.added_rows.insert(customer.key(), Row((self.roster.len() + self.added.len()) as u32));
             self.added.push(customer);
         }
@@ -103,13 +99,15 @@ impl Operator {
         let (version, charter) = (publication.version, self.charter_of(&publication).await?);
         let member = charter.member_named(member).with_context(|| format!("in version {version}"))?;
         let width = Layout::of(&charter).embedding_bytes(member);
-        let mut values =
-            SealedRows::load(&self.store, &publication.manifest, member).await?.values().to_vec();
+        let seal = SealedRows::load(&self.store, &publication.manifest, member).await?;
+        let mut values = seal.values().to_vec();
         let update = |author, changes: &Changes| {
-            let added = changes.roster_changes.iter().filter(|it| matches!(it, RosterChange::Added(_)));
+            let added = changes.roster_changes.iter().filter(|it| matches!(it, RosterChange::Added(..)));
             values.resize(values.len() + added.count() * width, 0);
             for change in changes.iter().filter(|_| author == member) {
-                values[change.row.0 as usize * width..][..width].copy_from_slice(change.embedding);
+                let place = change.row.0 as usize * width..(change.row.0 as usize + 1) * width;
+                let sealed = seal.values().get(place.clone()).filter(|_| change.restores_the_seal());
+                values[place].copy_from_slice(sealed.unwrap_or(change.embedding));
             }
         };
         let known = self.replay(&publication, update).await?;
@@ -188,13 +186,26 @@ impl Operator {
         self.slopes_for(version, member, rows).await
     }
 
-    pub async fn slopes_for(&self, version: Version, member: &str, rows: ExplainedRows) -> anyhow::Result<Slopes> {
+    pub async fn slopes_for(
+        &self,
+        version: Version,
+        member: &str,
+        rows: ExplainedRows,
+    ) -> anyhow::Result<Slopes> {
         let (charter, heads) = models::load(&self.store, version).await?;
         let id = charter.member_named(member).with_context(|| format!("in version {version}"))?;
         let heads = Heads::from_bytes(&Layout::of(&charter), &heads)?;
         let (slopes, typical) = (heads.slopes(id).to_vec(), heads.typical(id).to_vec());
         let signed_as = models::signed_as(&self.store, version, id).await?;
-        Ok(Slopes { member: member.into(), version, signed_as, rows, slopes, typical, charter: charter.to_toml() })
+        Ok(Slopes {
+            member: member.into(),
+            version,
+            signed_as,
+            rows,
+            slopes,
+            typical,
+            charter: charter.to_toml(),
+        })
     }
 
     /// `None` if the bank's store has lost it, and the version is no longer kept.

@@ -11,22 +11,30 @@ use std::{
     time::Duration,
 };
 
-use bundle::changes::{BadChanges, MAX_ROWS, SignedChanges, VerifiedChanges, furthest_position};
-use charter::{MemberId, Role, RosterChange, Version};
+use bundle::{
+    changes::{BadChanges, MAX_ROWS, SignedChanges, VerifiedChanges},
+    exchange::BadExchange,
+};
+use charter::{LogCursor, MemberId, PublicKey, Role, Version};
 use cluster::{
     blocking, explain,
     identity::Peer,
     net::{self, Channel},
     quota::{
-        CHANGED_ROWS, CHANGED_ROWS_PER_VERSION, CHANGED_ROWS_TRICKLE, RELAYED_CHANGES, Resource, TokenBucket,
+        CHANGED_ROWS, CHANGED_ROWS_PER_VERSION, CHANGED_ROWS_TRICKLE, EXCHANGED_BYTES, RELAYED_CHANGES,
+        Resource, TokenBucket,
     },
     wire::{self, embedder_client::EmbedderClient},
 };
 use commit::overlay::{Misconduct, Offer, Question};
 use futures::{FutureExt, future::Fuse};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, error::Elapsed, sleep, sleep_until, timeout};
+use tonic::Status;
 
-use super::{State, Stint, replica::Track};
+use super::{
+    State, Stint, Track,
+    erasures::{Exchanger, Given},
+};
 
 /// The first and the longest timeout of a call. It doubles for a slow embedder, and covers its 1 s wait for news.
 const PATIENCE: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(48)];
@@ -35,8 +43,8 @@ const SPACING: Duration = Duration::from_millis(25);
 const RETRY: Duration = Duration::from_millis(250);
 /// A member that has had more to send for this long is lagging.
 const BACKLOG: Duration = Duration::from_secs(5);
-/// A reply with fewer erasures than this cannot have been cut short for lack of room.
-const FEW_ERASURES: usize = 256;
+/// How often the registers are compared while there is no version to ask a member about.
+const IDLE_EXCHANGE: Duration = Duration::from_secs(1);
 /// So many roster changes for each of two versions fit one message, however long the IDs are.
 const RELAYED_AT_ONCE: usize = MAX_ROWS / 2;
 
@@ -49,7 +57,8 @@ pub(super) struct Asker<'a> {
     name: &'a str,
     embedder: Option<Embedder>,
     /// Counts the embedders that were tried, so that each is tried in turn.
-    tried: usize,
+    tried: AtomicUsize,
+    exchanger: Exchanger<'a>,
     patience: Duration,
     rows: TokenBucket,
     relays: TokenBucket,
@@ -58,19 +67,18 @@ pub(super) struct Asker<'a> {
     /// The versions in which the member is over its quota, and when it may next be asked about them.
     resting: BTreeMap<Version, Instant>,
     had_no_backlog: Instant,
-    /// From where to where the member has raised its own floor. Rows in between are news, and count for its quota.
-    raised: (u64, u64),
 }
 
 struct Embedder {
     client: EmbedderClient<Channel>,
     /// How many of each version's roster changes it last said that it holds.
     held: BTreeMap<Version, u64>,
+    erasures: Given,
 }
 
 /// Why a member's updates are not coming. Each message is printed after the member's name.
 #[derive(Debug, thiserror::Error)]
-enum Trouble {
+pub(super) enum Trouble {
     #[error("has no embedder that answers")]
     Silent,
     #[error("cannot give its changes: {0}")]
@@ -79,23 +87,46 @@ enum Trouble {
     Bad(#[from] BadChanges),
     #[error(transparent)]
     Misconduct(#[from] Misconduct),
+    #[error(transparent)]
+    Register(#[from] BadExchange),
+}
+
+impl Trouble {
+    fn is_lie(&self) -> bool {
+        !matches!(self, Self::Silent | Self::Failed(_) | Self::Register(BadExchange::OtherKey))
+    }
+}
+
+impl From<Elapsed> for Trouble {
+    fn from(_: Elapsed) -> Self {
+        Self::Silent
+    }
+}
+
+impl From<Status> for Trouble {
+    fn from(status: Status) -> Self {
+        Self::Failed(cluster::quote(explain(&status)))
+    }
 }
 
 impl<'a> Asker<'a> {
     pub fn new(stint: &'a Stint, member: MemberId) -> Self {
+        let hub = &stint.leader.hub;
+        let (account, quota) =
+            (hub.node.identity.accounts().of(member), TokenBucket::new(EXCHANGED_BYTES).into());
         Self {
             stint,
             member,
-            name: stint.leader.hub.charter().name(member),
+            name: hub.charter().name(member),
             embedder: None,
-            tried: 0,
+            tried: AtomicUsize::new(0),
+            exchanger: Exchanger { erasures: &hub.overlay.erasures, member, account, quota },
             patience: PATIENCE[0],
             rows: TokenBucket::new(CHANGED_ROWS),
             relays: TokenBucket::new(RELAYED_CHANGES),
             relayed: AtomicUsize::new(0),
             resting: BTreeMap::new(),
             had_no_backlog: Instant::now(),
-            raised: (0, 0),
         }
     }
 
@@ -106,7 +137,7 @@ impl<'a> Asker<'a> {
                 self.breach(Resource::ChangedRows);
                 sleep(rest).await;
             }
-            let (asked, began) = (self.questions_other_than(&[]).await, Instant::now());
+            let (asked, began) = (self.exchange_until_there_are_questions().await, Instant::now());
             let Err(trouble) = self.ask(asked).await else {
                 if failing_since.take().is_some() {
                     self.note_unanswering(false);
@@ -114,7 +145,7 @@ impl<'a> Asker<'a> {
                 sleep_until(began + SPACING).await;
                 continue;
             };
-            let is_lie = matches!(trouble, Trouble::Bad(_) | Trouble::Misconduct(_));
+            let is_lie = trouble.is_lie();
             if is_lie {
                 self.breach(Resource::BadChanges);
             }
@@ -128,11 +159,35 @@ impl<'a> Asker<'a> {
         }
     }
 
+    /// Erasures cross whichever version is served. A failure here is no lag, since there are no updates to wait for.
+    async fn exchange_until_there_are_questions(&mut self) -> Asked {
+        let (mut embedder, erasures) = (self.embedder.take(), self.exchanger.erasures);
+        let keep_exchanging = async {
+            loop {
+                timeout(IDLE_EXCHANGE, erasures.until_more_than(erasures.count())).await.ok();
+                if embedder.is_none() {
+                    embedder = self.connect().await;
+                }
+                if let Some(it) = &embedder
+                    && self.exchanger.exchange(&it.client, &it.erasures, PATIENCE[1]).await.is_err()
+                {
+                    embedder = None;
+                }
+            }
+        };
+        let asked = tokio::select! {
+            asked = self.questions_other_than(&[]) => asked,
+            never = keep_exchanging => never,
+        };
+        self.embedder = embedder;
+        asked
+    }
+
     async fn questions_other_than(&self, earlier: &[(Question, Arc<Track>)]) -> Asked {
         let mut state = self.stint.state.subscribe();
         loop {
             let asked = self.questions(&state.borrow_and_update());
-            if !asked.is_empty() && !asked.iter().map(|it| it.0).eq(earlier.iter().map(|it| it.0)) {
+            if !asked.is_empty() && !asked.iter().map(|it| &it.0).eq(earlier.iter().map(|it| &it.0)) {
                 return asked;
             }
             timeout(RETRY, state.changed()).await.ok();
@@ -154,9 +209,11 @@ impl<'a> Asker<'a> {
             Some(embedder) => embedder,
             None => self.connect().await.ok_or(Trouble::Silent)?,
         };
-        let answered = timeout(self.patience, self.call(&embedder, asked)).await;
-        self.patience = if answered.is_ok() { PATIENCE[0] } else { PATIENCE[1].min(2 * self.patience) };
-        let (asked, reply) = answered.map_err(|_| Trouble::Silent)??;
+        let (erasures, known) = (self.exchanger.erasures, self.exchanger.erasures.count());
+        let answered = self.call_between_exchanges(&embedder, asked).await;
+        let is_slow = matches!(answered, Err(Trouble::Silent));
+        self.patience = if is_slow { PATIENCE[1].min(2 * self.patience) } else { PATIENCE[0] };
+        let (asked, reply) = answered?;
 
         let found = || asked.iter().map(|(question, _)| question.version).zip(&reply.versions);
         embedder.held = found().map(|(version, found)| (version, found.roster_changes_held)).collect();
@@ -174,7 +231,15 @@ impl<'a> Asker<'a> {
         });
         let tracks: Vec<_> = asked.iter().map(|(_, track)| track.clone()).collect();
         let open_loss = cluster::quote(reply.open_loss.clone());
-        let offers = blocking(move || verify(asked, reply)).await?;
+        let charter = self.stint.leader.hub.charter();
+        let key = charter.members[self.member.index()].public_key.clone();
+        let had_every_erasure = reply.register == wire::bytes(erasures.digest());
+        let offers = blocking(move || verify(asked, reply, &key, had_every_erasure)).await?;
+        // An erasure that changes a roster is declared served once the members have answered that. This is for the others.
+        let mut changes = offers.iter().flat_map(|offer| &offer.changes);
+        if self.member == charter.bank() && changes.all(|it| it.roster_changes.is_empty()) {
+            erasures.until_spread(known).await;
+        }
 
         let has_changes = offers.iter().any(|offer| offer.changes.is_some());
         if offers.iter().all(|offer| offer.is_all) {
@@ -200,44 +265,78 @@ impl<'a> Asker<'a> {
         Ok(())
     }
 
-    async fn connect(&mut self) -> Option<Embedder> {
+    async fn connect(&self) -> Option<Embedder> {
         let hub = &self.stint.leader.hub;
         let addresses = hub.directory.addresses(Role::Embedder).await.ok()?.swap_remove(self.member.index());
-        self.tried += 1;
-        let address = addresses.get(self.tried.checked_rem(addresses.len())?)?;
+        let tried = self.tried.fetch_add(1, Relaxed) + 1;
+        let address = addresses.get(tried.checked_rem(addresses.len())?)?;
         let peer = Peer { member: self.member, role: Role::Embedder };
         let client = EmbedderClient::new(net::channel(&hub.node.identity, address, peer).ok()?);
         Some(Embedder {
             client: client.max_decoding_message_size(wire::MAX_MESSAGE_BYTES),
             held: BTreeMap::new(),
+            erasures: Given::default(),
         })
     }
 
-    /// If the questions change meanwhile, they are put again at once, so that the member hears of a new customer
-    /// before any gateway does. The first call goes on, or a distant member might never finish one.
+    /// No reply is returned before the coordinator has every erasure that the embedder had by then.
+    async fn call_between_exchanges(
+        &self,
+        embedder: &Embedder,
+        asked: Asked,
+    ) -> Result<(Asked, wire::ChangesReply), Trouble> {
+        // A whole register may take many calls, so this is outside the timeout.
+        self.exchanger.give(&embedder.client, &embedder.erasures, self.patience).await?;
+        let (asked, reply) = timeout(self.patience, self.call(embedder, asked)).await??;
+        if reply.register != wire::bytes(self.exchanger.erasures.digest()) {
+            self.exchanger.exchange(&embedder.client, &embedder.erasures, self.patience).await?;
+        }
+        Ok((asked, reply))
+    }
+
+    /// If the questions or the erasures change meanwhile, they are put again at once, so that the member hears of a new
+    /// customer before any gateway does. The first call goes on, or a distant member might never finish one.
     async fn call(
         &self,
         embedder: &Embedder,
         mut asked: Asked,
     ) -> Result<(Asked, wire::ChangesReply), Trouble> {
+        let erasures = self.exchanger.erasures;
         let (mut first, mut latest) =
-            (pin!(embedder.call(asked.clone(), &self.relayed)), pin!(Fuse::terminated()));
+            (pin!(self.call_once(embedder, asked.clone())), pin!(Fuse::terminated()));
         loop {
             tokio::select! {
                 biased;
                 answered = &mut latest => return answered,
                 answered = &mut first => return answered,
                 changed = self.questions_other_than(&asked) => asked = changed,
+                () = erasures.until_more_than(erasures.count()) => {}
             }
-            latest.set(embedder.call(asked.clone(), &self.relayed).fuse());
+            latest.set(self.call_once(embedder, asked.clone()).fuse());
         }
+    }
+
+    async fn call_once(
+        &self,
+        embedder: &Embedder,
+        asked: Asked,
+    ) -> Result<(Asked, wire::ChangesReply), Trouble> {
+        self.exchanger.give(&embedder.client, &embedder.erasures, self.patience).await?;
+        let request = wire::ChangesRequest {
+            versions: asked
+                .iter()
+                .map(|(question, track)| embedder.wanted(question, track, &self.relayed))
+                .collect(),
+            register: wire::bytes(self.exchanger.erasures.digest()),
+        };
+        Ok((asked, embedder.client.clone().changes(request).await?.into_inner()))
     }
 
     /// Charges the rows to the member's quotas, and returns how long it must then wait to be asked anything.
     fn charge(&mut self, offers: &[Offer<VerifiedChanges>], tracks: &[Arc<Track>]) -> Duration {
         self.resting.retain(|_, until| Instant::now() < *until);
         let mut news = 0;
-        for (Offer { question, until, changes, whole_at, .. }, track) in offers.iter().zip(tracks) {
+        for (Offer { question, until, changes, .. }, track) in offers.iter().zip(tracks) {
             let rows = changes.as_ref().map_or(0, |changes| changes.rows.len());
             let spent = track.tally().rows.get(&question.member).copied().unwrap_or(0);
             // The bank is exempt from the per-version quota, so that its erasures are never held back for long.
@@ -247,11 +346,7 @@ impl<'a> Asker<'a> {
                 self.resting.insert(question.version, Instant::now() + rest);
                 self.breach(Resource::ChangedRows);
             }
-            let floor = if question.floor <= self.raised.1 { self.raised.0 } else { question.floor };
-            if *whole_at > question.floor {
-                self.raised = (floor, self.raised.1.max(*whole_at));
-            }
-            if until.position > floor || question.since.position == until.position {
+            if !question.floor.covers(&until.log) || question.since.log.covers(&until.log) {
                 news = news.max(rows);
             }
         }
@@ -259,7 +354,7 @@ impl<'a> Asker<'a> {
     }
 
     fn breach(&self, resource: Resource) {
-        self.stint.leader.hub.node.identity.accounts().of(self.member).breach(resource);
+        self.exchanger.account.breach(resource);
     }
 
     fn note_unanswering(&self, is_unanswering: bool) {
@@ -288,56 +383,53 @@ impl<'a> Asker<'a> {
 }
 
 impl Embedder {
-    async fn call(&self, asked: Asked, sent: &AtomicUsize) -> Result<(Asked, wire::ChangesReply), Trouble> {
-        let wanted = |(question, track): &(Question, Arc<Track>)| {
-            let first = self.held.get(&question.version).map_or(0, |&held| held.min(question.roster_changes));
-            let tally = track.tally();
-            let relayed =
-                first as usize..(question.roster_changes as usize).min(first as usize + RELAYED_AT_ONCE);
-            sent.fetch_add(relayed.len(), Relaxed);
-            wire::ChangesWanted {
-                version: question.version.0,
-                signed: track.signed[question.member.index()].as_ref().map(Into::into),
-                since: Some(question.since.into()),
-                first_roster_change: first,
-                roster_changes: wire::RosterChange::list(&tally.roster_changes[relayed.clone()]),
-                positions_before: relayed
-                    .flat_map(|at| tally.positions_before.of(at, question.member).to_bytes())
-                    .collect(),
-                floor: question.floor,
-                is_bank_behind: question.is_bank_behind,
-            }
-        };
-        let request = wire::ChangesRequest { versions: asked.iter().map(wanted).collect() };
-        let reply = self.client.clone().changes(request).await;
-        Ok((asked, reply.map_err(|status| Trouble::Failed(cluster::quote(explain(&status))))?.into_inner()))
+    fn wanted(&self, question: &Question, track: &Track, sent: &AtomicUsize) -> wire::ChangesWanted {
+        let first = self.held.get(&question.version).map_or(0, |&held| held.min(question.roster_changes));
+        let relayed =
+            first as usize..(question.roster_changes as usize).min(first as usize + RELAYED_AT_ONCE);
+        sent.fetch_add(relayed.len(), Relaxed);
+        wire::ChangesWanted {
+            version: question.version.0,
+            signed: track.signed[question.member.index()].as_ref().map(Into::into),
+            since: Some((&question.since).into()),
+            first_roster_change: first,
+            roster_changes: wire::RosterChange::list(&track.tally().roster_changes[relayed]),
+            floor: question.floor.to_bytes().into(),
+        }
     }
 }
 
-fn verify(asked: Asked, reply: wire::ChangesReply) -> Result<Vec<Offer<VerifiedChanges>>, Trouble> {
+/// `key` is the member's. An embedder that lacked an erasure when it replied has more to say.
+fn verify(
+    asked: Asked,
+    reply: wire::ChangesReply,
+    key: &PublicKey,
+    had_every_erasure: bool,
+) -> Result<Vec<Offer<VerifiedChanges>>, Trouble> {
     if reply.versions.len() != asked.len() {
         return Err(BadChanges::Malformed("there must be an answer for each version".into()).into());
     }
     let offer = |((question, track), found): ((Question, Arc<Track>), wire::ChangesFound)| {
         let is_able = found.problem.is_empty() && found.roster_changes_held >= question.roster_changes;
+        let is_all = is_able && had_every_erasure && !found.has_more;
         let Some(changes) = found.changes else {
-            let Question { since, .. } = question;
-            return Ok(Offer { question, since, until: since, changes: None, is_all: is_able, whole_at: 0 });
+            let (since, until) = (question.since.clone(), question.since.clone());
+            return Ok(Offer { question, since, until, changes: None, is_all });
         };
         let signed = SignedChanges::try_from(changes)?;
         let changes = match track.base.verify(Some(question.member), signed, &track.tally().added) {
             Err(BadChanges::NotForward) => return Err(Misconduct::Equivocation.into()),
             verified => verified?,
         };
-        let furthest = furthest_position();
-        if changes.until.position > furthest {
-            return Err(BadChanges::Malformed("they end at a position that no log can reach".into()).into());
+        let (since, until) = (changes.since.clone(), changes.until.clone());
+        if changes.lack_positions() || until.log != since.log && !until.log.is_by(key) {
+            return Err(BadChanges::Unsigned.into());
         }
-        let erasures =
-            changes.roster_changes.iter().filter(|it| matches!(it, RosterChange::Erased(_))).count();
-        let is_all = is_able && changes.until.position >= reply.head && erasures < FEW_ERASURES;
-        let (since, until, whole_at) = (changes.since, changes.until, found.whole_at.min(furthest));
-        Ok(Offer { question, since, until, changes: Some(changes), is_all, whole_at })
+        let mut positions = changes.positions.iter().flatten().copied().chain([until.log.position()]);
+        if positions.any(|position| position >= LogCursor::POSITION_LIMIT) {
+            return Err(BadChanges::Malformed("they have a position that no log can reach".into()).into());
+        }
+        Ok(Offer { question, since, until, changes: Some(changes), is_all })
     };
     asked.into_iter().zip(reply.versions).map(offer).collect()
 }

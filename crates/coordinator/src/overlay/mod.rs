@@ -4,10 +4,12 @@
 //! seconds. The leader also has an [`Asker`] for each member, and one loop that writes their replies in entries.
 
 mod asker;
+mod erasures;
 pub mod peaks;
 pub mod recall;
 pub mod replaced;
 mod replica;
+mod track;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -30,13 +32,12 @@ use cluster::{
     wire,
 };
 use commit::{
-    Outcome,
+    Outcome, PresentKeys,
     overlay::{Head, Sequencer, Summary, Wanted},
 };
 use control::{
     clock,
     ledger::keys::{self, LEADER, LOST_ENTRIES, OVERLAY},
-    outline::Outline,
 };
 use futures::future::select_all;
 use tokio::{
@@ -44,8 +45,8 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-pub use self::replica::Track;
 use self::{asker::Asker, replica::Replica};
+pub use self::{erasures::Erasures, track::Track};
 use super::{
     Hub,
     leader::{BEAT, Leader},
@@ -65,6 +66,7 @@ const TIDY_EVERY: Duration = Duration::from_secs(5);
 pub struct Overlay {
     /// It holds the bundles of the wanted versions.
     pub cache: Cache,
+    pub erasures: Arc<Erasures>,
     /// The leader holds the lock for as long as it leads.
     replica: Mutex<Replica>,
     stint: parking_lot::Mutex<Weak<Stint>>,
@@ -99,15 +101,19 @@ enum Setback {
     Overtaken,
     /// The store cannot give back an entry that a wanted version needs.
     Lost,
+    /// A wanted version has entries that an earlier release wrote.
+    Outdated,
 }
 
 impl Overlay {
     pub fn new(node: &Node, store: &Store) -> std::io::Result<Self> {
         // The runs' cache is emptied as each run ends, and a standby's never is.
         let cache = Cache::open(&node.data_dir.join("versions"), store.clone())?;
+        let erasures = Arc::new(Erasures::new(node.charter.clone()));
         Ok(Self {
             cache: cache.clone(),
-            replica: Replica::new(cache, node.charter.clone(), peaks::folder(node)).into(),
+            replica: Replica::new(cache, node.charter.clone(), peaks::folder(node), erasures.clone()).into(),
+            erasures,
             stint: Weak::new().into(),
             waiting_since: Weak::new().into(),
         })
@@ -178,7 +184,8 @@ pub async fn find_a_dead_end(leader: &Leader) -> Outcome {
     let bank = &leader.hub.charter().label_holder;
     loop {
         sleep(LOOK_EVERY).await;
-        let Wanted { next, is_rollback, is_switching, .. } = Wanted::of(&leader.record(), bank);
+        let Wanted { next, is_rollback, is_switching, .. } =
+            Wanted::of(&leader.record(), leader.hub.charter());
         let Some((next, stint)) = next.filter(|_| !is_switching).zip(leader.hub.overlay.stint()) else {
             continue;
         };
@@ -210,6 +217,7 @@ pub async fn follow(hub: &Hub) -> Infallible {
         match replica.follow(&record, &head).await {
             Ok(()) => _ = hub.metrics.revision.set(head.revision.0 as i64),
             Err(ReadError::Lost(_)) => keys::report_lost_entries(&hub.ledger).await,
+            Err(ReadError::Outdated(_)) => {}
             Err(error) => tracing::warn!(%error, "cannot follow the updates"),
         }
     }
@@ -223,6 +231,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
     // With no active version, the next one has a number of its own, and so no answer has named any of its revisions.
     let mut has_recalled = leader.record().serving.active.is_none();
     let mut waiting = None;
+    let mut is_outdated = false;
     loop {
         waiting.get_or_insert_with(|| hub.overlay.begin_to_wait());
         let floors = keys::floors(&hub.ledger).await;
@@ -251,18 +260,19 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
                 (head.revision.0, is_lost) = (remembered.0.saturating_add(LEAP), true);
             }
             for floor in floors {
-                if let Some(lifted) = floor.lift(&head, active) {
+                if let Some(lifted) = floor.lift(&head, active, &PresentKeys::of(hub.charter())) {
                     (head, is_lost) = (lifted, true);
                 }
             }
         }
         if is_lost {
             tracing::error!("the bank's store has lost updates, so the members will be asked for them again");
+        }
+        if is_lost || is_outdated {
             replica.clear();
-            leader.with_store(|| Outline::note_restart(hub.store(), head.revision.next())).await;
         }
         drop(waiting.take());
-        let sequencer = Sequencer::new(head, announced, is_lost);
+        let sequencer = Sequencer::new(head, announced, is_lost || is_outdated);
         let state = watch::Sender::new(State {
             sequencer,
             tracks: Vec::new(),
@@ -294,6 +304,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
         }
         let State { sequencer, .. } = &*stint.state.borrow();
         (is_lost, known) = (setback == Setback::Lost, sequencer.head().clone());
+        is_outdated = setback == Setback::Outdated;
     }
 }
 
@@ -319,7 +330,7 @@ impl Stint {
     fn consult<T>(&self, call: impl FnOnce(&mut Sequencer<VerifiedChanges>) -> T) -> T {
         let mut result = None;
         self.state.send_if_modified(|State { sequencer, .. }| {
-            sequencer.on_record(Wanted::of(&self.leader.record(), &self.leader.hub.charter().label_holder));
+            sequencer.on_record(Wanted::of(&self.leader.record(), self.leader.hub.charter()));
             result = Some(call(sequencer));
             false
         });
@@ -360,6 +371,10 @@ impl Stint {
         match replica.follow(&self.leader.record(), &self.head()).await {
             Ok(()) => {}
             Err(ReadError::Lost(_)) => return Err(Setback::Lost),
+            Err(error @ ReadError::Outdated(_)) => {
+                tracing::info!("{error}, so the members will be asked for them again");
+                return Err(Setback::Outdated);
+            }
             Err(error) => {
                 tracing::warn!(%error, "cannot read the updates");
                 sleep(LOOK_EVERY).await;
@@ -469,6 +484,7 @@ impl Stint {
 
     /// Returns once a gateway has registered a floor that the head does not lead on from.
     async fn find_a_higher_floor(&self) {
+        let present = PresentKeys::of(self.leader.hub.charter());
         loop {
             let floors = keys::floors(&self.leader.hub.ledger).await.unwrap_or_default();
             // A gateway that starts may find an entry in the store before its writer has heard that it is there.
@@ -477,7 +493,7 @@ impl Stint {
             let Some(active) = record.serving.active.as_ref().filter(|_| !sequencer.is_restarting()) else {
                 continue;
             };
-            if floors.iter().any(|floor| floor.lift(sequencer.head(), active).is_some()) {
+            if floors.iter().any(|floor| floor.lift(sequencer.head(), active, &present).is_some()) {
                 return;
             }
         }

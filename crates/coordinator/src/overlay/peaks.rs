@@ -18,11 +18,13 @@ use std::{
     time::Duration,
 };
 
-use charter::{Digest, MemberId, MemberSet, Publication, Revision, Version};
+use charter::{CustomerKey, Digest, Life, MemberId, MemberSet, Publication, Revision, Version};
 use cluster::{Node, blocking};
 use model::alerts::Steps;
 use parking_lot::Mutex;
 use tokio::time::timeout;
+
+use super::Erasures;
 
 /// How many entries' peaks may wait for the disk.
 const QUEUE: usize = 4096;
@@ -37,11 +39,35 @@ pub struct Owner {
     pub member: MemberId,
     /// The customer's stable key.
     pub stable: u64,
-    /// The position in the bank's log at which the customer got the place that has the peak. A later erasure ends it.
-    pub placed_at: u64,
+    /// The life in which the peak was reached. It counts in no other.
+    pub life: LifeTag,
 }
 
-/// A new peak. [`Steps::MIN`] says that the customer has begun afresh.
+/// Stands for one of a customer's lives. Release 4 knew no lives, so for its versions, entries and peaks this is
+/// the position in the bank's log at which the customer got their place. The highest bit tells the two apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LifeTag(u64);
+
+impl LifeTag {
+    const IS_LIFE: u64 = 1 << 63;
+
+    pub fn of(life: Life) -> Self {
+        Self(u64::from_le_bytes(life.0.as_chunks().0[0]) | Self::IS_LIFE)
+    }
+
+    pub fn placed_at(position: u64) -> Self {
+        Self(position & !Self::IS_LIFE)
+    }
+
+    pub fn stands_for(self, (customer, life): (CustomerKey, Life), erasures: &Erasures) -> bool {
+        match self.0 & Self::IS_LIFE {
+            0 => erasures.life_at(&customer, self.0) == life,
+            _ => self == Self::of(life),
+        }
+    }
+}
+
+/// A new peak.
 pub type Rise = (Owner, Steps);
 pub type Peaks = BTreeMap<Owner, Steps>;
 /// Peaks, and the members whose rows take them over.
@@ -71,21 +97,10 @@ impl PeakFile {
         Self { requests, lost: Mutex::default() }
     }
 
-    fn note(&self, revision: Revision, rises: Vec<Rise>) {
+    pub fn note(&self, revision: Revision, rises: Vec<Rise>) {
         if !rises.is_empty() {
             self.requests.try_send(Request::Note(revision, rises)).ok();
         }
-    }
-
-    /// The same, for entries that begin at `first`. A customer whom they add again after a loss has not begun afresh,
-    /// and a member may have yet to take the peak over. This blocks.
-    pub fn note_since(&self, first: Revision, revision: Revision, mut rises: Vec<Rise>) {
-        if rises.iter().any(|&(.., peak)| peak == Steps::MIN) {
-            let lost = self.lost_before(first);
-            rises
-                .retain(|&(it, peak)| peak != Steps::MIN || of(&lost, it.member, it.stable).next().is_none());
-        }
-        self.note(revision, rises);
     }
 
     /// The peaks from before the revision at which the version's entries now begin. There are none unless entries have
@@ -148,9 +163,9 @@ async fn read_file(path: PathBuf, before: Revision) -> Peaks {
     timeout(PATIENCE, read).await.ok().and_then(Result::ok).unwrap_or_default()
 }
 
-/// A member's peaks in all the places that a customer has had.
+/// A member's peaks in all the lives that a customer has had.
 pub fn of(peaks: &Peaks, member: MemberId, stable: u64) -> impl Iterator<Item = (&Owner, &Steps)> {
-    let at = |placed_at| Owner { member, stable, placed_at };
+    let at = |life| Owner { member, stable, life: LifeTag(life) };
     peaks.range(at(0)..=at(u64::MAX))
 }
 
@@ -202,9 +217,9 @@ fn serve(path: PathBuf, inbox: &Receiver<Request>) -> io::Result<()> {
 
 fn record(revision: Revision, rises: &[Rise]) -> Vec<u8> {
     let mut rest = [revision.0, rises.len() as u64].map(u64::to_le_bytes).concat();
-    for &(Owner { member, stable, placed_at }, peak) in rises {
+    for &(Owner { member, stable, life }, peak) in rises {
         rest.push(member.0);
-        rest.extend([stable, placed_at].into_iter().flat_map(u64::to_le_bytes).chain(peak.to_le_bytes()));
+        rest.extend([stable, life.0].into_iter().flat_map(u64::to_le_bytes).chain(peak.to_le_bytes()));
     }
     [&Digest::of(&rest).0[..], &rest].concat()
 }
@@ -226,15 +241,9 @@ fn recall(file: &File, first: Revision) -> io::Result<Peaks> {
     let mut peaks = Peaks::new();
     for (_, rises) in records(file)?.take_while(|&(revision, _)| revision < first) {
         for &[member, numbers @ .., low, high] in rises.as_chunks::<RISE_BYTES>().0 {
-            let [stable, placed_at] = [0, 1].map(|at| u64::from_le_bytes(numbers.as_chunks().0[at]));
-            let member = MemberId(member);
-            match Steps::from_le_bytes([low, high]) {
-                Steps::MIN => {
-                    let earlier = Vec::from_iter(of(&peaks, member, stable).map(|(&owner, _)| owner));
-                    earlier.iter().for_each(|owner| _ = peaks.remove(owner));
-                }
-                peak => merge(&mut peaks, [(Owner { member, stable, placed_at }, peak)]),
-            }
+            let [stable, life] = [0, 1].map(|at| u64::from_le_bytes(numbers.as_chunks().0[at]));
+            let owner = Owner { member: MemberId(member), stable, life: LifeTag(life) };
+            merge(&mut peaks, [(owner, Steps::from_le_bytes([low, high]))]);
         }
     }
     Ok(peaks)
@@ -246,12 +255,12 @@ fn only_the_peaks_from_before_a_loss_are_recalled_and_a_torn_end_costs_no_others
     let open = |version, oldest| {
         PeakFile::open(folder.path(), (Version(version), Digest::default()), Version(oldest))
     };
-    let rise = |stable, placed_at, peak| (Owner { member, stable, placed_at }, peak);
-    let peaks = |all: &[(u64, Steps)]| Peaks::from_iter(all.iter().map(|&(key, peak)| rise(key, 1, peak)));
+    let rise = |stable, peak| (Owner { member, stable, life: LifeTag::of(Life::EMPTY) }, peak);
+    let peaks = |all: &[(u64, Steps)]| Peaks::from_iter(all.iter().map(|&(key, peak)| rise(key, peak)));
     let file = open(1, 1);
-    file.note(Revision(3), vec![rise(7, 1, 40), rise(8, 1, -5)]);
-    file.note(Revision(4), vec![rise(8, 2, Steps::MIN), rise(7, 1, 30)]);
-    file.note(Revision(5), vec![rise(9, 1, 1)]);
+    file.note(Revision(3), vec![rise(7, 40), rise(8, -5)]);
+    file.note(Revision(4), vec![rise(8, -2), rise(7, 30)]);
+    file.note(Revision(5), vec![rise(9, 1)]);
     assert_eq!(*file.lost_before(Revision(3)), peaks(&[]));
     assert_eq!(*file.lost_before(Revision(4)), peaks(&[(7, 40), (8, -5)]));
     drop(file);
@@ -260,9 +269,9 @@ fn only_the_peaks_from_before_a_loss_are_recalled_and_a_torn_end_costs_no_others
     let bytes = fs::read(&path).unwrap();
     fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
     let file = open(1, 1);
-    file.note(Revision(3), vec![rise(8, 1, -5)]);
-    file.note(Revision(6), vec![rise(10, 1, 2)]);
-    assert_eq!(*file.lost_before(Revision(9)), peaks(&[(7, 40), (10, 2)]));
+    file.note(Revision(3), vec![rise(8, 5)]);
+    file.note(Revision(6), vec![rise(10, 2)]);
+    assert_eq!(*file.lost_before(Revision(9)), peaks(&[(7, 40), (8, -2), (10, 2)]));
     assert_eq!(*open(2, 2).lost_before(Revision(9)), peaks(&[]));
     assert!(!path.exists());
 }

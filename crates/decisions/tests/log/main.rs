@@ -136,6 +136,7 @@ fn decision(customer_id: &str) -> Decision<'_> {
         version: Version(1),
         revision: Revision(0),
         positions: Default::default(),
+        positions_name_rows: true,
         status: "certified",
         prediction: Some("approve"),
         action: "approve",

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bundle::Snapshot;
-use charter::{Cursor, Revision, Role, RunId, Version};
+use charter::{Revision, Role, RunId, Version};
 use cluster::Node;
 use commit::{Job, Outcome, Record};
 use control::{
@@ -62,7 +62,7 @@ struct Served {
 
 #[derive(Serialize)]
 struct Freshness {
-    /// How many entries of its log are served on top of what it sealed.
+    /// How many changed rows it has sent on top of what it sealed.
     updates: u64,
     /// How long its oldest update that this gateway lacks has waited, by its own word.
     wait_seconds: f64,
@@ -162,10 +162,9 @@ impl Served {
     fn of(snapshot: &Snapshot, Sources { node, metrics, .. }: &Sources) -> Self {
         let (publication, charter) = (&snapshot.bundle.publication, &snapshot.bundle.charter);
         let freshness = charter.everyone().iter().filter_map(|member| {
-            let (name, start) =
-                (charter.name(member), Cursor::at_start(&publication.manifest.contents, member));
+            let name = charter.name(member);
             let freshness = Freshness {
-                updates: snapshot.positions[member.index()] - start.position,
+                updates: snapshot.changed_rows[member.index()],
                 wait_seconds: metrics.of(node.charter.member(name)?).update_wait_seconds.get(),
                 behind: snapshot.behind.contains(member),
             };

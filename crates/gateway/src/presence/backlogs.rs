@@ -6,20 +6,15 @@
 //! The sealed roster comes first, as far as the log goes. If some updates are for others, the added customers follow, a
 //! page at a time, each for that whole stretch of the log. So the two numbers of calls add up, and do not multiply.
 
-use std::{
-    convert::Infallible,
-    ops::Range,
-    sync::{Arc, atomic::Ordering::SeqCst},
-    time::Duration,
-};
+use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use bundle::Snapshot;
-use charter::{MemberId, Role, Row, Version};
+use charter::{LogCursor, MemberId, Role, Row, Version};
 use cluster::{
     identity::Peer,
     net,
-    wire::{BacklogReply, BacklogRequest, MAX_ASKED_CUSTOMERS, embedder_client::EmbedderClient},
+    wire::{self, BacklogReply, BacklogRequest, MAX_ASKED_CUSTOMERS, embedder_client::EmbedderClient},
 };
 use commit::presence::{Applied, Backlog, Listing};
 use tokio::{
@@ -31,11 +26,13 @@ use super::{Members, Presence};
 use crate::limits;
 
 /// What an embedder last said of the updates that a version lacks.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Waiting {
     pub version: Version,
-    /// How far the backlog reached when it was asked.
-    pub listed: u64,
+    /// How far the backlog reached when it was asked, or nothing if there was none.
+    pub listed: LogCursor,
+    /// All of the log that it knew.
+    pub head: LogCursor,
     /// How long the next update had waited.
     pub unlisted: Duration,
 }
@@ -49,28 +46,36 @@ pub struct Lister {
 
 /// A backlog that has yet to be asked for in full.
 struct Draft {
-    applied: Applied,
+    /// What was [`Applied`] when it was begun.
+    cursor: LogCursor,
+    rows: u32,
+    numbering: u64,
     backlog: Backlog,
-    /// The updates after this position are new in it.
-    since: u64,
+    /// The updates outside this cursor are new in it.
+    since: LogCursor,
     /// Where the log ended, unless the list of the sealed rows has come that far.
-    goal: Option<u64>,
+    goal: Option<LogCursor>,
     /// Some of the new updates are for customers off the sealed roster.
     has_others: bool,
     /// The added rows that may be asked about.
     added: Range<u32>,
-    /// The first of them that is not yet known in full, and the position up to which its page is known.
-    next: (u32, u64),
+    /// The first of them that is not yet known in full, and the cursor up to which its page is known.
+    next: (u32, LogCursor),
 }
 
-enum Question {
-    Sealed { since: u64, head: u64 },
-    Added { rows: Range<u32>, since: u64, through: u64 },
+struct Question {
+    /// With none, it is about the sealed roster.
+    added: Option<Range<u32>>,
+    since: LogCursor,
+    through: LogCursor,
 }
 
-pub fn applied(snapshot: &Snapshot, place: MemberId) -> Applied {
-    let position = snapshot.positions[place.index()];
-    Applied { position, rows: snapshot.rows(), numbering: snapshot.numbering() }
+pub fn applied(snapshot: &Snapshot, place: MemberId) -> Applied<'_> {
+    Applied {
+        cursor: &snapshot.cursors[place.index()],
+        rows: snapshot.rows(),
+        numbering: snapshot.numbering(),
+    }
 }
 
 pub async fn keep_listing(
@@ -85,7 +90,7 @@ pub async fn keep_listing(
         // The member's other embedders wait, and may then find that the work is done.
         let mut lister = members.pools[member.index()].allowance.listings.lock().await;
         loop {
-            let Some(waiting) = *replies.borrow_and_update() else { break };
+            let Some(waiting) = replies.borrow_and_update().clone() else { break };
             match lister.ask(members, member, address, waiting).await {
                 Ok(true) => failing = false,
                 Ok(false) => break,
@@ -128,20 +133,18 @@ impl Lister {
             return Ok(false);
         };
         let (applied, held) = (applied(&snapshot, place), &presence.backlogs[place.index()]);
-        let reach = held.lock().reach(applied);
-        // A claim to have listed updates that are yet to come would outlast the liar.
-        let head = members.logs[member.index()].head.load(SeqCst);
+        let before = held.lock().clone();
+        let is_current = waiting.listed == *before.listed(applied).unwrap_or(&LogCursor::EMPTY);
         self.draft
             .take_if(|(begun_for, _, draft)| !Arc::ptr_eq(begun_for, &presence) || !draft.is_of_use(applied));
-        if self.draft.is_none() && is_due && waiting.listed == reach {
+        if self.draft.is_none() && is_due && is_current {
             let sealed = snapshot.bundle.roster.len() as u32;
             // Asking about every one of very many added customers would take until the updates were overdue.
             let pages = staleness.div_duration_f32(8 * limits::BACKLOG_SPACING).ceil() as u32;
             let added = sealed..applied.rows.min(sealed.saturating_add(pages * MAX_ASKED_CUSTOMERS as u32));
             // Requests go on reading the old list meanwhile.
-            let before = held.lock().clone();
-            self.draft =
-                Some((presence.clone(), snapshot, Draft::new(Backlog::clone(&before), applied, added, head)));
+            let draft = Draft::new(Backlog::clone(&before), applied, added, waiting.head.clone());
+            self.draft = Some((presence.clone(), snapshot.clone(), draft));
         }
         let Some((_, snapshot, draft)) = &mut self.draft else { return Ok(false) };
         let publish = |draft: &Draft| {
@@ -149,25 +152,23 @@ impl Lister {
             *held.lock() = backlog;
         };
         // When time is short, it is better for the member to be missing for the added customers than for everyone.
-        if waiting.unlisted > staleness * 3 / 4 && waiting.listed == reach {
-            if draft.through() > reach {
+        if waiting.unlisted > staleness * 3 / 4 && is_current {
+            if !before.reach(applied).covers(draft.through()) {
                 publish(draft);
-            } else if head > draft.through() {
-                draft.goal.get_or_insert(head);
+            } else if !draft.through().covers(&waiting.head) {
+                draft.goal.get_or_insert(waiting.head);
             }
         }
 
         let question = draft.question();
-        let mut request =
-            BacklogRequest { version: Some((&presence.signed[place.index()]).into()), ..<_>::default() };
-        match question {
-            Question::Sealed { since, .. } => request.since = since,
-            Question::Added { ref rows, since, through } => {
-                (request.since, request.added_through, request.first_added) = (since, through, rows.start);
-                request.added =
-                    rows.clone().filter_map(|row| Some(snapshot.fingerprint(Row(row))?.stable())).collect();
-            }
-        }
+        let added = question.added.clone().unwrap_or_default();
+        let request = BacklogRequest {
+            version: Some((&presence.signed[place.index()]).into()),
+            since: question.since.to_bytes().into(),
+            through: question.through.to_bytes().into(),
+            first_added: added.start,
+            added: added.filter_map(|row| Some(snapshot.fingerprint(Row(row))?.stable())).collect(),
+        };
         self.turns.tick().await;
         let channel = net::channel(&members.node.identity, address, Peer { member, role: Role::Embedder })?;
         let mut embedder =
@@ -184,27 +185,35 @@ impl Lister {
 }
 
 impl Draft {
-    fn new(backlog: Backlog, applied: Applied, added: Range<u32>, head: u64) -> Self {
-        let since = backlog.reach(applied);
+    fn new(backlog: Backlog, applied: Applied, added: Range<u32>, head: LogCursor) -> Self {
+        let since = backlog.reach(applied).clone();
         Self {
-            applied,
+            cursor: applied.cursor.clone(),
+            rows: applied.rows,
+            numbering: applied.numbering,
             backlog,
-            since,
             goal: Some(head),
             has_others: false,
-            next: (added.start, since),
+            next: (added.start, since.clone()),
+            since,
             added,
         }
     }
 
-    fn through(&self) -> u64 {
-        self.backlog.reach(self.applied)
+    fn through(&self) -> &LogCursor {
+        self.backlog.reach(Applied { cursor: &self.cursor, rows: self.rows, numbering: self.numbering })
+    }
+
+    fn extended(&self, mut backlog: Backlog, listing: &Listing) -> Backlog {
+        backlog.extend(Applied { cursor: &self.cursor, rows: self.rows, numbering: self.numbering }, listing);
+        backlog
     }
 
     /// Whether it still follows on from what is applied, and goes beyond it.
     fn is_of_use(&self, now: Applied) -> bool {
-        now.numbering == self.applied.numbering
-            && (self.applied.position..self.through()).contains(&now.position)
+        now.numbering == self.numbering
+            && now.cursor.covers(&self.cursor)
+            && !now.cursor.covers(self.through())
     }
 
     fn is_finished(&self) -> bool {
@@ -212,51 +221,50 @@ impl Draft {
     }
 
     fn question(&self) -> Question {
-        let (first, since) = self.next;
+        let (first, since) = self.next.clone();
         let rows = first..self.added.end.min(first.saturating_add(MAX_ASKED_CUSTOMERS as u32));
-        match self.goal {
-            Some(head) => Question::Sealed { since: self.through(), head },
-            None => Question::Added { rows, since, through: self.through() },
+        match &self.goal {
+            Some(head) => Question { added: None, since: self.through().clone(), through: head.clone() },
+            None => Question { added: Some(rows), since, through: self.through().clone() },
         }
     }
 
     /// Returns whether the reply took the list further.
-    fn take_in(&mut self, question: Question, reply: BacklogReply) -> Result<bool> {
+    fn take_in(&mut self, Question { added, since, through }: Question, reply: BacklogReply) -> Result<bool> {
+        let reached = wire::log_cursor(&reply.through)?;
+        // A claim to have listed updates that are yet to come would outlast the liar.
+        ensure!(
+            reached.position() <= through.position().max(since.position()),
+            "it lists more than its log has"
+        );
+        let (has_advanced, is_through) =
+            (reached.covers(&since) && reached != since, reached.covers(&through));
         let mut listing = Listing { changed: reply.changed, erased: reply.erased, ..Listing::default() };
-        match question {
-            Question::Sealed { since, head } => {
-                listing.through = reply.through.min(head);
-                self.backlog.extend(self.applied, &listing);
-                let has_advanced = listing.through > since;
-                self.goal.take_if(|_| !(has_advanced && reply.has_more && listing.through < head));
+        match added {
+            None => {
+                listing.through = reached;
+                self.goal.take_if(|_| !has_advanced || !reply.has_more || is_through);
                 // The pages that are known so far say nothing of these updates.
                 if has_advanced && reply.has_others {
-                    (self.has_others, self.next) = (true, (self.added.start, self.since));
+                    (self.has_others, self.next) = (true, (self.added.start, self.since.clone()));
                 }
-                Ok(has_advanced)
             }
-            Question::Added { rows, since, through } => {
-                ensure!(reply.through > since, "it cannot read its log beyond position {since}");
+            Some(rows) => {
+                ensure!(has_advanced, "it cannot read its log beyond position {}", since.position());
                 listing.changed.retain(|row| rows.contains(row));
                 listing.erased.retain(|row| rows.contains(row));
-                self.backlog.extend(self.applied, &listing);
-                self.next = if reply.through < through {
-                    (rows.start, reply.through)
-                } else {
-                    (rows.end, self.since)
-                };
-                Ok(true)
+                self.next = if is_through { (rows.end, self.since.clone()) } else { (rows.start, reached) };
             }
         }
+        let backlog = std::mem::take(&mut self.backlog);
+        self.backlog = self.extended(backlog, &listing);
+        Ok(has_advanced)
     }
 
     /// Any of the updates may be for an added customer who has not been asked about.
     fn so_far(&self) -> Backlog {
-        let mut backlog = self.backlog.clone();
-        if self.has_others {
-            backlog.extend(self.applied, &Listing { unasked_from: Some(self.next.0), ..Listing::default() });
-        }
-        backlog
+        let unasked_from = self.has_others.then_some(self.next.0);
+        self.extended(self.backlog.clone(), &Listing { unasked_from, ..Listing::default() })
     }
 }
 
@@ -267,7 +275,7 @@ mod tests {
     const SEALED: u32 = 1000;
     const PAGES: u32 = 30;
     const ROWS: u32 = SEALED + PAGES * MAX_ASKED_CUSTOMERS as u32;
-    const APPLIED: Applied = Applied { position: 0, rows: ROWS, numbering: 0 };
+    const APPLIED: Applied = Applied { cursor: &LogCursor::EMPTY, rows: ROWS, numbering: 0 };
 
     /// The update at each position is for one sealed customer and one added one.
     fn rows_at(position: u64) -> [u32; 2] {
@@ -279,18 +287,22 @@ mod tests {
     fn answer(draft: &mut Draft, span: u64, calls: u32) -> u32 {
         for call in 1..=calls {
             let question = draft.question();
-            let (rows, since, through) = match &question {
-                Question::Sealed { since, .. } => (0..SEALED, *since, since + 1),
-                Question::Added { rows, since, through } => {
-                    (rows.clone(), *since, (since + span).min(*through))
-                }
+            let (since, end) = (question.since.position(), question.through.position());
+            let (rows, through) = match question.added.clone() {
+                None => (0..SEALED, since + 1),
+                Some(rows) => (rows, end.min(since + span)),
             };
             let changed = (since + 1..=through).flat_map(rows_at).filter(|it| rows.contains(it)).collect();
+            let through = LogCursor::converted(through).to_bytes().into();
             let reply =
                 BacklogReply { through, changed, erased: Vec::new(), has_others: true, has_more: true };
             assert!(draft.take_in(question, reply).unwrap());
             let backlog = draft.so_far();
-            assert!((1..=backlog.reach(APPLIED)).flat_map(rows_at).all(|row| backlog.concerns(Row(row))));
+            assert!(
+                (1..=backlog.reach(APPLIED).position())
+                    .flat_map(rows_at)
+                    .all(|row| backlog.concerns(Row(row)))
+            );
             if draft.is_finished() {
                 return call;
             }
@@ -305,18 +317,18 @@ mod tests {
 
     #[test]
     fn the_added_customers_are_asked_about_once_however_long_the_backlog_is() {
-        let mut draft = Draft::new(Backlog::default(), APPLIED, SEALED..ROWS, 40);
+        let mut draft = Draft::new(Backlog::default(), APPLIED, SEALED..ROWS, LogCursor::converted(40));
         assert_eq!(answer(&mut draft, 40, 10_000), 40 + PAGES);
-        assert_eq!((draft.through(), concerned(&draft)), (40, 80));
+        assert_eq!((draft.through().position(), concerned(&draft)), (40, 80));
     }
 
     #[test]
     fn a_page_counts_only_once_it_covers_every_update_that_is_listed() {
-        let mut draft = Draft::new(Backlog::default(), APPLIED, SEALED..ROWS, 10);
+        let mut draft = Draft::new(Backlog::default(), APPLIED, SEALED..ROWS, LogCursor::converted(10));
         answer(&mut draft, 3, 10 + 4 * (PAGES - 1));
         // Later updates are nearly overdue, and some are for the pages that are done.
-        draft.goal = Some(40);
+        draft.goal = Some(LogCursor::converted(40));
         answer(&mut draft, 3, 10_000);
-        assert_eq!((draft.through(), concerned(&draft)), (40, 80));
+        assert_eq!((draft.through().position(), concerned(&draft)), (40, 80));
     }
 }

@@ -8,21 +8,21 @@ use std::{
     collections::BTreeMap,
     convert::Infallible,
     sync::{
-        Arc,
-        atomic::{
-            AtomicBool, AtomicU64,
-            Ordering::{Relaxed, SeqCst},
-        },
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use bundle::Snapshot;
-use charter::{Digest, MAX_MEMBERS, MemberId, MemberSet, Publication, Role, SignedVersion, Version};
+use charter::{
+    CursorSet, Digest, LogCursor, MAX_MEMBERS, MemberId, MemberSet, PublicKey, Publication, Revision, Role,
+    SignedCursor, SignedVersion, Version,
+};
 use cluster::{FloorFile, Node, store::Store, wire};
 use commit::{
-    Declaration, Floor, Floors, Moment, Record,
-    presence::{self, Absence, Backlog, Reply, Timers},
+    Declaration, Floor, Floors, Moment, PresentKeys, Record,
+    presence::{self, Absence, Backlog, Listed, Reply, Timers},
 };
 use control::{
     clock,
@@ -55,7 +55,7 @@ pub struct Presence {
     /// Until when everyone is present, in nanoseconds of the monotonic clock. Before then, a roll call reads only this.
     all_present_until: AtomicU64,
     machine: watch::Receiver<presence::Presence>,
-    /// The newest snapshot, whose positions the pings report. Pings leave the version out until there is one.
+    /// The newest snapshot, whose cursors the pings report. Pings leave the version out until there is one.
     pub applied: watch::Sender<Option<Arc<Snapshot>>>,
     /// By place in the version.
     backlogs: Vec<Mutex<Arc<Backlog>>>,
@@ -68,23 +68,48 @@ pub struct Partly {
     pub member: MemberId,
     pub backlog: Arc<Backlog>,
     /// How far the member took the backlog to reach.
-    listed: u64,
+    listed: Listed,
 }
 
 impl Partly {
-    /// Otherwise the member is missing for everyone.
+    /// Whether this snapshot and the backlog have all that the member took them to. If not, it is missing for everyone.
     pub fn holds_for(&self, snapshot: &Snapshot) -> bool {
-        self.backlog.reach(backlogs::applied(snapshot, self.member)) >= self.listed
+        let applied = backlogs::applied(snapshot, self.member);
+        self.listed.iter().all(|it| applied.cursor.covers(it) || self.backlog.reach(applied).covers(it))
     }
 }
 
-/// The most that one member's embedders have said of its log of updates. A lie here harms only that member.
+/// What one member's embedders have signed of its log of updates. A lie here harms only that member.
 #[derive(Default)]
 struct LogNews {
-    head: AtomicU64,
-    /// Versions go beyond a loss once it is repaired, so this need never be lowered. It is no higher than `head`, which
-    /// pings repeat, so a false claim too is either passed in time or becomes a loss that can be repaired.
-    lost_through: AtomicU64,
+    heard: Mutex<CursorSet>,
+    /// Versions go beyond a loss once it is repaired, so nothing need be taken out. `heard` covers it, and pings show that, so a
+    /// false claim becomes a loss that can be repaired. Until there is one, requests take no lock here.
+    lost: OnceLock<Mutex<CursorSet>>,
+}
+
+impl LogNews {
+    /// A cursor that the member's embedders would not believe could never be repaired, so it is ignored.
+    fn hear(&self, cursor: &SignedCursor, lost: &SignedCursor, key: &PublicKey) {
+        let note = |set: &Mutex<CursorSet>, cursor: &SignedCursor| {
+            let is_news = !set.lock().covers(cursor);
+            if is_news && cursor.is_by(key) {
+                set.lock().insert(cursor);
+            }
+        };
+        note(&self.heard, cursor);
+        if !lost.is_empty() && self.heard.lock().covers(lost) {
+            note(self.lost.get_or_init(Mutex::default), lost);
+        }
+    }
+
+    fn has_a_loss_outside(&self, cursor: &LogCursor) -> bool {
+        self.lost.get().is_some_and(|lost| !lost.lock().is_covered_by(cursor))
+    }
+
+    fn forget(&self) {
+        self.lost.get().into_iter().chain([&self.heard]).for_each(|set| *set.lock() = CursorSet::default());
+    }
 }
 
 impl Presence {
@@ -121,29 +146,28 @@ impl Presence {
 
     /// The members that have acknowledged updates which this snapshot lacks, by place in the version. The snapshot says
     /// so itself, unless a store has lost them.
-    pub fn behind(&self, snapshot: &Snapshot, floor: &Floor) -> MemberSet {
-        let needed = |place: MemberId| {
-            let log = self.places[place.index()].map(|own| &self.logs[own.index()]);
-            let lost_through = log.map_or(0, |log| log.lost_through.load(SeqCst));
-            floor.position(snapshot.bundle.charter.name(place)).max(lost_through)
-        };
-        let short = (0..).map(MemberId).zip(&snapshot.positions).filter(|&(place, &at)| at < needed(place));
+    pub fn behind(&self, snapshot: &Snapshot, floors: &Floors) -> MemberSet {
+        let short = (0..).map(MemberId).zip(&snapshot.cursors).filter(|&(place, cursor)| {
+            !floors.is_reached_by(snapshot.bundle.charter.name(place), cursor)
+                || self.places[place.index()]
+                    .is_some_and(|own| self.logs[own.index()].has_a_loss_outside(cursor))
+        });
         short.map(|(place, _)| place).chain(snapshot.behind.iter()).collect()
     }
 
     /// Call this before taking the snapshot, since a backlog forgets what the newest one has applied.
     pub fn partly(&self, absence: &Absence) -> Vec<Partly> {
-        let partly = |(member, listed): (MemberId, Option<u64>)| {
-            let listed = listed.or(absence.missing.contains(member).then_some(0))?;
+        let partly = |(member, listed): (MemberId, &Option<Listed>)| {
+            let listed = listed.clone().or_else(|| absence.missing.contains(member).then(Listed::default))?;
             let backlog = self.backlogs[member.index()].lock().clone();
             // What a missing member had listed still holds, until it has been applied.
             let is_pending = || {
-                let applied = self.applied.borrow().as_ref().map(|it| backlogs::applied(it, member));
-                applied.is_some_and(|it| backlog.reach(it) > it.position)
+                let applied = self.applied.borrow();
+                applied.as_ref().is_some_and(|it| backlog.listed(backlogs::applied(it, member)).is_some())
             };
             (!absence.missing.contains(member) || is_pending()).then_some(Partly { member, listed, backlog })
         };
-        (0..).map(MemberId).zip(absence.backlogs).filter_map(partly).collect()
+        (0..).map(MemberId).zip(&absence.backlogs).filter_map(partly).collect()
     }
 
     fn place_of(&self, own: MemberId) -> Option<MemberId> {
@@ -165,7 +189,8 @@ impl Presence {
         let longest = if self.expelled.is_empty() { absence.longest } else { Duration::MAX };
         let unheard = places_where(&self.places, |it| it.is_some_and(|it| absence.unheard.contains(it)));
         let overdue = places_where(&self.places, |it| it.is_some_and(|it| absence.overdue.contains(it)));
-        let backlogs = std::array::from_fn(|place| absence.backlogs[(*self.places.get(place)?)?.index()]);
+        let backlogs =
+            std::array::from_fn(|place| absence.backlogs[(*self.places.get(place)?)?.index()].clone());
         Absence { missing, longest, unheard, overdue, backlogs, ..absence }
     }
 }
@@ -190,7 +215,7 @@ pub struct Members {
     /// While this is set, pings do not say which version is served, since the gateway may have missed a switch.
     pub has_lapsed: AtomicBool,
     /// How far the members' logs had come, as the ledger last announced it.
-    pub announced: watch::Sender<BTreeMap<String, u64>>,
+    pub announced: watch::Sender<BTreeMap<String, CursorSet>>,
     /// No other lock is taken while this is held. Its watchers are woken when the gateway's own floor rises.
     floors: watch::Sender<Floors>,
     pub floor_file: FloorFile,
@@ -205,7 +230,7 @@ struct Pool {
     /// As the bank's store last had them, once that has been read.
     copy: Mutex<Option<DirectoryCopy>>,
     allowance: Allowance,
-    /// The furthest position in the bank's log whose declaration one of them has had on its disk.
+    /// The highest revision whose declaration one of them has had on its disk.
     kept: AtomicU64,
 }
 
@@ -225,7 +250,7 @@ impl Members {
             versions: Mutex::default(),
             has_lapsed: AtomicBool::new(false),
             announced: watch::Sender::default(),
-            floors: watch::Sender::new(Floors::new(floor_file.read())),
+            floors: watch::Sender::new(Floors::new(floor_file.read(), PresentKeys::of(&node.charter))),
             floor_file,
             logs: node.charter.members.iter().map(|_| LogNews::default()).collect(),
             pools: node.charter.members.iter().map(pool).collect(),
@@ -279,8 +304,7 @@ impl Members {
         for (member, log) in self.node.charter.members.iter().zip(&*self.logs) {
             let lacks = |it: &Publication| it.manifest.contents.place(&member.name).is_none();
             if !wanted.is_empty() && record.serving.wanted().all(lacks) {
-                log.head.store(0, SeqCst);
-                log.lost_through.store(0, SeqCst);
+                log.forget();
             }
         }
         let active = record.serving.version().and_then(|version| versions.get(&version));
@@ -393,18 +417,21 @@ impl Members {
         // asked only about the next version, so it gets no name.
         let is_unseated = versions.values().next().is_some_and(|it| !it.places.contains(&Some(member)));
         let name = self.node.charter.name(member);
-        let announced = self.announced.borrow().get(name).copied().unwrap_or(0);
-        // Until it is told a version, an embedder takes no submission, which might otherwise be given a position that only
-        // the other members know to be spent.
+        let mut served = self.announced.borrow().get(name).cloned().unwrap_or_default();
+        let heard = self.logs[member.index()].heard.lock().clone();
+        // Until it is told a version, an embedder takes no submission. It might otherwise take a retry for new, when only the
+        // other members know that its log has lost something.
         let is_nameless = is_unseated
             || !is_listed
             || self.has_lapsed.load(Relaxed)
             || !self.has_heard_since(Moment::default());
         let mut ping = {
             let floors = self.floors.borrow();
+            served.merge(floors.of(name));
+            served.retain(|it| !heard.covers(it));
             wire::PresenceRequest {
                 gateway: if is_nameless { String::new() } else { self.node.name.clone() },
-                floor: announced.max(floors.position(name)).max(self.logs[member.index()].head.load(SeqCst)),
+                shown: [served, heard].map(|it| it.to_bytes().into()).into(),
                 served: Some(floors.shared().into()),
                 own: (member == self.node.charter.bank()).then(|| floors.own().into()),
                 ..Default::default()
@@ -414,7 +441,8 @@ impl Members {
             let seated = versions.values().next().map_or(self.node.charter.everyone(), |it| it.needed);
             let others = seated.iter().filter(|&it| it != member);
             let kept = others.map(|it| self.pools[it.index()].kept.load(Relaxed));
-            ping.kept = Declaration::kept_by_enough(kept.collect());
+            let revision = Revision(Declaration::kept_by_enough(kept.collect()));
+            ping.kept = self.floors.borrow().declared_by(revision, name).to_bytes().into();
         }
         let mut asked = Vec::new();
         for presence in versions.values() {
@@ -422,11 +450,12 @@ impl Members {
             let Some((place, snapshot)) = place.zip(presence.applied.borrow().clone()) else { continue };
             if asked.is_empty() {
                 ping.revision = snapshot.revision.0;
-                ping.listed =
-                    presence.backlogs[place.index()].lock().reach(backlogs::applied(&snapshot, place));
+                let backlog = presence.backlogs[place.index()].lock();
+                let listed = backlog.listed(backlogs::applied(&snapshot, place));
+                ping.listed = listed.map(LogCursor::to_bytes).unwrap_or_default().into();
             }
             ping.versions.push((&presence.signed[place.index()]).into());
-            ping.positions.push(snapshot.positions[place.index()]);
+            ping.cursors.push(snapshot.cursors[place.index()].to_bytes().into());
             asked.push(presence.version);
         }
         (ping, asked)
@@ -439,19 +468,20 @@ impl Members {
 
     /// Takes in what a reply says has been acknowledged or served. Call this before [`Self::hear`], so that a reply
     /// never makes its member present before that is known.
-    fn hear_of_the_past(&self, member: MemberId, reply: &mut wire::PresenceReply) {
-        let log = &self.logs[member.index()];
-        let announced = self.announced.borrow().get(self.node.charter.name(member)).copied().unwrap_or(0);
-        let head = reply.head.min(announced.saturating_add(limits::LONGEST_BACKLOG));
-        log.head.fetch_max(head, SeqCst);
+    ///
+    /// Returns the embedder's cursor, unless the reply is malformed.
+    fn hear_of_the_past(&self, member: MemberId, reply: &mut wire::PresenceReply) -> Option<LogCursor> {
+        let (cursor, lost) =
+            (wire::signed_cursor(&reply.cursor).ok()?, wire::signed_cursor(&reply.lost).ok()?);
+        self.logs[member.index()].hear(&cursor, &lost, &self.node.charter.members[member.index()].public_key);
         self.pools[member.index()].kept.fetch_max(reply.kept, Relaxed);
-        log.lost_through.fetch_max(reply.lost_through.min(head), SeqCst);
         let remembered = reply.served.take().map(|floor| self.checked(floor.parse(&self.node.charter)));
         self.floors.send_if_modified(|floors| {
             let before = remembered.as_ref().map(|_| floors.own().clone());
             floors.on_reply(member, remembered.as_ref());
             before.is_some_and(|before| before != *floors.own())
         });
+        Some(cursor.cursor().clone())
     }
 
     /// Takes out whatever the bank has not signed. Signatures on what the gateway knows already are not worth checking.

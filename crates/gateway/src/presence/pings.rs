@@ -141,23 +141,34 @@ async fn ping(
     waiting: &watch::Sender<Option<Waiting>>,
 ) -> Option<()> {
     let ((request, asked), sent) = (members.ping_for(member, address), clock::now());
-    let listed = request.listed;
+    let listed = wire::log_cursor(&request.listed).ok()?;
     let mut reply = connection.ping(request).await.ok()?.into_inner();
     let head = wire::document(&reply.head_json).ok()?;
-    members.hear_of_the_past(member, &mut reply);
+    let cursor = members.hear_of_the_past(member, &mut reply)?;
     let Timers { staleness, recovery, .. } = members.timers;
     let waits = Vec::from_iter(reply.waited_ms.iter().map(|&ms| Duration::from_millis(ms)));
-    let overdue =
-        asked.iter().zip(&waits).filter(|&(_, &waited)| waited > staleness).map(|(&it, _)| (it, listed));
+    let overdue = asked
+        .iter()
+        .zip(&waits)
+        .filter(|&(_, &waited)| waited > staleness)
+        .map(|(&it, _)| (it, listed.clone()));
     let stands_by = asked.iter().zip(reply.stands_by).filter_map(|(&version, yes)| yes.then_some(version));
     let (overdue, stands_by) = (overdue.collect(), stands_by.collect());
     let unlisted = Duration::from_millis(reply.unlisted_ms);
-    waiting.send_replace(asked.first().map(|&version| Waiting { version, listed, unlisted }));
+    waiting.send_replace(asked.first().map(|&version| Waiting {
+        version,
+        listed,
+        unlisted,
+        head: cursor.clone(),
+    }));
     let unseen = Duration::from_millis(reply.unseen_ms);
     let waited = waits.first().copied().max(Some(unseen).filter(|&it| it > recovery)).unwrap_or_default();
     members.metrics.of(member).update_wait_seconds.set(waited.as_secs_f64());
-    let (position, peers) = (reply.head, reply.peers);
-    members.hear(member, address, &Reply { sent, stands_by, head, overdue, unseen, position, peers });
+    members.hear(
+        member,
+        address,
+        &Reply { sent, stands_by, head, overdue, unseen, cursor, peers: reply.peers },
+    );
     Some(())
 }
 

@@ -57,7 +57,7 @@ impl Versions {
             let head = announced.borrow_and_update().clone();
             let mut followed = overlay.follow(&head).await;
             // After a restore the entries may be sound, and only not follow on from those that this gateway has. Reading
-            // them from the beginning forgets no erasure, since the floor still holds the positions.
+            // them from the beginning forgets no erasure, since the floor still holds the cursors.
             if matches!(followed, Err(ReadError::Lost(_)))
                 && reread.replace(head.revision) != Some(head.revision)
             {
@@ -233,7 +233,7 @@ fn is_half_collected(stored: &Summary, announced: &Summary, origin: &Origin) -> 
 
 #[cfg(test)]
 mod tests {
-    use charter::{Cursor, MemberId, Revision};
+    use charter::{Cursor, CursorSet, MemberId, Revision};
 
     use super::*;
 
@@ -245,11 +245,13 @@ mod tests {
             members: members.to_vec(),
             bank: MemberId(0),
             cursors: vec![Cursor::default(); 2],
+            follows_updates: false,
         };
         let summary = |first, cursors: [(u64, u64); 2]| {
-            let cursors = cursors.map(|(position, roster_changes)| Cursor { position, roster_changes });
+            let cursors =
+                cursors.map(|(position, roster_changes)| Cursor::converted(position, roster_changes));
             Summary {
-                floors: members.clone().map(|member| (member, 3)).into(),
+                floors: members.clone().map(|member| (member, CursorSet::converted(3))).into(),
                 firsts: [(version, Revision(first))].into(),
                 cursors: [(version, cursors.into())].into(),
                 ..Summary::default()

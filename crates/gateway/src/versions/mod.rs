@@ -145,10 +145,11 @@ impl Known {
     fn behind(&self, Served { snapshot, presence }: &Served) -> Option<MemberSet> {
         let floors = self.floors.borrow();
         let (floor, bundle) = (floors.own(), &snapshot.bundle);
-        let behind = presence.behind(snapshot, floor);
+        let behind = presence.behind(snapshot, &floors);
         let is_fresh = floor.admits_contents(bundle.version(), presence.contents)
             && snapshot.revision >= floor.revision.max(self.overdue)
             && !floor.has_a_twin_of(snapshot.revision, snapshot.entry)
+            && !snapshot.lacks_positions
             && !behind.contains(bundle.charter.bank());
         is_fresh.then_some(behind)
     }

@@ -53,6 +53,8 @@ struct Past {
     /// Those of them that this version's own run ended.
     just_ended: BTreeSet<Row>,
     changed: Records,
+    /// The sealed view of each changed row, and whether it had a record.
+    as_sealed: BTreeMap<Row, (Steps, bool)>,
     /// The rows in which an update has set a peak, which the next history may never hear of.
     peaked: Records,
     outlying: Records,
@@ -84,6 +86,7 @@ impl Watch {
                 ended: ages.into_iter().filter(|(_, age)| age.has_ended()).collect(),
                 just_ended,
                 changed: Records::none(rows),
+                as_sealed: BTreeMap::new(),
                 peaked: Records::none(rows),
                 outlying: Records::none(rows),
                 threshold: Threshold::new(threshold, member, count),
@@ -121,25 +124,40 @@ impl Watch {
         embeddings: &[u8],
         has_record: impl Fn(usize) -> bool,
     ) {
-        let (member, past) = (&mut self.members[id.index()], &mut self.pasts[id.index()]);
         let views = self.heads.own_head(id).views(self.heads.layout(), id, embeddings);
-        let outliers = member.boundary.outliers(embeddings);
-        for (at, (row, view)) in rows.iter().map(|row| row.0 as usize).zip(views).enumerate() {
-            member.views[row] = view;
-            member.records.set(row, has_record(at));
-            past.held.set(row, has_record(at) || past.held.holds(row));
-            past.changed.set(row, true);
-            past.outlying.set(row, outliers.binary_search(&at).is_ok());
-            let peak = &mut past.peaks[row];
-            // Only a new peak counts as a rise, so that moving one row up and down lifts no threshold.
-            if *peak != Steps::MIN {
-                past.threshold.note_rise(view.saturating_sub(*peak));
-            }
-            // A member that does not know a new customer yet has no view to leap from.
-            if past.held.holds(row) && view > *peak {
-                *peak = view;
-                past.peaked.set(row, true);
-            }
+        let outliers = self.members[id.index()].boundary.outliers(embeddings);
+        for (at, (&row, view)) in rows.iter().zip(views).enumerate() {
+            self.set(id, row, (view, has_record(at)), outliers.binary_search(&at).is_ok());
+        }
+    }
+
+    /// The member's sealed embedding counts again. That is an update like any other, so it may be a leap.
+    pub fn restore(&mut self, id: MemberId, row: Row) {
+        if let Some(&sealed) = self.pasts[id.index()].as_sealed.get(&row) {
+            self.set(id, row, sealed, false);
+        }
+    }
+
+    fn set(&mut self, id: MemberId, row: Row, (view, has_record): (Steps, bool), is_outlying: bool) {
+        let (is_added, at) = (self.is_added(row), row.0 as usize);
+        let (member, past) = (&mut self.members[id.index()], &mut self.pasts[id.index()]);
+        if !is_added && !past.changed.holds(at) {
+            past.as_sealed.insert(row, (member.views[at], member.records.holds(at)));
+        }
+        member.views[at] = view;
+        member.records.set(at, has_record);
+        past.held.set(at, has_record || past.held.holds(at));
+        past.changed.set(at, true);
+        past.outlying.set(at, is_outlying);
+        let peak = &mut past.peaks[at];
+        // Only a new peak counts as a rise, so that moving one row up and down lifts no threshold.
+        if *peak != Steps::MIN {
+            past.threshold.note_rise(view.saturating_sub(*peak));
+        }
+        // A member that does not know a new customer yet has no view to leap from.
+        if past.held.holds(at) && view > *peak {
+            *peak = view;
+            past.peaked.set(at, true);
         }
     }
 

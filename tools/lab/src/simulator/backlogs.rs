@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use charter::{MemberId, MemberSet, Row, ServingTerms, Version};
+use charter::{LogCursor, MemberId, MemberSet, Row, ServingTerms, Version};
 use commit::{
     Chain, Moment,
     presence::{Applied, Backlog, Listing, Presence, Reply, Timers},
@@ -23,7 +23,7 @@ const ROWS: u32 = 12;
 enum Event {
     Tick,
     Reply(usize, Reply),
-    Listed(Applied, Listing),
+    Listed(LogCursor, Listing),
     Weather,
 }
 
@@ -42,7 +42,7 @@ struct World {
     timers: Timers,
     machine: Presence,
     backlog: Backlog,
-    applied: Applied,
+    applied: LogCursor,
     /// Each entry's row, and when it was acknowledged.
     log: Vec<(u32, u64)>,
     embedders: [Embedder; 2],
@@ -59,7 +59,7 @@ pub(super) fn simulate(Simulation { flaw, trace, .. }: Simulation, seed: u64) ->
         timers,
         machine: Presence::new(1, timers),
         backlog: Backlog::default(),
-        applied: Applied { rows: ROWS, ..Applied::default() },
+        applied: LogCursor::EMPTY,
         log: Vec::new(),
         embedders: Default::default(),
         has_coordinator: true,
@@ -77,12 +77,16 @@ pub(super) fn simulate(Simulation { flaw, trace, .. }: Simulation, seed: u64) ->
             Event::Reply(from, reply) => {
                 world.machine.on_reply(MEMBER, &from.to_string(), &reply, at(world.agenda.now_ms))
             }
-            Event::Listed(applied, listing) => world.backlog.extend(applied, &listing),
+            Event::Listed(cursor, listing) => world.backlog.extend(applied(&cursor), &listing),
             Event::Weather => world.change_weather(),
         }
         world.request()?;
     }
     Ok(world.agenda.tally)
+}
+
+fn applied(cursor: &LogCursor) -> Applied<'_> {
+    Applied { cursor, rows: ROWS, numbering: 0 }
 }
 
 fn at(ms: u64) -> Moment {
@@ -123,7 +127,7 @@ impl World {
         embedder.arrivals_ms.resize(self.log.len(), since_ms);
         embedder.read_ms = now_ms;
         if self.has_coordinator {
-            self.applied.position = self.log.len() as u64;
+            self.applied = LogCursor::converted(self.log.len() as u64);
         }
         if self.agenda.rng.random_bool(0.02) {
             self.log.push((self.agenda.rng.random_range(0..ROWS - 1), now_ms));
@@ -136,12 +140,12 @@ impl World {
         let waited = |position: u64| {
             embedder.arrivals_ms.get(position as usize).map_or(Duration::ZERO, |&ms| now.since(at(ms)))
         };
-        let listed = self.backlog.reach(self.applied);
+        let listed = self.backlog.reach(applied(&self.applied)).position();
         let reply = Reply {
             sent: now,
             stands_by: Vec::from_iter((waited(listed) <= limit).then_some(VERSION)),
             overdue: BTreeMap::from_iter(
-                (waited(self.applied.position) > limit).then_some((VERSION, listed)),
+                (waited(self.applied.position()) > limit).then_some((VERSION, LogCursor::converted(listed))),
             ),
             unseen: now.since(at(embedder.read_ms)),
             ..Reply::default()
@@ -150,8 +154,9 @@ impl World {
         if waited(listed) > limit / 2 {
             let through = embedder.arrivals_ms.len();
             let changed = self.log[listed as usize..through].iter().map(|&(row, _)| row).collect();
-            let listing = Listing { through: through as u64, changed, ..Listing::default() };
-            self.agenda.add(took_ms, Event::Listed(self.applied, listing));
+            let listing =
+                Listing { through: LogCursor::converted(through as u64), changed, ..Listing::default() };
+            self.agenda.add(took_ms, Event::Listed(self.applied.clone(), listing));
         }
         self.agenda.add(took_ms, Event::Reply(from, reply));
     }
@@ -159,17 +164,20 @@ impl World {
     fn request(&mut self) -> Result<(), Broken> {
         let now = at(self.agenda.now_ms);
         let absence = self.machine.absence(VERSION, MemberSet::only(MEMBER), now);
-        let listed = absence.backlogs[MEMBER.index()];
+        let listed = absence.backlogs[MEMBER.index()].as_deref();
         let is_present = |row| {
-            let is_spared = |listed| match self.flaw {
+            let is_spared = |listed: &[LogCursor]| match self.flaw {
                 Some(Flaw::IgnoredBacklog) => true,
                 Some(Flaw::OverdueDisownsAll) => false,
-                _ => self.backlog.reach(self.applied) >= listed && !self.backlog.concerns(Row(row)),
+                _ => {
+                    listed.iter().all(|it| self.backlog.reach(applied(&self.applied)).covers(it))
+                        && !self.backlog.concerns(Row(row))
+                }
             };
             absence.missing.is_empty() && listed.is_none_or(is_spared)
         };
         let Timers { staleness, limit, recovery, .. } = self.timers;
-        let mut waiting = self.log[self.applied.position as usize..].iter();
+        let mut waiting = self.log[self.applied.position() as usize..].iter();
         let is_stale = waiting.any(|&(row, ms)| now.since(at(ms)) > staleness + limit && is_present(row));
         require(!is_stale, Broken::UpdateLost { member: MEMBER })?;
         let is_well = self.well_since_ms.is_some_and(|ms| now.since(at(ms)) > recovery);

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use charter::{Contents, Manifest, MemberId, Publication, Revision, Version};
+use charter::{Contents, CursorSet, Manifest, MemberId, Publication, Revision, Version};
 use commit::{
     Floor, Floors, Moment, Record, Serving,
     overlay::{Head, Summary},
@@ -134,7 +134,8 @@ struct Scene {
 }
 
 fn head(revision: u64) -> Head {
-    let summary = Summary { floors: [(MEMBER.into(), revision)].into(), ..Summary::default() };
+    let summary =
+        Summary { floors: [(MEMBER.into(), CursorSet::converted(revision))].into(), ..Summary::default() };
     Head { revision: Revision(revision), summary, ..Head::default() }
 }
 
@@ -322,7 +323,7 @@ impl Scene {
     /// How far this embedder says that the member's log is served.
     fn report(&self, embedder: &Embedder) -> u64 {
         if !self.has(Flaw::OnlyHeardGateways) {
-            return embedder.told.position(MEMBER);
+            return embedder.told.of(MEMBER).position();
         }
         let heard = embedder.heard.filter(|&(at_ms, _)| self.agenda.now_ms - at_ms < SILENCE_MS);
         heard.map_or(self.ledger.announced, |(_, applied)| applied)

@@ -2,13 +2,13 @@
 
 use std::mem;
 
-use charter::{Cursor, Digest, MemberId, MemberSet, Version};
+use charter::{Cursor, Digest, MemberId, MemberSet, SignedCursor, Version};
 use commit::overlay::{Head, Offer, Origin, Question, Sequencer, Wanted};
 use rand::RngExt;
 
 use super::{
     BANK, Broken, Event, Flaw, KEPT_VERSIONS, TICK_MS, World,
-    member::Changes,
+    member::{Changes, count, cursor},
     require,
     storage::{Entry, Ledger},
 };
@@ -138,13 +138,12 @@ impl World {
         let questions = self.sequencer(stint).map(|it| it.questions(&name)).unwrap_or_default();
         let is_down = self.agenda.now_ms < self.members[id.index()].down_until_ms;
         if is_down && self.has(Flaw::SilenceVets) {
-            let nothing = |&question: &Question| Offer {
-                question,
-                since: question.since,
-                until: question.since,
+            let nothing = |question: &Question| Offer {
+                question: question.clone(),
+                since: question.since.clone(),
+                until: question.since.clone(),
                 changes: None,
                 is_all: true,
-                whole_at: 0,
             };
             self.send(Event::Reply(stint, id, questions.iter().map(nothing).collect()));
         }
@@ -155,7 +154,7 @@ impl World {
         for question in questions {
             let bound = if self.agenda.is_stormy() { self.agenda.rng.random_range(1..6) } else { 20 };
             let mut offer =
-                self.members[id.index()].answer(question, &self.versions[&question.version].1, bound);
+                self.members[id.index()].answer(question.clone(), &self.versions[&question.version].1, bound);
             if self.liar.contains(id) {
                 self.spoil(id, &mut offer);
             }
@@ -169,22 +168,34 @@ impl World {
 
     /// A liar lies in the storm and after it.
     fn spoil(&mut self, liar: MemberId, offer: &mut Offer<Changes>) {
-        let (Cursor { position, roster_changes }, said) =
-            (offer.since, self.members[liar.index()].said.len());
-        let changes = |through| Some(Changes { after: position, through, erasures: Vec::new() });
+        let (Cursor { log, roster_changes }, said) =
+            (offer.since.clone(), self.members[liar.index()].said.len());
+        let changes = |through: &SignedCursor| {
+            Some(Changes {
+                after: log.cursor().clone(),
+                through: through.cursor().clone(),
+                erasures: Vec::new(),
+            })
+        };
         match self.pick(0..8) {
             0 if said > 0 => {
                 let old = self.pick(0..said);
-                *offer = Offer { question: offer.question, ..self.members[liar.index()].said[old].clone() };
+                *offer = Offer {
+                    question: offer.question.clone(),
+                    ..self.members[liar.index()].said[old].clone()
+                };
             }
-            1 => (offer.until, offer.changes) = (offer.since, changes(position)),
+            1 => (offer.until, offer.changes) = (offer.since.clone(), changes(&log)),
             2 => {
                 (offer.until.roster_changes, offer.changes) =
-                    (roster_changes + 1000, changes(offer.until.position))
+                    (roster_changes + 1000, changes(&offer.until.log))
             }
-            // It claims a position that it will give no other version, and so never runs out of news.
-            3 => (offer.until.position, offer.changes) = (position + 1000, changes(position + 1000)),
-            4 => (offer.until, offer.changes) = (offer.since, None),
+            // It claims batches that it will give no other version, and so never runs out of news.
+            3 => {
+                offer.until.log = SignedCursor::unsigned(cursor(|stream| count(&log, stream) + 1000));
+                offer.changes = changes(&offer.until.log);
+            }
+            4 => (offer.until, offer.changes) = (offer.since.clone(), None),
             _ => {}
         }
     }
@@ -196,7 +207,7 @@ impl World {
         mut offers: Vec<Offer<Changes>>,
     ) -> Result<(), Broken> {
         if self.has(Flaw::UncheckedCursor) {
-            offers.iter_mut().for_each(|offer| offer.since = offer.question.since);
+            offers.iter_mut().for_each(|offer| offer.since = offer.question.since.clone());
         }
         let name = self.active().members[member.index()].clone();
         let Some(sequencer) = self.sequencer(stint) else { return Ok(()) };
@@ -290,12 +301,14 @@ impl World {
         let version = Version(self.versions.len() as u64 + 1);
         let (mut origin, mut unheeded) = self.versions[&record.kept[0]].clone();
         if !is_rollback {
-            for (cursor, member) in origin.cursors.iter_mut().zip(&self.members) {
-                cursor.position = self.agenda.rng.random_range(0..=member.head);
+            for (start, member) in origin.cursors.iter_mut().zip(&self.members) {
+                let contained = |stream| self.agenda.rng.random_range(0..=count(&member.head, stream));
+                start.log = SignedCursor::unsigned(cursor(contained));
             }
+            origin.follows_updates = !origin.cursors[BANK.index()].log.is_empty();
             unheeded = self.members[BANK.index()].erasures.clone();
             unheeded.retain(|&at| {
-                at <= origin.cursors[BANK.index()].position && self.agenda.rng.random_bool(0.5)
+                origin.cursors[BANK.index()].log.contains(at) && self.agenda.rng.random_bool(0.5)
             });
         }
         let origin = Origin { version, ..origin };

@@ -1,6 +1,6 @@
 //! Members' updates on their way to the gateways, through failovers, restores, losses, switches and rollbacks.
 //!
-//! An update is only its position in its member's log. The roll-out protocol is taken as given, so a gateway always
+//! An update is only a batch in one of its member's two streams. The roll-out protocol is taken as given, so a gateway always
 //! knows which version is active.
 
 mod coordinator;
@@ -9,7 +9,7 @@ mod storage;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use charter::{Cursor, MemberId, MemberSet, Version};
+use charter::{BatchId, Cursor, LogCursor, MemberId, MemberSet, Version};
 use commit::{
     Moment,
     overlay::{Head, Offer, Origin, Wanted},
@@ -18,7 +18,7 @@ use rand::RngExt;
 
 use self::{
     coordinator::{Coordinator, Stint},
-    member::{Changes, Member},
+    member::{Changes, Member, STREAMS, count, cursor},
     storage::{Applied, Entry, Ledger, Store},
 };
 use super::{Broken, Flaw, Simulation, Tally, agenda::Agenda, ledger::COORDINATORS, promise::require};
@@ -78,7 +78,7 @@ struct World {
     members: Vec<Member>,
     liar: MemberSet,
     /// Every version, with the bank's erasures from before its start that its roster has not heeded.
-    versions: BTreeMap<Version, (Origin, Vec<u64>)>,
+    versions: BTreeMap<Version, (Origin, Vec<BatchId>)>,
     /// A refresh or a rollback that has yet to be announced.
     order: Option<bool>,
     record: Wanted,
@@ -143,6 +143,7 @@ impl World {
             members: (0..count).map(|at| format!("member {at}")).collect(),
             bank: BANK,
             cursors: vec![Cursor::default(); count],
+            follows_updates: false,
         };
         agenda.add(0, Event::Weather);
         (0..COORDINATORS).for_each(|node| agenda.add(0, Event::Tick(node)));
@@ -195,7 +196,8 @@ impl World {
         let (gateway, for_ms) = (self.pick(0..GATEWAYS), self.agenda.draw_delay_ms(15_000));
         if self.agenda.strikes(0.8, "updates") {
             let is_erasure = member == BANK.index() && self.agenda.strikes(0.4, "erasures");
-            self.members[member].submit(is_erasure);
+            let stream = STREAMS[self.pick(0..STREAMS.len())];
+            self.members[member].submit(stream, is_erasure);
         }
         if self.agenda.strikes(self.climate.outage, "outages of a member") {
             self.members[member].down_until_ms = self.agenda.now_ms + for_ms;
@@ -237,9 +239,10 @@ impl World {
             let live = self.gateways.iter().filter(|gateway| gateway.head.is_some());
             let served = live.map(|gateway| {
                 let overlay = gateway.overlays.get(&version).filter(|it| !it.behind.contains(BANK));
-                overlay.map_or(0, |overlay| overlay.positions[at])
+                overlay.map_or(LogCursor::EMPTY, |overlay| overlay.cursors[at].clone())
             });
-            member.acknowledged = member.acknowledged.max(served.min().unwrap_or(0));
+            let everywhere = cursor(|stream| served.clone().map(|it| count(&it, stream)).min().unwrap_or(0));
+            member.acknowledged = member.acknowledged.union(&everywhere);
         }
     }
 
@@ -250,17 +253,16 @@ impl World {
         if behind.contains(BANK) {
             return Ok(());
         }
-        for (member, (state, &position)) in
-            (0..).map(MemberId).zip(self.members.iter().zip(&overlay.positions))
-        {
+        for (member, (state, cursor)) in (0..).map(MemberId).zip(self.members.iter().zip(&overlay.cursors)) {
             require(
-                behind.contains(member) || position >= state.acknowledged,
+                behind.contains(member) || cursor.covers(&state.acknowledged),
                 Broken::UpdateLost { member },
             )?;
         }
         let bank = &self.members[BANK.index()];
-        let is_due = |at: &&u64| **at > origin.cursors[BANK.index()].position || unheeded.contains(at);
-        let mut due = bank.erasures.iter().filter(|&&at| at <= bank.acknowledged).filter(is_due);
+        let is_due =
+            |at: &&BatchId| !origin.cursors[BANK.index()].log.contains(**at) || unheeded.contains(at);
+        let mut due = bank.erasures.iter().filter(|&&at| bank.acknowledged.contains(at)).filter(is_due);
         require(due.all(|at| overlay.erasures.contains(at)), Broken::ErasureUndone)
     }
 

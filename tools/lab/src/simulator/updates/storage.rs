@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use charter::{Digest, MemberId, MemberSet, Revision, Version};
+use charter::{BatchId, Digest, LogCursor, MemberId, MemberSet, Revision, Version};
 use commit::overlay::{Head, Origin};
 
 use super::{Broken, Flaw, member::Changes, require};
@@ -29,8 +29,8 @@ pub struct Entry {
 /// One version's overlay at one revision.
 #[derive(Clone)]
 pub struct Applied {
-    pub positions: Vec<u64>,
-    pub erasures: Vec<u64>,
+    pub cursors: Vec<LogCursor>,
+    pub erasures: Vec<BatchId>,
     pub behind: MemberSet,
 }
 
@@ -93,17 +93,17 @@ impl Store {
             chain.push(entry);
         }
         let mut applied = Applied {
-            positions: origin.cursors.iter().map(|cursor| cursor.position).collect(),
+            cursors: origin.cursors.iter().map(|it| it.log.cursor().clone()).collect(),
             erasures: Vec::new(),
             behind: head.summary.behind(origin),
         };
         let parts = chain.iter().rev().flat_map(|entry| &entry.parts);
         for &(_, member, ref changes) in parts.filter(|part| part.0 == origin.version) {
-            let position = &mut applied.positions[member.index()];
-            if changes.after != *position {
+            let cursor = &mut applied.cursors[member.index()];
+            if changes.after != *cursor {
                 return Some(Err(Broken::OutOfOrder { member }));
             }
-            *position = changes.through;
+            cursor.clone_from(&changes.through);
             applied.erasures.extend(&changes.erasures);
         }
         Some(Ok(applied))

@@ -1,0 +1,184 @@
+//! The coordinator's copy of the register of erasures, and its exchange with one embedder.
+//!
+//! The copy is only in memory. A new leader gets it from the bank's embedders, or from any one member if the bank has
+//! lost it, and hands every member what that lacks.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bundle::exchange::{self, Exchange};
+use charter::{Charter, CustomerKey, Digest, Erasure, Life, MemberId, PublicKey, Register};
+use cluster::{
+    blocking,
+    net::Channel,
+    quota::{Account, Resource, TokenBucket},
+    wire::{self, ExchangeReply, embedder_client::EmbedderClient},
+};
+use tokio::{
+    sync::{Mutex, watch},
+    time::{sleep, timeout},
+};
+
+use super::asker::Trouble;
+
+/// How long the bank's new erasures wait for the members to store them.
+const SPREAD_PATIENCE: Duration = Duration::from_secs(2);
+/// What a call counts as in a member's quota, besides its own bytes.
+const CALL_BYTES: usize = 16 << 10;
+
+pub struct Erasures {
+    charter: Arc<Charter>,
+    held: watch::Sender<Held>,
+    /// What the latest whole pass with each member found.
+    members: watch::Sender<BTreeMap<MemberId, Level>>,
+}
+
+struct Held {
+    register: Register,
+    /// The same records, in the order in which they came.
+    arrivals: Vec<Arc<Erasure>>,
+}
+
+#[derive(Clone, Copy)]
+struct Level {
+    /// The member has the first so many [`Held::arrivals`].
+    arrivals: usize,
+    under_old_keys: u64,
+}
+
+impl Erasures {
+    pub fn new(charter: Arc<Charter>) -> Self {
+        let held = Held { register: Register::new(bank_key(&charter).clone()), arrivals: Vec::new() };
+        Self { charter, held: watch::Sender::new(held), members: watch::Sender::default() }
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.held.borrow().register.digest()
+    }
+
+    /// How many records there are.
+    pub fn count(&self) -> usize {
+        self.held.borrow().arrivals.len()
+    }
+
+    pub async fn until_more_than(&self, count: usize) {
+        self.held.subscribe().wait_for(|held| held.arrivals.len() > count).await.ok();
+    }
+
+    /// Waits briefly for the members that had the first `earlier` records to store the rest. So a dead member is
+    /// waited for only once.
+    pub async fn until_spread(&self, earlier: usize) {
+        let (due, mut members) = (earlier..self.count(), self.members.subscribe());
+        let spread = members.wait_for(|members| members.values().all(|it| !due.contains(&it.arrivals)));
+        timeout(SPREAD_PATIENCE, spread).await.ok();
+    }
+
+    /// The life that a customer had when the bank's log had come as far as this position.
+    pub fn life_at(&self, customer: &CustomerKey, position: u64) -> Life {
+        let (held, bank) = (self.held.borrow(), &self.charter.label_holder);
+        Life::of(
+            held.register
+                .of(customer)
+                .iter()
+                .filter(|it| it.bounds_at(bank).ends < position)
+                .map(|it| it.name),
+        )
+    }
+
+    /// By member, how many erasures it has under a former key of the bank's that the bank has not signed again.
+    pub fn lost(&self) -> BTreeMap<String, u64> {
+        let (count, members) = (self.count(), self.members.borrow());
+        let has_signed_again = members.get(&self.charter.bank()).is_some_and(|it| it.under_old_keys == 0);
+        let lost = members
+            .iter()
+            .filter(|(_, it)| has_signed_again && it.arrivals == count && it.under_old_keys > 0);
+        lost.map(|(&member, it)| (self.charter.name(member).to_owned(), it.under_old_keys)).collect()
+    }
+
+    /// This blocks.
+    fn take_in(&self, reply: &ExchangeReply) -> Result<(), exchange::BadExchange> {
+        for erasure in exchange::handed_back(reply, bank_key(&self.charter))?.into_iter().map(Arc::new) {
+            self.held.send_if_modified(|held| {
+                let is_new = held.register.insert(erasure.clone());
+                held.arrivals.extend(is_new.then_some(erasure));
+                is_new
+            });
+        }
+        Ok(())
+    }
+}
+
+fn bank_key(charter: &Charter) -> &PublicKey {
+    &charter.members[charter.bank().index()].public_key
+}
+
+/// One member's share of the exchange. Whatever the member sends, only its own updates wait for it.
+pub(super) struct Exchanger<'a> {
+    pub erasures: &'a Arc<Erasures>,
+    pub member: MemberId,
+    pub account: &'a Account,
+    pub quota: parking_lot::Mutex<TokenBucket>,
+}
+
+/// How many of the [`Held::arrivals`] one embedder is known to have. The lock is held during a pass.
+#[derive(Default)]
+pub(super) struct Given(Mutex<Option<usize>>);
+
+impl Exchanger<'_> {
+    /// Returns once the embedder has every erasure that the coordinator has now.
+    pub async fn give(
+        &self,
+        client: &EmbedderClient<Channel>,
+        given: &Given,
+        patience: Duration,
+    ) -> Result<(), Trouble> {
+        let count = self.erasures.count();
+        if *given.0.lock().await >= Some(count) {
+            return Ok(());
+        }
+        self.exchange(client, given, patience).await
+    }
+
+    /// The same, and the coordinator then has all of the embedder's too. Each call may take `patience`.
+    pub async fn exchange(
+        &self,
+        client: &EmbedderClient<Channel>,
+        given: &Given,
+        patience: Duration,
+    ) -> Result<(), Trouble> {
+        let (held, mut given) = (&self.erasures.held, given.0.lock().await);
+        let mut level = Level { arrivals: self.erasures.count(), under_old_keys: 0 };
+        let news = given.unwrap_or(level.arrivals)..level.arrivals;
+        let mut pass = Exchange::new(held.borrow().arrivals[news].to_vec());
+        loop {
+            let Some(request) = pass.request(&held.borrow().register) else { break };
+            self.charge(CALL_BYTES + request.held.len() + bytes_in(&request.erasures)).await;
+            let reply = timeout(patience, client.clone().exchange(request.clone())).await??.into_inner();
+            self.charge(reply.buckets.len() + bytes_in(&reply.erasures)).await;
+            let erasures = self.erasures.clone();
+            let reply = blocking(move || erasures.take_in(&reply).map(|()| reply)).await?;
+
+            let held = held.borrow();
+            pass.on_reply(&held.register, &request, &reply)?;
+            level.under_old_keys = reply.under_old_keys;
+            if reply.register == wire::bytes(held.register.digest()) {
+                level.arrivals = held.arrivals.len();
+            }
+        }
+        *given = Some(level.arrivals);
+        self.erasures.members.send_modify(|members| _ = members.insert(self.member, level));
+        Ok(())
+    }
+
+    /// The bank is exempt, so that its erasures never wait.
+    async fn charge(&self, bytes: usize) {
+        let rest = self.quota.lock().charge(bytes);
+        if let Some(rest) = rest.filter(|_| self.member != self.erasures.charter.bank()) {
+            self.account.breach(Resource::ChangedRows);
+            sleep(rest).await;
+        }
+    }
+}
+
+fn bytes_in(records: &[bytes::Bytes]) -> usize {
+    records.iter().map(bytes::Bytes::len).sum()
+}

@@ -1,0 +1,340 @@
+//! One version's overlay as a coordinator holds it: the roster's changes, and the alerts' state.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::{Arc, LazyLock},
+};
+
+use bundle::{
+    Bundle, BundleError,
+    changes::{Change, VerifiedChanges, is_withheld},
+    entries::{Base, Bases, Peak, ReadError, Reader},
+};
+use charter::{
+    Charter, CustomerKey, Digest, Fingerprint, Life, MemberId, MemberSet, Publication, Revision,
+    RosterChange, Row, Secret, SignedVersion,
+};
+use cluster::{blocking, cache::Cache, wire};
+use commit::overlay::Head;
+use futures::TryFutureExt;
+use model::alerts::{Inherited, Switch, Trace, Watch};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+use super::{
+    Erasures,
+    peaks::{self, LifeTag, Owner, PeaksFor, Rise},
+};
+use crate::{
+    alert_history::{self, SealedLives},
+    attachments,
+    error::RunError,
+};
+
+/// The alerts' own threads. In the common pool, an update would wait behind whole stages of a run.
+static EXAMINERS: LazyLock<ThreadPool> =
+    LazyLock::new(|| ThreadPoolBuilder::new().num_threads(2).build().expect("two threads can be started"));
+
+/// One version's overlay, without the embeddings.
+pub struct Track {
+    pub base: Arc<Base>,
+    pub customers: u64,
+    /// Each member's signature on the version. It is `None` if the charter has since replaced that member's key.
+    pub signed: Vec<Option<SignedVersion>>,
+    towers: Vec<Digest>,
+    sealed_lives: SealedLives,
+    tally: RwLock<Tally>,
+    watch: Mutex<Watch>,
+}
+
+#[derive(Default)]
+pub struct Tally {
+    pub roster_changes: Vec<RosterChange>,
+    pub added: Vec<Fingerprint>,
+    /// The life in which each of them was added.
+    added_in: Vec<LifeTag>,
+    /// Their rows, by their stable keys.
+    places: BTreeSet<(u64, Row)>,
+    /// The latest life of each added customer who was ever erased.
+    returned: HashMap<Fingerprint, (CustomerKey, Life)>,
+    /// Who was behind at the revision that [`Track::at`] has read up to.
+    pub behind: Option<MemberSet>,
+    /// How many rows each member has sent.
+    pub rows: BTreeMap<MemberId, u64>,
+    bases: Bases,
+    /// See [`VerifiedChanges::lack_positions`].
+    pub lacks_positions: bool,
+}
+
+impl Track {
+    pub(super) async fn load(
+        cache: &Cache,
+        charter: &Charter,
+        publication: &Publication,
+    ) -> Result<Self, BundleError> {
+        let (bundle, history, sealed_lives) = tokio::try_join!(
+            Bundle::load(cache, charter, publication.clone()),
+            attachments::load(cache.store(), alert_history::KIND, &publication.manifest).err_into(),
+            SealedLives::load(cache.store(), &publication.manifest.contents, charter).err_into(),
+        )?;
+        let signed = publication.places_in(charter).into_iter().zip(publication.signed_versions());
+        Ok(Self {
+            base: Base::of(&bundle).into(),
+            customers: publication.manifest.customers.into(),
+            signed: signed.map(|(place, signed)| place.map(|_| signed)).collect(),
+            towers: publication.manifest.contents.towers.clone(),
+            sealed_lives,
+            tally: RwLock::default(),
+            watch: blocking(move || bundle.watch(history.as_deref())).await.into(),
+        })
+    }
+
+    /// The version as it stood at `revision`, read afresh. `None` if the store has lost some of it.
+    pub async fn at(
+        cache: &Cache,
+        charter: &Charter,
+        publication: &Publication,
+        (revision, head): (Revision, &Head),
+    ) -> Result<Option<Arc<Self>>, RunError> {
+        let track = match Self::load(cache, charter, publication).await {
+            Ok(track) => Arc::new(track),
+            Err(BundleError::Store(error)) if !error.is_lost() => return Err(error.into()),
+            Err(_) => return Ok(None),
+        };
+        let mut reader = Reader::new(cache.store(), track.base.clone());
+        loop {
+            let mut entries = match reader.next(head).await {
+                Ok(Some(entries)) => entries,
+                Ok(None) => return Ok(Some(track)),
+                Err(ReadError::Store(error)) => return Err(error.into()),
+                Err(_) => return Ok(None),
+            };
+            entries.retain(|entry| entry.revision <= revision);
+            if let Some(last) = entries.last() {
+                track.tally.write().behind = Some(last.behind);
+            }
+            let track = track.clone();
+            blocking(move || {
+                entries.iter().for_each(|entry| drop(track.apply(&entry.changes, &entry.peaks)))
+            })
+            .await;
+        }
+    }
+
+    /// What this member's updates have said of each customer. Given a stable key and a life, `find` lists the customers
+    /// who have both on some other roster, with their rows there.
+    pub fn traces(
+        &self,
+        member: &str,
+        find: impl Fn(u64, LifeTag) -> Vec<(CustomerKey, Row)>,
+    ) -> Vec<(Row, Trace)> {
+        let Some(member) = self.base.origin.place(member) else { return Vec::new() };
+        let (watch, tally, salt) = (self.watch.lock(), self.tally(), self.base.roster.salt());
+        let customers = self.base.customers([&tally.added, &[]]);
+        let carry = |(row, trace)| {
+            let customer = customers(row).filter(|it| self.places(&tally, it.stable())[it] == row)?;
+            let found = find(customer.stable(), self.life_of(&tally, row))
+                .into_iter()
+                .find(|(key, _)| key.fingerprint(&salt) == customer);
+            Some((found?.1, trace))
+        };
+        watch.traces(member).filter_map(carry).collect()
+    }
+
+    /// Every peak that a row would take over from this version.
+    pub fn leapt_from(&self) -> Vec<Rise> {
+        let (watch, tally) = (self.watch.lock(), self.tally());
+        let (customers, mut peaks) = (self.base.customers([&tally.added, &[]]), Vec::new());
+        for member in MemberSet::all(self.signed.len()).iter() {
+            let of = |(row, peak)| {
+                let customer = customers(row).filter(|it| self.places(&tally, it.stable())[it] == row)?;
+                Some((Owner { member, stable: customer.stable(), life: self.life_of(&tally, row) }, peak))
+            };
+            peaks.extend(watch.all_leapt_from(member).filter_map(of));
+        }
+        peaks
+    }
+
+    /// Whether this version knows of an erasure that has ended this life of the customer's.
+    fn has_ended(&self, tally: &Tally, customer: Fingerprint, life: LifeTag, erasures: &Erasures) -> bool {
+        let present = tally.returned.get(&customer).copied().or_else(|| self.sealed_lives.returned(customer));
+        present.is_some_and(|present| !life.stands_for(present, erasures))
+    }
+
+    fn life_of(&self, tally: &Tally, row: Row) -> LifeTag {
+        match (row.0 as usize).checked_sub(self.base.roster.len()) {
+            Some(addition) => tally.added_in[addition],
+            None => self.sealed_lives.of(self.base.roster.fingerprint(row)),
+        }
+    }
+
+    /// The latest row of each customer who has this stable key.
+    fn places(&self, tally: &Tally, stable: u64) -> HashMap<Fingerprint, Row> {
+        let added = tally.places.range((stable, Row(0))..=(stable, Row(u32::MAX))).map(|&(_, row)| row);
+        let customers = self.base.customers([&tally.added, &[]]);
+        let rows = self.base.roster.rows_with(stable).chain(added);
+        rows.filter_map(|row| Some((customers(row)?, row))).collect()
+    }
+
+    /// The peaks that these changed rows have fallen from under the earlier version. Two rosters share only
+    /// their stable keys. Two customers who have the same one can thus share a peak, which can only refer one more.
+    fn inheritance(
+        &self,
+        changes: &[(MemberId, VerifiedChanges)],
+        earlier: &Self,
+        is_rollback: bool,
+        erasures: &Erasures,
+    ) -> Vec<Peak> {
+        let (their_watch, watch) = (earlier.watch.lock(), self.watch.lock());
+        let (theirs, ours) = (earlier.tally(), self.tally());
+        let (customers, mut peaks) = (self.base.customers([&ours.added, &[]]), Vec::new());
+        let is_successor = !is_rollback && earlier.base.origin.version < self.base.origin.version;
+        for (member, changes) in changes {
+            let name = &self.base.origin.members[member.index()];
+            let Some(place) = earlier.base.origin.place(name) else { continue };
+            let other_towers = self.towers[member.index()] != earlier.towers[place.index()];
+            let switch = Switch { is_successor, other_towers };
+            peaks.extend(changes.rows.iter().filter_map(|&row| {
+                let customer = customers(row)?;
+                let rows = earlier.places(&theirs, customer.stable()).into_values();
+                let rows = rows
+                    .filter(|&it| !self.has_ended(&ours, customer, earlier.life_of(&theirs, it), erasures));
+                let from =
+                    |their_row| watch.inheritance((*member, row), (&their_watch, place, their_row), switch);
+                Some((*member, row, rows.filter_map(from).max()?))
+            }));
+        }
+        peaks
+    }
+
+    /// The peaks that these changed rows had reached in entries that are lost, or under a version that is gone, if they are
+    /// higher than the present ones.
+    fn recalled(
+        &self,
+        changes: &[(MemberId, VerifiedChanges)],
+        lost: &[PeaksFor],
+        erasures: &Erasures,
+    ) -> Vec<Peak> {
+        let (watch, tally) = (self.watch.lock(), self.tally());
+        let customers = self.base.customers([&tally.added, &[]]);
+        let rows =
+            changes.iter().flat_map(|(member, changes)| changes.rows.iter().map(|&row| (*member, row)));
+        let recall = |(member, row)| {
+            let (customer, lost) = (customers(row)?, lost.iter().filter(|it| it.1.contains(member)));
+            let found = lost.flat_map(|(peaks, _)| peaks::of(peaks, member, customer.stable()));
+            let standing = found.filter(|(owner, _)| !self.has_ended(&tally, customer, owner.life, erasures));
+            let peak = standing.map(|(_, &peak)| peak).max()?;
+            (peak > watch.peak(member, row)).then_some((
+                member,
+                row,
+                Inherited { peak, outlasts_ending: true },
+            ))
+        };
+        rows.filter_map(recall).collect()
+    }
+
+    pub fn tally(&self) -> RwLockReadGuard<'_, Tally> {
+        self.tally.read()
+    }
+
+    /// Takes in one entry's changes, the bank's first. Returns the rows that they add or change, and the peaks that move.
+    pub(super) fn apply(
+        &self,
+        changes: &[(MemberId, VerifiedChanges)],
+        peaks: &[Peak],
+    ) -> (Vec<Row>, Vec<Rise>) {
+        let (mut watch, mut touched) = (self.watch.lock(), Vec::new());
+        let (mut rises, mut before) = (Vec::new(), Vec::new());
+        for (member, changes) in changes {
+            let added: Vec<_> = self.base.additions(&changes.roster_changes).collect();
+            let first = watch.rows() as u32;
+            for _ in &added {
+                touched.push(Row(watch.rows() as u32));
+                watch.add_row();
+            }
+            // A withheld row says nothing of its customer, so the alerts go on from the row before.
+            let given = Vec::from_iter(changes.iter().filter(|it| !is_withheld(it.embedding)));
+            if !given.is_empty() {
+                let (rows, embeddings): (Vec<_>, Vec<_>) =
+                    given.iter().map(|it| (it.row, it.embedding)).unzip();
+                before.extend(rows.iter().map(|&row| (*member, row, watch.peak(*member, row))));
+                let (watch, has_record) = (&mut *watch, |at: usize| given[at].has_record);
+                EXAMINERS.install(|| watch.update(*member, &rows, &embeddings.concat(), has_record));
+            }
+            changes.iter().filter(Change::restores_the_seal).for_each(|it| watch.restore(*member, it.row));
+            touched.extend(&changes.rows);
+
+            let mut tally = self.tally.write();
+            tally.lacks_positions |= changes.lack_positions();
+            tally.roster_changes.extend(&changes.roster_changes);
+            tally.places.extend(added.iter().map(Fingerprint::stable).zip((first..).map(Row)));
+            tally.added.extend(added);
+            for change in &changes.roster_changes {
+                let RosterChange::Added(customer, life) = change else { continue };
+                tally.added_in.push(match changes.lack_positions() {
+                    true => LifeTag::placed_at(changes.until.log.position()),
+                    false => LifeTag::of(*life),
+                });
+                if !life.is_empty() {
+                    let key = customer.key();
+                    tally.returned.insert(key.fingerprint(&self.base.roster.salt()), (key, *life));
+                }
+            }
+            tally.bases.note(*member, changes);
+            *tally.rows.entry(*member).or_default() += changes.rows.len() as u64;
+        }
+        for &(member, row, peak) in peaks {
+            before.push((member, row, watch.peak(member, row)));
+            watch.inherit(member, row, peak);
+        }
+        let tally = self.tally();
+        let customers = self.base.customers([&tally.added, &[]]);
+        for (member, row, _) in before.into_iter().filter(|&(member, row, was)| watch.peak(member, row) > was)
+        {
+            let (life, peak) = (self.life_of(&tally, row), watch.peak(member, row));
+            rises.extend(customers(row).map(|it| (Owner { member, stable: it.stable(), life }, peak)));
+        }
+        (touched, rises)
+    }
+
+    /// This version's parts of a new entry. `earlier` has the active version, if this one is rolling out, and any track
+    /// whose entries are lost. `lost` is for [`Self::recalled`].
+    pub(super) fn examine(
+        &self,
+        revision: Revision,
+        changes: &[(MemberId, VerifiedChanges)],
+        (earlier, lost, is_rollback): (&[Arc<Self>], &[PeaksFor], bool),
+        erasures: &Erasures,
+        secret: &Secret,
+    ) -> (Vec<wire::EntryPart>, Vec<Rise>) {
+        let (mut touched, mut rises) = self.apply(changes, &[]);
+        // A track that has been set aside as lost stays loaded until the next `follow`.
+        let earlier = earlier.iter().filter(|earlier| !std::ptr::eq(Arc::as_ptr(earlier), self));
+        let mut peaks = Vec::from_iter(
+            earlier.flat_map(|earlier| self.inheritance(changes, earlier, is_rollback, erasures)),
+        );
+        rises.extend(self.apply(&[], &peaks).1);
+        let recalled = self.recalled(changes, lost, erasures);
+        rises.extend(self.apply(&[], &recalled).1);
+        peaks.extend(recalled);
+        touched.sort_unstable();
+        touched.dedup();
+        let (watch, tally) = (self.watch.lock(), self.tally());
+        let alerts: Vec<_> =
+            touched.into_iter().map(|row| (row, watch.alerts(row), tally.bases.of(row))).collect();
+        let alerts =
+            self.base.sign_alerts(revision, &alerts, self.base.customers([&tally.added, &[]]), secret);
+        let part = |(member, changes): &(MemberId, VerifiedChanges)| wire::EntryPart {
+            member: Some(member.0.into()),
+            changes: Some(changes.signed().into()),
+            peaks: (peaks.iter().filter(|(of, ..)| of == member))
+                .map(|&(_, row, Inherited { peak, outlasts_ending })| wire::InheritedPeak {
+                    row: row.0,
+                    peak: peak.into(),
+                    outlasts_ending,
+                })
+                .collect(),
+        };
+        (changes.iter().map(part).chain(alerts.expect("only verified rows are touched")).collect(), rises)
+    }
+}
