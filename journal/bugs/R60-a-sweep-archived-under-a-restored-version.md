@@ -8,7 +8,7 @@ Found by an independent tester on real processes.
 
 **Fix.** A sweep archives under the newest version that the embedder or its store remembers as served, if that is later than the active one. It never goes beyond the highest that the member has signed, so the bank cannot make rows last for ever.
 
-**What would not do.** The highest signed version alone may be one that is still rolling out, and never has the erased rows that the sweep drops. Not to sweep at all would hold up that roll-out, and bring back [U105](README.md#what-is-left).
+**What would not do.** The highest signed version alone may be one that is still rolling out, and never has the erased rows that the sweep drops. Not to sweep at all would hold up that roll-out, and bring back [U105](U105-an-erased-row-outranked-the-table-after-a-return.md).
 
 **Test.** `a_sweep_under_a_restored_ledger_keeps_the_rows_that_later_versions_were_served_on`, in `serving/floors.rs`, was seen to fail without the fix.
 

@@ -10,16 +10,10 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | bug | what is left |
 |---|---|
 | U128 | Behind the fix of U125, a gateway that is cut off together with an embedder renews its old word, so a recovery can still hide a lost erasure. |
-| U127 | Since the fix of U114, a table that its date held back can halt the next night. Its fix was undone. |
 | D71 | Since the fix of D68, small amounts with stray dates take no larger amount. |
-| U105 | Once the bank's table contains a customer's return, a restore at a member can still bring back its update from before the erasure. |
-| U121 | Behind the fix of U109, a row that is in doubt is withheld only until the bank's table contains its customer's return. |
-| U120 | A repair still withholds a row from after an admission if no entry from after that admission precedes the loss. |
-| D33 | If one of two customers whose keys begin alike gives way to the other in one night, with the same cells, `reasons` mistakes who was on the earlier rosters. |
 | N47 | Lost entries, or a version that is no longer kept, end a `replay` if the leader's disk lacks the peaks too, although a standby's has them. |
 | U77 | Behind the fix of U47, a write that is held up across a restore can still take the position of a lost entry that no journal has, and hide that loss. |
 | U113 | While a loss is open and no gateway or coordinator is up, a new erasure or a repair with `--give-up` can take the position of a later lost entry, and hide that loss. |
-| R62 | If a version has no outline at all, slopes for a position alone only warn, and `reasons` can cite an erased row. This is also what is left of D46. |
 | N51 | A returned customer still gets a `replay` from before an erasure that came in a repair, or from the alert history once the bank's table contains the return. |
 | R23 | A leave that a coordinator only finds in the ledger takes two hours to clear the copy of the directory, since trusting it at once caused R41. |
 | R51 | Since the fix of R26, a retired embedder whose object stays under `peers/` keeps its say for two hours. |
@@ -152,9 +146,9 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U114](U114-an-update-that-changed-nothing-proved-a-table.md). An update that changed nothing took an older table past a fork.
 - [U119](U119-a-roll-out-waited-for-a-sweep-that-was-not-due.md). A roll-out waited for a sweep that was not due, and then served an erased row.
 - [U120](U120-a-repair-withheld-rows-from-after-an-admission.md). A repair withheld rows that were sent after the member's admission.
-- [U121](U121-a-withheld-row-was-served-after-the-next-table.md). A withheld row is served once the bank's table contains its customer's return. It is open.
+- [U121](U121-a-withheld-row-was-served-after-the-next-table.md). A withheld row is served once the bank's table contains its customer's return.
 - [U122](U122-an-erasure-ignored-floors-that-named-no-version.md). A cut-off embedder's erasure ignored floors that named no version.
-- [U127](U127-a-table-that-was-held-back-halted-the-next-night.md). A table that was held back by its date halts the next night. It is open.
+- [U127](U127-a-table-that-was-held-back-halted-the-next-night.md). A table that was held back by its date halts the next night.
 - [U125](U125-an-old-word-hid-a-lost-erasure.md). An old word from the bank let a recovery take a lost erasure's position.
 - [U126](U126-a-repair-asked-the-embedder-that-was-not-told.md). A sound repair was refused because it asked the embedder that no coordinator had told.
 - [U128](U128-a-cut-off-gateway-renews-an-old-word.md). A gateway that is cut off too renews an embedder's old word. It is open.

@@ -1,6 +1,6 @@
 # U105. An erased row came back once the bank's table contained its customer's return
 
-Found by an independent tester who followed a lead of [U91](U91-a-restore-brought-back-erased-rows.md). **It is only partly fixed.**
+Found by an independent tester who followed a lead of [U91](U91-a-restore-brought-back-erased-rows.md).
 
 **How it showed.** Telecom updated 20 customers, and its table did not contain that. Its embedders were down while the bank erased them, added them again, exported a table with the return, and began a `refresh`.
 In that version and the later ones all 20 were scored on the erased update, and 7 were certified. The same happened if telecom's store was put back after the refresh.
@@ -12,9 +12,7 @@ To pass over the row would not do, since a sweep under the new version would lea
 
 **Test.** `a_member_that_was_down_across_an_erasure_and_a_return_gives_the_next_version_no_erased_row`, in `intake/returns.rs`, was seen to fail without the fix.
 
-**What is left.** The row still comes back if a restore or a repair brings it after that version is served, and the member's table does not contain it. A row that is only in doubt comes back too, which is [U121](U121-a-withheld-row-was-served-after-the-next-table.md). By reading, so does any if the wait runs out,
-or if the next version reaches the row before the member has been sent that roster change, which takes more than 32,768 of those. It counts until the member sends another row, or exports a table beyond it.
-No fix of that was built. The bank would have to keep each erasure until every member's table has passed it, and tell it to every version and to `reasons`, which takes a new kind of roster change.
-`u105_a_restore_brings_back_no_erased_row_once_the_banks_table_contains_the_return` is expected to fail.
+**What that left.** The row still came back if a restore or a repair brought it after that version was served.
 
-**Cost.** A roll-out can wait for a member's sweep, which usually takes a few seconds, and for at most 60 s at each embedder.
+**Whole fix.** Every member keeps every erasure for good, and [the rule](../what-a-table-contains.md) judges each row by them under every version. The wait for a sweep is gone.
+`u105_a_restore_brings_back_no_erased_row_once_the_banks_table_contains_the_return` failed before, and passes.

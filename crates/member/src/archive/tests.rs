@@ -1,10 +1,10 @@
 use std::{fs, ops::Range, sync::atomic::AtomicBool};
 
-use charter::{Contents, Cursor, CustomerId, Digest, Manifest, RunId, Secret, Slopes};
+use charter::{Charter, Contents, CustomerId, Digest, ExplainedRows, Manifest, RunId, Secret, Slopes};
 use cluster::{folders, store::StoreConfig};
 use data::{CustomerList, Description, Preprocessing, Roster, RowBinner, Source, Table};
 use tempfile::TempDir;
-use updates::{Log, Submission, compact};
+use updates::{Appended, Settings, Submission, Surroundings, UpdateLog};
 
 use super::*;
 use crate::listing::{Listing, Part};
@@ -54,7 +54,7 @@ impl Nights {
             shards: futures::future::join_all(shards.iter().map(save_shard)).await,
             profile,
         };
-        let listing = Listing { position: 0, preprocessing, current, history: None, salt: Digest::default() };
+        let listing = Listing { position: 0, contains: <_>::default(), preprocessing, current, history: None, salt: Digest::default() };
         let (preprocessing, tables) =
             (vec![preprocessing], vec![save("listing", wire::json(&listing)).await]);
         let contents =

@@ -46,8 +46,6 @@ expected_to_fail! {
     r51_a_retired_embedder_stays_among_its_peers,
     #[ignore = "it rests on fixed waits"]
     u113_an_append_during_an_open_loss_hides_a_later_one,
-    #[ignore = "the script's waits are too short for a slow machine"]
-    r62_slopes_with_no_outline_cite_an_erased_row,
     #[ignore = "it rests on fixed waits"]
     n51_a_repaired_erasure_ends_no_peak,
     #[ignore = "the script's waits are too short for a slow machine"]

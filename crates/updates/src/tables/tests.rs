@@ -1,1 +1,342 @@
+use std::{
+    fs::{self, File},
+    path::Path,
+    time::{Duration, SystemTime},
+};
 
+use charter::{CustomerKey, Erasure, ErasureBounds, LogCursor, Secret};
+use cluster::store::StoreConfig;
+use data::{Description, RowBinner};
+use tempfile::TempDir;
+
+use super::*;
+use crate::{
+    Appended, PART_ROWS, Settings, Submission, Surroundings, UpdateLog,
+    rule::{Hold, Value},
+};
+
+const HOUR: Duration = Duration::from_hours(1);
+
+/// Rows are written as `customer,debt`, with spaces between them.
+struct Member {
+    folder: TempDir,
+    store: Store,
+    binner: RowBinner,
+    is_bank: bool,
+    /// What the bank shows as served.
+    floor: LogCursor,
+    signed: Option<Contains>,
+    /// How far the next export's date lies behind the present.
+    age: Duration,
+}
+
+impl Member {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("table.csv"), csv("1,1 2,2")).unwrap();
+        let fitted = Preprocessing::fit(&Source::at(&folder.path().join("table.csv")).unwrap(), false);
+        let store = Store::open(&StoreConfig::folder(&folder.path().join("store"))).unwrap();
+        let binner = RowBinner::new(fitted.unwrap());
+        Self { folder, store, binner, is_bank: false, floor: LogCursor::EMPTY, signed: None, age: Duration::ZERO }
+    }
+
+    async fn embedder(&self, disk: &str) -> UpdateLog {
+        let surroundings = Surroundings::real(self.store.clone(), &self.folder.path().join(disk));
+        let settings = Settings { is_bank: self.is_bank, bank_key: None, journal_kept_for: HOUR };
+        let log = UpdateLog::open(surroundings, settings).await.unwrap();
+        log.show(&self.floor);
+        log.look().await.unwrap();
+        log
+    }
+
+    fn rows(&self, rows: &str) -> Submission {
+        let source = Description::default().open_rows(Path::new("rows"), csv(rows).into()).unwrap();
+        let id = Digest::of(rows.as_bytes());
+        Submission::of_rows(id, id, &source.whole_rows(false, &self.binner, PART_ROWS).unwrap())
+    }
+
+    /// Writes the table, with this line in its description, and finds what it contains.
+    async fn export_with(&self, rows: &str, line: &str) -> Result<Found, TableError> {
+        let [file, description] = ["table.csv", "table.toml"].map(|name| self.folder.path().join(name));
+        fs::write(&file, csv(rows)).unwrap();
+        File::options().write(true).open(file).unwrap().set_modified(SystemTime::now() - self.age).unwrap();
+        fs::write(&description, format!("source = 'table.csv'\n{line}")).unwrap();
+        let source = Source::at(&description).unwrap();
+        let (digest, preprocessing) = (source.digest().unwrap(), self.binner.preprocessing.clone());
+        let table = Table { source, digest, preprocessing, is_label_holder: self.is_bank };
+        find(&self.log().await, table.into(), self.signed.as_ref()).await
+    }
+
+    async fn export(&self, rows: &str) -> Result<Contains, TableError> {
+        Ok(self.export_with(rows, "").await?.contains)
+    }
+
+    async fn state(&self, rows: &str, position: u64) -> Result<Found, TableError> {
+        self.export_with(rows, &format!("contains_updates = {position}")).await
+    }
+
+    /// The highest that the table contains, unless that is in doubt.
+    async fn position(&self, rows: &str) -> Option<u64> {
+        match self.export(rows).await {
+            Err(TableError::InDoubt { .. }) => None,
+            found => Some(found.unwrap().highest_position()),
+        }
+    }
+
+    async fn log(&self) -> MembersLog {
+        MembersLog::read(&self.store, "member", self.floor.clone()).await.unwrap()
+    }
+
+    /// Whether a version with this table takes customer 1's row from the log.
+    async fn is_outranked(&self, table: &Contains) -> bool {
+        let (log, mut is_outranked) = (self.log().await, false);
+        log.each_history(&log.view.index(), |customer, history| {
+            is_outranked |= customer == CustomerKey::of("1") && matches!(history.value(table, Hold::Speaks), Value::Row(_));
+        });
+        is_outranked
+    }
+
+    fn lose_the_log(&self) {
+        fs::remove_dir_all(self.folder.path().join("store/updates")).unwrap();
+    }
+
+    /// These rows are served, and then lost with their journal. Returns their positions, and a new embedder.
+    async fn lose<const N: usize>(&mut self, rows: [&str; N]) -> ([u64; N], UpdateLog) {
+        let (log, mut positions) = (self.embedder("away").await, [0; N]);
+        for (rows, position) in rows.iter().zip(&mut positions) {
+            *position = append(&log, self.rows(rows)).await;
+        }
+        self.floor = log.index().cursor().clone();
+        self.lose_the_log();
+        (positions, self.embedder("new").await)
+    }
+}
+
+fn csv(rows: &str) -> String {
+    format!("customer_id,debt\n{}\n", rows.replace(' ', "\n"))
+}
+
+fn erasure(customer: &str) -> Submission {
+    let sign = |name, customers, ends| {
+        let bounds = [("member".into(), ErasureBounds { ends, after: None })].into();
+        Erasure::sign(name, customers, bounds, &Secret::new([0; 32]))
+    };
+    Submission::of_erasures(Digest::of(customer.as_bytes()), Digest::default(), vec![CustomerKey::of(customer)], sign)
+}
+
+async fn append(log: &UpdateLog, submission: Submission) -> u64 {
+    let [Appended::At(position)] = log.append(&[submission]).await.unwrap()[..] else { panic!("refused") };
+    position
+}
+
+async fn write_off(log: &UpdateLog) {
+    let gap = log.index().gap().unwrap();
+    log.write_off(gap, false).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_table_that_is_copied_or_put_back_contains_what_it_did_whatever_its_date() {
+    let member = Member::new();
+    assert_eq!(member.position("1,1 2,2").await, Some(0));
+    let update = append(&member.embedder("disk").await, member.rows("1,7")).await;
+    assert_eq!(member.position("1,1 2,2").await, Some(0));
+    assert_eq!(member.position("1,7 2,3").await, Some(update));
+    assert_eq!(member.position("1,8 2,3").await, Some(update), "it has moved on from the update");
+    assert_eq!(member.position("1,1 2,2").await, Some(0));
+}
+
+#[tokio::test]
+async fn a_changed_table_contains_the_updates_only_if_it_has_each_customers_latest() {
+    let mut member = Member::new();
+    let log = member.embedder("disk").await;
+    let (first, last) = (append(&log, member.rows("1,5 2,6")).await, append(&log, member.rows("1,7 3,1")).await);
+    let head = append(&log, erasure("3")).await;
+    for lacking in ["1,5 2,6", "1,7 2,2", "1,7", "1,7 2,", "1,7.001 2,6"] {
+        assert_eq!(member.position(lacking).await, None, "{lacking}");
+    }
+    let halt = member.export("1,1 2,2").await.unwrap_err().to_string();
+    for advice in [&format!("`contains_updates = {head}`"), "`contains_updates = 0`", "2 of"] {
+        assert!(halt.contains(advice), "{halt}");
+    }
+    assert_eq!(member.position("2,6.0 1,7e0").await, Some(last));
+    member.signed = Some(Contains::up_to(first));
+    assert_eq!(member.position("1,7 2,0").await, Some(last), "the first was contained");
+}
+
+#[tokio::test]
+async fn a_row_of_nulls_may_be_left_out_except_by_the_bank() {
+    for is_bank in [false, true] {
+        let member = Member { is_bank, ..Member::new() };
+        append(&member.embedder("disk").await, member.rows("3,")).await;
+        assert_eq!(member.position("1,1").await.is_none(), is_bank);
+    }
+}
+
+#[tokio::test]
+async fn a_stated_position_counts_only_if_the_log_has_given_it_out() {
+    let mut member = Member::new();
+    let log = member.embedder("disk").await;
+    let (first, last) = (append(&log, member.rows("1,1")).await, append(&log, member.rows("1,2")).await);
+    for position in [0, first, last] {
+        let found = member.state("1,9", position).await.unwrap();
+        assert_eq!((found.contains, found.warning), (Contains::up_to(position), None));
+    }
+    for position in [1, 2, first + 1, last + 1] {
+        assert!(matches!(member.state("1,9", position).await, Err(TableError::NoSuchPosition { .. })));
+    }
+    let time = member.export_with("1,9", "contains_updates = 2030-01-31T02:00:00Z").await;
+    assert!(time.unwrap_err().to_string().contains("a time"));
+    member.signed = Some(Contains::up_to(first));
+    assert!(member.state("1,10", first).await.unwrap().warning.unwrap().contains("still states"));
+    member.state("1,11", last).await.unwrap();
+    assert!(member.state("1,10", last).await.unwrap().warning.unwrap().contains("put back"));
+}
+
+#[tokio::test]
+async fn a_table_that_is_dated_earlier_than_the_last_must_state_its_position() {
+    let mut member = Member::new();
+    append(&member.embedder("disk").await, member.rows("1,7")).await;
+    member.export("1,7").await.unwrap();
+    member.age = HOUR;
+    assert!(member.export("1,8").await.unwrap_err().to_string().contains("older export"));
+    assert_eq!(member.state("1,8", 0).await.unwrap().contains, Contains::NOTHING);
+}
+
+#[tokio::test]
+async fn only_a_statement_takes_a_table_past_lost_updates() {
+    for is_written_off in [false, true] {
+        let mut member = Member::new();
+        member.export("1,1").await.unwrap();
+        let ([lost], log) = member.lose(["1,7"]).await;
+        if is_written_off {
+            write_off(&log).await;
+        }
+        let halt = member.export("1,7").await.unwrap_err();
+        assert!(matches!(halt, TableError::Lost(_) | TableError::FollowsARepair { .. }), "{halt}");
+        let older = member.export("1,1").await.expect("an earlier run has found what this one contains");
+        let stated = member.state("1,8", lost).await.unwrap().contains;
+        let later = append(&log, member.rows("2,3")).await;
+        let (same, next) = (member.export("1,8").await.unwrap(), member.export("1,9 2,3").await.unwrap());
+        assert_eq!(next.highest_position(), later);
+        member.embedder("away").await;
+        for (table, is_outranked) in [(older, true), (stated, false), (same, false), (next, false)] {
+            assert_eq!(member.is_outranked(&table).await, is_outranked, "{table:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_export_that_follows_an_older_table_is_compared_from_there_even_if_that_was_never_signed() {
+    let mut member = Member::new();
+    member.export("1,1 2,2").await.unwrap();
+    let update = append(&member.embedder("disk").await, member.rows("1,7")).await;
+    member.signed = member.export("1,7 2,2").await.ok();
+    assert_eq!(member.position("1,1 2,2").await, Some(0));
+    assert_eq!(member.position("1,1 2,3").await, None);
+    assert_eq!(member.position("1,7 2,3").await, Some(update));
+}
+
+#[tokio::test]
+async fn a_table_from_before_the_rows_that_were_dropped_is_refused() {
+    let member = Member::new();
+    member.export("1,0").await.unwrap();
+    let (log, mut positions) = (member.embedder("disk").await, Vec::new());
+    for debt in 1..=9 {
+        positions.push(append(&log, member.rows(&format!("1,{debt}"))).await);
+        will_drop(&member.store, &[member.export(&format!("1,{debt}")).await.unwrap()]).await.unwrap();
+    }
+    will_drop(&member.store, &[Contains::up_to(positions[1])]).await.unwrap();
+    for halt in [member.export("1,0").await.unwrap_err(), member.state("1,20", positions[7]).await.unwrap_err()] {
+        assert!(matches!(halt, TableError::TooOld { dropped, .. } if dropped == positions[8]), "{halt}");
+    }
+    assert!(matches!(member.export("1,30").await, Err(TableError::FollowsOneTooOld { .. })));
+    member.state("1,30", positions[8]).await.unwrap();
+    assert_eq!(member.position("1,40").await, Some(positions[8]));
+    assert!(member.store.list("updates/dropped").await.unwrap().len() < 6);
+}
+
+#[tokio::test]
+async fn a_customer_stands_erased_until_the_table_contains_their_return() {
+    let member = Member { is_bank: true, ..Member::new() };
+    let log = member.embedder("disk").await;
+    let mut is_gone = Vec::new();
+    for submission in [member.rows("1,1"), erasure("1"), member.rows("1,2"), member.rows("1,3")] {
+        is_gone.push(append(&log, submission).await);
+    }
+    let log = member.log().await;
+    let is_gone = is_gone.iter().map(|&at| log.erased(&Contains::up_to(at)).unwrap().returned.is_empty());
+    assert_eq!(Vec::from_iter(is_gone), [true, true, false, false]);
+}
+
+#[tokio::test]
+async fn neither_a_journal_nor_a_repair_outranks_a_table_that_was_compared_with_the_row_before_its_loss() {
+    for is_repaired in [false, true] {
+        let mut member = Member::new();
+        append(&member.embedder("away").await, member.rows("1,7")).await;
+        member.export("1,7").await.unwrap();
+        let newer = member.export("1,8").await.unwrap();
+        let ([lost], log) = member.lose(["1,7"]).await;
+        match is_repaired {
+            true => _ = append(&log, member.rows("1,7.0").repaired_at(lost, false)).await,
+            false => _ = member.embedder("away").await,
+        }
+        assert!(!member.is_outranked(&newer).await && member.is_outranked(&Contains::NOTHING).await);
+    }
+}
+
+/// U114. The later update changes nothing, so it does not show that the table was exported after the hidden one.
+#[tokio::test]
+async fn a_row_that_turns_up_later_outranks_a_compared_table_but_not_one_that_states_a_later_position() {
+    let member = Member::new();
+    append(&member.embedder("away").await, member.rows("1,7")).await;
+    member.lose_the_log();
+    let later = append(&member.embedder("new").await, member.rows("2,2")).await;
+    let (compared, stated) = (member.export("1,1 2,2").await.unwrap(), member.state("1,8 2,2", later).await.unwrap());
+    member.embedder("away").await;
+    assert!(member.is_outranked(&compared).await && !member.is_outranked(&stated.contains).await);
+}
+
+#[tokio::test]
+async fn u127_a_later_table_may_move_on_from_updates_that_the_last_one_had_before_they_were_sent() {
+    let mut member = Member { age: 2 * HOUR, ..Member::new() };
+    append(&member.embedder("disk").await, member.rows("1,7")).await;
+    member.signed = Some(member.export("1,7 2,2").await.unwrap());
+    member.age = Duration::ZERO;
+    assert!(!member.is_outranked(&member.export("1,8 2,2").await.unwrap()).await);
+}
+
+#[tokio::test]
+async fn a_table_whose_position_is_inside_a_loss_outranks_only_the_files_that_were_sent_before_it() {
+    for first_at in [None, Some(0), Some(1)] {
+        let mut member = Member::new();
+        let (lost, log) = member.lose(["1,5", "1,6"]).await;
+        append(&log, member.rows("1,1").repaired_at(lost[first_at.unwrap_or(1)], first_at.is_none())).await;
+        write_off(&log).await;
+        match (member.state("1,8", lost[0]).await, first_at) {
+            (found, Some(at)) => assert_eq!(member.is_outranked(&found.unwrap().contains).await, at == 1),
+            (found, None) => assert!(matches!(found, Err(TableError::WithinARepair { .. })), "{found:?}"),
+        }
+        for stated in [0, lost[1]] {
+            let found = member.state("1,8", stated).await.unwrap();
+            assert_eq!(member.is_outranked(&found.contains).await, stated == 0);
+        }
+    }
+}
+
+/// S3 may apply a put again long after it was acknowledged.
+#[tokio::test]
+async fn a_late_put_does_not_make_a_member_forget_that_its_exports_have_gone_back() {
+    let (mut member, mut late) = (Member::new(), Vec::new());
+    append(&member.embedder("disk").await, member.rows("1,7")).await;
+    member.signed = member.export("1,7 2,2").await.ok();
+    for name in member.store.list("").await.unwrap() {
+        late.push((member.store.get(&name).await.unwrap().unwrap(), name));
+    }
+    for rows in ["1,1 2,2", "1,1 2,3", "1,1 2,4"] {
+        member.state(rows, 0).await.unwrap();
+    }
+    for (bytes, name) in late {
+        member.store.put(&name, bytes).await.unwrap();
+    }
+    assert_eq!(member.position("1,1 2,5").await, None, "a table without the update was taken to have it");
+}

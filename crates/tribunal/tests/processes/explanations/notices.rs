@@ -58,7 +58,7 @@ pub async fn check(consortium: &Consortium, planted: &Planted, told: &Answer) {
     all["codes"].as_array_mut().unwrap().truncate(2);
     assert_eq!(
         all,
-        json!({"member": "telecom", "customer_id": told.customer_id, "version": 1, "stood": {"start": 0, "end": 0}, "codes": released})
+        json!({"member": "telecom", "customer_id": told.customer_id, "version": 1, "row": {"position": 0}, "codes": released})
     );
 
     let write = ["notice", "write", "--application-id", "A-1", "--most", "2", text(&release)];

@@ -9,6 +9,7 @@ mod journals;
 mod memory;
 mod nights;
 mod old_stores;
+mod reasons;
 mod returns;
 mod stories;
 mod sweeps;

@@ -11,9 +11,24 @@ use cluster::{
     config::RoleConfig,
     store::{Store, StoreConfig},
 };
+use lab::campaign::disk::{self, Damage};
 use local::{Change, Lifetime};
+use rustix::process::Signal;
 
 use super::*;
+
+impl Consortium {
+    /// Returns the update's position, once it is served.
+    pub(super) async fn send_row(&self, member: &str, customer: CustomerId, donor: CustomerId) -> u64 {
+        let file = self.lend(member, &[(customer, donor)]);
+        self.json::<Value>(&["update", "--member", member, text(&file)]).await["position"].as_u64().unwrap()
+    }
+
+    /// Has the member's table state that it contains every update so far.
+    pub(super) async fn state_all_updates(&self, member: &str) {
+        self.state_position(member, self.intake(member).position().await.unwrap());
+    }
+}
 
 #[tokio::test]
 async fn no_date_decides_which_updates_a_table_contains() {
@@ -40,12 +55,12 @@ async fn no_date_decides_which_updates_a_table_contains() {
         file.set_modified(SystemTime::now() - Duration::from_hours(1)).unwrap();
     };
 
-    consortium.update_with("payroll", customer, risky).await;
+    let position = consortium.send_row("payroll", customer, risky).await;
     fs::write(&file, &first).unwrap();
     night_gives(risky, "a copy of the table lacks the update").await;
 
     consortium.export("payroll", &[(customer, safe)]);
-    assert_fails_naming(consortium.command(&["refresh"]).await, &["payroll", "`contains_updates = 1`"]);
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["payroll", &format!("`contains_updates = {position}`")]);
 
     export_dated_early(risky);
     night_gives(risky, "this table has the update").await;
@@ -75,11 +90,9 @@ async fn an_update_keeps_a_banned_column_for_the_versions_that_read_it() {
     consortium.train_accepting(&["payroll"]).await;
     consortium.update_with("payroll", safe, risky).await;
     let store = consortium.store_of("payroll");
-    let (_, row) =
-        updates::compact::row_as_of(&store, (charter::Version(1), <_>::default()), safe.key(), 0, 2)
-            .await
-            .unwrap()
-            .unwrap();
+    let log = updates::LogView::read(&store, &charter::LogCursor::EMPTY).await.unwrap();
+    let latest = log.index().history(&safe.key()).pop().unwrap();
+    let row = log.rows(&[latest]).await.unwrap().remove(0).rows;
     assert!(row.to_bytes().windows(banned.len()).any(|name| name == banned.as_bytes()));
     success(consortium.command(&["rollback"]).await);
     consortium.update_with("payroll", risky, risky).await;
@@ -169,7 +182,7 @@ async fn a_roll_out_halts_if_a_members_store_lacks_the_rows_for_an_added_custome
     let (newcomer, donor) = ("newcomer".parse().unwrap(), consortium.customers()[0]);
     consortium.update_with("payroll", newcomer, donor).await;
     consortium.export("payroll", &[(newcomer, donor)]);
-    consortium.state_position("payroll", 1);
+    consortium.state_all_updates("payroll").await;
     consortium.update_with("bank", newcomer, donor).await;
     consortium.kill("payroll-embedder").await;
     let (refresh, operator) = (tokio::spawn(consortium.command(&["refresh"])), consortium.operator());
@@ -193,7 +206,7 @@ async fn an_added_customer_gets_the_row_of_the_table_that_contains_their_update(
         consortium.update_with("payroll", newcomer, safe).await;
     }
     consortium.export("payroll", &[(replaced, risky)]);
-    consortium.state_position("payroll", 2);
+    consortium.state_all_updates("payroll").await;
     success(consortium.command(&["refresh"]).await);
     for newcomer in newcomers {
         consortium.update_with("bank", newcomer, safe).await;
@@ -222,10 +235,10 @@ async fn a_customer_whom_the_banks_table_has_yet_to_add_again_gets_no_row_from_b
     let [early, late] = consortium.customers().as_chunks().0[0];
     success(consortium.command(&["erase", early.as_str(), late.as_str()]).await);
     // The table contains the first of these. The second adds the other customer again, and the third adds nobody.
-    for customer in [early, late, early] {
+    consortium.state_position("bank", consortium.send_row("bank", early, early).await);
+    for customer in [late, early] {
         consortium.update_with("bank", customer, customer).await;
     }
-    consortium.state_position("bank", 2);
     for _ in 0..2 {
         success(consortium.command(&["refresh"]).await);
         let lacks_records = async |customer| {
@@ -388,16 +401,16 @@ async fn a_table_that_is_read_before_lost_updates_are_put_back_is_not_outranked_
     consortium.train().await;
     let [safe, risky] = consortium.opposites().await;
     let customer = consortium.customers().into_iter().find(|it| ![safe, risky].contains(it)).unwrap();
-    consortium.update_with("payroll", customer, safe).await;
+    let position = consortium.send_row("payroll", customer, safe).await;
     consortium.export("payroll", &[(customer, risky)]);
 
     consortium.kill("payroll-embedder").await;
     fs::remove_dir_all(consortium.cluster.store("payroll").join("updates")).unwrap();
-    assert_fails_naming(consortium.command(&["refresh"]).await, &["payroll", "positions 1 to 1"]);
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["payroll", "has lost", &format!("to {position}")]);
 
     consortium.start("payroll-embedder");
     consortium.ready("payroll-embedder").await;
-    consortium.state_position("payroll", 1);
+    consortium.state_position("payroll", position);
     success(consortium.command(&["refresh"]).await);
     let held = consortium.held_from("payroll").await;
     assert_eq!(held[&customer.key()], held[&risky.key()]);
@@ -410,7 +423,7 @@ async fn a_row_that_is_put_back_after_the_table_was_read_does_not_outrank_it_for
     let ([safe, risky], newcomer) = (consortium.opposites().await, "newcomer".parse().unwrap());
     consortium.update_with("payroll", newcomer, safe).await;
     consortium.export("payroll", &[(newcomer, risky)]);
-    consortium.state_position("payroll", 1);
+    consortium.state_all_updates("payroll").await;
 
     consortium.kill("payroll-embedder").await;
     let journal = consortium.nodes("payroll-embedder").remove(0).data_dir.join("updates");
@@ -429,14 +442,56 @@ async fn a_row_that_is_put_back_after_the_table_was_read_does_not_outrank_it_for
     consortium.lose_journals("payroll");
     fs::rename(journal.with_extension("away"), &journal).unwrap();
     consortium.start("payroll-embedder");
-    eventually("a refresh is asked for", async || {
-        let held = consortium.held_from("payroll").await;
-        assert_ne!(held[&newcomer.key()], held[&safe.key()], "the table has replaced that row");
-        consortium.status().await.lagging.get("payroll").is_some_and(|lag| lag.contains("run `refresh`"))
-    })
-    .await;
+    // The run could not keep the table's row, so payroll is missing for them until the next.
+    consortium.update_with("payroll", risky, risky).await;
+    assert!(consortium.is_withheld_by("payroll", newcomer).await, "the table has replaced that row");
     success(consortium.command(&["refresh"]).await);
     consortium.update_with("payroll", safe, safe).await;
     let held = consortium.held_from("payroll").await;
     assert_eq!(held[&newcomer.key()], held[&risky.key()]);
+}
+
+/// The run reads the store before the journals have refilled it. In the second round the backup lacks the served
+/// version too.
+#[tokio::test]
+async fn a_run_that_begins_just_after_a_members_store_is_put_back_ends_by_itself() {
+    let consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let ([safe, risky], store) = (consortium.opposites().await, consortium.cluster.store("payroll"));
+    for (newcomer, is_version_lost) in [("first", false), ("second", true)] {
+        let newcomer = newcomer.parse().unwrap();
+        consortium.signal("payroll", Signal::STOP);
+        disk::snapshot(&store).unwrap();
+        consortium.signal("payroll", Signal::CONT);
+        let position = consortium.send_row("payroll", newcomer, safe).await;
+        consortium.update_with("bank", newcomer, safe).await;
+        consortium.export("payroll", &[(newcomer, risky)]);
+        consortium.state_position("payroll", position);
+        if is_version_lost {
+            success(consortium.command(&["refresh"]).await);
+        }
+
+        // The embedders wake only once the run has read the store.
+        consortium.signal("payroll", Signal::STOP);
+        Damage::Old.befall(&store).unwrap();
+        consortium.signal("payroll-trainer", Signal::CONT);
+        let (run, operator) = (tokio::spawn(consortium.command(&["train"])), consortium.operator());
+        let is_announced = async || run.is_finished() || operator.record().await.unwrap().serving.next.is_some();
+        eventually("it is announced", is_announced).await;
+        consortium.signal("payroll-embedder", Signal::CONT);
+        eventually("the run ends", async || run.is_finished()).await;
+        success(run.await.unwrap());
+        consortium.update_with("payroll", safe, safe).await;
+        assert!(consortium.is_withheld_by("payroll", newcomer).await, "the table has replaced that row");
+
+        // This time they are awake, and the run waits for them.
+        consortium.signal("payroll-embedder", Signal::STOP);
+        fs::remove_dir_all(store.join("updates")).unwrap();
+        let run = tokio::spawn(consortium.command(&["refresh"]));
+        eventually("it begins", async || run.is_finished() || operator.record().await.unwrap().active_run().is_some()).await;
+        consortium.signal("payroll-embedder", Signal::CONT);
+        success(run.await.unwrap());
+        let held = consortium.held_from("payroll").await;
+        assert_eq!(held[&newcomer.key()], held[&risky.key()]);
+    }
 }

@@ -64,11 +64,11 @@ impl Consortium {
     async fn erase_and_export_the_return(&self, customer: CustomerId) {
         success(self.command(&["erase", customer.as_str()]).await);
         self.update_with("bank", customer, customer).await;
-        self.state_position("bank", 2);
+        self.state_all_updates("bank").await;
     }
 
     /// Waits until all have answered for an added customer, and says whether this member is missing even so.
-    async fn is_withheld_by(&self, member: &str, customer: CustomerId) -> bool {
+    pub(super) async fn is_withheld_by(&self, member: &str, customer: CustomerId) -> bool {
         let is_known = async || self.ask_each(customer).await.iter().all(|it| it.risk.is_some());
         eventually("they are added", is_known).await;
         // Members answer for additions in order.
@@ -238,7 +238,7 @@ async fn a_roll_out_has_an_erased_row_swept_that_a_repair_has_brought_back() {
     consortium.update_with("payroll", returned, risky).await;
     success(consortium.command(&["erase", returned.as_str(), doomed.as_str()]).await);
     consortium.add_again(returned).await;
-    consortium.state_position("bank", 2);
+    consortium.state_all_updates("bank").await;
 
     consortium.put_back("payroll", false).await;
     eventually("payroll sweeps", async || !consortium.has_in_its_log("payroll", doomed).await).await;
@@ -248,9 +248,8 @@ async fn a_roll_out_has_an_erased_row_swept_that_a_repair_has_brought_back() {
     assert_ne!(held[&returned.key()], held[&risky.key()], "an erased row is back");
 }
 
-/// What is left of U105. No version that is still served knows of the erasure when the row comes back.
+/// U105. No version that is still served has a roster change for the erasure when the row comes back.
 #[tokio::test]
-#[should_panic(expected = "an erased row is back")]
 async fn u105_a_restore_brings_back_no_erased_row_once_the_banks_table_contains_the_return() {
     let mut consortium = Consortium::for_returns().await;
     let [returned, risky] = consortium.opposites().await;
@@ -325,7 +324,7 @@ async fn a_late_journal_adds_no_customer_on_a_row_that_the_banks_table_outranks(
     let repair = ["repair", "lost-updates", "--member", "bank", "--give-up", "--erase", "stranger"];
     success(consortium.command(&repair).await);
     consortium.export("bank", &[(returned, risky)]);
-    consortium.state_position("bank", 2);
+    consortium.state_all_updates("bank").await;
     success(consortium.command(&["refresh"]).await);
 
     consortium.kill("bank-embedder").await;
@@ -351,7 +350,7 @@ async fn an_erasure_ends_the_rows_of_which_no_ping_has_told_the_banks_embedder()
     let rows = consortium.lent("payroll", &[(erased, risky)]);
     let position = consortium.intake("payroll").update("row", rows).await.unwrap().position;
     let shelf = bundle::entries::Shelf(consortium.store_of("bank"));
-    let is_collected = async || shelf.newest().await.unwrap().summary.floor("payroll") >= position;
+    let is_collected = async || shelf.newest().await.unwrap().summary.floor("payroll").position() >= position;
     eventually("the row is collected", is_collected).await;
     consortium.intake("bank").erase("erasure", &[erased]).await.unwrap();
 
@@ -373,7 +372,7 @@ async fn an_erasure_leaves_no_row_of_which_only_an_entry_without_cursors_tells()
     consortium.signal("bank-embedder-0", Signal::STOP);
     consortium.update_with("payroll", erased, risky).await;
     consortium.export("payroll", &[(erased, risky)]);
-    consortium.state_position("payroll", 2);
+    consortium.state_all_updates("payroll").await;
     for _ in 0..2 {
         success(consortium.command(&["refresh"]).await);
     }
@@ -418,18 +417,18 @@ async fn a_repair_withholds_no_row_that_was_sent_after_an_admission() {
     let mut consortium = Consortium::for_returns().await;
     let [in_doubt, later, other] = consortium.customers().as_chunks().0[0];
     let [_, risky] = consortium.opposites().await;
-    consortium.update_with("payroll", in_doubt, risky).await;
+    let old_at = consortium.send_row("payroll", in_doubt, risky).await.to_string();
     consortium.readmit_payroll(false, &[in_doubt, later]).await;
     consortium.update_with("payroll", other, other).await;
     consortium.back_up_payroll().await;
-    consortium.update_with("payroll", later, risky).await;
+    let lost_at = consortium.send_row("payroll", later, risky).await.to_string();
 
     consortium.put_back("payroll", false).await;
     let intake = consortium.intake("payroll");
     eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
     let [old, lost] = [in_doubt, later].map(|it| consortium.lend("payroll", &[(it, risky)]));
     let repair = ["repair", "lost-updates", "--member", "payroll", "--give-up"];
-    let files = [text(&old), text(&lost), "--first-at", "1", "--first-at", "3"];
+    let files = [text(&old), text(&lost), "--first-at", &old_at, "--first-at", &lost_at];
     success(consortium.command(&[&repair[..], &files].concat()).await);
     for customer in [in_doubt, later] {
         consortium.update_with("bank", customer, customer).await;
@@ -439,9 +438,8 @@ async fn a_repair_withholds_no_row_that_was_sent_after_an_admission() {
     assert_eq!(consortium.payrolls_part(later).await, consortium.payrolls_part(risky).await);
 }
 
-/// What is left of U120. Nothing that the log still has shows that the lost row came after the admission.
+/// U120. Only payroll's own copy of the erasure shows that the lost row came after it.
 #[tokio::test]
-#[should_panic(expected = "a good row is withheld")]
 async fn u120_a_repair_withholds_not_even_the_first_row_that_was_sent_after_an_admission() {
     let mut consortium = Consortium::for_returns().await;
     let [later, other] = consortium.customers().as_chunks().0[0];
@@ -457,9 +455,8 @@ async fn u120_a_repair_withholds_not_even_the_first_row_that_was_sent_after_an_a
     assert!(!consortium.is_withheld_by("payroll", later).await, "a good row is withheld");
 }
 
-/// U121. The new version has no roster change for the customer, so it never hears of the erasure.
+/// U121. The new version has no roster change for the customer.
 #[tokio::test]
-#[should_panic(expected = "an erased row is back")]
 async fn u121_a_withheld_row_is_not_served_once_the_banks_table_contains_the_return() {
     let mut consortium = Consortium::for_returns().await;
     let [returned, risky] = consortium.opposites().await;
@@ -468,7 +465,7 @@ async fn u121_a_withheld_row_is_not_served_once_the_banks_table_contains_the_ret
     consortium.readmit_payroll(false, &[returned]).await;
     consortium.update_with("bank", returned, returned).await;
 
-    consortium.state_position("bank", 2);
+    consortium.state_all_updates("bank").await;
     success(consortium.command(&["refresh"]).await);
     let held = consortium.held_from("payroll").await;
     assert_ne!(held.get(&returned.key()), Some(&held[&risky.key()]), "an erased row is back");
@@ -523,7 +520,7 @@ async fn a_row_that_came_after_an_erasure_waits_although_its_customer_is_on_ever
         consortium.update_with("payroll", customer, risky).await;
     }
     consortium.export("payroll", &[(erased, risky), (ordinary, risky)]);
-    consortium.state_position("payroll", 2);
+    consortium.state_all_updates("payroll").await;
     consortium.start("payroll-trainer");
     success(refresh.await.unwrap());
 

@@ -105,10 +105,7 @@ async fn a_member_is_expelled_and_admitted_again_while_every_application_is_answ
     let five = train_through(&mut scene, &["insurer-trainer-0", "gateway-1", "ledger"]).await;
     assert_eq!(five.version.0, 4);
     assert_panels(&scene, 4, 10 + 1).await;
-    // The first version's slopes cover the update that it took, which was for another customer.
-    let mut last_reasons = first_reasons;
-    last_reasons.iter_mut().find(|it| it["member"] == "telecom").unwrap()["stood"]["end"] = json!(1);
-    assert_eq!(reasons(&scene).await, last_reasons);
+    assert_eq!(reasons(&scene).await, first_reasons);
     assert_fails_naming(scene.command(&["rollback", "--to", "1"]).await, &["members", "since version 1"]);
     takes_an_update(&scene, HOSTAGE_TAKER, 2).await;
     success(scene.command(&["doctor"]).await);
