@@ -160,14 +160,15 @@ impl LogCursor {
         self.mark(batch.stream).is_some_and(|mark| mark.covers(wanted))
     }
 
-    /// Whether it has come as far as `other` in every stream. A stream that it leaves out counts as covered up to
-    /// [`Self::omitted`]. Those that `other` leaves out need no check, since its listed batches had seen them.
+    /// Whether it has come as far as `other` in every stream. Each counts as covered up to [`Self::omitted`].
+    ///
+    /// It is transitive even among cursors that a liar has made up, which the bank's floors rely on.
     pub fn covers(&self, other: &Self) -> bool {
-        other.marks().all(|(stream, mark)| self.covers_mark(stream, mark))
-    }
-
-    fn covers_mark(&self, stream: StreamId, mark: StreamMark) -> bool {
-        self.mark(stream).map_or(self.omitted > 0 && mark.position <= self.omitted, |own| own.covers(mark))
+        let is_covered = |(stream, mark): (StreamId, StreamMark)| {
+            self.omitted > 0 && mark.position <= self.omitted
+                || self.mark(stream).is_some_and(|own| own.covers(mark) && own.position >= mark.position)
+        };
+        self.omitted >= other.omitted && other.marks().all(is_covered)
     }
 
     /// Moves one stream's mark, unless it is that far already.
@@ -180,13 +181,7 @@ impl LogCursor {
     /// The least cursor that covers both. It may list more than [`Self::MAX_STREAMS`].
     #[must_use]
     pub fn union(&self, other: &Self) -> Self {
-        // A cursor that leaves a stream out may have come further in it than the one that still lists it.
-        let beyond = |one: &Self, another: &Self| {
-            let counts =
-                |&(stream, mark): &_| another.mark(stream).is_some() || !another.covers_mark(stream, mark);
-            Vec::from_iter(one.marks().filter(counts))
-        };
-        Self::new([beyond(self, other), beyond(other, self)].concat(), self.omitted.max(other.omitted))
+        Self::new(self.marks().chain(other.marks()), self.omitted.max(other.omitted))
     }
 
     /// For messages. Equal cursors give equal bytes, and the empty one gives none.
@@ -279,7 +274,7 @@ mod tests {
         let short = cursor(&[(40, 1, 40)], 30);
         assert!(short.covers(&cursor(&[(1, 3, 30)], 0)) && short.covers(&LogCursor::converted(7)));
         assert!(!short.covers(&cursor(&[(1, 4, 31)], 0)));
-        assert_eq!(short.union(&cursor(&[(1, 2, 20)], 0)), short);
+        assert!(!cursor(&[(40, 1, 40)], 0).covers(&short), "or it would cover whatever that does");
     }
 
     #[test]

@@ -1,322 +1,240 @@
 //! An embedder's own copy of the newest part of the log, on its own disk, which a restore of the store does not touch.
 //!
-//! The journal is a folder of numbered files, and each file is a row of records, each after its length. A record is
-//! never changed, and no process adds to a file that another began, so a crash can tear only the end of a file.
-//! Each record has a checksum. Whatever is damaged is passed over, since the store is the first copy.
+//! The journal is some numbered files, and each file is a row of records. A record is never changed, and nothing is
+//! added to a file after a restart or a failed write, so only the end of one can be torn. Whatever is damaged is passed
+//! over, since the store is the first copy.
 //!
 //! A file's age is the time for which its embedder has run since, by a clock that is never set.
 
-use std::{
-    collections::{BTreeMap, BTreeSet, btree_map},
-    fs::{self, File},
-    io::{self, Write},
-    path::{Path, PathBuf},
-    sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result};
-use bytes::Bytes;
-use cluster::blocking;
+use anyhow::Result;
+use bytes::{Buf, BufMut, Bytes};
+use charter::{Digest, LogCursor};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    losses::Losses,
-    segment::{self, Entry, Index, Loss, Segment, Stamp, Stamps, Swept},
+    BatchSet, Clock, Disk,
+    pack::{Encoded, Layout, decode, encode},
+    surroundings::work,
 };
 
 /// Beyond this size, the oldest files go early.
-const JOURNAL_BYTES: u64 = 512 << 20;
+pub(crate) const JOURNAL_BYTES: usize = 512 << 20;
 /// A file is closed once it is this large or this old, so that it can expire.
-const FILE_BYTES: u64 = 16 << 20;
+const FILE_BYTES: usize = 16 << 20;
 const FILE_AGE: Duration = Duration::from_hours(24);
-/// An idle journal notes its uptime this often, so that a restart forgets little of it.
-const NOTE_UPTIME_EVERY: Duration = Duration::from_mins(10);
-/// Appends wait for the journal, so they give up on a disk that hangs.
-const DISK_TIMEOUT: Duration = Duration::from_secs(30);
+/// The journal notes its uptime this often, so that a restart forgets little of it.
+const NOTE_EVERY: Duration = Duration::from_mins(10);
 
-#[derive(Clone)]
-pub(crate) struct Journal(Arc<Shared>);
-
-#[derive(Debug, thiserror::Error)]
-#[error("the embedder cannot write its journal in {}", .0.display())]
-pub(crate) struct Unwritable(PathBuf);
-
-struct Shared {
-    folder: PathBuf,
-    kept_for: Duration,
-    /// The highest position that this embedder has known.
-    reached: AtomicU64,
-    /// Every entry up to here has been copied. Later ones are here only if this embedder took them itself.
-    copied: AtomicU64,
-    /// The file that is being filled, and when it was begun.
-    filling: Mutex<Option<(PathBuf, Instant)>>,
-    uptime: Mutex<Uptime>,
+pub(crate) struct Journal {
+    disk: Arc<dyn Disk>,
+    clock: Arc<dyn Clock>,
+    pub kept_for: Duration,
+    /// For how long this disk's embedder had run before this process.
+    earlier_uptime: Duration,
+    files: BTreeMap<u64, JournalFile>,
+    last_file: u64,
+    /// If the last file may be added to: when it was begun, and when it got its last [`Note`].
+    filling: Option<(Duration, Duration)>,
+    /// Every batch that it has ever had. Their names outlast them, so that their loss is still noticed.
+    named: LogCursor,
+    /// The batches that are too old to be copied again.
+    pub expired: BatchSet,
+    /// What the files hold.
+    batches: BatchSet,
+    pub is_failing: bool,
 }
 
-/// For how long this disk's embedder has run, over all its restarts.
-struct Uptime {
-    at_start: Duration,
-    started: Instant,
-    /// What it was when each file was last written.
-    files: BTreeMap<PathBuf, Duration>,
-}
-
-impl Uptime {
-    fn now(&self) -> Duration {
-        self.at_start + self.started.elapsed()
-    }
-}
-
-/// Each record repeats the two positions, so that they outlive the files that expire.
-#[derive(Default, Serialize, Deserialize)]
-struct Record {
-    reached: u64,
-    copied: u64,
-    /// Entries of earlier records that have since been appended again, and are no longer this journal's to put back.
-    moved: Vec<(u64, Stamp)>,
-    segment: Segment,
-    #[serde(default)]
-    uptime: Duration,
-    /// An object for the archive, with the rows that a sweep had taken from a segment before it was copied.
-    #[serde(default)]
-    archived: Option<(Swept, Bytes)>,
-}
-
-/// What a journal has, and the store lacks.
 #[derive(Default)]
-pub(crate) struct Lacking {
-    /// By position and stamp, since a log that has forked gave one position to two entries.
-    pub entries: BTreeMap<(u64, Stamp), (Entry, Bytes)>,
-    /// The lost positions of which the journal knows, including those that held nothing any more.
-    pub covered: Vec<Loss>,
-    /// These entries may not be the ones that were lost, so they make up for no position.
-    pub is_unproven: bool,
-    /// What sweeps had taken from the lost positions before they were copied.
-    pub swept: Vec<Swept>,
-    /// By name, the objects that have those rows.
-    pub archived: BTreeMap<String, Bytes>,
+struct JournalFile {
+    batches: BatchSet,
+    bytes: usize,
+    /// An uptime at which it had all of those.
+    filled: Duration,
+}
+
+/// A record is this, or else the bytes of a pack.
+#[derive(Serialize, Deserialize)]
+struct Note {
+    uptime: Duration,
+    named: LogCursor,
+    expired: BatchSet,
 }
 
 impl Journal {
     /// A journal that cannot be read counts as empty, like a new disk.
-    /// It also returns its gaps, which are the positions that were marked as lost when it last copied them.
-    pub async fn open(folder: &Path, kept_for: Duration) -> (Self, Vec<Loss>) {
-        let (reached, copied, filling) = Default::default();
-        let uptime =
-            Uptime { at_start: Duration::ZERO, started: Instant::now(), files: BTreeMap::new() }.into();
-        let shared = Shared { folder: folder.into(), kept_for, reached, copied, filling, uptime };
-        blocking(move || {
-            let mut gaps = Vec::new();
-            shared.read(|path, record| {
-                let mut uptime = shared.uptime();
-                uptime.at_start = uptime.at_start.max(record.uptime);
-                uptime.files.insert(path.into(), record.uptime);
-                shared.reached.fetch_max(record.reached, Relaxed);
-                shared.copied.store(record.copied, Relaxed);
-                let Index { first, last, entries, .. } = record.segment.index;
-                if first <= last {
-                    Loss { first, last }.take_from(&mut gaps);
-                }
-                entries.iter().filter_map(Entry::loss).for_each(|loss| loss.add_to(&mut gaps));
-            });
-            (Self(shared.into()), gaps)
-        })
-        .await
-    }
-
-    pub fn kept_for(&self) -> Duration {
-        self.0.kept_for
-    }
-
-    pub fn reached(&self) -> u64 {
-        self.0.reached.load(Relaxed)
-    }
-
-    pub fn copied(&self) -> u64 {
-        self.0.copied.load(Relaxed)
-    }
-
-    /// The entries up to here are too old to be worth copying.
-    pub fn skip_to(&self, position: u64) {
-        self.0.copied.fetch_max(position, Relaxed);
-    }
-
-    /// The log has changed after this position, so that part must be copied again.
-    pub fn rewind_to(&self, position: u64) {
-        self.0.copied.fetch_min(position, Relaxed);
-    }
-
-    /// When this returns, the segment is on the disk.
-    pub async fn keep(&self, segment: Segment) -> Result<()> {
-        self.run(|shared| shared.write(Record { segment, ..Record::default() })).await
-    }
-
-    /// The same for the object that this note names.
-    pub async fn keep_archived(&self, note: Swept, object: Bytes) -> Result<()> {
-        self.run(|shared| shared.write(Record { archived: Some((note, object)), ..Record::default() })).await
-    }
-
-    /// Notes that these entries now have other places in the log.
-    pub async fn forget(&self, moved: Vec<(u64, Stamp)>) -> Result<()> {
-        self.run(|shared| shared.write(Record { moved, ..Record::default() })).await
-    }
-
-    /// Deletes the files that are too old, or beyond the bound.
-    pub async fn expire(&self) -> Result<()> {
-        self.run(Shared::expire).await
-    }
-
-    /// Compares the whole journal, and then these other copies, with a log that has these stamps and these losses.
-    pub async fn lacking(&self, stamps: Stamps, losses: Losses, copies: Vec<Segment>) -> Lacking {
-        let (shared, mut lacking) = (self.0.clone(), Lacking::default());
-        let compare = move |Record { moved, segment, archived, .. }, lacking: &mut Lacking| {
-            let is_lost = |note: &Swept| {
-                !losses.impassable_within(note.positions.first, note.positions.last).is_empty()
-            };
-            lacking.archived.extend(archived.filter(|it| is_lost(&it.0)).map(|(note, it)| (note.name, it)));
-            lacking.swept.extend(segment.index.swept.iter().filter(|it| is_lost(it)).cloned());
-            for (position, stamp) in moved {
-                lacking.entries.remove(&(position, stamp));
-                Loss { first: position, last: position }.take_from(&mut lacking.covered);
-            }
-            let mut covered = losses.impassable_within(segment.index.first, segment.last());
-            for (entry, cells) in segment.index.entries.into_iter().zip(segment.cells) {
-                match entry.loss() {
-                    Some(loss) => loss.take_from(&mut covered),
-                    None if stamps.agree(entry.position, Some(entry.stamp())) => {}
-                    None if entry.is_blank() && !covered.iter().any(|it| it.contains(entry.position)) => {}
-                    // A later copy of the same entry may have been swept, so the first is the best.
-                    None => match lacking.entries.entry((entry.position, entry.stamp())) {
-                        btree_map::Entry::Vacant(place) => _ = place.insert((entry, cells)),
-                        btree_map::Entry::Occupied(_) => {}
-                    },
+    pub async fn open(disk: Arc<dyn Disk>, clock: Arc<dyn Clock>, kept_for: Duration) -> Self {
+        let mut numbers = disk.files().await.unwrap_or_default();
+        numbers.sort_unstable();
+        let mut journal = Self {
+            disk,
+            clock,
+            kept_for,
+            earlier_uptime: Duration::ZERO,
+            files: BTreeMap::new(),
+            last_file: numbers.last().copied().unwrap_or(0),
+            filling: None,
+            named: LogCursor::EMPTY,
+            expired: BatchSet::default(),
+            batches: BatchSet::default(),
+            is_failing: false,
+        };
+        for number in numbers {
+            let mut file = JournalFile::default();
+            for record in journal.records(number).await {
+                file.bytes += record.len();
+                if let Ok((label, _)) = Layout::read(&record).and_then(|layout| layout.label(&record)) {
+                    file.batches.add(&label.batches);
+                    file.filled = journal.earlier_uptime;
+                } else if let Ok(Note { uptime, named, expired }) = decode(&record) {
+                    journal.earlier_uptime = journal.earlier_uptime.max(uptime);
+                    journal.named = journal.named.union(&named);
+                    journal.expired.add(&expired);
                 }
             }
-            covered.into_iter().for_each(|range| range.add_to(&mut lacking.covered));
-        };
-        blocking(move || {
-            let mut moved = BTreeSet::<(u64, Stamp)>::new();
-            shared.read(|_, record| {
-                moved.extend(&record.moved);
-                compare(record, &mut lacking);
-            });
-            for mut segment in copies {
-                let entries = segment.index.entries.into_iter().zip(segment.cells);
-                (segment.index.entries, segment.cells) =
-                    entries.filter(|(it, _)| !moved.contains(&(it.position, it.stamp()))).unzip();
-                compare(Record { segment, ..Record::default() }, &mut lacking);
-            }
-            lacking
-        })
-        .await
-    }
-
-    async fn run(&self, work: impl FnOnce(&Shared) -> io::Result<()> + Send + 'static) -> Result<()> {
-        let shared = self.0.clone();
-        let done = tokio::time::timeout(DISK_TIMEOUT, blocking(move || work(&shared))).await;
-        done.unwrap_or_else(|elapsed| Err(elapsed.into())).with_context(|| Unwritable(self.0.folder.clone()))
-    }
-}
-
-impl Shared {
-    /// By number, which is the order of their writing.
-    fn files(&self) -> io::Result<BTreeMap<u64, PathBuf>> {
-        let mut files = BTreeMap::new();
-        if self.folder.exists() {
-            for file in fs::read_dir(&self.folder)? {
-                let file = file?;
-                files.extend(file.file_name().to_str().and_then(|it| it.parse().ok()).zip(Some(file.path())));
-            }
+            journal.files.insert(number, file);
         }
-        Ok(files)
+        journal.recount();
+        // So that the first submission is refused before it is stored, if the disk takes nothing.
+        journal.append(Vec::new()).await.ok();
+        journal
     }
 
-    fn uptime(&self) -> MutexGuard<'_, Uptime> {
-        self.uptime.lock().unwrap_or_else(PoisonError::into_inner)
+    pub fn batches(&self) -> &BatchSet {
+        &self.batches
     }
 
-    fn read(&self, mut each: impl FnMut(&Path, Record)) {
-        let warn = |path: &Path, error: &dyn std::fmt::Display| {
-            tracing::warn!("passing over a part of the journal of updates in {}: {error}", path.display());
-        };
-        for path in self.files().inspect_err(|error| warn(&self.folder, error)).unwrap_or_default().values() {
-            let bytes = fs::read(path).inspect_err(|error| warn(path, error)).unwrap_or_default();
-            let mut rest = &bytes[..];
-            while let Some((length, after)) = rest.split_first_chunk()
-                && let Some((record, after)) = after.split_at_checked(u64::from_le_bytes(*length) as usize)
-                && !record.is_empty()
-            {
-                segment::decode(record).map_or_else(|error| warn(path, &error), |it| each(path, it));
-                rest = after;
+    pub fn named(&self) -> &LogCursor {
+        &self.named
+    }
+
+    /// Which of these it should have, and has not.
+    pub fn lacks(&self, batches: &BatchSet) -> BatchSet {
+        batches.without(&self.batches).without(&self.expired)
+    }
+
+    /// When this returns, the objects are durable. With none, it writes a [`Note`].
+    pub async fn append(&mut self, objects: Vec<Arc<Encoded>>) -> Result<()> {
+        let now = self.uptime();
+        let has_room = self.files.get(&self.last_file).is_some_and(|file| file.bytes < FILE_BYTES);
+        let is_young = |&(begun, _): &(Duration, _)| now < begun + FILE_AGE.min(self.kept_for);
+        let filling = self.filling.take().filter(|it| has_room && is_young(it));
+        self.last_file += u64::from(filling.is_none());
+        let noted =
+            filling.map(|(_, noted)| noted).filter(|&noted| now < noted + NOTE_EVERY && !objects.is_empty());
+        let note = || encode(&Note { uptime: now, named: self.named.clone(), expired: self.expired.clone() });
+        let records = noted.is_none().then(note).into_iter().chain(objects.iter().map(|it| it.bytes.clone()));
+        let records = Vec::from_iter(records);
+        let bytes = work(records.iter().map(Bytes::len).sum(), move || frame(&records)).await;
+
+        let length = bytes.len();
+        if let Err(error) = self.disk.append(self.last_file, bytes).await {
+            if !std::mem::replace(&mut self.is_failing, true) {
+                tracing::warn!("cannot copy the log of updates to the journal: {error:#}");
             }
+            if filling.is_none() {
+                self.disk.delete(self.last_file).await.ok();
+            }
+            return Err(error);
         }
-    }
-
-    fn write(&self, mut record: Record) -> io::Result<()> {
-        let mut filling = self.filling.lock().unwrap_or_else(PoisonError::into_inner);
-        let (first, last, copied) = (record.segment.index.first, record.segment.last(), &self.copied);
-        let was_copied = copied.load(Relaxed);
-        record.reached = self.reached.load(Relaxed).max(last);
-        record.copied = if first <= was_copied + 1 { was_copied.max(last) } else { was_copied };
-        record.uptime = self.uptime().now();
-        // The file is given up if this write fails, since it may then end in half a record.
-        let has_room = |(path, begun): &(PathBuf, Instant)| {
-            begun.elapsed() < FILE_AGE && fs::metadata(path).is_ok_and(|it| it.len() < FILE_BYTES)
-        };
-        let (path, begun) = filling.take().filter(has_room).map_or_else(|| self.begin_file(), Ok)?;
-        self.uptime().files.insert(path.clone(), record.uptime);
-        let (mut file, bytes) = (File::options().append(true).open(&path)?, segment::encode(&record));
-        file.write_all(&[&(bytes.len() as u64).to_le_bytes(), &bytes[..]].concat())?;
-        file.sync_data()?;
-        *filling = Some((path, begun));
-        self.reached.fetch_max(record.reached, Relaxed);
-        // If it was rewound meanwhile, that stands.
-        copied.compare_exchange(was_copied, record.copied, Relaxed, Relaxed).ok();
+        self.is_failing = false;
+        self.filling = Some((filling.map_or(now, |(begun, _)| begun), noted.unwrap_or(now)));
+        let file = self.files.entry(self.last_file).or_default();
+        file.bytes += length;
+        for batches in objects.iter().map(|object| &object.pack.label.batches) {
+            file.filled = now;
+            file.batches.add(batches);
+            self.batches.add(batches);
+            batches.spans().for_each(|span| self.named.advance(span.stream, span.through.mark()));
+        }
         Ok(())
     }
 
-    fn begin_file(&self) -> io::Result<(PathBuf, Instant)> {
-        fs::create_dir_all(&self.folder)?;
-        let number = self.files()?.last_key_value().map_or(1, |(number, _)| number.saturating_add(1));
-        let path = self.folder.join(format!("{number:020}"));
-        File::create_new(&path)?;
-        // The node's `data_dir` may be as new as the folder in it.
-        for folder in std::path::absolute(&self.folder)?.ancestors().take(3) {
-            File::open(folder)?.sync_all()?;
+    /// What the first file that has any of these has of them. If it has less than it had, the rest is no longer at hand.
+    pub async fn read_some(&mut self, wanted: &BatchSet) -> Option<Vec<Arc<Encoded>>> {
+        let (&number, _) = self.files.iter().find(|(_, file)| file.batches.overlaps(wanted))?;
+        let mut objects = Vec::new();
+        for record in self.records(number).await {
+            objects.extend(Encoded::read(record).await);
         }
-        Ok((path, Instant::now()))
+        self.files.get_mut(&number)?.batches = objects.iter().map(|it| &it.pack.label.batches).collect();
+        self.recount();
+        let mut found = Vec::new();
+        for object in objects.into_iter().filter(|it| wanted.overlaps(&it.pack.label.batches)) {
+            found.push(object.among(wanted).await);
+        }
+        Some(found)
     }
 
-    fn expire(&self) -> io::Result<()> {
-        let (files, mut bytes, mut expired) = (self.files()?, 0, Vec::new());
-        let (now, mut noted) = (self.uptime().now(), None);
-        for path in files.values().rev() {
-            // A file with no sound record is as old as this process.
-            let written = {
-                let uptime = self.uptime();
-                uptime.files.get(path).copied().unwrap_or(uptime.at_start)
-            };
-            if bytes > JOURNAL_BYTES || written + self.kept_for < now {
-                expired.push(path);
+    /// Deletes the files that are too old or too many, and finds out whether a disk that failed works again.
+    pub async fn tend(&mut self) -> Result<()> {
+        let now = self.uptime();
+        let mut bytes: usize = self.files.values().map(|file| file.bytes).sum();
+        let mut doomed = Vec::new();
+        for (&number, file) in self.files.range(..self.last_file) {
+            if bytes > JOURNAL_BYTES || file.batches.is_empty() || file.filled + self.kept_for < now {
+                bytes -= file.bytes;
+                self.expired.add(&file.batches);
+                doomed.push(number);
             }
-            bytes += fs::metadata(path)?.len();
-            noted = noted.max(Some(written));
         }
-        if !expired.is_empty() && expired.len() == files.len() {
-            self.filling.lock().unwrap_or_else(PoisonError::into_inner).take();
-            self.write(Record::default())?;
+        let is_noted = doomed.is_empty()
+            && self.filling.is_some_and(|(_, noted)| now < noted + NOTE_EVERY.min(self.kept_for));
+        // A full disk needs the room more than the note.
+        let noted = if is_noted { Ok(()) } else { self.append(Vec::new()).await };
+        for number in doomed {
+            self.disk.delete(number).await?;
+            self.files.remove(&number);
+            self.recount();
         }
-        for path in expired.into_iter().rev() {
-            fs::remove_file(path)?;
-            self.uptime().files.remove(path);
+        noted
+    }
+
+    fn uptime(&self) -> Duration {
+        self.earlier_uptime + self.clock.uptime()
+    }
+
+    fn recount(&mut self) {
+        self.batches = self.files.values().map(|file| &file.batches).collect();
+        self.named = self.named.union(&self.batches.cursor());
+    }
+
+    async fn records(&self, file: u64) -> Vec<Bytes> {
+        let bytes = self.disk.read(file).await.inspect_err(|error| tracing::warn!("{error:#}"));
+        let bytes = bytes.unwrap_or_default();
+        let (records, is_whole) = work(bytes.len(), move || unframe(bytes)).await;
+        if !is_whole {
+            tracing::warn!("passing over a damaged part of file {file} in the journal of updates");
         }
-        match noted.is_some_and(|noted| noted + NOTE_UPTIME_EVERY.min(self.kept_for / 2) < now) {
-            true => self.write(Record::default()),
-            false => Ok(()),
+        records
+    }
+}
+
+/// Each record comes after its length and its digest.
+fn frame(records: &[Bytes]) -> Bytes {
+    let mut bytes = Vec::new();
+    for record in records {
+        bytes.put_u64(record.len() as u64);
+        bytes.put_slice(&Digest::of(record).0);
+        bytes.put_slice(record);
+    }
+    bytes.into()
+}
+
+/// Also returns whether every record was good.
+fn unframe(mut bytes: Bytes) -> (Vec<Bytes>, bool) {
+    let (mut records, mut is_whole) = (Vec::new(), true);
+    while !bytes.is_empty() {
+        let length = bytes.try_get_u64().ok().and_then(|length| usize::try_from(length).ok());
+        let Some(length) = length.filter(|it| it.saturating_add(size_of::<Digest>()) <= bytes.len()) else {
+            return (records, false);
+        };
+        let (digest, record) = (bytes.split_to(size_of::<Digest>()), bytes.split_to(length));
+        match Digest::of(&record).0 == digest[..] {
+            true => records.push(record),
+            false => is_whole = false,
         }
     }
+    (records, is_whole)
 }

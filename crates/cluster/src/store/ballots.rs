@@ -3,7 +3,7 @@
 //! The ballots for `FOLDER/LEAF` are `FOLDER-ballots/LEAF.BALLOT`. The folder is flat, because SeaweedFS lists emptied
 //! folders slowly, and it is nearly empty, because a put deletes the ballots that it saw once the object exists.
 
-use std::{collections::BTreeSet, mem, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use commit::ballot::{Ballot, Call, Writer};
@@ -87,51 +87,6 @@ impl Store {
             return Err(self.unwritten(name, &format!("{vote} is damaged; {advice}").into()));
         }
         Ok(Some(found))
-    }
-
-    /// Settles the votes for objects in this folder that have lain there since the last call, which left their names in
-    /// `seen`. Otherwise the next writer of the name would publish one, however much later, and even in the place of an
-    /// object that has been lost. A vote is deleted if its object exists, and else its put is finished if `is_next`.
-    pub async fn settle_votes(
-        &self,
-        folder: &str,
-        seen: &mut Vec<String>,
-        is_next: impl Fn(&str) -> bool,
-    ) -> Result<(), StoreError> {
-        let Place::Bucket(_) = self.place else { return Ok(()) };
-        let earlier = mem::replace(seen, self.list(&ballot_folder(folder)).await?);
-        let old = Vec::from_iter(seen.iter().filter(|it| earlier.contains(it)).filter_map(|it| parse(it)));
-        for (name, ballot) in old {
-            if ballot.vote.is_none() {
-                continue;
-            }
-            if self.get(&name).await?.is_some() {
-                self.delete(&ballot_name(&name, ballot)).await?;
-            } else if is_next(&name)
-                && let Some(bytes) = self.read_vote(&name, ballot).await?
-            {
-                self.agree(&name, bytes).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Deletes the votes for a name that is known to have had its object, except for those whose bytes are wanted. If the
-    /// store has been put back since, such a vote may be a loser's, which the next writer would publish.
-    pub async fn discard_votes(
-        &self,
-        name: &str,
-        is_wanted: impl Fn(&[u8]) -> bool,
-    ) -> Result<(), StoreError> {
-        let Place::Bucket(_) = self.place else { return Ok(()) };
-        for vote in self.list(&ballot_folder(split(name).0)).await? {
-            if parse(&vote).is_some_and(|(of, ballot)| of == name && ballot.vote.is_some())
-                && self.get(&vote).await?.is_some_and(|bytes| !is_wanted(&bytes))
-            {
-                self.delete(&vote).await?;
-            }
-        }
-        Ok(())
     }
 
     /// Deletes the ballots that interrupted puts have left for objects in this folder. A vote holds its object's bytes,

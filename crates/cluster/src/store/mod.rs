@@ -157,6 +157,10 @@ impl Store {
         Self { packing: Some(Packing::of(preprocessing).into()), ..self.clone() }
     }
 
+    pub fn is_bucket(&self) -> bool {
+        matches!(self.place, Place::Bucket(_))
+    }
+
     /// Replaces the object in one step. When this returns, it is durable.
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<(), StoreError> {
         check(name)?;

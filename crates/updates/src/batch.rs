@@ -1,0 +1,327 @@
+//! What one group commit holds.
+
+use std::{num::NonZeroU64, sync::Arc};
+
+use anyhow::Result;
+use bytes::Bytes;
+use charter::{BatchId, CustomerKey, Digest, Erasure, Life, LogCursor};
+use data::Rows;
+use serde::{Deserialize, Serialize};
+
+use crate::batch_set::{BatchSet, Point, Span};
+
+/// A larger submission takes several parts. They become durable together, but may be served in turn.
+pub const PART_ROWS: usize = 8192;
+const CELLS_LEVEL: i32 = 1;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Batch {
+    pub head: Arc<Head>,
+    /// For each part, the compressed [`Rows`] that are not thinned, or nothing if there are none.
+    pub cells: Vec<Bytes>,
+}
+
+/// All of a batch but its cells.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Head {
+    pub id: BatchId,
+    /// The stream's batch before this one.
+    pub follows: Point,
+    /// No submission in the batch has a higher one, and every batch that it had seen has a lower one.
+    pub position: u64,
+    /// What its writer knew of, as a short cursor.
+    pub seen: LogCursor,
+    /// The marks that `seen` has stopped listing with this batch. A reader would otherwise have to go through every
+    /// earlier batch to find them.
+    pub unlisted: LogCursor,
+    /// In a repair, the first position of the loss. The batch is served from there, so that no cursor passes the lost
+    /// batches without what makes up for them.
+    pub repairs_from: Option<u64>,
+    pub parts: Vec<Part>,
+}
+
+/// What is served all at once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Part {
+    /// The row offsets that it takes up in a cursor. Thinning does not change them.
+    pub start: u32,
+    pub end: u32,
+    pub content: Content,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Content {
+    Rows(RowList),
+    /// It has a receipt if it was submitted to this log, and none if it came by the exchange.
+    Erasure {
+        receipt: Option<Receipt>,
+        erasure: Arc<Erasure>,
+    },
+    /// These batches are in the store again. A cursor may have passed them, so their customers are served afresh.
+    Found {
+        batches: BatchSet,
+        by_journal: bool,
+        customers: Vec<CustomerKey>,
+    },
+    /// The operator has given these batches up. If `in_table`, their rows are left to the member's next table.
+    WrittenOff {
+        batches: BatchSet,
+        in_table: bool,
+    },
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct RowList {
+    pub receipt: Receipt,
+    #[serde(with = "packed_rows")]
+    pub rows: Vec<RowHead>,
+    pub is_repaired: bool,
+    pub is_undated: bool,
+    /// An earlier release had dropped these rows from its log. They only explain its decisions.
+    pub is_retired: bool,
+    /// The system whose numbers the rows' `source_order` gives.
+    pub source: Option<Box<str>>,
+}
+
+/// Which submission a part is from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    /// An earlier release may have forgotten it.
+    pub id: Option<Digest>,
+    pub body: Digest,
+    pub position: u64,
+    /// IDs had expired up to this position, so a submission there with the same ID is another one, and not a copy.
+    pub forgotten: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum RowKind {
+    #[default]
+    Whole,
+    /// The member has no record of the customer.
+    Withdrawn,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct RowHead {
+    pub customer: CustomerKey,
+    /// Its place among the rows that the batch had at first.
+    pub offset: u32,
+    pub life: Life,
+    pub kind: RowKind,
+    /// Its cells are gone.
+    pub is_thinned: bool,
+    pub source_order: Option<NonZeroU64>,
+}
+
+/// How much of a row is to stay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Keep {
+    Nothing,
+    Head,
+    All,
+}
+
+impl RowHead {
+    pub fn new(customer: CustomerKey) -> Self {
+        Self {
+            customer,
+            offset: 0,
+            life: Life::EMPTY,
+            kind: RowKind::Whole,
+            is_thinned: false,
+            source_order: None,
+        }
+    }
+}
+
+impl Content {
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Rows(list) => list.rows.len(),
+            _ => self.keys().len(),
+        }
+    }
+
+    pub fn customers(&self) -> impl Iterator<Item = CustomerKey> + '_ {
+        self.rows().iter().map(|row| row.customer).chain(self.keys().iter().copied())
+    }
+
+    pub fn rows(&self) -> &[RowHead] {
+        if let Self::Rows(list) = self { &list.rows } else { &[] }
+    }
+
+    fn keys(&self) -> &[CustomerKey] {
+        match self {
+            Self::Erasure { erasure, .. } => &erasure.customers,
+            Self::Found { customers, .. } => customers,
+            Self::Rows(_) | Self::WrittenOff { .. } => &[],
+        }
+    }
+
+    pub fn receipt(&self) -> Option<&Receipt> {
+        match self {
+            Self::Rows(list) => Some(&list.receipt),
+            Self::Erasure { receipt, .. } => receipt.as_ref(),
+            Self::Found { .. } | Self::WrittenOff { .. } => None,
+        }
+    }
+}
+
+impl Head {
+    /// An empty one that has seen nothing, and follows the number and position just below its own.
+    pub fn new(id: BatchId, position: u64) -> Self {
+        Self {
+            id,
+            follows: Point { number: id.number - 1, position: position.saturating_sub(1) },
+            position,
+            seen: LogCursor::EMPTY,
+            unlisted: LogCursor::EMPTY,
+            repairs_from: None,
+            parts: Vec::new(),
+        }
+    }
+
+    pub fn span(&self) -> Span {
+        let through = Point { number: self.id.number, position: self.position };
+        Span { stream: self.id.stream, after: self.follows, through }
+    }
+
+    /// How many customers it names.
+    pub fn len(&self) -> usize {
+        self.contents().map(Content::len).sum()
+    }
+
+    /// Whether the stream's next head says all that this one does.
+    pub fn is_blank(&self) -> bool {
+        self.parts.is_empty() && self.unlisted.is_empty()
+    }
+
+    pub fn contents(&self) -> impl Iterator<Item = &Content> {
+        self.parts.iter().map(|part| &part.content)
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = &RowHead> {
+        self.contents().flat_map(Content::rows)
+    }
+
+    /// The first part that ends beyond this offset.
+    pub fn part_at(&self, offset: u32) -> usize {
+        self.parts.partition_point(|part| part.end <= offset)
+    }
+
+    pub fn row(&self, offset: u32) -> Option<(&RowList, &RowHead)> {
+        let Content::Rows(list) = &self.parts.get(self.part_at(offset))?.content else { return None };
+        Some((list, &list.rows[list.rows.binary_search_by_key(&offset, |row| row.offset).ok()?]))
+    }
+
+    /// How much this copy of the batch has of a row.
+    pub fn has(&self, offset: u32) -> Keep {
+        self.row(offset).map_or(Keep::Nothing, |(_, row)| if row.is_thinned { Keep::Head } else { Keep::All })
+    }
+
+    pub fn thinned(&self, mut keep: impl FnMut(&RowHead) -> Keep) -> Self {
+        let mut head = self.clone();
+        for part in &mut head.parts {
+            if let Content::Rows(list) = &mut part.content {
+                list.rows.retain_mut(|row| {
+                    let keep = keep(row);
+                    row.is_thinned |= keep < Keep::All;
+                    keep > Keep::Nothing
+                });
+                list.rows.shrink_to_fit();
+            }
+        }
+        head
+    }
+}
+
+impl Batch {
+    pub fn new(head: Head) -> Self {
+        Self { cells: vec![Bytes::new(); head.parts.len()], head: head.into() }
+    }
+
+    /// Adds a part, and gives its rows their offsets.
+    pub fn push(&mut self, mut content: Content, cells: Bytes) {
+        let parts = &mut Arc::make_mut(&mut self.head).parts;
+        let start = parts.last().map_or(0, |part| part.end);
+        if let Content::Rows(list) = &mut content {
+            list.rows.iter_mut().zip(start..).for_each(|(row, offset)| row.offset = offset);
+        }
+        parts.push(Part { start, end: start + content.len().max(1) as u32, content });
+        self.cells.push(cells);
+    }
+
+    /// Roughly how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        self.head.len() * size_of::<RowHead>() + self.cells.iter().map(Bytes::len).sum::<usize>()
+    }
+
+    /// A part that has lost all its rows stays for its ID, unless that is at or below `forgotten`.
+    pub fn thinned(&self, keep: impl Fn(&RowHead) -> Keep, forgotten: u64) -> Result<Self> {
+        let mut head = self.head.thinned(&keep);
+        let mut kept = Vec::new();
+        for ((part, before), cells) in head.parts.drain(..).zip(self.head.contents()).zip(&self.cells) {
+            if matches!(&part.content, Content::Rows(it) if it.rows.is_empty() && it.receipt.position <= forgotten)
+            {
+                continue;
+            }
+            let lines = before.rows().iter().filter(|row| !row.is_thinned);
+            let chosen = Vec::from_iter(lines.map(|row| keep(row) == Keep::All));
+            let cells = match (chosen.contains(&true), chosen.contains(&false)) {
+                (false, _) => Bytes::new(),
+                (true, false) => cells.clone(),
+                (true, true) => compress(&decompress(cells)?.filter(&chosen)),
+            };
+            kept.push((part, cells));
+        }
+        let (parts, cells) = kept.into_iter().unzip();
+        Ok(Self { head: Head { parts, ..head }.into(), cells })
+    }
+}
+
+pub(crate) fn compress(rows: &Rows) -> Bytes {
+    zstd::bulk::compress(&rows.to_bytes(), CELLS_LEVEL).expect("memory takes any write").into()
+}
+
+pub(crate) fn decompress(cells: &[u8]) -> Result<Rows> {
+    Ok(Rows::from_bytes(&zstd::decode_all(cells)?)?)
+}
+
+/// A part's rows as one string of bytes, since a log has millions.
+mod packed_rows {
+    use bytes::{Buf, BufMut};
+    use serde::{Deserializer, Serializer, de::Error};
+
+    use super::*;
+
+    const BYTES: usize = 32 + 16 + 4 + 1 + 1 + 8;
+
+    pub fn serialize<S: Serializer>(rows: &[RowHead], serializer: S) -> Result<S::Ok, S::Error> {
+        let mut bytes = Vec::with_capacity(rows.len() * BYTES);
+        for row in rows {
+            bytes.put_slice(&row.customer.0);
+            bytes.put_slice(&row.life.0);
+            bytes.put_u32(row.offset);
+            bytes.put_u8(row.kind as u8);
+            bytes.put_u8(row.is_thinned.into());
+            bytes.put_u64(row.source_order.map_or(0, NonZeroU64::get));
+        }
+        serializer.serialize_bytes(&bytes)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<RowHead>, D::Error> {
+        let read = |bytes: &[u8; BYTES]| {
+            let (mut bytes, mut row) = (&bytes[..], RowHead::new(CustomerKey([0; 32])));
+            bytes.copy_to_slice(&mut row.customer.0);
+            bytes.copy_to_slice(&mut row.life.0);
+            row.offset = bytes.get_u32();
+            row.kind = *[RowKind::Whole, RowKind::Withdrawn].get(usize::from(bytes.get_u8()))?;
+            row.is_thinned = bytes.get_u8() != 0;
+            row.source_order = NonZeroU64::new(bytes.get_u64());
+            Some(row)
+        };
+        let rows: Option<_> = Bytes::deserialize(deserializer)?.as_chunks().0.iter().map(read).collect();
+        rows.ok_or_else(|| D::Error::custom("a row is of an unknown kind"))
+    }
+}

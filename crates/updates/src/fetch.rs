@@ -1,0 +1,148 @@
+//! Reading the cells of rows that an [`Index`](crate::Index) has named.
+
+use std::{
+    collections::{BTreeMap, HashMap, VecDeque},
+    sync::Arc,
+};
+
+use anyhow::Result;
+use charter::BatchId;
+use data::Rows;
+
+use crate::{
+    LoggedRow,
+    batch::{Batch, decompress},
+    pack::Encoded,
+    reader::Reader,
+    shelf::{self, Read},
+    surroundings::work,
+};
+
+const CACHE_BYTES: usize = 32 << 20;
+
+/// Some of the rows that were asked for.
+pub struct Fetched {
+    pub rows: Rows,
+    /// For each of them, its place in the request.
+    pub asked: Vec<usize>,
+}
+
+/// The objects that were last read or written, which are the ones about to be served.
+#[derive(Default)]
+pub(crate) struct Cache {
+    objects: HashMap<String, Arc<Encoded>>,
+    loose: HashMap<BatchId, Arc<Encoded>>,
+    /// The oldest first, each with its size.
+    order: VecDeque<(String, usize)>,
+    bytes: usize,
+    is_in_use: bool,
+}
+
+impl Cache {
+    pub fn insert(&mut self, name: &str, object: Arc<Encoded>) {
+        let bytes = object.bytes.len() + object.pack.bytes();
+        self.is_in_use = true;
+        self.loose.extend(object.pack.loose().map(|head| (head.id, object.clone())));
+        if self.objects.insert(name.into(), object).is_none() {
+            self.order.push_back((name.into(), bytes));
+            self.bytes += bytes;
+        }
+        // The last stays however large it is, or it would be read again for each of its parts.
+        self.evict(1);
+    }
+
+    /// Lets go of an object that is too large, unless the cache has been used since the last call.
+    pub fn rest(&mut self) {
+        if !std::mem::take(&mut self.is_in_use) {
+            self.evict(0);
+        }
+    }
+
+    fn evict(&mut self, spared: usize) {
+        while self.bytes > CACHE_BYTES && self.order.len() > spared {
+            let Some((name, bytes)) = self.order.pop_front() else { break };
+            self.bytes -= bytes;
+            if let Some(head) = self.objects.remove(&name).as_ref().and_then(|object| object.pack.loose()) {
+                self.loose.remove(&head.id);
+            }
+        }
+    }
+}
+
+impl Reader {
+    pub async fn object(&self, name: &str) -> Result<Read<Arc<Encoded>>> {
+        if let Some(object) = self.cache.lock().objects.get(name) {
+            return Ok(Read::Found(object.clone()));
+        }
+        let read = shelf::read(&*self.store, name).await?;
+        match &read {
+            Read::Found(_) => _ = self.stock.lock().damaged.remove(name),
+            Read::Damaged => self.stock.lock().note_damage(name),
+            Read::Gone => {}
+        }
+        Ok(read)
+    }
+
+    /// `None` if no object that the last look found has it any more.
+    pub async fn object_with(&self, batch: BatchId) -> Result<Option<Arc<Encoded>>> {
+        {
+            let mut cache = self.cache.lock();
+            cache.is_in_use = true;
+            if let Some(object) = cache.loose.get(&batch) {
+                return Ok(Some(object.clone()));
+            }
+        }
+        let names = {
+            let stock = self.stock.lock();
+            let holders =
+                stock.loose.iter().chain(&stock.packs).filter(|(_, it)| it.label.batches.contains(batch));
+            Vec::from_iter(holders.map(|(name, _)| name.clone()))
+        };
+        for name in names {
+            if let Read::Found(object) = self.object(&name).await? {
+                self.cache.lock().insert(&name, object.clone());
+                return Ok(Some(object));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Leaves out the rows that have been thinned. It returns `None` if a thorough look must first find their objects.
+    pub async fn rows(&self, asked: &[LoggedRow]) -> Result<Option<Vec<Fetched>>> {
+        let mut by_batch = BTreeMap::<BatchId, Vec<(u32, usize)>>::new();
+        for (at, row) in asked.iter().enumerate().filter(|(_, row)| !row.is_thinned) {
+            by_batch.entry(row.batch).or_default().push((row.row, at));
+        }
+        let mut fetched = Vec::new();
+        while let Some((&first, _)) = by_batch.first_key_value() {
+            let Some(object) = self.object_with(first).await? else { return Ok(None) };
+            let spans = object.pack.label.batches.spans();
+            let ids = Vec::from_iter(spans.flat_map(|span| by_batch.range(span.ids())).map(|(&id, _)| id));
+            let wanted = Vec::from_iter(ids.iter().filter_map(|id| by_batch.remove_entry(id)));
+            let picked = work(object.bytes.len(), move || {
+                let batches =
+                    wanted.into_iter().filter_map(|(id, rows)| Some((object.pack.batches.get(&id)?, rows)));
+                batches.map(|(batch, rows)| pick(batch, rows)).collect::<Result<Vec<_>>>()
+            });
+            fetched.extend(picked.await?.into_iter().flatten());
+        }
+        Ok(Some(fetched))
+    }
+}
+
+/// `wanted` has offsets in the batch, each with its place in the request.
+fn pick(batch: &Batch, mut wanted: Vec<(u32, usize)>) -> Result<Vec<Fetched>> {
+    wanted.sort_unstable();
+    let (head, mut fetched) = (&batch.head, Vec::new());
+    wanted.retain(|&(offset, _)| head.row(offset).is_some_and(|(_, row)| !row.is_thinned));
+    for wanted in wanted.chunk_by(|a, b| a.0 != b.0 && head.part_at(a.0) == head.part_at(b.0)) {
+        let part = head.part_at(wanted[0].0);
+        let lines = head.parts[part].content.rows().iter().filter(|row| !row.is_thinned);
+        let chosen =
+            Vec::from_iter(lines.map(|row| wanted.binary_search_by_key(&row.offset, |it| it.0).is_ok()));
+        let rows = decompress(&batch.cells[part])?;
+        let rows = if chosen.len() == wanted.len() { rows } else { rows.filter(&chosen) };
+        fetched.push(Fetched { rows, asked: wanted.iter().map(|&(_, at)| at).collect() });
+    }
+    Ok(fetched)
+}

@@ -1,0 +1,160 @@
+//! How the index stays small: it omits the rows that can change no answer, and recalls them if they might after all.
+
+use std::collections::{BTreeMap, HashSet};
+
+use charter::{BatchId, CustomerKey, Digest};
+use serde::{Deserialize, Serialize};
+
+use super::{Index, Known, LoggedRow};
+use crate::{
+    BatchSet,
+    batch::{Content, Keep, RowHead},
+    pack::{Heads, Label},
+};
+
+/// IDs are remembered for a day, or for this many submissions if that comes first.
+const SUBMISSIONS_KEPT: usize = 1_000_000;
+
+/// Customers whose omitted rows must be read again.
+#[derive(Default)]
+pub(crate) struct Recall {
+    pub customers: HashSet<CustomerKey>,
+    /// No row below this position is needed.
+    pub from: u64,
+    /// Also the rows that an earlier release had dropped.
+    pub with_retired: bool,
+}
+
+/// An index as it is kept in the store.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Saved {
+    pub heads: Heads,
+    submissions: BTreeMap<Digest, Known>,
+    forgotten: u64,
+    omitted_through: u64,
+}
+
+impl Index {
+    /// Who must be recalled before these batches are added: those for whom they have a second copy of a submission,
+    /// a row or an erasure that is older than something omitted.
+    pub(crate) fn recall_for(&self, new: &[Heads]) -> Recall {
+        let mut recall = Recall { from: u64::MAX, ..Recall::default() };
+        let heads = new.iter().flat_map(|it| &it.heads);
+        let heads = heads.filter(|head| self.omitted_through > 0 && !self.held.contains(head.id));
+        for content in heads.flat_map(|head| head.contents()) {
+            let lowest = match content {
+                Content::Rows(list) => {
+                    let copy = list.receipt.id.and_then(|id| self.last_use(id));
+                    let copy = copy.map(|it| it.position).filter(|&it| it > list.receipt.forgotten);
+                    list.receipt.position.min(copy.unwrap_or(u64::MAX))
+                }
+                Content::Erasure { erasure, .. } if !self.register.has(erasure) => {
+                    erasure.bounds.values().map(|it| it.after.unwrap_or(it.ends)).min().unwrap_or(0)
+                }
+                _ => continue,
+            };
+            if lowest <= self.omitted_through {
+                recall.from = recall.from.min(lowest);
+                recall.customers.extend(content.customers());
+            }
+        }
+        recall
+    }
+
+    /// Likewise before these are forgotten, since the rows that they replaced then count again.
+    pub(crate) fn recall_without(&self, vanished: &BatchSet) -> Recall {
+        let customers = self.customers_in(vanished).filter(|_| self.omitted_through > 0).collect();
+        Recall { customers, ..Recall::default() }
+    }
+
+    pub(crate) fn recall(&mut self, recall: &Recall, stored: &Heads) {
+        for head in &stored.heads {
+            let is_wanted = |row: &RowHead| {
+                recall.customers.contains(&row.customer)
+                    && (recall.with_retired || head.row(row.offset).is_some_and(|(list, _)| !list.is_retired))
+            };
+            if !self.held.contains(head.id) || !head.rows().any(is_wanted) {
+                continue;
+            }
+            for row in head.rows().filter(|row| is_wanted(row)) {
+                let place = self.place(head.id, &row.customer, row.offset);
+                self.places.insert(place);
+            }
+            let own = self.heads.get(&head.id).map(|held| held.head.clone());
+            let had = |row: &RowHead| own.as_ref().map_or(Keep::Nothing, |own| own.has(row.offset));
+            self.replace(head.thinned(|row| if is_wanted(row) { Keep::All } else { had(row) }));
+        }
+    }
+
+    /// Takes a row out of its customer's history. [`Self::compact`] then frees its memory.
+    pub(crate) fn omit(&mut self, row: &LoggedRow) {
+        let place = self.place(row.batch, &row.customer, row.row);
+        self.places.remove(&place);
+        self.omitted_through = self.omitted_through.max(row.position);
+    }
+
+    /// Whether a row is in its customer's history.
+    pub(crate) fn lists(&self, batch: BatchId, offset: u32) -> bool {
+        self.heads.get(&batch).is_some_and(|held| held.head.row(offset).is_some())
+    }
+
+    pub(crate) fn batches(&self) -> Vec<BatchId> {
+        self.heads.keys().copied().collect()
+    }
+
+    /// Drops a batch's rows that are in no history, and returns their offsets.
+    pub(crate) fn compact(&mut self, batch: BatchId) -> Vec<u32> {
+        let Some(head) = self.heads.get(&batch).map(|held| held.head.clone()) else { return Vec::new() };
+        let mut dropped = Vec::new();
+        let head = head.thinned(|row| {
+            let place = self.place(batch, &row.customer, row.offset);
+            if self.places.contains(&place) {
+                return Keep::All;
+            }
+            dropped.push(row.offset);
+            Keep::Nothing
+        });
+        self.replace(head);
+        if self.heads[&batch].head.is_blank()
+            && self.held.contains(BatchId { number: batch.number + 1, ..batch })
+        {
+            self.heads.remove(&batch);
+        }
+        dropped
+    }
+
+    /// Lets the IDs expire up to this position, and any others that there is no room for.
+    pub(crate) fn forget(&mut self, through: u64) {
+        let mut positions = Vec::from_iter(self.submissions.values().map(|known| known.position));
+        let excess = positions.len().checked_sub(SUBMISSIONS_KEPT + 1);
+        let crowded_out = excess.map_or(0, |last| *positions.select_nth_unstable(last).1);
+        self.forgotten = self.forgotten.max(through).max(crowded_out);
+        self.submissions.retain(|_, known| known.erases || known.position > self.forgotten);
+    }
+
+    /// What grows until the next tidying.
+    pub(crate) fn size(&self) -> usize {
+        self.places.len() + self.submissions.len() + self.heads.len()
+    }
+
+    pub(crate) fn saved(&self) -> Saved {
+        let heads = self.heads.values().map(|held| held.head.clone()).collect();
+        Saved {
+            heads: Heads { label: Label { batches: self.held.clone(), is_thinned: false }, heads },
+            submissions: self.submissions.clone(),
+            forgotten: self.forgotten,
+            omitted_through: self.omitted_through,
+        }
+    }
+
+    /// Fills an empty index.
+    pub(crate) fn load(&mut self, saved: Saved) {
+        self.submissions = saved.submissions;
+        self.forgotten = saved.forgotten;
+        self.omitted_through = saved.omitted_through;
+        for head in &saved.heads.heads {
+            head.contents().for_each(|content| self.prepare(head.id, content));
+        }
+        self.add(&saved.heads, None);
+    }
+}

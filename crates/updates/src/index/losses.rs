@@ -1,0 +1,197 @@
+//! Which batches the store lacks, and what has been done about them.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use charter::{BatchId, Digest, Erasure, LogCursor};
+
+use super::{Index, LoggedRow};
+use crate::{
+    BatchSet, Loss,
+    batch::{Content, Head, Keep, Part},
+};
+
+/// Batches that the operator has given up, and that have not turned up since.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WriteOff {
+    pub batches: BatchSet,
+    pub loss: Loss,
+    /// Their rows are left to the member's next table.
+    pub in_table: bool,
+    /// The batch that says so, and its position.
+    pub note: BatchId,
+    pub position: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Note {
+    WrittenOff { in_table: bool },
+    PutBack,
+    TurnedUp,
+}
+
+#[derive(Default)]
+pub(super) struct Losses {
+    /// What the last look lacked, although it was known of before that look began.
+    absent: BatchSet,
+    /// Those of them that the journal has.
+    at_hand: BatchSet,
+    gaps: BatchSet,
+    /// By position, batch and offset.
+    notes: BTreeMap<(u64, BatchId, u32), (Note, BatchSet)>,
+    pub written_off: BatchSet,
+    pub put_back: BatchSet,
+    /// What has been put back without a note so far.
+    unnoted: BatchSet,
+    /// Erasures whose batches were lost after they had been read. By their digests.
+    unstored: BTreeMap<Digest, Arc<Erasure>>,
+}
+
+impl Losses {
+    pub fn is_absent(&self, batch: BatchId) -> bool {
+        self.absent.contains(batch)
+    }
+
+    pub fn read(&mut self, head: &Head, part: &Part) {
+        let (note, batches) = match &part.content {
+            Content::WrittenOff { batches, in_table } => (Note::WrittenOff { in_table: *in_table }, batches),
+            Content::Found { batches, by_journal: true, .. } => (Note::PutBack, batches),
+            Content::Found { batches, .. } => (Note::TurnedUp, batches),
+            Content::Erasure { erasure, .. } if !self.unstored.is_empty() => {
+                self.unstored.remove(&erasure.digest());
+                return;
+            }
+            _ => return,
+        };
+        self.notes.insert((head.position, head.id, part.start), (note, batches.clone()));
+        self.count_notes();
+    }
+
+    pub fn note_stored(&mut self, batches: &BatchSet) {
+        for set in [&mut self.absent, &mut self.at_hand, &mut self.gaps] {
+            *set = set.without(batches);
+        }
+    }
+
+    /// A batch that has turned up is written off no longer, so its next loss is reported again.
+    fn count_notes(&mut self) {
+        (self.written_off, self.put_back) = Default::default();
+        for (note, batches) in self.notes.values() {
+            match note {
+                Note::WrittenOff { .. } => self.written_off.add(batches),
+                Note::PutBack => self.put_back.add(batches),
+                Note::TurnedUp => self.written_off = self.written_off.without(batches),
+            }
+        }
+        self.find_gaps();
+    }
+
+    fn find_gaps(&mut self) {
+        self.gaps = self.absent.without(&self.at_hand).without(&self.written_off);
+    }
+}
+
+impl Index {
+    /// The missing batches that are neither in the journal nor written off.
+    pub fn gaps(&self) -> &BatchSet {
+        &self.losses.gaps
+    }
+
+    pub fn gap(&self) -> Option<Loss> {
+        self.gaps().positions()
+    }
+
+    /// The least exact cursor that covers the gaps.
+    pub fn gap_cursor(&self) -> LogCursor {
+        self.gaps().cursor()
+    }
+
+    /// Whether there is no gap, and nothing waits to be put back.
+    pub fn is_whole(&self) -> bool {
+        self.losses.gaps.is_empty() && self.losses.at_hand.is_empty()
+    }
+
+    /// Whether every batch of the cursor is held or written off.
+    pub fn accounts_for(&self, cursor: &LogCursor) -> bool {
+        self.losses.written_off.covers(&BatchSet::of(&self.expand(cursor)).without(&self.held))
+    }
+
+    /// The oldest first.
+    pub fn write_offs(&self) -> Vec<WriteOff> {
+        let write_offs = self.losses.notes.iter().filter_map(|(&(position, note, _), (kind, batches))| {
+            let &Note::WrittenOff { in_table } = kind else { return None };
+            let batches = batches.among(&self.losses.written_off).without(&self.held);
+            Some(WriteOff { loss: batches.positions()?, batches, in_table, note, position })
+        });
+        write_offs.collect()
+    }
+
+    /// What the journals have put back since the last write-off.
+    pub fn recovered(&self) -> Option<Loss> {
+        let notes = self.losses.notes.values().rev();
+        let since = notes.take_while(|(note, _)| !matches!(note, Note::WrittenOff { .. }));
+        let put_back = since.filter(|(note, _)| *note == Note::PutBack).map(|(_, batches)| batches);
+        BatchSet::from_iter(put_back.chain([&self.losses.unnoted])).positions()
+    }
+
+    /// The highest position at which a submission's ID may have been lost before its time.
+    pub(crate) fn ids_lost_through(&self) -> u64 {
+        let recent = self.write_offs().into_iter().filter(|it| it.position > self.forgotten);
+        recent.map(|it| it.loss).chain(self.gap()).map(|loss| loss.last).max().unwrap_or(0)
+    }
+
+    pub(crate) fn require_stored(&self, rows: &[LoggedRow]) -> Result<(), Loss> {
+        let is_lost = rows.iter().any(|row| self.losses.is_absent(row.batch));
+        self.losses.absent.positions().filter(|_| is_lost).map_or(Ok(()), Err)
+    }
+
+    pub(crate) fn absent(&self) -> &BatchSet {
+        &self.losses.absent
+    }
+
+    pub(crate) fn to_put_back(&self) -> &BatchSet {
+        &self.losses.at_hand
+    }
+
+    /// The batches that are held although they were written off, and that no note has yet said so of.
+    pub(crate) fn turned_up(&self) -> BatchSet {
+        self.losses.written_off.among(&self.held).without(&self.losses.absent)
+    }
+
+    pub(crate) fn unstored_erasures(&self) -> impl ExactSizeIterator<Item = &Arc<Erasure>> {
+        self.losses.unstored.values()
+    }
+
+    pub(crate) fn customers_in(&self, batches: &BatchSet) -> impl Iterator<Item = charter::CustomerKey> {
+        let heads = self.ids_among(batches).into_iter().map(|id| &self.heads[&id].head);
+        heads.flat_map(|head| head.contents()).flat_map(Content::customers)
+    }
+
+    pub(crate) fn note_unnoted(&mut self, put_back: BatchSet) {
+        self.losses.unnoted = put_back;
+    }
+
+    /// Takes what a look has lacked. Of that, it forgets what the journal cannot put back, as a reader would that had
+    /// come later. Only the erasures stay.
+    pub(crate) fn note_absent(&mut self, absent: BatchSet, journal: &BatchSet) {
+        let vanished = absent.without(journal).among(&self.held);
+        self.losses.at_hand = absent.among(journal);
+        self.losses.absent = absent;
+        self.losses.find_gaps();
+        if vanished.is_empty() {
+            return;
+        }
+        for id in self.ids_among(&vanished) {
+            self.thin(id, |_| Keep::Nothing);
+            for content in self.heads.remove(&id).iter().flat_map(|held| held.head.contents()) {
+                if let Content::Erasure { erasure, .. } = content {
+                    self.losses.unstored.insert(erasure.digest(), erasure.clone());
+                }
+            }
+        }
+        self.held = self.held.without(&vanished);
+        self.unlisted.retain(|&batch, _| !vanished.contains(batch));
+        self.submissions.retain(|_, known| !vanished.contains(known.batch));
+        self.losses.notes.retain(|&(_, batch, _), _| !vanished.contains(batch));
+        self.losses.count_notes();
+    }
+}

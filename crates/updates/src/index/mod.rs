@@ -1,0 +1,407 @@
+//! What one reader knows of the log. It is a function of the batches that it was given, in whatever order, and it
+//! reads no file and no clock.
+
+mod bounds;
+mod cursors;
+mod losses;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
+
+use charter::{BatchId, CustomerKey, Digest, Life, LogCursor, Register, StreamId};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::bounds::{Recall, Saved};
+use self::losses::Losses;
+pub use self::{
+    cursors::{Step, StepKind},
+    losses::WriteOff,
+};
+use crate::{
+    BatchSet, RowKind,
+    batch::{Content, Head, Keep, Receipt, RowHead, RowList},
+    pack::Heads,
+    rule,
+};
+
+#[derive(Default)]
+pub struct Index {
+    /// Every batch that is known of. It is exact.
+    named: LogCursor,
+    /// The batches that have been read. One that has no head holds nothing that can change an answer.
+    held: BatchSet,
+    heads: BTreeMap<BatchId, Held>,
+    /// The [`Head::unlisted`] that are not empty.
+    unlisted: BTreeMap<BatchId, LogCursor>,
+    /// A tree, since a hash table would stop everything while it grew.
+    places: BTreeSet<Place>,
+    streams: Vec<StreamId>,
+    stream_numbers: HashMap<StreamId, u32>,
+    submissions: BTreeMap<Digest, Known>,
+    /// The IDs up to this position have expired.
+    forgotten: u64,
+    /// No row above this position has been left out of [`Self::places`].
+    omitted_through: u64,
+    register: Register,
+    /// By each erasure's name, the position at which this log first stored it.
+    erasures_stored: HashMap<Digest, u64>,
+    losses: Losses,
+    /// The least cursor that has every change whose age is unknown.
+    overdue: LogCursor,
+    is_bank: bool,
+}
+
+struct Held {
+    head: Arc<Head>,
+    /// The uptime at which it was last known not to be stored, if it is news.
+    arrived: Option<Duration>,
+}
+
+/// Where one of a customer's rows is. It counts only if a head has that row.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    key_prefix: u64,
+    number: u64,
+    stream: u32,
+    offset: u32,
+}
+
+/// The highest copy of a submission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Known {
+    pub body: Digest,
+    pub position: u64,
+    pub batch: BatchId,
+    pub erases: bool,
+}
+
+/// A row without its cells.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LoggedRow {
+    pub customer: CustomerKey,
+    /// The same in every copy of a submission, within one customer's history.
+    pub submission: Digest,
+    pub position: u64,
+    pub batch: BatchId,
+    /// For [`LogCursor::contains_row`].
+    pub row: u32,
+    pub life: Life,
+    pub is_repaired: bool,
+    pub is_undated: bool,
+    /// An earlier release had dropped it. Only [`crate::LogView::of_customers`] shows such rows.
+    pub is_retired: bool,
+    pub kind: RowKind,
+    /// Its cells are gone.
+    pub is_thinned: bool,
+}
+
+impl LoggedRow {
+    fn new(batch: BatchId, list: &RowList, row: &RowHead) -> Self {
+        let Receipt { id, body, position, .. } = list.receipt;
+        let name = [&id.unwrap_or_default().0[..], &body.0, &position.to_be_bytes()].concat();
+        Self {
+            customer: row.customer,
+            submission: Digest::of(&name),
+            position,
+            batch,
+            row: row.offset,
+            life: row.life,
+            is_repaired: list.is_repaired,
+            is_undated: list.is_undated,
+            is_retired: list.is_retired,
+            kind: row.kind,
+            is_thinned: row.is_thinned,
+        }
+    }
+}
+
+impl Index {
+    pub(crate) fn new(register: Register, is_bank: bool) -> Self {
+        Self { register, is_bank, ..Self::default() }
+    }
+
+    /// Every batch that is known of, whether it is held, lost, or has only been named. It is exact.
+    pub fn cursor(&self) -> &LogCursor {
+        &self.named
+    }
+
+    pub fn register(&self) -> &Register {
+        &self.register
+    }
+
+    /// How many rows and erased customers it has.
+    pub fn len(&self) -> usize {
+        self.places.len() + self.register.customers().len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Unless its ID has expired.
+    pub fn submission(&self, id: Digest) -> Option<Known> {
+        self.last_use(id).filter(|known| known.position > self.forgotten)
+    }
+
+    /// An erasure's ID is remembered here for good, so that its next use gets another name.
+    pub(crate) fn last_use(&self, id: Digest) -> Option<Known> {
+        self.submissions.get(&id).copied()
+    }
+
+    pub(crate) fn forgotten(&self) -> u64 {
+        self.forgotten
+    }
+
+    pub(crate) fn held(&self) -> &BatchSet {
+        &self.held
+    }
+
+    /// Whether the position lies within one of the streams, lost ones too. A count of submissions does not.
+    pub fn has_given_out(&self, position: u64) -> bool {
+        self.named.marks().any(|(stream, mark)| (stream.first_position..=mark.position).contains(&position))
+    }
+
+    /// The customer's life, by the erasures that this log had stored below a position.
+    pub(crate) fn life_before(&self, customer: &CustomerKey, position: u64) -> Life {
+        let names = self.register.of(customer).iter().map(|erasure| erasure.name);
+        Life::of(names.filter(|name| self.erasures_stored.get(name).is_some_and(|&at| at < position)))
+    }
+
+    /// The customer's rows that can still change an answer, by position and then by stream.
+    pub fn history(&self, customer: &CustomerKey) -> Vec<LoggedRow> {
+        let places = self.places_from(customer.prefix()).take_while(|it| it.key_prefix == customer.prefix());
+        let rows = places.filter_map(|place| self.row(place)).filter(|(_, _, row)| row.customer == *customer);
+        let mut rows = Vec::from_iter(rows);
+        rows.sort_by_key(|(batch, list, _)| (list.receipt.position, *batch));
+        let mut history =
+            Vec::from_iter(rows.iter().map(|&(batch, list, row)| LoggedRow::new(batch, list, row)));
+        if rows.len() > 1 {
+            let mut last_uses = HashMap::new();
+            for (at, (_, list, _)) in rows.iter().enumerate() {
+                let Receipt { id: Some(id), body, forgotten, .. } = list.receipt else { continue };
+                let earlier = last_uses.insert((id, body), at).filter(|&it| history[it].position > forgotten);
+                history[at].submission = history[earlier.unwrap_or(at)].submission;
+            }
+        }
+        history
+    }
+
+    pub fn history_within(&self, customer: &CustomerKey, exact: &LogCursor) -> Vec<LoggedRow> {
+        let mut rows = self.history(customer);
+        rows.retain(|row| exact.contains_row(row.batch, row.row));
+        rows
+    }
+
+    /// Everyone who has a history, once each.
+    pub fn customers(&self) -> impl Iterator<Item = CustomerKey> + '_ {
+        self.customers_from(0)
+    }
+
+    /// In the order of their keys' prefixes.
+    pub(crate) fn customers_from(&self, key_prefix: u64) -> impl Iterator<Item = CustomerKey> + '_ {
+        let mut alike = Vec::<CustomerKey>::new();
+        let keys = self.places_from(key_prefix).filter_map(|place| Some(self.row(place)?.2.customer));
+        keys.filter(move |key| {
+            alike.retain(|other| other.prefix() == key.prefix());
+            let is_new = !alike.contains(key);
+            alike.extend(is_new.then_some(key));
+            is_new
+        })
+    }
+
+    /// The rows of the submission at this position.
+    pub fn rows_at(&self, position: u64) -> Vec<LoggedRow> {
+        let mut rows = Vec::new();
+        for (stream, mark) in self.named.marks().filter(|(_, mark)| mark.position >= position) {
+            // Positions rise with the numbers, but for the rows of a repair.
+            let reaches =
+                |number| self.heads_from(stream, number).next().is_none_or(|it| it.head.position >= position);
+            let (mut low, mut high) = (0, mark.number);
+            while low < high {
+                let middle = low.midpoint(high);
+                (low, high) = if reaches(middle) { (low, middle) } else { (middle + 1, high) };
+            }
+            let heads = self.heads_from(stream, low).enumerate();
+            for (_, Held { head, .. }) in
+                heads.take_while(|(at, it)| *at == 0 || it.head.repairs_from.is_some())
+            {
+                let lists =
+                    head.contents().filter(|it| it.receipt().is_some_and(|it| it.position == position));
+                for row in lists.flat_map(Content::rows) {
+                    let is_it = |it: &LoggedRow| (it.batch, it.row) == (head.id, row.offset);
+                    rows.extend(self.history(&row.customer).into_iter().find(is_it));
+                }
+            }
+        }
+        rows
+    }
+
+    fn heads_from(&self, stream: StreamId, number: u64) -> impl Iterator<Item = &Held> {
+        self.heads
+            .range(BatchId { stream, number }..=BatchId { stream, number: u64::MAX })
+            .map(|(_, held)| held)
+    }
+
+    fn places_from(&self, key_prefix: u64) -> impl Iterator<Item = &Place> {
+        self.places.range(Place { key_prefix, ..Place::default() }..)
+    }
+
+    fn row(&self, place: &Place) -> Option<(BatchId, &RowList, &RowHead)> {
+        let batch = BatchId { stream: self.streams[place.stream as usize], number: place.number };
+        self.heads.get(&batch)?.head.row(place.offset).map(|(list, row)| (batch, list, row))
+    }
+
+    fn place(&mut self, batch: BatchId, customer: &CustomerKey, offset: u32) -> Place {
+        let stream = *self.stream_numbers.entry(batch.stream).or_insert_with(|| {
+            self.streams.push(batch.stream);
+            self.streams.len() as u32 - 1
+        });
+        Place { key_prefix: customer.prefix(), number: batch.number, stream, offset }
+    }
+
+    pub(crate) fn name(&mut self, cursor: &LogCursor) {
+        for (stream, mark) in cursor.marks() {
+            self.named.advance(stream, charter::StreamMark { rows: None, ..mark });
+        }
+    }
+
+    /// The slow half of [`Self::add`], for one part. It shows nothing yet, so readers may come in between.
+    pub(crate) fn prepare(&mut self, batch: BatchId, content: &Content) {
+        if let Content::Rows(RowList { rows, is_retired: false, .. }) = content
+            && !self.held.contains(batch)
+        {
+            for row in rows {
+                let place = self.place(batch, &row.customer, row.offset);
+                self.places.insert(place);
+            }
+        }
+    }
+
+    /// Takes in some batches, whose parts have been prepared. Of one that it holds, it keeps what both copies have.
+    pub(crate) fn add(&mut self, Heads { label, heads }: &Heads, arrived: Option<Duration>) {
+        if label.is_thinned {
+            let copies = HashMap::<_, _>::from_iter(heads.iter().map(|head| (head.id, head)));
+            for id in self.ids_among(&label.batches) {
+                self.thin(id, |row| copies.get(&id).map_or(Keep::Nothing, |copy| copy.has(row.offset)));
+            }
+        }
+        for head in heads {
+            if !self.held.contains(head.id) {
+                self.add_head(head.clone(), arrived.filter(|_| !self.losses.is_absent(head.id)));
+            }
+        }
+        // A cursor moves from head to head, so each span must end in one.
+        for span in label.batches.without(&self.held).spans() {
+            let blank = || Held { head: Head::new(span.last(), span.through.position).into(), arrived };
+            self.heads.entry(span.last()).or_insert_with(blank);
+        }
+        self.held.add(&label.batches);
+        self.name(&label.batches.cursor());
+        self.losses.note_stored(&label.batches);
+    }
+
+    fn add_head(&mut self, head: Arc<Head>, arrived: Option<Duration>) {
+        self.name(&head.seen);
+        if !head.unlisted.is_empty() {
+            self.name(&head.unlisted);
+            self.unlisted.insert(head.id, head.unlisted.clone());
+        }
+        for part in &head.parts {
+            let erases = matches!(part.content, Content::Erasure { .. });
+            if let Some(&Receipt { id: Some(id), body, position, .. }) = part.content.receipt() {
+                let copy = Known { body, position, batch: head.id, erases };
+                let highest = self.submissions.entry(id).or_insert(copy);
+                *highest = std::cmp::max_by_key(*highest, copy, |it| (it.position, it.batch));
+            }
+            if let Content::Erasure { erasure, .. } = &part.content {
+                self.register.insert(erasure.clone());
+                let stored = self.erasures_stored.entry(erasure.name).or_insert(head.position);
+                *stored = head.position.min(*stored);
+            }
+            let is_news =
+                arrived.is_some() && head.repairs_from.is_none() && part.content.receipt().is_some();
+            if !is_news && self.is_backlog(&part.content) {
+                self.overdue.advance(head.id.stream, head.span().through.mark());
+            }
+            self.losses.read(&head, part);
+        }
+        self.heads.insert(head.id, Held { head, arrived });
+    }
+
+    /// Whether a gateway that lacks this may be giving stale answers.
+    fn is_backlog(&self, content: &Content) -> bool {
+        match content {
+            Content::Erasure { .. } => self.is_bank,
+            _ => content.len() > 0,
+        }
+    }
+
+    fn ids_among(&self, batches: &BatchSet) -> Vec<BatchId> {
+        batches.spans().flat_map(|span| self.heads.range(span.ids())).map(|(&id, _)| id).collect()
+    }
+
+    fn thin(&mut self, batch: BatchId, keep: impl Fn(&RowHead) -> Keep) {
+        let Some(head) = self.heads.get(&batch).map(|held| held.head.clone()) else { return };
+        if head.rows().all(|row| keep(row) == Keep::All) {
+            return;
+        }
+        for row in head.rows().filter(|row| keep(row) == Keep::Nothing) {
+            let place = self.place(batch, &row.customer, row.offset);
+            self.places.remove(&place);
+        }
+        self.replace(head.thinned(keep));
+    }
+
+    fn replace(&mut self, mut head: Head) {
+        head.parts.retain(|part| !matches!(&part.content, Content::Rows(list) if list.rows.is_empty()));
+        head.parts.shrink_to_fit();
+        let arrived = self.heads.get(&head.id).and_then(|held| held.arrived);
+        self.heads.insert(head.id, Held { head: head.into(), arrived });
+    }
+}
+
+impl rule::Batches for Index {
+    fn has_seen(&self, batch: BatchId, other: BatchId) -> bool {
+        match batch.stream == other.stream {
+            true => other.number < batch.number,
+            false => self.heads.get(&batch).is_some_and(|held| self.expand(&held.head.seen).contains(other)),
+        }
+    }
+
+    fn was_put_back(&self, batch: BatchId) -> bool {
+        self.losses.put_back.contains(batch)
+    }
+}
+
+impl rule::Logged for LoggedRow {
+    fn position(&self) -> u64 {
+        self.position
+    }
+
+    fn batch(&self) -> BatchId {
+        self.batch
+    }
+
+    fn life(&self) -> Life {
+        self.life
+    }
+
+    fn is_copy_of(&self, other: &Self) -> bool {
+        self.submission == other.submission
+    }
+
+    fn is_repaired(&self) -> bool {
+        self.is_repaired
+    }
+
+    fn is_undated(&self) -> bool {
+        self.is_undated
+    }
+
+    fn is_withdrawal(&self) -> bool {
+        self.kind == RowKind::Withdrawn
+    }
+}

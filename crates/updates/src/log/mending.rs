@@ -1,0 +1,112 @@
+//! What an embedder writes of its own accord, once a look has found the store to differ from what it knows.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use anyhow::{Result, ensure};
+use charter::CustomerKey;
+use futures::future::try_join_all;
+
+use super::{UpdateLog, Writer, joining::LOOSE_BATCHES};
+use crate::{
+    BatchSet, Loss, PART_ROWS,
+    batch::Content,
+    pack::{Encoded, Pack},
+    reader::Depth,
+    rule::Batches,
+    shelf::{self, CALLS},
+};
+
+impl UpdateLog {
+    pub(super) async fn mend(&self, writer: &mut Writer) -> Result<()> {
+        if !self.index().to_put_back().is_empty() {
+            self.put_back(writer).await?;
+            self.follow(Depth::Thorough).await?;
+            ensure!(self.index().to_put_back().is_empty(), "the member's store is still losing updates");
+        }
+        let notes = {
+            let index = self.index();
+            let turned_up = index.turned_up();
+            let mut notes = found(&turned_up, false, index.customers_in(&turned_up));
+            let erasures = index.unstored_erasures().cloned();
+            notes.extend(erasures.map(|erasure| Content::Erasure { receipt: None, erasure }));
+            (!notes.is_empty() || !writer.owed.is_empty() || index.needs_an_empty_batch()).then_some(notes)
+        };
+        match notes {
+            Some(notes) => self.note(writer, notes).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Writes these with the notes that are owed, unless the store seems not to be mounted.
+    async fn note(&self, writer: &mut Writer, notes: Vec<Content>) -> Result<()> {
+        if self.is_mounted().await {
+            self.commit(writer, [writer.owed.clone(), notes].concat()).await?;
+            writer.owed.clear();
+        }
+        let unnoted = writer.owed.iter().filter_map(|note| match note {
+            Content::Found { batches, .. } => Some(batches),
+            _ => None,
+        });
+        self.reader.index.write().note_unnoted(unnoted.collect());
+        Ok(())
+    }
+
+    pub(super) async fn is_mounted(&self) -> bool {
+        match self.guard.get() {
+            Some(is_mounted) => is_mounted().await,
+            None => true,
+        }
+    }
+
+    /// The note comes first, since a retry that was taken meanwhile would otherwise pass for the one that counts.
+    async fn put_back(&self, writer: &mut Writer) -> Result<()> {
+        let mut wanted = self.index().to_put_back().clone();
+        if let Some(Loss { first, last }) = wanted.positions() {
+            tracing::warn!(
+                "the store has lost the updates at positions {first} to {last}, which this embedder's journal puts back"
+            );
+        }
+        while let Some(mut objects) = self.read_journal(&wanted).await {
+            let batches = BatchSet::from_iter(objects.iter().map(|it| &it.pack.label.batches));
+            wanted = wanted.without(&batches);
+            // Notes need no note, or a store that kept nothing would be sent more and more of them.
+            let heads =
+                Vec::from_iter(objects.iter().flat_map(|it| it.pack.batches.values()).map(|it| &it.head));
+            let needs_note = heads.iter().any(|head| {
+                head.contents().any(|content| content.receipt().is_some())
+                    && !self.index().was_put_back(head.id)
+            });
+            let is_owed =
+                |note: &Content| matches!(note, Content::Found { batches: it, .. } if it.covers(&batches));
+            if needs_note && !writer.owed.iter().any(is_owed) {
+                let customers = heads.iter().flat_map(|head| head.rows()).map(|row| row.customer);
+                writer.owed.extend(found(&batches, true, customers));
+            }
+            if !writer.owed.is_empty() {
+                self.note(writer, Vec::new()).await?;
+            }
+            if objects.len() >= LOOSE_BATCHES {
+                objects = vec![Encoded::of(Pack::union(objects).await?).await];
+            }
+            for objects in objects.chunks(CALLS) {
+                try_join_all(objects.iter().map(|object| shelf::write(&*self.reader.store, object))).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_journal(&self, wanted: &BatchSet) -> Option<Vec<Arc<Encoded>>> {
+        let mut journal = self.journal.lock().await;
+        let objects = journal.read_some(wanted).await;
+        self.at_hand.lock().clone_from(journal.batches());
+        objects
+    }
+}
+
+/// A note in as many parts as its customers need.
+fn found(batches: &BatchSet, by_journal: bool, customers: impl Iterator<Item = CustomerKey>) -> Vec<Content> {
+    let customers = Vec::from_iter(BTreeSet::from_iter(customers));
+    let pieces =
+        customers.chunks(PART_ROWS).chain((customers.is_empty() && !batches.is_empty()).then_some(&[][..]));
+    pieces.map(|it| Content::Found { batches: batches.clone(), by_journal, customers: it.to_vec() }).collect()
+}

@@ -1,0 +1,289 @@
+//! An embedder's hold on its member's log: following it, and the group commit.
+//!
+//! It starts no task and sets no timer, so its owner decides when anything happens. Any call may be dropped at any
+//! point, which is no worse than a crash.
+
+mod copying;
+mod joining;
+mod mending;
+
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use anyhow::{Result, bail};
+use charter::{Erasure, LogCursor, PublicKey, Register};
+use futures::future::BoxFuture;
+use parking_lot::{Mutex, RwLockReadGuard};
+use tokio::sync::{Mutex as AsyncMutex, watch};
+
+use crate::{
+    Appended, BatchSet, Clock, Fetched, Index, LoggedRow, Loss, Submission, Surroundings,
+    batch::{Batch, Content, RowHead},
+    journal::Journal,
+    numbering::{Draft, Start, StreamEnd},
+    pack::{Encoded, Pack},
+    reader::{Depth, Reader},
+    shelf::{self, ATTEMPTS, KEEPS_CHANGING},
+    surroundings::work,
+};
+
+type Guard = dyn Fn() -> BoxFuture<'static, bool> + Send + Sync;
+
+#[derive(Clone)]
+pub struct Settings {
+    /// The bank's present key. See [`Register::new`].
+    pub bank_key: Option<PublicKey>,
+    pub is_bank: bool,
+    pub journal_kept_for: Duration,
+}
+
+/// Whoever needs several of its locks takes them in the order of the fields.
+pub struct UpdateLog {
+    /// The uptime at which the packs were last checked.
+    tending: AsyncMutex<Duration>,
+    writer: AsyncMutex<Writer>,
+    /// The number of the last look that succeeded.
+    looking: AsyncMutex<u64>,
+    journal: AsyncMutex<Journal>,
+    reader: Reader,
+    /// What the journal has. A look must not wait for a disk that hangs.
+    at_hand: Mutex<BatchSet>,
+    /// What the first look found, which may be too old for the journal.
+    found_at_start: OnceLock<BatchSet>,
+    looks_begun: AtomicU64,
+    /// The uptime at which the last look began that succeeded.
+    followed: Mutex<Option<Duration>>,
+    /// The names that the next look is to take in. A ping must not wait for the index.
+    shown: Mutex<LogCursor>,
+    /// See [`Start::told`].
+    told: AtomicU64,
+    clock: Arc<dyn Clock>,
+    guard: OnceLock<Box<Guard>>,
+    changes: watch::Sender<()>,
+}
+
+#[derive(Default)]
+struct Writer {
+    /// It is taken out for each put, and comes back only if that succeeds. So a put that failed or was dropped ends
+    /// its stream, and may land whenever it likes.
+    stream: Option<StreamEnd>,
+    repairs: Option<StreamEnd>,
+    /// See [`Start::given`].
+    given: u64,
+    /// The notes for what was put back while the store seemed not to be mounted.
+    owed: Vec<Content>,
+}
+
+impl UpdateLog {
+    /// Reads the journal. The store is first read by [`Self::look`].
+    pub async fn open(Surroundings { store, disk, clock }: Surroundings, settings: Settings) -> Self {
+        let journal = Journal::open(disk, clock.clone(), settings.journal_kept_for).await;
+        let register = settings.bank_key.map(Register::new).unwrap_or_default();
+        Self {
+            tending: clock.uptime().into(),
+            writer: AsyncMutex::default(),
+            looking: AsyncMutex::default(),
+            reader: Reader::new(store, Index::new(register, settings.is_bank)),
+            at_hand: journal.batches().clone().into(),
+            found_at_start: OnceLock::new(),
+            looks_begun: AtomicU64::default(),
+            followed: Mutex::default(),
+            shown: journal.named().clone().into(),
+            journal: journal.into(),
+            told: AtomicU64::default(),
+            clock,
+            guard: OnceLock::new(),
+            changes: watch::Sender::new(()),
+        }
+    }
+
+    /// An empty folder looks like a store that has lost everything. A batch that was written there would be missed by
+    /// the member's other embedders, so the log asks this before it writes one of its own accord. Whoever hands it
+    /// something to write must ask for themselves.
+    pub fn guard_with(&self, is_mounted: impl Fn() -> BoxFuture<'static, bool> + Send + Sync + 'static) {
+        self.guard.get_or_init(|| Box::new(is_mounted));
+    }
+
+    /// Never hold it across an `await`, or twice at once.
+    pub fn index(&self) -> RwLockReadGuard<'_, Index> {
+        self.reader.index.read()
+    }
+
+    /// Names batches that have been stored. Those that the next look lacks are missing.
+    pub fn show(&self, cursor: &LogCursor) {
+        self.number_above(cursor.position());
+        let mut shown = self.shown.lock();
+        cursor.marks().for_each(|(stream, mark)| shown.advance(stream, mark));
+    }
+
+    pub fn number_above(&self, position: u64) {
+        self.told.fetch_max(position, SeqCst);
+    }
+
+    /// For how long the oldest change outside the cursor has waited, if there is one. It is [`Duration::MAX`] if that
+    /// is unknown, because a change was there at the start, has been put back, or is lost.
+    pub fn waited(&self, cursor: &LogCursor) -> Option<Duration> {
+        self.index().waited(cursor, self.clock.uptime())
+    }
+
+    /// For how long another embedder's batches may have gone unseen. It is `None` until a look has succeeded.
+    pub fn unfollowed_for(&self) -> Option<Duration> {
+        self.followed.lock().map(|began| self.clock.uptime().saturating_sub(began))
+    }
+
+    /// It fires when the index gains or loses a batch.
+    pub fn changes(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
+    }
+
+    /// Reads all that was stored before this call, puts back what the store has lost, and brings the journal forward.
+    pub async fn look(&self) -> Result<()> {
+        self.follow(Depth::Quick).await?;
+        // A commit that is under way mends the log itself.
+        if let Ok(mut writer) = self.writer.try_lock() {
+            self.mend(&mut writer).await?;
+        }
+        // An embedder whose disk fails goes on serving.
+        self.copy_some().await.ok();
+        Ok(())
+    }
+
+    async fn follow(&self, depth: Depth) -> Result<()> {
+        let begun_before = self.looks_begun.load(SeqCst);
+        let mut last_good = self.looking.lock().await;
+        if *last_good > begun_before && depth == Depth::Quick {
+            return Ok(());
+        }
+        let (number, began) = (self.looks_begun.fetch_add(1, SeqCst) + 1, self.clock.uptime());
+        let shown = std::mem::take(&mut *self.shown.lock());
+        if !self.index().cursor().covers(&shown) {
+            self.reader.index.write().name(&shown);
+        }
+        let (held, last_look) = (self.index().held().clone(), *self.followed.lock());
+        let at_hand = self.at_hand.lock().clone();
+        let looked = self.reader.look(depth, &at_hand, last_look).await;
+        if *self.index().held() != held {
+            self.changes.send_replace(());
+        }
+        looked?;
+        self.found_at_start.get_or_init(|| self.index().held().clone());
+        *self.followed.lock() = Some(began);
+        *last_good = number;
+        Ok(())
+    }
+
+    /// One group commit. Each submission that gets a position is in the store and in the journal. After an error, any
+    /// of them may yet be applied.
+    pub async fn append(&self, submissions: &[Submission]) -> Result<Vec<Appended>> {
+        let mut writer = self.writer.lock().await;
+        self.require_journal().await?;
+        let unix_us = self.clock.unix_us();
+        self.follow(Depth::Quick).await?;
+        self.mend(&mut writer).await?;
+        let mut outcomes = Vec::with_capacity(submissions.len());
+        for group in submissions.chunk_by(|a, b| a.repair.is_some() == b.repair.is_some()) {
+            let is_repair = group[0].repair.is_some();
+            let repairs_from = self.index().gap().filter(|_| is_repair).map(|gap| gap.first);
+            let start = self.start(&writer, unix_us, repairs_from.is_some());
+            let (index, group) = (self.reader.index.clone(), group.to_vec());
+            let rows: usize = group.iter().map(Submission::rows).sum();
+            let (batch, appended) = work(rows * size_of::<RowHead>(), move || {
+                let index = index.read();
+                let mut draft = Draft::new(&index, start);
+                let appended = Vec::from_iter(group.iter().map(|submission| draft.take(submission)));
+                ((!draft.is_empty()).then(|| draft.finish(repairs_from)), appended)
+            })
+            .await;
+            if let Some(batch) = batch {
+                self.put(&mut writer, batch).await?;
+            }
+            outcomes.extend(appended);
+        }
+        // A retry's first attempt may be a peer's, or may have failed at the journal.
+        let taken = submissions.iter().filter_map(|it| self.index().last_use(it.id)).map(|known| known.batch);
+        self.copy_news_and(taken.collect()).await?;
+        Ok(outcomes)
+    }
+
+    /// Commits those of these erasures that the register lacks. The caller has checked their signatures.
+    pub async fn store_erasures(&self, mut erasures: Vec<Erasure>) -> Result<()> {
+        erasures.retain(|erasure| !self.index().register().has(erasure));
+        if erasures.is_empty() {
+            return Ok(());
+        }
+        let mut writer = self.writer.lock().await;
+        self.follow(Depth::Quick).await?;
+        self.mend(&mut writer).await?;
+        erasures.retain(|erasure| !self.index().register().has(erasure));
+        if !erasures.is_empty() {
+            let content = |erasure: Erasure| Content::Erasure { receipt: None, erasure: erasure.into() };
+            self.commit(&mut writer, erasures.into_iter().map(content).collect()).await?;
+        }
+        Ok(())
+    }
+
+    /// Gives up the gaps that lie within these positions. It returns a position that is served only after that.
+    pub async fn write_off(&self, loss: Loss, in_table: bool) -> Result<u64> {
+        let mut writer = self.writer.lock().await;
+        self.follow(Depth::Thorough).await?;
+        self.mend(&mut writer).await?;
+        let is_within = |lost: Loss| loss.contains(lost.first) && loss.contains(lost.last);
+        let batches =
+            BatchSet::from_iter(self.index().gaps().spans().filter(|span| is_within(span.positions())));
+        if !batches.is_empty() || self.index().recovered().is_some() {
+            self.commit(&mut writer, vec![Content::WrittenOff { batches, in_table }]).await?;
+        }
+        Ok(self.index().held().position())
+    }
+
+    /// The cells of these rows, but for those that have been thinned.
+    pub async fn rows(&self, asked: &[LoggedRow]) -> Result<Vec<Fetched>> {
+        for _ in 0..ATTEMPTS {
+            if let Some(fetched) = self.reader.rows(asked).await? {
+                return Ok(fetched);
+            }
+            self.follow(Depth::Thorough).await?;
+            if !self.index().is_whole() {
+                self.mend(&mut *self.writer.lock().await).await?;
+            }
+            self.index().require_stored(asked)?;
+        }
+        bail!(KEEPS_CHANGING)
+    }
+
+    fn start(&self, writer: &Writer, unix_us: u64, is_repair: bool) -> Start {
+        let end = if is_repair { writer.repairs.clone() } else { writer.stream.clone() };
+        Start { end, unix_us, told: self.told.load(SeqCst), given: writer.given, random: self.clock.random() }
+    }
+
+    /// Stores a batch that acknowledges no submission, and so can do without the journal.
+    async fn commit(&self, writer: &mut Writer, contents: Vec<Content>) -> Result<()> {
+        let batch = {
+            let index = self.index();
+            let mut draft = Draft::new(&index, self.start(writer, self.clock.unix_us(), false));
+            contents.into_iter().for_each(|content| draft.add(content));
+            draft.finish(None)
+        };
+        self.put(writer, batch).await?;
+        self.copy_some().await.ok();
+        Ok(())
+    }
+
+    async fn put(&self, writer: &mut Writer, batch: Batch) -> Result<()> {
+        let end = StreamEnd::of(&batch.head);
+        writer.given = batch.head.position;
+        let stream = if batch.head.repairs_from.is_some() { &mut writer.repairs } else { &mut writer.stream };
+        *stream = None;
+        let object = Encoded::of(Pack::of([batch])).await;
+        let name = shelf::write(&*self.reader.store, &object).await?;
+        self.reader.add_loose(vec![(name, object)], Some(self.clock.uptime())).await?;
+        *stream = Some(end);
+        self.changes.send_replace(());
+        Ok(())
+    }
+}

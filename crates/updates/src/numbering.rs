@@ -1,0 +1,181 @@
+//! How a process makes its next batch from what it knows: the positions, the lives, and which IDs are new.
+
+use std::{cmp::Reverse, collections::HashMap, sync::Arc};
+
+use bytes::Bytes;
+use charter::{BatchId, CustomerKey, Digest, Erasure, Life, LogCursor, Register, StreamId};
+
+use crate::{
+    Appended, Index, Submission,
+    batch::{Batch, Content, Head, Receipt, RowHead, RowList},
+    batch_set::Point,
+    submission::{Change, Repair},
+};
+
+/// The start of 2026, from which positions count microseconds.
+pub const EPOCH_UNIX_US: u64 = 1_767_225_600_000_000;
+/// A clock or a word from outside counts for no more than this, which leaves as many positions again.
+const HIGHEST_BELIEVED: u64 = 1 << 52;
+/// A position's low bits are its process's lane, so that two embedders seldom give out the same one.
+const LANES: u64 = 16;
+const RIVAL_STREAMS: usize = 8;
+
+/// The end of a stream that this process is writing.
+#[derive(Clone)]
+pub(crate) struct StreamEnd {
+    stream: StreamId,
+    last: Point,
+    seen: LogCursor,
+    repairs_from: Option<u64>,
+}
+
+impl StreamEnd {
+    pub fn of(head: &Head) -> Self {
+        let Head { id, seen, repairs_from, .. } = head;
+        Self { stream: id.stream, last: head.span().through, seen: seen.clone(), repairs_from: *repairs_from }
+    }
+}
+
+/// What numbering needs besides the index.
+pub(crate) struct Start {
+    /// `None` begins a stream.
+    pub end: Option<StreamEnd>,
+    /// Read before the look.
+    pub unix_us: u64,
+    /// The highest position that pings and tables have named.
+    pub told: u64,
+    /// The highest that this process has given out, whether or not that was stored.
+    pub given: u64,
+    pub random: u64,
+}
+
+pub(crate) struct Draft<'a> {
+    index: &'a Index,
+    start: Start,
+    first: u64,
+    next: u64,
+    parts: Vec<(Content, Bytes)>,
+    /// The body and position of each submission in this batch.
+    taken: HashMap<Digest, (Digest, u64)>,
+    erasures: Register,
+    ids_lost_through: u64,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(index: &'a Index, start: Start) -> Self {
+        let believed = [start.unix_us.saturating_sub(EPOCH_UNIX_US), start.told, index.cursor().position()];
+        let believed = believed.map(|position| position.min(HIGHEST_BELIEVED));
+        let above = believed.into_iter().fold(start.given.max(index.held().position()), u64::max);
+        let first = (above.max(index.forgotten()) / LANES + 1) * LANES + lane(index, &start);
+        let (parts, taken, erasures) = Default::default();
+        Self {
+            index,
+            start,
+            first,
+            next: first,
+            parts,
+            taken,
+            erasures,
+            ids_lost_through: index.ids_lost_through(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.next == self.first && self.parts.is_empty()
+    }
+
+    pub fn add(&mut self, content: Content) {
+        self.parts.push((content, Bytes::new()));
+    }
+
+    pub fn take(&mut self, submission: &Submission) -> Appended {
+        let &Submission { id, body, made_after, repair, .. } = submission;
+        let stored = || self.index.submission(id).map(|known| (known.body, known.position));
+        match self.taken.get(&id).copied().or_else(stored) {
+            Some((known, position)) if known == body => return Appended::At(position),
+            Some(_) => return Appended::IdTaken,
+            None if made_after.is_some_and(|position| position < self.ids_lost_through) => {
+                return Appended::MayBeLost { through: self.ids_lost_through };
+            }
+            None => {}
+        }
+        let position =
+            repair.filter(|_| !submission.erases()).map_or_else(|| self.position(), |it| it.position);
+        let receipt = Receipt { id: Some(id), body, position, forgotten: self.index.forgotten() };
+        match &submission.change {
+            Change::Rows(pieces) if pieces.is_empty() => self.add_rows(receipt, &[], Bytes::new(), repair),
+            Change::Rows(pieces) => {
+                pieces.iter().for_each(|(rows, cells)| self.add_rows(receipt, rows, cells.clone(), repair));
+            }
+            Change::Erasure(customers, sign) => {
+                let expired_use = self.index.last_use(id).map(|known| known.position);
+                for (at, customers) in customers.chunks(Erasure::MAX_CUSTOMERS).enumerate() {
+                    let name = Digest::of_json(&(id, body, expired_use, at));
+                    let erasure = Arc::new(sign(name, customers.to_vec(), position));
+                    self.erasures.insert(erasure.clone());
+                    self.add(Content::Erasure { receipt: Some(receipt), erasure });
+                }
+            }
+        }
+        self.taken.insert(id, (body, position));
+        Appended::At(position)
+    }
+
+    fn add_rows(&mut self, receipt: Receipt, rows: &[RowHead], cells: Bytes, repair: Option<Repair>) {
+        // A repaired row knew only of the erasures that this log had stored before it can have been sent.
+        let sent_from = repair.map(|it| match it.is_undated {
+            true => self.index.gap().map_or(0, |gap| gap.first),
+            false => it.position,
+        });
+        let life = |customer: &CustomerKey| match sent_from {
+            Some(position) => self.index.life_before(customer, position),
+            None => {
+                let erasures = self.index.register().of(customer).iter().chain(self.erasures.of(customer));
+                Life::of(erasures.map(|erasure| erasure.name))
+            }
+        };
+        let rows = rows.iter().map(|row| RowHead { life: life(&row.customer), ..*row }).collect();
+        let is_undated = repair.is_some_and(|it| it.is_undated);
+        let list = RowList { receipt, rows, is_repaired: repair.is_some(), is_undated, ..RowList::default() };
+        self.parts.push((Content::Rows(list), cells));
+    }
+
+    fn position(&mut self) -> u64 {
+        self.next += LANES;
+        self.next - LANES
+    }
+
+    /// See [`Head::repairs_from`]. A stream is served in order, so each loss gets one of its own.
+    pub fn finish(self, repairs_from: Option<u64>) -> Batch {
+        let position = self.first.max(self.next - LANES);
+        let end = self.start.end.filter(|end| end.repairs_from == repairs_from).unwrap_or_else(|| {
+            let stream = StreamId { first_position: self.first, random: self.start.random };
+            StreamEnd { stream, last: Point::start(stream), seen: LogCursor::EMPTY, repairs_from }
+        });
+        let seen = self.index.seen();
+        let mut batch = Batch::new(Head {
+            id: BatchId { stream: end.stream, number: end.last.number + 1 },
+            follows: end.last,
+            position,
+            unlisted: LogCursor::new(end.seen.marks().filter(|&(stream, _)| seen.mark(stream).is_none()), 0),
+            seen,
+            repairs_from,
+            parts: Vec::new(),
+        });
+        self.parts.into_iter().for_each(|(content, cells)| batch.push(content, cells));
+        batch
+    }
+}
+
+/// The lane that this process has, unless one of the latest other streams has it too.
+fn lane(index: &Index, start: &Start) -> u64 {
+    let own = start.end.as_ref().map(|end| end.stream);
+    let others = index.cursor().marks().filter(|&(stream, _)| Some(stream) != own);
+    let mut latest = Vec::from_iter(others.map(|(_, mark)| mark.position));
+    latest.sort_unstable_by_key(|&position| Reverse(position));
+    let is_free = |lane: &u64| latest.iter().take(RIVAL_STREAMS).all(|position| position % LANES != *lane);
+    start.end.as_ref().map(|end| end.last.position % LANES).filter(is_free).unwrap_or_else(|| {
+        let free = Vec::from_iter((0..LANES).filter(is_free));
+        free[start.random as usize % free.len()]
+    })
+}

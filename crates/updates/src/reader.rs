@@ -1,0 +1,321 @@
+//! The look, which brings an [`Index`] up to date with the store.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use anyhow::{Result, bail};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::{Mutex, RwLock};
+
+use crate::{
+    BatchSet, Index, Objects,
+    batch::RowHead,
+    fetch::Cache,
+    index::{Recall, Saved},
+    pack::{Encoded, Heads, Label, decode},
+    shelf::{self, ATTEMPTS, CALLS, KEEPS_CHANGING, Read},
+    surroundings::work,
+};
+
+/// A batch may name one that the same listing missed. The look is then repeated, but a busy log never stands still.
+const ROUNDS: usize = 3;
+
+pub(crate) struct Reader {
+    pub store: Arc<dyn Objects>,
+    pub index: Arc<RwLock<Index>>,
+    /// Held from deciding on a change to the index until it is made.
+    pub editing: Arc<tokio::sync::Mutex<()>>,
+    pub stock: Mutex<Stock>,
+    pub cache: Mutex<Cache>,
+}
+
+/// What the store held at the last look.
+#[derive(Default)]
+pub(crate) struct Stock {
+    pub loose: BTreeMap<String, Stored>,
+    /// As of the last look that listed them. Most looks take the summaries' word.
+    pub packs: BTreeMap<String, Stored>,
+    pub summaries: Vec<String>,
+    /// What those name.
+    pub summarised: BatchSet,
+    /// What the packs hold.
+    pub packed: BatchSet,
+    /// Each is read in full before it counts again.
+    pub damaged: std::collections::BTreeSet<String>,
+    pub has_looked: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct Stored {
+    pub label: Label,
+    pub bytes: usize,
+}
+
+impl Stored {
+    pub fn of(object: &Encoded) -> Self {
+        Self { label: object.pack.label.clone(), bytes: object.bytes.len() }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Depth {
+    /// Lists the packs only if it must, so that it costs the same however long the log is.
+    Quick,
+    Thorough,
+}
+
+impl Stock {
+    /// A damaged object counts as absent, so that a journal puts it back.
+    pub fn note_damage(&mut self, name: &str) {
+        self.loose.remove(name);
+        self.packs.remove(name);
+        if self.damaged.insert(name.into()) {
+            tracing::warn!("{name} is damaged in the member's store");
+        }
+    }
+}
+
+impl Reader {
+    pub fn new(store: Arc<dyn Objects>, index: Index) -> Self {
+        let (editing, stock, cache) = Default::default();
+        Self { store, index: RwLock::new(index).into(), editing, stock, cache }
+    }
+
+    /// A reader that holds the same batches and lists none of their rows. It can still find their objects.
+    pub fn without_rows(&self) -> Self {
+        let mut index = Index::default();
+        let label = Label { batches: self.index.read().held().clone(), is_thinned: false };
+        index.add(&Heads { label, heads: Vec::new() }, None);
+        Self::new(self.store.clone(), index)
+    }
+
+    /// Reads what is new, and notes what is missing. Calls must not overlap.
+    ///
+    /// `journal` is what can be put back, and `last_look` is the uptime at which the last look began.
+    pub async fn look(&self, depth: Depth, journal: &BatchSet, last_look: Option<Duration>) -> Result<()> {
+        if !self.stock.lock().has_looked {
+            self.load_saved_index().await?;
+        }
+        let mut rounds = 0;
+        for _ in 0..ATTEMPTS {
+            // Only what was known of before the listing began can be missing from it.
+            let named = BatchSet::of(self.index.read().cursor());
+            let Some(absent) = self.read_news(&named, depth, last_look).await? else { continue };
+            self.note_absent(absent, journal).await?;
+            rounds += 1;
+            let index = self.index.read();
+            if rounds == ROUNDS || named.covers(&BatchSet::of(index.cursor()).without(index.held())) {
+                return Ok(());
+            }
+        }
+        bail!(KEEPS_CHANGING)
+    }
+
+    /// It is only a cache, so one that is damaged is passed over.
+    async fn load_saved_index(&self) -> Result<()> {
+        let editing = self.editing.clone().lock_owned().await;
+        let is_empty = self.index.read().held().is_empty();
+        if is_empty && let Some(bytes) = self.store.get(shelf::INDEX).await? {
+            let index = self.index.clone();
+            work(bytes.len(), move || {
+                decode::<Saved>(&bytes).into_iter().for_each(|saved| index.write().load(saved));
+                drop(editing);
+            })
+            .await;
+        }
+        Ok(())
+    }
+
+    /// Returns which of `named` the store lacks, or `None` if something vanished between being listed and being read.
+    async fn read_news(
+        &self,
+        named: &BatchSet,
+        depth: Depth,
+        last: Option<Duration>,
+    ) -> Result<Option<BatchSet>> {
+        let listing = shelf::list_log(&*self.store).await?;
+        let Some(summarised) = self.read_summaries(&listing.summaries).await? else { return Ok(None) };
+        let Some(loose) = self.read_loose(&listing.batches, last).await? else { return Ok(None) };
+        let (mut packed, is_plain) = {
+            let (index, stock) = (self.index.read(), self.stock.lock());
+            let joined = summarised.without(&stock.summarised);
+            let packed = BatchSet::from_iter([&stock.packed, &joined]);
+            let absent = named.without(&packed).without(&loose);
+            let is_plain = stock.has_looked
+                && summarised.covers(&stock.summarised)
+                && index.held().covers(&joined)
+                && (absent.is_empty() || absent == *index.absent() && listing.summaries == stock.summaries)
+                && !joined.overlaps(index.absent())
+                && !listing.summaries.iter().any(|name| stock.damaged.contains(name));
+            (packed, is_plain)
+        };
+        if depth == Depth::Thorough || !is_plain {
+            let Some(found) = self.read_packs(last).await? else { return Ok(None) };
+            packed = found;
+        }
+        let absent = named.without(&packed).without(&loose);
+        if self.stock.lock().summaries != listing.summaries {
+            self.index.write().name(&summarised.cursor());
+        }
+        let mut stock = self.stock.lock();
+        (stock.summaries, stock.summarised, stock.packed) = (listing.summaries, summarised, packed);
+        stock.has_looked = true;
+        Ok(Some(absent))
+    }
+
+    async fn read_summaries(&self, names: &[String]) -> Result<Option<BatchSet>> {
+        {
+            let stock = self.stock.lock();
+            if stock.summaries == names && !names.iter().any(|name| stock.damaged.contains(name)) {
+                return Ok(Some(stock.summarised.clone()));
+            }
+        }
+        let mut summarised = BatchSet::default();
+        for name in names {
+            let Some(bytes) = self.store.get(name).await? else { return Ok(None) };
+            match decode(&bytes) {
+                Ok(batches) => {
+                    summarised.add(&batches);
+                    self.stock.lock().damaged.remove(name);
+                }
+                Err(_) => self.stock.lock().note_damage(name),
+            }
+        }
+        Ok(Some(summarised))
+    }
+
+    async fn read_loose(&self, names: &[String], last_look: Option<Duration>) -> Result<Option<BatchSet>> {
+        let unread = {
+            let mut stock = self.stock.lock();
+            stock.loose.retain(|name, _| names.binary_search(name).is_ok());
+            Vec::from_iter(names.iter().filter(|&name| !stock.loose.contains_key(name)))
+        };
+        for names in unread.chunks(CALLS) {
+            let reads = futures::future::try_join_all(names.iter().map(|name| self.object(name))).await?;
+            if reads.iter().any(|read| matches!(read, Read::Gone)) {
+                return Ok(None);
+            }
+            let found = names.iter().zip(reads).filter_map(|(&name, read)| match read {
+                Read::Found(object) => Some((name.clone(), object)),
+                _ => None,
+            });
+            self.add_loose(found.collect(), last_look).await?;
+        }
+        Ok(Some(self.stock.lock().loose.values().map(|it| &it.label.batches).collect()))
+    }
+
+    pub async fn add_loose(
+        &self,
+        objects: Vec<(String, Arc<Encoded>)>,
+        arrived: Option<Duration>,
+    ) -> Result<()> {
+        // Whoever finds a row in the index must be able to find its object.
+        let heads = objects.iter().map(|(_, object)| object.pack.heads()).collect();
+        objects.iter().for_each(|(name, object)| self.cache.lock().insert(name, object.clone()));
+        self.add(heads, arrived).await?;
+        self.stock.lock().loose.extend(objects.into_iter().map(|(name, object)| (name, Stored::of(&object))));
+        Ok(())
+    }
+
+    async fn read_packs(&self, last_look: Option<Duration>) -> Result<Option<BatchSet>> {
+        let names = shelf::list_packs(&*self.store).await?;
+        let labels = Vec::from_iter(names.iter().map(|name| self.label(name)));
+        let labels: Vec<_> = stream::iter(labels).buffered(CALLS).try_collect().await?;
+        let (held, mut packs) = (self.index.read().held().clone(), BTreeMap::new());
+        for (name, read) in names.into_iter().zip(labels) {
+            let stored = match read {
+                Read::Found(stored) => stored,
+                Read::Gone => return Ok(None),
+                Read::Damaged => {
+                    self.stock.lock().note_damage(&name);
+                    continue;
+                }
+            };
+            let is_newly_thinned = stored.label.is_thinned && {
+                let stock = self.stock.lock();
+                stock.has_looked && !stock.packs.contains_key(&name)
+            };
+            if is_newly_thinned || !held.covers(&stored.label.batches) {
+                match shelf::read_heads(&*self.store, &name).await? {
+                    Read::Found(heads) => self.add(vec![heads], last_look).await?,
+                    Read::Gone => return Ok(None),
+                    Read::Damaged => {
+                        self.stock.lock().note_damage(&name);
+                        continue;
+                    }
+                }
+            }
+            packs.insert(name, stored);
+        }
+        let packed = packs.values().map(|it| &it.label.batches).collect();
+        self.stock.lock().packs = packs;
+        Ok(Some(packed))
+    }
+
+    async fn label(&self, name: &str) -> Result<Read<Stored>> {
+        let (known, is_damaged) = {
+            let stock = self.stock.lock();
+            (stock.packs.get(name).cloned(), stock.damaged.contains(name))
+        };
+        Ok(match known {
+            Some(known) => Read::Found(known),
+            None if is_damaged => self.object(name).await?.map(|object| Stored::of(&object)),
+            None => {
+                shelf::read_label(&*self.store, name).await?.map(|(label, bytes)| Stored { label, bytes })
+            }
+        })
+    }
+
+    async fn add(&self, new: Vec<Heads>, arrived: Option<Duration>) -> Result<()> {
+        let editing = self.editing.clone().lock_owned().await;
+        let recall = self.index.read().recall_for(&new);
+        self.recall(recall).await?;
+        let rows: usize = new.iter().flat_map(|it| &it.heads).map(|head| head.len()).sum();
+        let index = self.index.clone();
+        work(rows * size_of::<RowHead>(), move || {
+            for head in new.iter().flat_map(|it| &it.heads) {
+                head.contents().for_each(|content| index.write().prepare(head.id, content));
+            }
+            let mut index = index.write();
+            new.iter().for_each(|heads| index.add(heads, arrived));
+            drop(editing);
+        })
+        .await;
+        Ok(())
+    }
+
+    async fn note_absent(&self, absent: BatchSet, journal: &BatchSet) -> Result<()> {
+        if absent.is_empty() && self.index.read().absent().is_empty() {
+            return Ok(());
+        }
+        let _editing = self.editing.lock().await;
+        let recall = self.index.read().recall_without(&absent.without(journal));
+        self.recall(recall).await?;
+        self.index.write().note_absent(absent, journal);
+        Ok(())
+    }
+
+    /// Reads some customers' omitted rows back into the index.
+    pub async fn recall(&self, recall: Recall) -> Result<()> {
+        if recall.customers.is_empty() {
+            return Ok(());
+        }
+        'attempt: for _ in 0..ATTEMPTS {
+            // In this order, since a loose batch is deleted only once a pack has it.
+            let mut names = shelf::list_log(&*self.store).await?.batches;
+            names.extend(shelf::list_packs(&*self.store).await?);
+            names.retain(|name| shelf::position_of(name).is_none_or(|highest| highest >= recall.from));
+            for names in names.chunks(CALLS) {
+                let reads = names.iter().map(|name| shelf::read_heads(&*self.store, name));
+                for (name, read) in names.iter().zip(futures::future::try_join_all(reads).await?) {
+                    match read {
+                        Read::Found(heads) => self.index.write().recall(&recall, &heads),
+                        Read::Gone => continue 'attempt,
+                        Read::Damaged => self.stock.lock().note_damage(name),
+                    }
+                }
+            }
+            return Ok(());
+        }
+        bail!(KEEPS_CHANGING)
+    }
+}

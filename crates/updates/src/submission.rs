@@ -1,0 +1,116 @@
+//! What a member hands in, and what becomes of it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use charter::{CustomerKey, Digest, Erasure};
+use data::Rows;
+
+use crate::{
+    RowKind,
+    batch::{RowHead, compress},
+};
+
+/// Makes the bank's record from its name, its customers and its position in the bank's log.
+type Sign = dyn Fn(Digest, Vec<CustomerKey>, u64) -> Erasure + Send + Sync;
+
+/// It is applied once, and all or nothing.
+#[derive(Clone)]
+pub struct Submission {
+    pub(crate) id: Digest,
+    pub(crate) body: Digest,
+    pub(crate) change: Change,
+    pub(crate) made_after: Option<u64>,
+    pub(crate) repair: Option<Repair>,
+}
+
+#[derive(Clone)]
+pub(crate) enum Change {
+    /// Each piece's rows, and their compressed cells.
+    Rows(Arc<Vec<(Vec<RowHead>, Bytes)>>),
+    Erasure(Arc<[CustomerKey]>, Arc<Sign>),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Repair {
+    pub position: u64,
+    pub is_undated: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Appended {
+    /// It is durable at this position, now or from before.
+    At(u64),
+    /// Its ID has come with another body.
+    IdTaken,
+    /// It may be a retry of one that was lost, at or below this position.
+    MayBeLost { through: u64 },
+}
+
+impl Submission {
+    /// No piece may have more than [`crate::PART_ROWS`] rows. It blocks.
+    pub fn of_rows(id: Digest, body: Digest, pieces: &[Rows]) -> Self {
+        let piece =
+            |rows: &Rows| (rows.customers().map(|it| RowHead::new(it.key())).collect(), compress(rows));
+        let change = Change::Rows(Arc::new(pieces.iter().map(piece).collect()));
+        Self { id, body, change, made_after: None, repair: None }
+    }
+
+    /// `sign` is given each record's name, its customers and the submission's position. It must not use the log.
+    pub fn of_erasures(
+        id: Digest,
+        body: Digest,
+        customers: Vec<CustomerKey>,
+        sign: impl Fn(Digest, Vec<CustomerKey>, u64) -> Erasure + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            id,
+            body,
+            change: Change::Erasure(customers.into(), Arc::new(sign)),
+            made_after: None,
+            repair: None,
+        }
+    }
+
+    /// These customers' rows say that the member has no record.
+    #[must_use]
+    pub fn withdrawing(mut self, is_withdrawn: impl Fn(&CustomerKey) -> bool) -> Self {
+        if let Change::Rows(pieces) = &mut self.change {
+            let rows = Arc::make_mut(pieces).iter_mut().flat_map(|(rows, _)| rows);
+            rows.filter(|row| is_withdrawn(&row.customer)).for_each(|row| row.kind = RowKind::Withdrawn);
+        }
+        self
+    }
+
+    /// It may be a retry, and its sender vouches that it was first sent after the log had reached this position.
+    #[must_use]
+    pub fn made_after(self, position: u64) -> Self {
+        Self { made_after: Some(position), ..self }
+    }
+
+    /// It makes up for a loss. Rows take this position, and an erasure takes a new one.
+    #[must_use]
+    pub fn repaired_at(self, position: u64, is_undated: bool) -> Self {
+        Self { repair: Some(Repair { position, is_undated }), ..self }
+    }
+
+    pub fn erases(&self) -> bool {
+        matches!(self.change, Change::Erasure(..))
+    }
+
+    pub fn rows(&self) -> usize {
+        match &self.change {
+            Change::Rows(pieces) => pieces.iter().map(|(rows, _)| rows.len()).sum(),
+            Change::Erasure(customers, _) => customers.len(),
+        }
+    }
+
+    pub fn customers(&self) -> Vec<CustomerKey> {
+        match &self.change {
+            Change::Rows(pieces) => {
+                pieces.iter().flat_map(|(rows, _)| rows).map(|row| row.customer).collect()
+            }
+            Change::Erasure(customers, _) => customers.to_vec(),
+        }
+    }
+}

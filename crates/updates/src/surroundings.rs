@@ -1,0 +1,169 @@
+//! All that the log asks of the world. Tests hand in [pretend](crate::pretend) ones, and replay any order of events.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    ops::Range,
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use cluster::{blocking, store::Store};
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
+use tokio::time::Instant;
+
+/// Submissions wait for the journal, so they give up on a disk that hangs.
+const DISK_TIMEOUT: Duration = Duration::from_secs(30);
+const JOURNAL_SUFFIX: &str = ".batches";
+
+#[derive(Clone)]
+pub struct Surroundings {
+    pub store: Arc<dyn Objects>,
+    pub disk: Arc<dyn Disk>,
+    pub clock: Arc<dyn Clock>,
+}
+
+impl Surroundings {
+    pub fn real(store: Store, journal: &Path) -> Self {
+        let (disk, clock) = (JournalFolder(journal.into()), SystemClock(Instant::now()));
+        Self { store: Arc::new(store), disk: Arc::new(disk), clock: Arc::new(clock) }
+    }
+}
+
+/// A member's store. As in [`Store`], a put that failed may still take effect, at any later time.
+pub trait Objects: Send + Sync {
+    fn put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<()>>;
+    fn get<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<Option<Bytes>>>;
+    fn get_part<'a>(&'a self, name: &'a str, range: Range<u64>) -> BoxFuture<'a, Result<Option<Bytes>>>;
+    /// Full names, sorted.
+    fn list<'a>(&'a self, folder: &'a str) -> BoxFuture<'a, Result<Vec<String>>>;
+    fn delete<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<()>>;
+    /// Whether a listing visits the names in order, as a bucket's does. A folder's is sorted only afterwards.
+    fn lists_in_order(&self) -> bool;
+}
+
+/// The numbered files of an embedder's journal.
+pub trait Disk: Send + Sync {
+    fn files(&self) -> BoxFuture<'_, Result<Vec<u64>>>;
+    /// A file that is absent is empty.
+    fn read(&self, file: u64) -> BoxFuture<'_, Result<Bytes>>;
+    /// Makes the file if need be. When this returns, the bytes are durable.
+    fn append(&self, file: u64, bytes: Bytes) -> BoxFuture<'_, Result<()>>;
+    fn delete(&self, file: u64) -> BoxFuture<'_, Result<()>>;
+}
+
+pub trait Clock: Send + Sync {
+    /// The wall clock, which may be wrong by any amount.
+    fn unix_us(&self) -> u64;
+    /// For how long this process has run, by a clock that is never set.
+    fn uptime(&self) -> Duration;
+    fn random(&self) -> u64;
+}
+
+impl Objects for Store {
+    fn put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<()>> {
+        self.put(name, bytes).err_into().boxed()
+    }
+
+    fn get<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<Option<Bytes>>> {
+        self.get(name).err_into().boxed()
+    }
+
+    fn get_part<'a>(&'a self, name: &'a str, range: Range<u64>) -> BoxFuture<'a, Result<Option<Bytes>>> {
+        self.get_part(name, range).err_into().boxed()
+    }
+
+    fn list<'a>(&'a self, folder: &'a str) -> BoxFuture<'a, Result<Vec<String>>> {
+        self.list(folder).err_into().boxed()
+    }
+
+    fn delete<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<()>> {
+        self.delete(name).err_into().boxed()
+    }
+
+    fn lists_in_order(&self) -> bool {
+        self.is_bucket()
+    }
+}
+
+struct JournalFolder(Arc<Path>);
+
+impl JournalFolder {
+    fn run<T: Send + 'static>(
+        &self,
+        file: u64,
+        verb: &'static str,
+        work: impl FnOnce(&Path, &Path) -> io::Result<T> + Send + 'static,
+    ) -> BoxFuture<'_, Result<T>> {
+        let (folder, path) = (self.0.clone(), self.0.join(format!("{file}{JOURNAL_SUFFIX}")));
+        async move {
+            let done = tokio::time::timeout(DISK_TIMEOUT, blocking(move || work(&folder, &path))).await;
+            done.unwrap_or_else(|late| Err(late.into()))
+                .with_context(|| format!("the embedder cannot {verb} its journal in {}", self.0.display()))
+        }
+        .boxed()
+    }
+}
+
+impl Disk for JournalFolder {
+    fn files(&self) -> BoxFuture<'_, Result<Vec<u64>>> {
+        let number =
+            |entry: fs::DirEntry| entry.file_name().to_str()?.strip_suffix(JOURNAL_SUFFIX)?.parse().ok();
+        self.run(0, "read", move |folder, _| {
+            empty_if_absent(fs::read_dir(folder).map(|all| all.flatten().filter_map(number).collect()))
+        })
+    }
+
+    fn read(&self, file: u64) -> BoxFuture<'_, Result<Bytes>> {
+        self.run(file, "read", |_, path| empty_if_absent(fs::read(path).map(Bytes::from)))
+    }
+
+    fn append(&self, file: u64, bytes: Bytes) -> BoxFuture<'_, Result<()>> {
+        self.run(file, "write", move |folder, path| {
+            let is_new = !path.exists();
+            if is_new {
+                fs::create_dir_all(folder)?;
+            }
+            let mut file = File::options().create(true).append(true).open(path)?;
+            file.write_all(&bytes)?;
+            file.sync_data()?;
+            let folder = std::path::absolute(folder)?;
+            folder.ancestors().take(if is_new { 2 } else { 0 }).try_for_each(|it| File::open(it)?.sync_all())
+        })
+    }
+
+    fn delete(&self, file: u64) -> BoxFuture<'_, Result<()>> {
+        self.run(file, "tidy", |_, path| empty_if_absent(fs::remove_file(path)))
+    }
+}
+
+fn empty_if_absent<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    result.or_else(|error| {
+        if matches!(error.kind(), NotFound | NotADirectory) { Ok(T::default()) } else { Err(error) }
+    })
+}
+
+struct SystemClock(Instant);
+
+impl Clock for SystemClock {
+    fn unix_us(&self) -> u64 {
+        cluster::clock::unix_us().max(0) as u64
+    }
+
+    fn uptime(&self) -> Duration {
+        self.0.elapsed()
+    }
+
+    fn random(&self) -> u64 {
+        getrandom::u64().expect("the system has a source of randomness")
+    }
+}
+
+/// Keeps long work off the threads that answer pings. Short work would spend longer changing threads than working.
+pub(crate) async fn work<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+    if bytes > 256 << 10 { blocking(work).await } else { work() }
+}
