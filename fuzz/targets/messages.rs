@@ -3,9 +3,10 @@
 
 use std::sync::LazyLock;
 
-use charter::{Charter, Contents, Manifest, Publication};
+use bundle::{changes::SignedChanges, exchange};
+use charter::{Charter, Contents, Manifest, Publication, Register};
 use cluster::wire::*;
-use commit::{Chain, Link, Record, training};
+use commit::{Chain, Link, Record, overlay::Head, training};
 use prost::Message;
 
 static CHARTER: LazyLock<Charter> = LazyLock::new(fuzz::charter);
@@ -23,6 +24,27 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     Ingested::decode(bytes).map(commit::Ingested::try_from).ok();
     ToTrainer::decode(bytes).map(training::Message::<training::ToTrainer>::try_from).ok();
     FromTrainer::decode(bytes).map(training::Message::<training::FromTrainer>::try_from).ok();
+    decode!(bytes; BacklogRequest, BacklogReply);
+    Changes::decode(bytes).map(SignedChanges::try_from).ok();
+    Floor::decode(bytes).map(|floor| floor.parse(&CHARTER).digest()).ok();
+    document::<Head>(bytes).map(|head| json(&head)).ok();
+
+    if let Ok(set) = cursor_set(bytes)
+        && let [first, second, third, ..] = Vec::from_iter(set.iter())[..]
+    {
+        assert!(!(first.covers(second) && second.covers(third)) || first.covers(third));
+    }
+    let (bank, register) = (&CHARTER.members[CHARTER.bank().index()].public_key, Register::default());
+    if let Ok(request) = ExchangeRequest::decode(bytes) {
+        assert!(exchange::pushed(&request, bank).unwrap_or_default().is_empty(), "nobody signed it");
+        exchange::answer(&register, &request);
+    }
+    if let Ok(reply) = ExchangeReply::decode(bytes) {
+        assert!(exchange::handed_back(&reply, bank).unwrap_or_default().is_empty(), "nobody signed it");
+        let mut pass = exchange::Exchange::new([]);
+        let request = pass.request(&register).expect("a pass has a first call");
+        pass.on_reply(&register, &request, &reply).ok();
+    }
 
     if let Ok(chain) = document::<Chain>(bytes) {
         chain.extends(chain.head()).ok();

@@ -121,6 +121,18 @@ impl Floor {
         self.cursors.get(member).unwrap_or(CursorSet::empty())
     }
 
+    /// Covers all that a ping carries, so that two nodes can tell that they agree without sending it.
+    pub fn digest(&self) -> Digest {
+        let mut bytes = [self.version.0, self.revision.0].map(u64::to_le_bytes).concat();
+        bytes.extend(self.proof.iter().flat_map(|(_, signature)| signature.0));
+        bytes.extend(self.declaration.iter().flat_map(|it| it.signature.0));
+        let parts = self
+            .cursors
+            .iter()
+            .flat_map(|(member, set)| [Digest::of(member.as_bytes()), Digest::of(&set.to_bytes())]);
+        parts.fold(Digest::of(&bytes), Digest::then)
+    }
+
     /// The rank of the declaration, which is the lowest if there is none.
     pub fn last_declared(&self) -> (Version, Revision) {
         self.declaration.as_ref().map(Declaration::rank).unwrap_or_default()

@@ -1,7 +1,10 @@
 //! Changes that no honest embedder would send, under a member's true signature.
 
 use anyhow::{Context, Result, bail};
-use bundle::{Bundle, changes::Changes};
+use bundle::{
+    Bundle,
+    changes::{Changes, TABLE, WITHHELD},
+};
 use charter::{Cursor, LogCursor, MemberId, Row, Secret, SignedCursor, StreamId, StreamMark};
 use cluster::{
     cache::Cache,
@@ -26,6 +29,8 @@ pub enum Forgery {
     Leap,
     /// Changes that end at a cursor which the member has not signed, and so could later disown.
     BareCursor,
+    /// Every customer's sealed embedding counts again, as often as it is asked.
+    Recantation,
 }
 
 /// It forges under the version that was served when it was made.
@@ -81,18 +86,21 @@ impl Forger {
             Forgery::BareCursor => {
                 (asked, Cursor { log: SignedCursor::unsigned(later.log.cursor().clone()), ..later })
             }
-            Forgery::Flood | Forgery::Amnesia => (asked, later),
+            Forgery::Flood | Forgery::Amnesia | Forgery::Recantation => (asked, later),
         };
         let (rows, width) = (roster.len(), self.bundle.layout.embedding_bytes(self.member));
-        let position = until.log.position();
+        let (position, byte) = match forgery {
+            Forgery::Recantation => (TABLE, WITHHELD),
+            _ => (Some(until.log.position()), until.log.position() as u8),
+        };
         let changes = Changes {
-            positions: vec![Some(position); rows],
+            positions: vec![position; rows],
             version: publication.version,
             since,
             until,
             roster_changes: Vec::new(),
             rows: (0..rows as u32).map(Row).collect(),
-            embeddings: vec![position as u8; rows * width].into(),
+            embeddings: vec![byte; rows * width].into(),
             records: vec![true; rows],
             salt_key: self.secret.derive("forgeries"),
         };

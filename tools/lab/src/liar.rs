@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use charter::{CustomerId, Digest, Erasure, LogCursor, PublicKey, Role, Secret};
+use charter::{CustomerKey, Digest, Erasure, LogCursor, PublicKey, Role, Secret};
 use cluster::{
     config::{self, NodeConfig, RoleConfig},
     net::Channel,
@@ -37,8 +37,8 @@ pub enum Lie {
     Bereft,
     /// Its log has another new stream with each ping.
     Inventive,
-    /// It hands back an erasure of the customer with this number, in the bank's name.
-    HandingBack(u64),
+    /// It hands back an erasure of this customer, in the bank's name.
+    HandingBack(CustomerKey),
     /// Its register always has more erasures, and it never sends one.
     NeverLevel,
     /// It has overdue updates, which erase every customer with an even row, and rows that do not exist.
@@ -165,12 +165,7 @@ impl Embedder for Service {
         let mut reply = self.changes.clone().exchange(request.into_inner()).await?.into_inner();
         match *self.told.borrow() {
             Some(Lie::HandingBack(customer)) => {
-                let own = Erasure::sign(
-                    Digest::default(),
-                    vec![CustomerId::from(customer).key()],
-                    [].into(),
-                    &self.secret,
-                );
+                let own = Erasure::sign(Digest::default(), vec![customer], [].into(), &self.secret);
                 reply.erasures.push(wire::json(&Erasure { signer: self.bank.clone(), ..own }));
             }
             Some(Lie::NeverLevel) => {

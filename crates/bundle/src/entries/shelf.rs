@@ -34,6 +34,8 @@ const PACK_BYTES: usize = 8 << 20;
 /// This many of the newest entries are never packed, so that a gateway that keeps up reads no pack.
 pub(super) const ALWAYS_LOOSE: usize = 32;
 const READS_AT_ONCE: usize = 16;
+/// Fits the most members, each with the most cursors.
+const MAX_SUMMARY_BYTES: usize = 512 << 10;
 
 /// An entry that is well formed. Nothing in it has been checked.
 #[derive(Clone)]
@@ -54,7 +56,8 @@ impl Stored {
         let body = wire::EntryBody {
             revision: revision.0,
             previous: wire::bytes(previous),
-            summary_json: wire::json(&summary),
+            summary_json: Bytes::new(),
+            summary: zstd::bulk::compress(&wire::json(&summary), 0).expect("it is done in memory").into(),
             parts,
         };
         let encoded = Bytes::from(body.encode_to_vec());
@@ -65,7 +68,10 @@ impl Stored {
 
     fn parse(signed: wire::StoredEntry) -> Option<Self> {
         let body = wire::EntryBody::decode(signed.body.clone()).ok()?;
-        let summary = wire::document(&body.summary_json).ok()?;
+        let summary = match body.summary.is_empty() {
+            true => wire::document(&body.summary_json).ok()?,
+            false => wire::document(&zstd::bulk::decompress(&body.summary, MAX_SUMMARY_BYTES).ok()?).ok()?,
+        };
         let head = Head { revision: Revision(body.revision), digest: Digest::of(&signed.body), summary };
         Some(Self { head, previous: wire::digest(&body.previous).ok()?, parts: body.parts, signed })
     }

@@ -220,7 +220,8 @@ async fn a_member_that_answers_without_reading_is_named_and_sent_no_more() {
 async fn large_requests_that_are_never_read_count_by_their_size() {
     let hostile = Hostile::start(1, success);
     let wanted = ChangesWanted { roster_changes: vec![0; 15 << 20].into(), ..Default::default() };
-    let (client, request) = (hostile.client(), ChangesRequest { versions: vec![wanted] });
+    let (client, request) =
+        (hostile.client(), ChangesRequest { versions: vec![wanted], ..Default::default() });
     let ask = async || drop(client.clone().changes(request.clone()).await.unwrap());
     assert!(hostile.calls_until_named(Resource::UnreadCalls, 12, ask).await.is_some_and(|calls| calls > 8));
 }

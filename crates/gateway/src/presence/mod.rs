@@ -333,7 +333,7 @@ impl Members {
 
     /// Pings every embedder in the directory. While the ledger is away, those last seen there are kept.
     pub async fn keep_pinging(self: &Arc<Self>, directory: Directory) -> Infallible {
-        let mut listed = vec![(Nodes::new(), 0); self.pools.len()];
+        let mut listed = vec![(Nodes::new(), LogCursor::EMPTY); self.pools.len()];
         let list = || async { (directory.ledger.unbroken_since(), directory.nodes(Role::Embedder).await) };
         let (mut listing, mut ticks) = (Box::pin(list()), ticks(limits::DIRECTORY_REFRESH));
         let mut listed_over = Moment::default();
@@ -351,9 +351,9 @@ impl Members {
             }
             for (member, (nodes, retired)) in (0..).map(MemberId).zip(&listed) {
                 let copy = self.pools[member.index()].copy.lock().clone();
-                let retired = copy.as_ref().map_or(0, DirectoryCopy::retired).max(*retired);
+                let retired = copy.as_ref().map(DirectoryCopy::retired).unwrap_or_default().union(retired);
                 self.machine.send_modify(|machine| {
-                    machine.on_retired(member, retired, clock::now());
+                    machine.on_retired(member, &retired, clock::now());
                     machine.on_unlisted(member, copy.is_none_or(|it| !it.beyond(nodes).is_empty()));
                 });
                 self.pools[member.index()].listed.lock().clone_from(nodes);
@@ -408,7 +408,13 @@ impl Members {
 
     /// A ping to this member, and the versions that it asks about. The ping names each by the member's own signature,
     /// which is for an earlier number if a rollback did without this member.
-    fn ping_for(&self, member: MemberId, address: &str) -> (wire::PresenceRequest, Vec<Version>) {
+    /// `agreed` is the digest of the floor that the embedder was last found to remember.
+    fn ping_for(
+        &self,
+        member: MemberId,
+        address: &str,
+        agreed: Option<Digest>,
+    ) -> (wire::PresenceRequest, Vec<Version>) {
         // Other gateways may have stopped wanting the word of one that is not listed, so it must take no submissions.
         let is_listed =
             self.pools[member.index()].listed.lock().get(address).is_some_and(|it| it != STRUCK_OFF);
@@ -427,12 +433,14 @@ impl Members {
             || !self.has_heard_since(Moment::default());
         let mut ping = {
             let floors = self.floors.borrow();
+            let digest = floors.shared().digest();
             served.merge(floors.of(name));
             served.retain(|it| !heard.covers(it));
             wire::PresenceRequest {
                 gateway: if is_nameless { String::new() } else { self.node.name.clone() },
                 shown: [served, heard].map(|it| it.to_bytes().into()).into(),
-                served: Some(floors.shared().into()),
+                served: (agreed != Some(digest)).then(|| floors.shared().into()),
+                served_digest: wire::bytes(digest),
                 own: (member == self.node.charter.bank()).then(|| floors.own().into()),
                 ..Default::default()
             }

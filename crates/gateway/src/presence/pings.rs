@@ -7,7 +7,7 @@
 
 use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
-use charter::{MemberId, Role};
+use charter::{Digest, MemberId, Role};
 use cluster::{
     identity::Peer,
     net::{self, Channel},
@@ -75,7 +75,8 @@ async fn keep_connected(
     waiting: &watch::Sender<Option<Waiting>>,
 ) -> Infallible {
     let (timers, allowance) = (members.timers, &members.pools[member.index()].allowance);
-    let ping = |connection| ping(members, member, address, connection, waiting);
+    let agreed = parking_lot::Mutex::default();
+    let ping = |connection| ping(members, member, address, connection, waiting, &agreed);
     // The first ping has to connect, and takes no turn from the embedders that are answering.
     let dial = async || {
         allowance.dials.lock().await.tick().await;
@@ -139,10 +140,13 @@ async fn ping(
     address: &str,
     mut connection: Connection,
     waiting: &watch::Sender<Option<Waiting>>,
+    agreed: &parking_lot::Mutex<Option<Digest>>,
 ) -> Option<()> {
-    let ((request, asked), sent) = (members.ping_for(member, address), clock::now());
+    let ((request, asked), sent) = (members.ping_for(member, address, *agreed.lock()), clock::now());
     let listed = wire::log_cursor(&request.listed).ok()?;
+    let told = wire::digest(&request.served_digest).ok();
     let mut reply = connection.ping(request).await.ok()?.into_inner();
+    *agreed.lock() = told.filter(|_| reply.served.is_none());
     let head = wire::document(&reply.head_json).ok()?;
     let cursor = members.hear_of_the_past(member, &mut reply)?;
     let Timers { staleness, recovery, .. } = members.timers;

@@ -10,14 +10,30 @@ use super::Home;
 
 impl Home {
     pub fn ping(&self, request: PresenceRequest) -> Result<PresenceReply, Status> {
-        let PresenceRequest { versions, cursors, gateway, shown, served, listed, own, kept, .. } = request;
+        let PresenceRequest {
+            versions,
+            cursors,
+            gateway,
+            shown,
+            served,
+            served_digest,
+            listed,
+            own,
+            kept,
+            ..
+        } = request;
         // A gateway that can load no version may still be the only node to remember a batch.
         for cursors in shown.iter().filter(|it| !it.is_empty()) {
             self.believe(&wire::cursor_set(cursors)?);
             self.gateways().has_word = true;
         }
-        let told = served.map(|served| served.parse(&self.node.charter));
-        let remembered = told.and_then(|told| self.gateways().hear(&told, self.node.identity.name()));
+        let own_floor = self.gateways().remembered();
+        let is_the_same = served_digest == wire::bytes(own_floor.digest());
+        let remembered = match served {
+            Some(told) => self.gateways().hear(&told.parse(&self.node.charter), self.node.identity.name()),
+            None if is_the_same => self.gateways().hear(&own_floor, self.node.identity.name()),
+            None => Some(own_floor),
+        };
         if self.is_bank {
             self.gateways().kept_by_others.merge(&wire::cursor_set(&kept)?);
         }

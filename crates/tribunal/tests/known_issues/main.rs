@@ -46,10 +46,6 @@ expected_to_fail! {
     r51_a_retired_embedder_stays_among_its_peers,
     #[ignore = "it rests on fixed waits"]
     u113_an_append_during_an_open_loss_hides_a_later_one,
-    #[ignore = "it rests on fixed waits"]
-    n51_a_repaired_erasure_ends_no_peak,
-    #[ignore = "the script's waits are too short for a slow machine"]
-    n51_the_alert_history_outlasts_an_erasure,
     #[ignore = "it needs root and nft"]
     u128_a_cut_off_gateway_renews_an_old_word,
 }
@@ -94,13 +90,6 @@ async fn u46_two_late_journals_leave_a_customer_erased() {
 #[ignore = "it rests on fixed waits"]
 async fn u73_a_second_late_journal_drops_erasures() {
     check("u73_a_second_late_journal_drops_erasures").await;
-}
-
-/// This bug is fixed too, and `model` has a smaller test of it.
-#[tokio::test]
-#[ignore = "the script's waits are too short for a slow machine"]
-async fn n34_new_towers_give_added_customers_a_replay() {
-    check("n34_new_towers_give_added_customers_a_replay").await;
 }
 
 /// This bug is fixed too, and `updates` has a smaller test of it.

@@ -1,4 +1,4 @@
-//! What the alerts and the reasons remember of updates, once other versions have come.
+//! What the alerts remember of updates, once other versions have come.
 
 use arrow_array::new_null_array;
 use client::AlertKind;
@@ -129,7 +129,7 @@ async fn an_alert_that_updates_raised_lasts_until_it_is_cleared() {
 
     // Once the table contains the updates, none is sent again.
     consortium.export("payroll", &[(worse, risky), (added, early)]);
-    consortium.state_position("payroll", 7);
+    consortium.state_all_updates("payroll").await;
     approve(hold(&["refresh"]).await).await;
     assert_eq!(replays().await, [true, true, true, false]);
 
@@ -188,7 +188,7 @@ impl Consortium {
     /// embedders start only once that version has been made.
     async fn refresh_past_the_leap(&mut self, leaper: CustomerId) {
         self.export("payroll", &[(leaper, leaper)]);
-        self.state_position("payroll", 2);
+        self.state_all_updates("payroll").await;
         let (operator, served) = (self.operator(), self.status().await.version);
         let refresh = tokio::spawn(self.command(&["refresh"]));
         let is_made =
@@ -355,10 +355,73 @@ async fn a_run_takes_over_no_peak_that_an_erasure_has_ended() {
     consortium.lose_the_entries().await;
     consortium.erase_and_add_again(erased).await;
     consortium.export("bank", &[(erased, erased)]);
-    consortium.state_position("bank", 4);
+    consortium.state_all_updates("bank").await;
     success(consortium.command(&["refresh"]).await);
     assert!(!consortium.has_a_replay(erased).await, "the erased rows have raised an alert");
     assert!(consortium.has_a_replay(returned).await, "the alert has ended");
+}
+
+/// N51. A run has put both leaps in the alert history.
+#[tokio::test]
+async fn the_alert_history_does_not_outlast_an_erasure() {
+    let (consortium, [erased, returned, _]) = leaps_around_an_erasure().await;
+    let refresh_with = async |customer| {
+        consortium.export("bank", &[(customer, customer)]);
+        consortium.state_all_updates("bank").await;
+        success(consortium.command(&["refresh"]).await);
+    };
+    refresh_with(returned).await;
+    assert!(consortium.has_a_replay(erased).await);
+    consortium.erase_and_add_again(erased).await;
+    consortium.update_with("payroll", erased, erased).await;
+    for _ in 0..2 {
+        refresh_with(erased).await;
+        assert!(!consortium.has_a_replay(erased).await, "the erased rows have raised an alert");
+        assert!(consortium.has_a_replay(returned).await, "the alert has ended");
+    }
+}
+
+/// N51.
+#[tokio::test]
+async fn an_erasure_that_the_bank_loses_and_hands_in_by_a_repair_ends_the_peaks() {
+    let (mut consortium, customers @ [erased, ..]) = leaps_around_an_erasure().await;
+    lab::campaign::disk::snapshot(&consortium.cluster.store("bank").join("updates")).unwrap();
+    success(consortium.command(&["erase", erased.as_str()]).await);
+    consortium.put_back("bank", false).await;
+    consortium.lose_the_entries().await;
+    let intake = consortium.intake("bank");
+    eventually("the loss is noticed", async || intake.lost().await.is_ok_and(|it| it.is_some())).await;
+    let repair = ["repair", "lost-updates", "--member", "bank", "--erase", erased.as_str(), "--give-up"];
+    success(consortium.command(&repair).await);
+    consortium.update_with("bank", erased, erased).await;
+    consortium.only_the_leap_after_an_erasure_counts(customers).await;
+}
+
+/// N34. The bank adds customers whom its table lacks, and no row of theirs ever changes.
+#[tokio::test]
+async fn new_towers_give_no_added_customer_a_replay() {
+    const ON_THE_ROSTER: usize = 20_000;
+    let world = synth::Settings { customers: ON_THE_ROSTER as u64 + 6000, ..world() };
+    let consortium = Consortium::under(world, &["privacy.label_epsilon = 'off'"]).await;
+    let own = Vec::from_iter(consortium.customers().into_iter().map(|it| (it, it)));
+    let (table, (sealed, added)) =
+        (Records::read(&consortium.file("bank")).unwrap(), own.split_at(ON_THE_ROSTER));
+    let rows = MEMBERS.map(|member| consortium.lend(member, added));
+    let train_on = async |customers: &[(CustomerId, CustomerId)]| {
+        table.borrowed(customers.iter().copied()).unwrap().write(&consortium.file("bank")).unwrap();
+        consortium.state_position("bank", 0);
+        consortium.train().await;
+    };
+    train_on(sealed).await;
+    for (member, rows) in MEMBERS.iter().zip(&rows) {
+        success(consortium.command(&["update", "--member", member, text(rows)]).await);
+    }
+    // Fewer customers give other towers.
+    train_on(&sealed[..ON_THE_ROSTER * 7 / 10]).await;
+    let answers =
+        consortium.client().score_all(&consortium.customers()[ON_THE_ROSTER..], false).await.unwrap();
+    assert!(answers.iter().all(|it| it.risk.is_some()));
+    assert_eq!(answers.iter().flat_map(|it| &it.alerts).filter(|it| it.kind == AlertKind::Replay).count(), 0);
 }
 
 #[tokio::test]
@@ -382,262 +445,16 @@ async fn clearing_the_alerts_of_an_unknown_customer_is_refused() {
 }
 
 #[tokio::test]
-async fn reasons_are_for_the_row_that_an_added_customer_was_scored_on() {
-    let consortium =
-        Consortium::under(world(), &["privacy.label_epsilon = 'off'", "keep_versions = 1"]).await;
-    consortium.train().await;
-    let ([safe, ..], risky) = consortium.safe_and_risky().await;
-    let (updated, added): (_, CustomerId) = (safe, "newcomer".parse().unwrap());
-    let before = consortium.update_with("payroll", updated, risky).await.to_string();
-    let sealed = consortium.payrolls_reasons(risky, &[]).await;
-    assert_eq!(sealed["no_record"], false);
-
-    success(consortium.command(&["erase", risky.as_str(), updated.as_str()]).await);
-    eventually("the row is dropped", async || !consortium.has_in_its_log("payroll", updated).await).await;
-    let returned = [risky, updated, added];
-    let file = consortium.lend("bank", &returned.map(|it| (it, safe)));
-    success(consortium.command(&["update", "--member", "bank", text(&file)]).await);
-    eventually("payroll has answered", async || consortium.ask_each(added).await[0].missing.is_empty()).await;
-
-    // Payroll's position has not moved with the erasure, so it does not tell the two rows apart.
-    let [slopes, codes, release] =
-        ["slopes.json", "codes.toml", "release.json"].map(|it| consortium.cluster.dir.join(it));
-    fs::write(&codes, "[[reason]]\ncode = 'P'\ntext = 'Pay'\ncolumns = ['*']").unwrap();
-    let trainer = consortium.nodes("payroll-trainer").remove(0).config;
-    let write_notice = async |options: &[&str]| {
-        consortium.payrolls_reasons(risky, options).await;
-        let files = ["--config", text(&trainer), "--slopes", text(&slopes), "--codes", text(&codes)];
-        let released = tribunal(&[&["notice", "release", risky.as_str()], &files[..]].concat()).await;
-        fs::write(&release, success(released)).unwrap();
-        consortium.command(&["notice", "write", "--logged", risky.as_str(), text(&release)]).await
-    };
-    let is_written = async || write_notice(&["--position", "0", "--revision", "0"]).await.status.success();
-    eventually("the decision is in the log", is_written).await;
-    assert_fails_naming(write_notice(&["--position", "0"]).await, &["--position 0 --revision 0"]);
-
-    // In the end the bank no longer keeps the version, nor its updates.
-    for _ in 0..3 {
-        for customer in returned {
-            let reasons = consortium.payrolls_reasons(customer, &["--version", "1"]).await;
-            assert_eq!(
-                (&reasons["no_record"], &reasons["reasons"]),
-                (&json!(true), &json!([])),
-                "{customer}"
-            );
-        }
-        let earlier = consortium
-            .payrolls_reasons(risky, &["--version", "1", "--position", "1", "--revision", &before])
-            .await;
-        assert_eq!(earlier["reasons"], sealed["reasons"]);
-        success(consortium.command(&["refresh"]).await);
-    }
-    consortium.update_with("payroll", added, risky).await;
-    assert_eq!(consortium.payrolls_reasons(added, &[]).await["reasons"], sealed["reasons"]);
-}
-
-#[tokio::test]
-async fn a_version_that_is_no_longer_kept_still_explains_a_customer_whom_it_added() {
-    let consortium = Consortium::under(world(), &["keep_versions = 0"]).await;
-    consortium.train().await;
-    let (donor, added) = (consortium.customers()[0], "newcomer".parse().unwrap());
-    consortium.update_with("bank", added, donor).await;
-    for _ in 0..2 {
-        success(consortium.command(&["refresh"]).await);
-    }
-    assert_eq!(consortium.payrolls_reasons(added, &["--version", "1"]).await["no_record"], true);
-}
-
-#[tokio::test]
-async fn so_does_one_that_added_the_customer_while_its_successor_rolled_out() {
-    let mut consortium =
-        Consortium::up_with(world(), |it| it.amendments.push("keep_versions = 0".into())).await;
-    consortium.train().await;
-    let (donor, added) = (consortium.customers()[0], "newcomer".parse::<CustomerId>().unwrap());
-    // No version is switched to while two members have updates that it lacks.
-    for member in ["payroll", "telecom"] {
-        consortium.update_with(member, donor, consortium.customers()[1]).await;
-    }
-    consortium.kill("payroll-embedder").await;
-    consortium.kill("telecom-embedder").await;
-    let refresh = tokio::spawn(consortium.command(&["refresh"]));
-    let operator = consortium.operator();
-    eventually("it rolls out", async || operator.record().await.unwrap().serving.next.is_some()).await;
-    consortium.update_with("bank", added, donor).await;
-    ["payroll-embedder", "telecom-embedder"].iter().for_each(|part| consortium.start(part));
-    success(refresh.await.unwrap());
-    success(consortium.command(&["refresh"]).await);
-    assert_eq!(consortium.payrolls_reasons(added, &["--version", "1"]).await["no_record"], true);
-}
-
-#[tokio::test]
-async fn lost_entries_end_no_alert_and_lead_to_no_guess_at_when_a_customer_returned() {
+async fn lost_entries_end_no_alert() {
     let consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
     consortium.train().await;
-    let ([leaper, returner, _], risky) = consortium.safe_and_risky().await;
+    let ([leaper, returner, bystander], risky) = consortium.safe_and_risky().await;
     consortium.update_with("payroll", leaper, risky).await;
     consortium.update_with("payroll", leaper, leaper).await;
-    success(consortium.command(&["erase", returner.as_str()]).await);
-    let returned = consortium.update_with("bank", returner, returner).await;
+    consortium.erase_and_add_again(returner).await;
     assert!(consortium.has_a_replay(leaper).await);
-
-    fs::remove_dir_all(consortium.cluster.store("bank").join("overlay/entries")).unwrap();
-    let score = ["score", "--receipt", leaper.as_str()];
-    eventually("receipts are back", async || consortium.command(&score).await.status.success()).await;
-    consortium.update_with("payroll", risky, risky).await;
+    consortium.lose_entries(bystander).await;
     assert!(consortium.has_a_replay(leaper).await, "the alert has ended");
-
-    let at_the_return = ["--position", "2", "--revision", &returned.to_string()];
-    assert_fails_naming(consortium.ask_payroll(returner, &at_the_return).await, &["lost", "added again"]);
-    consortium.payrolls_reasons(leaper, &at_the_return).await;
-    let file = consortium.cluster.dir.join("slopes.json");
-    let export = ["export", "slopes", "--member", "payroll", "--out", text(&file), "--position", "2"];
-    success(consortium.command(&export).await);
-}
-
-/// R34.
-#[tokio::test]
-async fn entries_that_are_collected_anew_hide_no_return_that_an_erasure_has_undone() {
-    let consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
-    consortium.train().await;
-    let ([other, bystander, _], returner) = consortium.safe_and_risky().await;
-    let added: CustomerId = "newcomer".parse().unwrap();
-    consortium.update_with("bank", added, other).await;
-    success(consortium.command(&["erase", returner.as_str()]).await);
-    let revision = consortium.update_with("bank", returner, returner).await.to_string();
-    let then = ["--version", "1", "--position", "0", "--revision", &revision];
-    assert_eq!(consortium.payrolls_reasons(returner, &then).await["no_record"], true);
-    let before = consortium.payrolls_reasons(other, &then).await;
-
-    success(consortium.command(&["erase", returner.as_str(), added.as_str()]).await);
-    consortium.lose_entries(bystander).await;
-    // The second time, the outline has been filed.
-    for _ in 0..2 {
-        assert_fails_naming(consortium.ask_payroll(returner, &then).await, &["lost", "added again"]);
-        assert_fails_naming(consortium.ask_payroll(added, &then).await, &["lost", "may have added"]);
-        assert_eq!(consortium.payrolls_reasons(other, &then).await, before);
-        success(consortium.command(&["refresh"]).await);
-    }
-}
-
-/// R35.
-#[tokio::test]
-async fn a_members_later_answer_for_an_added_customer_does_not_pass_for_the_one_that_was_served() {
-    let consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
-    consortium.train().await;
-    let ([donor, bystander, _], risky) = consortium.safe_and_risky().await;
-    let [withdrawn, steady, unknown] = ["withdrawn", "steady", "unknown"].map(|it| it.parse().unwrap());
-    for customer in [withdrawn, steady, unknown] {
-        consortium.update_with("bank", customer, donor).await;
-    }
-    consortium.update_with("payroll", withdrawn, risky).await;
-    let revision = consortium.update_with("payroll", steady, risky).await.to_string();
-    let then = ["--position", "2", "--revision", &revision];
-    let explain = async || {
-        (consortium.payrolls_reasons(steady, &then).await, consortium.payrolls_reasons(unknown, &then).await)
-    };
-    let before = explain().await;
-    assert_eq!(consortium.payrolls_reasons(withdrawn, &then).await["no_record"], false);
-
-    consortium.withdraw("payroll", &[withdrawn]).await;
-    consortium.lose_entries(bystander).await;
-    eventually("payroll has answered", async || consortium.ask_payroll(steady, &then).await.status.success())
-        .await;
-    assert_eq!(explain().await, before);
-    // The new answer may have come before the row of nulls or after it.
-    let asked = consortium.ask_payroll(withdrawn, &then).await;
-    match asked.status.success() {
-        true => assert_eq!(consortium.payrolls_reasons(withdrawn, &then).await["no_record"], false),
-        false => assert_fails_naming(asked, &["nobody can tell"]),
-    }
-    assert_eq!(consortium.payrolls_reasons(withdrawn, &[]).await["no_record"], true);
-}
-
-/// R35.
-#[tokio::test]
-async fn a_member_that_has_not_answered_for_an_added_customer_is_not_said_to_have_no_record() {
-    let consortium = Consortium::up_with(world(), |_| ()).await;
-    consortium.train().await;
-    let (donor, added) = (consortium.customers()[1], "newcomer".parse().unwrap());
-    consortium.update_with("payroll", added, donor).await;
-    consortium.kill("payroll-embedder").await;
-    consortium.update_with("bank", added, donor).await;
-    assert_fails_naming(consortium.ask_payroll(added, &[]).await, &["lacks this member's answer"]);
-}
-
-/// R36.
-#[tokio::test]
-async fn entries_that_cannot_be_read_end_the_reasons_only_of_the_customers_in_doubt() {
-    let mut consortium = Consortium::up_with(world(), |_| ()).await;
-    consortium.train().await;
-    let [returner, other] = consortium.customers().as_chunks().0[0];
-    success(consortium.command(&["erase", returner.as_str()]).await);
-    let revision = consortium.update_with("bank", returner, returner).await.to_string();
-    let then = ["--version", "1", "--position", "0", "--revision", &revision];
-    let before = consortium.payrolls_reasons(other, &then).await;
-    success(consortium.command(&["refresh"]).await);
-
-    consortium.kill("coordinator").await;
-    let store = consortium.cluster.store("bank");
-    let disks = consortium.nodes("coordinator").into_iter().map(|it| it.data_dir.join("kept"));
-    disks.chain([store.clone()]).for_each(|it| _ = fs::remove_file(it.join("models/outlines/1")));
-    fs::remove_dir_all(store.join("overlay/entries")).unwrap();
-    for is_filed in [false, true] {
-        if is_filed {
-            consortium.start("coordinator");
-            success(consortium.command(&["refresh"]).await);
-            assert!(store.join("models/outlines/1").exists());
-        }
-        assert_eq!(consortium.payrolls_reasons(other, &then).await, before);
-        assert_fails_naming(consortium.ask_payroll(returner, &then).await, &["lost", "added again"]);
-    }
-}
-
-/// R62.
-#[tokio::test]
-async fn no_slopes_are_exported_if_anyone_may_have_returned_unseen() {
-    let consortium = Consortium::up_with(world(), |_| ()).await;
-    consortium.train().await;
-    let returner = consortium.customers()[0];
-    success(consortium.command(&["erase", returner.as_str()]).await);
-    let revision = consortium.update_with("bank", returner, returner).await.to_string();
-
-    consortium.kill("coordinator").await;
-    consortium.kill("bank-embedder").await;
-    for lost in ["overlay/entries", "updates"] {
-        fs::remove_dir_all(consortium.cluster.store("bank").join(lost)).unwrap();
-    }
-    let file = consortium.cluster.dir.join("slopes.json");
-    let export = ["export", "slopes", "--member", "payroll", "--out", text(&file), "--position", "0"];
-    for options in [&["--revision", &revision][..], &[]] {
-        let exported = consortium.command(&[&export, options].concat()).await;
-        assert_fails_naming(exported, &["erased and added again", "nobody can tell"]);
-    }
-}
-
-/// R64.
-#[tokio::test]
-async fn a_blank_outline_gives_way_once_the_entries_are_back() {
-    let mut consortium = Consortium::up_with(world(), |_| ()).await;
-    consortium.train().await;
-    let (donor, added) = (consortium.customers()[0], "newcomer".parse().unwrap());
-    consortium.update_with("bank", added, donor).await;
-    success(consortium.command(&["refresh"]).await);
-
-    // This is what is filed if the entries are away at that moment.
-    consortium.kill("coordinator").await;
-    let blank = json!({ "cursors": [], "added": [], "known_from": u64::MAX, "in_doubt": [] }).to_string();
-    let filed = consortium.cluster.store("bank").join("models/outlines/1");
-    fs::create_dir_all(filed.parent().unwrap()).unwrap();
-    fs::write(&filed, &blank).unwrap();
-    for node in consortium.nodes("coordinator") {
-        fs::remove_file(node.data_dir.join("kept/models/outlines/1")).ok();
-    }
-    let then = ["--version", "1", "--position", "0"];
-    assert_eq!(consortium.payrolls_reasons(added, &then).await["no_record"], true);
-    consortium.start("coordinator");
-    success(consortium.command(&["refresh"]).await);
-    assert_ne!(fs::read_to_string(&filed).unwrap(), blank);
-    assert_eq!(consortium.payrolls_reasons(added, &then).await["no_record"], true);
 }
 
 /// N47.
@@ -692,101 +509,4 @@ async fn lost_entries_end_no_alert_if_only_the_standbys_disk_has_the_peaks() {
     // On a busy machine the standby may take over, and an alert that it has kept shows no fix.
     let has_led = consortium.leader().await.name == other.name;
     assert!(has_led && consortium.has_a_replay(leaper).await, "the alert has ended");
-}
-
-#[tokio::test]
-async fn a_replaced_versions_reasons_outlast_a_later_loss_of_entries() {
-    let consortium = Consortium::under(world(), &[]).await;
-    consortium.train().await;
-    let (donor, added) = (consortium.customers()[0], "newcomer".parse().unwrap());
-    consortium.update_with("bank", added, donor).await;
-    success(consortium.command(&["refresh"]).await);
-    let store = consortium.cluster.store("bank");
-    eventually("the outline is filed", async || store.join("models/outlines/1").exists()).await;
-    fs::remove_dir_all(store.join("overlay/entries")).unwrap();
-    assert_eq!(consortium.payrolls_reasons(added, &["--version", "1"]).await["no_record"], true);
-}
-
-#[tokio::test]
-async fn an_outline_that_the_store_loses_is_put_back_and_none_is_made_up() {
-    let mut consortium =
-        Consortium::up_with(world(), |it| it.amendments.push("keep_versions = 0".into())).await;
-    consortium.train().await;
-    let (returner, dir) = (consortium.customers()[0], consortium.cluster.dir.clone());
-    success(consortium.command(&["erase", returner.as_str()]).await);
-    let returned = consortium.update_with("bank", returner, returner).await.to_string();
-    eventually("payroll has answered", async || consortium.ask_each(returner).await[0].missing.is_empty())
-        .await;
-    let explain = ["explain", "--logged", returner.as_str()];
-    eventually("it is logged", async || consortium.command(&explain).await.status.success()).await;
-    success(consortium.command(&["refresh"]).await);
-    let (operator, filed) =
-        (consortium.operator(), consortium.cluster.store("bank").join("models/outlines/1"));
-    eventually("it has left", async || operator.record().await.unwrap().serving.departed.is_none()).await;
-    let copies =
-        consortium.nodes("coordinator").into_iter().map(|it| it.data_dir.join("kept/models/outlines/1"));
-    let copies = Vec::from_iter(copies);
-    eventually("the outline is copied", async || copies.iter().any(|it| it.exists())).await;
-    let then = ["--version", "1", "--position", "0", "--revision", &returned];
-
-    consortium.kill("coordinator").await;
-    fs::remove_file(&filed).unwrap();
-    let (slopes, codes, release) =
-        (dir.join("slopes.json"), dir.join("codes.toml"), dir.join("release.json"));
-    let export = ["export", "slopes", "--member", "payroll", "--out", text(&slopes)];
-    for options in [&then[..], &then[..2]] {
-        assert_fails_naming(consortium.command(&[&export, options].concat()).await, &["lost the outline"]);
-    }
-    let reasons = consortium.command(&["reasons", "--version", "1", returner.as_str()]).await;
-    assert_fails_naming(reasons, &["lost the outline"]);
-    // With no revision, the slopes are for the rows from before any return. Those make no notice.
-    let erased = consortium.payrolls_reasons(returner, &then[..4]).await;
-    assert_eq!(erased["no_record"], false);
-    fs::write(&codes, "[[reason]]\ncode = 'P'\ntext = 'Pay'\ncolumns = ['*']").unwrap();
-    let config = consortium.nodes("payroll-trainer")[0].config.clone();
-    let ask =
-        ["notice", "release", "--config", text(&config), "--slopes", text(&slopes), "--codes", text(&codes)];
-    fs::write(&release, success(tribunal(&[&ask[..], &[returner.as_str()]].concat()).await)).unwrap();
-    let notice =
-        consortium.command(&["notice", "write", "--logged", returner.as_str(), text(&release)]).await;
-    assert_fails_naming(notice, &["lost the outline"]);
-
-    consortium.start("coordinator");
-    eventually("the outline is put back", async || filed.exists()).await;
-    assert_eq!(consortium.payrolls_reasons(returner, &then).await["no_record"], true);
-}
-
-#[tokio::test]
-async fn reasons_know_of_a_return_that_a_restored_ledger_has_yet_to_announce() {
-    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
-    consortium.train().await;
-    let ([returned, other], ledger) = (consortium.customers().as_chunks().0[0], consortium.ledger());
-    success(consortium.command(&["erase", returned.as_str()]).await);
-    let backup = ledger.get(control::ledger::keys::OVERLAY).await.unwrap().unwrap();
-    let revision = consortium.update_with("bank", returned, other).await.to_string();
-    let options = ["--position", "0", "--revision", &revision];
-    let before = consortium.payrolls_reasons(returned, &options).await;
-    assert_eq!(before["no_record"], true);
-
-    consortium.kill("coordinator").await;
-    ledger.put(control::ledger::keys::OVERLAY, backup.value, &[]).await.unwrap();
-    assert_eq!(consortium.payrolls_reasons(returned, &options).await, before);
-}
-
-#[tokio::test]
-async fn a_standby_does_not_answer_for_an_added_customer_from_a_row_that_its_peer_has_swept() {
-    let mut consortium = Consortium::up_with(world(), |_| ()).await;
-    consortium.kill("payroll-embedder-1").await;
-    consortium.train().await;
-    let [returned, other] = consortium.customers().as_chunks().0[0];
-    consortium.update_with("payroll", returned, other).await;
-    consortium.start("payroll-embedder-1");
-    consortium.ready("payroll-embedder-1").await;
-    success(consortium.command(&["erase", returned.as_str()]).await);
-    eventually("the row is dropped", async || !consortium.has_in_its_log("payroll", returned).await).await;
-
-    consortium.kill("payroll-embedder-0").await;
-    consortium.update_with("bank", returned, other).await;
-    eventually("payroll has answered", async || consortium.lacks(returned, &[], true).await).await;
-    assert_eq!(consortium.payrolls_reasons(returned, &[]).await["no_record"], true);
 }

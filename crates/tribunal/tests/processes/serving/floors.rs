@@ -33,11 +33,11 @@ use crate::support::{MEMBERS, assert_fails_naming, eventually, success, text};
 const LEASE: &str = "serving.lease_seconds = 8";
 
 impl Scene {
-    async fn with_short_leases() -> Self {
+    pub(super) async fn with_short_leases() -> Self {
         Self::up_with(|settings| settings.amendments.push(LEASE.into())).await
     }
 
-    async fn ask(&self, gateway: usize, customer: CustomerId) -> Option<Answer> {
+    pub(super) async fn ask(&self, gateway: usize, customer: CustomerId) -> Option<Answer> {
         let body = json!({ "customer_id": customer }).to_string();
         let (_, reply) = self.client().post(gateway, "/v1/score", body.into()).await.ok()?;
         serde_json::from_slice(&reply).ok()
@@ -55,14 +55,14 @@ impl Scene {
     }
 
     /// Backs up the bank's store, and returns a backup of the ledger.
-    fn back_up_the_bank(&self) -> Vec<u8> {
+    pub(super) fn back_up_the_bank(&self) -> Vec<u8> {
         let ledger = self.back_up_ledger();
         disk::snapshot(&self.cluster.store("bank")).unwrap();
         ledger
     }
 
     /// The ledger and the coordinators must be down.
-    fn put_the_bank_back(&self, ledger: Vec<u8>) {
+    pub(super) fn put_the_bank_back(&self, ledger: Vec<u8>) {
         fs::write(self.cluster.store("ledger.redb"), ledger).unwrap();
         let store = self.cluster.store("bank");
         fs::rename(&store, store.with_extension("broken")).unwrap();
@@ -74,7 +74,7 @@ impl Scene {
         MEMBERS.iter().for_each(|member| _ = fs::remove_dir_all(self.cluster.store(member).join("chain")));
     }
 
-    fn wipe(&self, part: &str) {
+    pub(super) fn wipe(&self, part: &str) {
         self.nodes(part).iter().for_each(|node| _ = Damage::Wiped.befall(&node.data_dir));
     }
 
@@ -223,20 +223,19 @@ async fn the_members_remember_a_later_version_than_a_backup_from_a_roll_out_woul
 
 /// R60.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_sweep_under_a_restored_ledger_keeps_the_rows_that_later_versions_were_served_on() {
+async fn a_member_under_a_restored_ledger_keeps_the_rows_that_later_versions_were_served_on() {
     let mut scene = Scene::with_short_leases().await;
     let ([customer, other], folder) =
         ([0, 1].map(|it| scene.world.customer(it)), scene.cluster.store("payroll"));
     let (ledger, file) = (scene.back_up_the_bank(), scene.cluster.dir.join("row.parquet"));
     scene.publish(&["refresh"]).await;
-    for (position, (customer, donor)) in (1..).zip([(other, 2), (customer, 3), (customer, 4)]) {
+    let mut positions = Vec::new();
+    for (customer, donor) in [(other, 2), (customer, 3), (customer, 4)] {
         let rows = Records::read(&scene.file("payroll")).unwrap();
         let pair = (customer, rows.customers().unwrap()[donor]);
         rows.borrowed(std::iter::once(pair)).unwrap().write(&file).unwrap();
-        scene.update(&file).await;
-        // The next sweep under version 2 is a day later.
-        let has_swept = async || position > 1 || folder.join("sealed/2/returned").exists();
-        eventually("payroll sweeps", has_swept).await;
+        let updated: serde_json::Value = scene.json(&["update", "--member", "payroll", text(&file)]).await;
+        positions.push(updated["position"].as_u64().unwrap());
     }
     scene.until_remembered("payroll-embedder", |it| it.version == Version(2)).await;
 
@@ -248,21 +247,19 @@ async fn a_sweep_under_a_restored_ledger_keeps_the_rows_that_later_versions_were
     eventually("version 1 has collected the updates", async || {
         let cursors =
             scene.operator.head().await.ok().and_then(|mut it| it.summary.cursors.remove(&Version(1)));
-        cursors.is_some_and(|it| it.iter().any(|cursor| cursor.position >= 3))
+        cursors.is_some_and(|it| it.iter().any(|cursor| cursor.log.position() >= positions[2]))
     })
     .await;
-    // An embedder sweeps when it starts.
-    scene.kill("payroll-embedder").await;
-    scene.start("payroll-embedder");
+    // An embedder tidies its log after each version.
+    scene.kill("trainer").await;
+    scene.forget_the_chain();
+    scene.start("trainer");
+    assert_eq!(scene.train().await.version, Version(3));
+    scene.update(&file).await;
     let store = Store::open(&StoreConfig::folder(&folder)).unwrap();
-    eventually("the row is archived", async || {
-        store.list("updates/archive").await.is_ok_and(|it| !it.is_empty())
-            && store.list("updates/packs").await.is_ok_and(|it| it.len() == 1)
-    })
-    .await;
-    scene.kill("payroll-embedder").await;
-    let row = updates::compact::row_as_of(&store, (Version(2), <_>::default()), customer.key(), 0, 2).await;
-    assert_eq!(row.unwrap().map(|(position, _)| position), Some(2));
+    let log = updates::LogView::of_customers(&store, &[customer.key()].into(), 0).await.unwrap();
+    let replaced = log.index().history(&customer.key()).into_iter().find(|it| it.position == positions[1]);
+    assert_eq!(log.rows(&[replaced.unwrap()]).await.unwrap().len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -272,7 +269,7 @@ async fn the_members_remember_an_erasure_that_the_banks_whole_site_has_forgotten
         (scene.world.customer(0), scene.world.customer(1), scene.back_up_the_bank());
     success(scene.command(&["erase", erased.as_str()]).await);
     for member in &MEMBERS[1..] {
-        scene.until_remembered(&format!("{member}-embedder"), |it| it.position("bank") > 0).await;
+        scene.until_remembered(&format!("{member}-embedder"), |it| !it.of("bank").is_empty()).await;
     }
 
     scene.kill("").await;
@@ -310,7 +307,7 @@ async fn an_erasure_that_two_members_remember_holds_while_one_of_them_is_down() 
     success(scene.command(&["erase", erased.as_str()]).await);
     let [up, down] = [MEMBERS[1], MEMBERS[2]];
     for member in [up, down] {
-        scene.until_remembered(&format!("{member}-embedder"), |it| it.position("bank") > 0).await;
+        scene.until_remembered(&format!("{member}-embedder"), |it| !it.of("bank").is_empty()).await;
     }
 
     scene.kill("").await;
@@ -322,11 +319,11 @@ async fn an_erasure_that_two_members_remember_holds_while_one_of_them_is_down() 
     for (at, gateway) in scene.nodes("gateway").into_iter().enumerate() {
         eventually("the gateway believes the one that is up", async || {
             scene.ask(at, erased).await.inspect(|it| assert_eq!(it.status, Status::Refused));
-            FloorFile::new(&gateway.data_dir, &scene.operator.charter).read().position("bank") > 0
+            !FloorFile::new(&gateway.data_dir, &scene.operator.charter).read().of("bank").is_empty()
         })
         .await;
     }
-    // If this took the lost position, the loss would never be noticed.
+    // A new submission must not hide the loss.
     let another = scene.command(&["erase", scene.world.customer(2).as_str()]);
     tokio::time::timeout(Duration::from_secs(3), another).await.ok();
 
@@ -348,6 +345,7 @@ async fn restore_before_the_gateways_start(wipes_the_coordinators: bool) {
     for _ in 0..4 {
         served = scene.update(&rows).await;
     }
+    let floor = scene.operator.head().await.unwrap().summary.floor("payroll").clone();
     for node in scene.nodes("coordinator") {
         let file = node.data_dir.join("last-revision.json");
         eventually("it has written a revision down", async || file.exists()).await;
@@ -364,7 +362,7 @@ async fn restore_before_the_gateways_start(wipes_the_coordinators: bool) {
     eventually("the updates are announced again", async || {
         let head = control::ledger::keys::overlay(&ledger).await.map(|(head, _)| head).unwrap_or_default();
         revision = head.revision.0;
-        head.summary.floor("payroll") == 4
+        head.summary.floor("payroll").covers_all(&floor)
     })
     .await;
     assert!(revision > served, "revision {revision} has been given out twice");
@@ -813,7 +811,7 @@ async fn an_erasure_is_reported_only_once_two_members_have_it_and_so_outlasts_th
     }
     let intake = local::intake_in(&scene.cluster.dir, "bank").unwrap();
     let position = intake.erase("erasure", &[erased]).await.unwrap().position;
-    let is_declared = |it: Floor| it.declaration.is_some_and(|it| it.positions["bank"] >= position);
+    let is_declared = |it: Floor| it.declaration.is_some_and(|it| it.of("bank").position() >= position);
     scene.until_remembered(&format!("{}-embedder", MEMBERS[1]), is_declared).await;
     let is_reported = async || {
         matches!(tokio::time::timeout(Duration::from_secs(5), intake.served(position)).await, Ok(Ok(_)))

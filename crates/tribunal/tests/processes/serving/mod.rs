@@ -8,6 +8,7 @@ mod members;
 mod outages;
 mod overlay;
 mod presence;
+mod register;
 mod replicas;
 mod restores;
 mod revisions;

@@ -315,6 +315,7 @@ async fn a_member_that_replays_equivocates_or_floods_is_named_and_harms_only_its
     for (forgery, resource, reason) in [
         (Forgery::Replay, Resource::BadChanges, "replay"),
         (Forgery::Equivocation, Resource::BadChanges, "second meaning"),
+        (Forgery::BareCursor, Resource::BadChanges, "valid signature"),
         (Forgery::Flood, Resource::ChangedRows, "quota"),
     ] {
         liar.forge(forgery, Forger::new(&scene.cluster, "telecom-trainer-0").await.unwrap());
@@ -337,4 +338,39 @@ async fn a_member_that_replays_equivocates_or_floods_is_named_and_harms_only_its
     eventually("the others are there", async || desk.verify_at(&desk.gateways[0], Some("telecom")).await)
         .await;
     assert_eq!(scores(Some("telecom")).await, before.1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_row_that_goes_back_to_its_seal_is_scored_proved_and_exported_as_sealed() {
+    let mut scene = Scene::up().await;
+    scene.kill("telecom-embedder-1").await;
+    scene.flooder = Some("telecom");
+    let liar = Liar::stand_before(&mut scene.cluster, "telecom-embedder-0").await.unwrap();
+    scene.settle(BOTH).await;
+    let (customers, desk) = (scene.customers(), Desk::new(&scene));
+    let held = async || scene.operator.contributions(None, "telecom").await.unwrap().embeddings;
+    let scores = async || -> Vec<_> {
+        desk.gateways[0]
+            .score_all(&customers[..200], true)
+            .await
+            .unwrap()
+            .iter()
+            .map(|it| panels(it, None))
+            .collect()
+    };
+    let sealed = (held().await, scores().await);
+    for at in 0..3 {
+        desk.update("telecom", desk.targets[at], desk.donors[at]).await;
+    }
+    assert_ne!(scores().await, sealed.1);
+
+    liar.forge(Forgery::Recantation, Forger::new(&scene.cluster, "telecom-trainer-0").await.unwrap());
+    eventually("the sealed rows are scored", async || scores().await == sealed.1).await;
+    assert_eq!(held().await, sealed.0);
+    let answer =
+        desk.gateways[0].receipt(&client::Application::new(desk.targets[0], true)).await.unwrap().to_string();
+    success(scene.verify(&answer).await);
+    assert!(
+        answer.parse::<serde_json::Value>().unwrap()["receipt"]["contributions"][4]["sealed"].is_object()
+    );
 }

@@ -77,6 +77,7 @@ async fn receipts_the_log_the_checker_and_reasons_all_follow_an_answers_revision
     let newcomer = scene.client().score(added, false).await.unwrap();
     assert!(newcomer.alerts.iter().any(|alert| alert.kind == AlertKind::NoRecord), "{newcomer:?}");
     let revision = update(&scene, "payroll", &pairs).await;
+    let position = local::intake_in(&scene.cluster.dir, "payroll").unwrap().position().await.unwrap();
     let after = apply(&scene, changed, "after").await;
     assert!(after.revision >= Some(revision) && after.risk > before.risk, "{after:?}");
     success(scene.command(&["erase", erased.as_str()]).await);
@@ -85,7 +86,8 @@ async fn receipts_the_log_the_checker_and_reasons_all_follow_an_answers_revision
     receipts_prove_only_their_own_customer(&scene, [changed, added], early.to_string().parse().unwrap())
         .await;
     the_checker_catches_a_wrong_revision(&scene, &after).await;
-    reasons_explain_the_row_that_was_scored(&scene, changed, risky).await;
+    reasons_explain_the_row_that_was_scored(&scene, changed, risky, position).await;
+    the_log_names_the_rows_that_were_scored(&scene, added, position).await;
     for (application, told) in [("before", &before), ("after", &after)] {
         assert_eq!(&scene.json::<Answer>(&["explain", "--application-id", application]).await, told);
     }
@@ -103,7 +105,7 @@ async fn receipts_the_log_the_checker_and_reasons_all_follow_an_answers_revision
     let gateway = &scene.nodes("gateway-0")[0];
     eventually("the metrics follow", async || gateway.metric("tribunal_revision").await >= Some(now as f64))
         .await;
-    assert_eq!(gateway.metric(r#"tribunal_update_position{member="payroll"}"#).await, Some(1.0));
+    assert!(gateway.metric(r#"tribunal_update_position{member="payroll"}"#).await >= Some(position as f64));
     let tensor = json!({"name": "customer_id", "datatype": "BYTES", "shape": [1], "data": [added]});
     let body = json!({"inputs": [tensor], "outputs": [{"name": "revision"}]}).to_string();
     let (_, reply) = scene.client().post(0, "/v2/models/tribunal/infer", body.into()).await.unwrap();
@@ -118,6 +120,21 @@ async fn apply(scene: &Scene, customer: CustomerId, application: &str) -> Answer
     let explain = ["explain", "--application-id", application];
     eventually("the decision is in the log", async || scene.command(&explain).await.status.success()).await;
     serde_json::from_slice(&answer).unwrap()
+}
+
+/// Only the bank and payroll have sent rows, and payroll's are at `position`.
+async fn the_log_names_the_rows_that_were_scored(scene: &Scene, added: CustomerId, position: u64) {
+    apply(scene, added, "added").await;
+    for (application, of_the_others) in [
+        ("before", json!([0, 0, 0, 0])),
+        ("after", json!([0, position, 0, 0])),
+        ("added", json!([null, position, null, null])),
+    ] {
+        let logged: Value =
+            success(scene.command(&["decisions", "--application-id", application]).await).parse().unwrap();
+        assert_eq!(json!(logged["positions"].as_array().unwrap()[1..]), of_the_others, "{application}");
+        assert_eq!(logged["positions_are_cursors"], false);
+    }
 }
 
 /// `early` is a receipt for the first of them, from before payroll's update.
@@ -172,7 +189,12 @@ async fn the_checker_catches_a_wrong_revision(scene: &Scene, told: &Answer) {
 }
 
 /// Payroll has given `changed` the row of `donor` between the applications "before" and "after".
-async fn reasons_explain_the_row_that_was_scored(scene: &Scene, changed: CustomerId, donor: CustomerId) {
+async fn reasons_explain_the_row_that_was_scored(
+    scene: &Scene,
+    changed: CustomerId,
+    donor: CustomerId,
+    position: u64,
+) {
     let all: Value = scene.json(&["reasons", changed.as_str(), donor.as_str(), NEWCOMERS[0]]).await;
     let payrolls = all["notices"].as_array().unwrap().iter().filter(|it| it["member"] == "payroll");
     let reasons: Vec<_> = payrolls.map(|notice| &notice["reasons"]).collect();
@@ -183,7 +205,7 @@ async fn reasons_explain_the_row_that_was_scored(scene: &Scene, changed: Custome
     let config = &scene.cluster.node("payroll-trainer-0").unwrap().config;
     for (position, fits, misfits, advice) in [
         (&[][..], "after", "before", "--position 0"),
-        (&["--position", "0"], "before", "after", "--position 1"),
+        (&["--position", "0"], "before", "after", &format!("--position {position}")),
     ] {
         let export = ["export", "slopes", "--member", "payroll", "--out", text(&slopes)];
         success(scene.command(&[&export, position].concat()).await);
@@ -315,13 +337,15 @@ async fn plant_entry(scene: &Scene, bank: &str, payroll: Option<&str>) {
     if let Some(payroll) = payroll {
         summary = head.summary;
         let cursor = &mut summary.cursors.get_mut(&served.version).unwrap()[member.index()];
-        let since = std::mem::replace(cursor, Cursor { position: cursor.position + 1, ..*cursor });
+        // The embedders never had this batch, so they must not be able to believe in it.
+        let log = lab::forger::made_up(&cursor.log, 1, 1, &secret("nobody"));
+        let since = std::mem::replace(cursor, Cursor { log, ..*cursor });
         let changes = Changes {
             version: served.version,
             since,
-            until: *cursor,
+            until: cursor.clone(),
             roster_changes: Vec::new(),
-            positions_before: bundle::changes::PositionsBefore::default(),
+            positions: vec![Some(1)],
             rows: vec![Row(0)],
             embeddings: vec![0; 7].into(),
             records: vec![true],

@@ -1,0 +1,99 @@
+//! The register of erasures crosses in both directions, and no member can forge it or hold others up with it.
+
+use std::fs;
+
+use charter::CustomerId;
+use client::Status;
+use cluster::{
+    quota::Resource,
+    store::{Store, StoreConfig},
+};
+use lab::liar::{Liar, Lie};
+use updates::LogView;
+
+use super::scene::{BOTH, Scene};
+use crate::{onboarding::rotation::replace_secret, support::*};
+
+impl Scene {
+    async fn has_stored_the_erasure(&self, member: &str, customer: CustomerId) -> bool {
+        let store = Store::open(&StoreConfig::folder(&self.cluster.store(member))).unwrap();
+        let log = LogView::read(&store, &<_>::default()).await.unwrap();
+        !log.index().register().of(&customer.key()).is_empty()
+    }
+
+    async fn is_unknown(&self, customer: CustomerId) -> bool {
+        self.ask(0, customer).await.is_some_and(|it| it.reason.as_deref() == Some("unknown customer"))
+    }
+
+    /// Erases a customer, and then takes away every trace of that but payroll's log. All nodes are left down.
+    async fn forget_an_erasure_but_at_payroll(&self, customer: CustomerId) {
+        let ledger = self.back_up_the_bank();
+        success(self.command(&["erase", customer.as_str()]).await);
+        eventually("payroll has it", async || self.has_stored_the_erasure("payroll", customer).await).await;
+        self.kill("").await;
+        self.wipe("");
+        self.put_the_bank_back(ledger);
+        for &member in &MEMBERS[1..] {
+            let traces = ["served", "declared"].into_iter().chain((member != "payroll").then_some("updates"));
+            traces.for_each(|folder| _ = fs::remove_dir_all(self.cluster.store(member).join(folder)));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_member_hands_back_an_erasure_that_no_floor_remembers_and_everyone_stores_it() {
+    let mut scene = Scene::with_short_leases().await;
+    let erased = scene.world.customer(1);
+    scene.forget_an_erasure_but_at_payroll(erased).await;
+    scene.start("");
+    eventually("the customer is erased again", async || scene.is_unknown(erased).await).await;
+    for member in MEMBERS {
+        eventually("it is stored", async || scene.has_stored_the_erasure(member, erased).await).await;
+    }
+    success(scene.command(&["refresh"]).await);
+    scene.settle(BOTH).await;
+    assert!(scene.is_unknown(erased).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_a_new_key_the_bank_signs_what_it_has_again_and_status_counts_what_it_had_lost() {
+    let mut scene = Scene::with_short_leases().await;
+    let [kept, lost] = [1, 2].map(|it| scene.world.customer(it));
+    success(scene.command(&["erase", kept.as_str()]).await);
+    scene.forget_an_erasure_but_at_payroll(lost).await;
+    replace_secret(&mut scene, "bank").await;
+    scene.reconnect();
+    eventually("telecom has it again", async || scene.has_stored_the_erasure("telecom", kept).await).await;
+    let is_reported = async || scene.status().await.lost_erasures == [("payroll".into(), 1)].into();
+    eventually("`status` counts the other", is_reported).await;
+    assert!(success(scene.command(&["status"]).await).contains("lost 1 of the erasures that payroll has"));
+    assert!(!scene.has_stored_the_erasure("bank", lost).await, "a thief of the old key could erase anyone");
+
+    scene.train().await;
+    scene.settle(BOTH).await;
+    assert!(scene.is_unknown(kept).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_forges_an_erasure_or_never_ends_the_exchange_holds_up_nobody_else() {
+    let mut scene = Scene::up().await;
+    scene.kill("telecom-embedder-1").await;
+    scene.flooder = Some("telecom");
+    let liar = Liar::stand_before(&mut scene.cluster, "telecom-embedder-0").await.unwrap();
+    let victim = scene.world.customer(0);
+
+    for (at, lie) in (1..).zip([Lie::HandingBack(victim.key()), Lie::NeverLevel, Lie::Inventive]) {
+        liar.tell(Some(lie));
+        let erased = scene.world.customer(at);
+        success(scene.command(&["erase", erased.as_str()]).await);
+        assert!(scene.is_unknown(erased).await);
+        eventually("payroll has it", async || scene.has_stored_the_erasure("payroll", erased).await).await;
+        eventually("the forger is named", async || {
+            scene.status().await.quota_breaches.iter().any(|it| it.breach.resource == Resource::BadChanges)
+        })
+        .await;
+        assert_ne!(scene.ask(0, victim).await.unwrap().status, Status::Refused);
+    }
+    success(scene.command(&["rollback", "--to", "1"]).await);
+    assert!(!scene.has_stored_the_erasure("bank", victim).await);
+}
