@@ -106,7 +106,7 @@ impl Attempt<'_> {
         self.leader.settled().await;
         let (at, inputs) = (member.index(), &pinned.inputs);
         let known = self.pinned(|run| run.ingested[at]);
-        let served = super::overlay::announced(&self.leader.hub).await;
+        let announced = super::overlay::announced(&self.leader.hub).await;
         let request = wire::IngestRequest {
             term: self.term.0,
             roster: wire::bytes(inputs.roster),
@@ -117,7 +117,7 @@ impl Attempt<'_> {
             pinned: known.map(Into::into),
             accept_change: self.pinned(|run| run.accepted_changes.contains(member)),
             served_run: self.leader.record().serving.active.as_ref().map(|it| it.manifest.contents.run.0),
-            floor: served.floor(self.charter().name(member)).to_bytes().into(),
+            floor: announced.floor(self.charter().name(member)).to_bytes().into(),
             lives: inputs.lives.map(wire::bytes).unwrap_or_default(),
             sources: inputs
                 .sources

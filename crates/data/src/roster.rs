@@ -49,7 +49,8 @@ impl Roster {
         let lasting_salt = RosterSalt::derive(bank_secret, Digest::default());
         let tag = |key: CustomerKey| key.fingerprint(&lasting_salt).0.as_chunks().0[7];
         let keys = (0..list.len()).into_par_iter().map(key);
-        let (fingerprints, tags): (Vec<_>, Vec<_>) = keys.map(|key| (key.fingerprint(&salt), tag(key))).unzip();
+        let (fingerprints, tags): (Vec<_>, Vec<_>) =
+            keys.map(|key| (key.fingerprint(&salt), tag(key))).unzip();
         let rises = |(row, pair): (usize, &[Fingerprint])| {
             pair[0].stable().cmp(&pair[1].stable()).then_with(|| key(row).cmp(&key(row + 1))).is_lt()
         };

@@ -239,7 +239,7 @@ mod tests {
                 waiting.kept,
                 [(known, KeptRow { life: Life::EMPTY, cells: Some(vec![7, 8]) })].into()
             );
-            assert_eq!(waiting.had_lost_rows, format == 2);
+            assert_eq!(waiting.lost.is_empty(), format != 2);
             assert!(Waiting::load(&store, TABLE, 3).await.is_err(), "the rows have another length");
         }
     }

@@ -1,10 +1,13 @@
 use std::{fs, ops::Range, sync::atomic::AtomicBool};
 
-use charter::{Charter, Contents, CustomerId, Digest, ExplainedRows, Manifest, RunId, Secret, Slopes};
+use charter::{
+    Charter, Contents, CustomerId, Digest, ExplainedRows, LogCursor, Manifest, PublicKey, RunId, Secret,
+    Slopes,
+};
 use cluster::{folders, store::StoreConfig};
 use data::{CustomerList, Description, Preprocessing, Roster, RowBinner, Source, Table};
 use tempfile::TempDir;
-use updates::{Appended, Settings, Submission, Surroundings, UpdateLog};
+use updates::{Settings, Submission, Surroundings, UpdateLog};
 
 use super::*;
 use crate::listing::{Listing, Part};
@@ -54,7 +57,14 @@ impl Nights {
             shards: futures::future::join_all(shards.iter().map(save_shard)).await,
             profile,
         };
-        let listing = Listing { position: 0, contains: <_>::default(), preprocessing, current, history: None, salt: Digest::default() };
+        let listing = Listing {
+            position: 0,
+            contains: <_>::default(),
+            preprocessing,
+            current,
+            history: None,
+            salt: Digest::default(),
+        };
         let (preprocessing, tables) =
             (vec![preprocessing], vec![save("listing", wire::json(&listing)).await]);
         let contents =
@@ -331,53 +341,61 @@ async fn a_patch_notices_that_a_customer_has_given_way_to_one_with_the_same_cell
 }
 
 impl Nights {
-    /// Appends an update of one row to the log.
-    async fn send(&self, customer: u64, value: u64) {
+    async fn log(&self) -> UpdateLog {
+        let surroundings =
+            Surroundings::real(self.archive.store.clone(), &self.folder.path().join("journal"));
+        let log =
+            UpdateLog::open(surroundings, Settings { is_bank: true, bank_key: None, journal_kept_for: DAY })
+                .await;
+        log.look().await.unwrap();
+        log
+    }
+
+    async fn row(&self, customer: u64, value: u64) -> Submission {
         let (store, csv) = (&self.archive.store, format!("customer_id,a\n{customer},{value}\n"));
         let bins = Snapshot::load(store.clone(), "bank", Version(1)).await.unwrap().preprocessing;
         let source = Description::default().open_rows("rows".as_ref(), csv.clone().into()).unwrap();
-        let pieces = source.whole_rows(false, &RowBinner::new(bins), updates::ENTRY_ROWS).unwrap();
+        let pieces = source.whole_rows(false, &RowBinner::new(bins), updates::PART_ROWS).unwrap();
         let id = Digest::of(csv.as_bytes());
-        let log = Log::open(store.clone()).await.unwrap();
-        log.append(&[Submission::of_rows(id, id, &pieces)], 0).await.unwrap();
+        Submission::of_rows(id, id, &pieces)
     }
 
-    /// Under version 1, and as far as this position.
-    async fn sweep(&self, served: u64, is_needless: Box<compact::IsNeedless>) {
-        let needs = compact::Needs { version: Version(1), served, contained: 0, is_needless };
-        compact::sweep(&self.archive.store, needs).await.unwrap();
+    /// Returns the cursor that ends with it.
+    async fn send(&self, submission: Submission) -> LogCursor {
+        let log = self.log().await;
+        log.append(&[submission]).await.unwrap();
+        log.index().cursor().clone()
     }
 
-    /// The position of the update that reasons would cite, or 0 for none.
-    async fn cited(&self, customer: u64, slopes: &Slopes) -> Result<u64> {
-        let snapshot = Snapshot::load(self.archive.store.clone(), "bank", slopes.signed_as).await?;
-        let (mut rows, _) = snapshot.rows(&[customer.into()], slopes).await?;
-        Ok(rows.remove(0).update.map_or(0, |(position, _)| position))
+    /// The position of the row that version 1's reasons would cite.
+    async fn cited(&self, customer: u64, rows: ExplainedRows) -> Result<Option<u64>> {
+        let card = |name: &str| charter::Member {
+            name: name.into(),
+            public_key: PublicKey::of(&Secret::of_trial(1, name)),
+            authority: format!("{name}'s certificate"),
+        };
+        let slopes = Slopes {
+            member: "bank".into(),
+            version: Version(1),
+            signed_as: Version(1),
+            rows,
+            slopes: Vec::new(),
+            typical: Vec::new(),
+            charter: Charter::new(["bank", "insurer", "telecom"].map(card).into(), "bank", 1).to_toml(),
+        };
+        let snapshot = Snapshot::load(self.archive.store.clone(), "bank", Version(1)).await?;
+        Ok(snapshot.rows(&[customer.into()], &slopes).await?.0[0].cited.position)
     }
 }
 
-fn slopes_of_version_1(position: u64) -> Slopes {
-    Slopes {
-        member: "bank".into(),
-        version: Version(1),
-        signed_as: Version(1),
-        cursor: Cursor { position, roster_changes: 0 },
-        added: Vec::new(),
-        in_doubt: None,
-        slopes: Vec::new(),
-        typical: Vec::new(),
-        charter: String::new(),
-    }
-}
-
-/// Version 1 has a row at position 1 that is now in the archive. The store lacks that version while it is tidied on these
-/// days, and then a backup brings it. Returns what is cited at that position.
-async fn cited_after_a_late_backup(days: &[u32]) -> Result<u64> {
+/// Version 1 served a row that has since been replaced. The store lacks that version while it is tidied on these days,
+/// and then a backup brings it. Returns whether that row is cited.
+async fn is_cited_after_a_late_backup(days: &[u32]) -> Result<bool> {
     let nights = Nights::of(3).await;
-    nights.send(7, 20).await;
-    nights.send(7, 30).await;
-    nights.sweep(2, Box::new(|_, _| false)).await;
-    assert_eq!(nights.cited(7, &slopes_of_version_1(1)).await.unwrap(), 1);
+    let cursor = nights.send(nights.row(7, 20).await).await;
+    let (position, rows) = (cursor.position(), ExplainedRows::Latest { cursor, added: Vec::new() });
+    nights.send(nights.row(7, 30).await).await;
+    assert_eq!(nights.cited(7, rows.clone()).await.unwrap(), Some(position));
 
     let (store, mut backup) = (&nights.archive.store, Vec::new());
     for name in [store.list("signed").await?, store.list("sealed").await?].concat() {
@@ -391,56 +409,33 @@ async fn cited_after_a_late_backup(days: &[u32]) -> Result<u64> {
         store.put(&name, bytes).await?;
     }
     nights.tidy(&[3], days[days.len() - 1]).await;
-    // This drops the log's notes of whatever has expired.
-    nights.send(7, 40).await;
-    nights.sweep(3, Box::new(|_, _| false)).await;
-    nights.cited(7, &slopes_of_version_1(1)).await
+    Ok(nights.cited(7, rows).await? == Some(position))
 }
 
 #[tokio::test]
 async fn r61_the_rows_of_a_version_that_the_store_has_lost_wait_for_its_backup() {
-    assert_eq!(cited_after_a_late_backup(&[0]).await.unwrap(), 1);
+    assert!(is_cited_after_a_late_backup(&[0]).await.unwrap());
 }
 
 #[tokio::test]
 async fn r61_a_version_that_a_backup_brings_after_its_rows_have_expired_is_refused() {
-    let refusal = cited_after_a_late_backup(&[0, 91]).await.unwrap_err();
+    let refusal = is_cited_after_a_late_backup(&[0, 91]).await.unwrap_err();
     assert!(refusal.to_string().contains("have expired"), "{refusal}");
 }
 
-/// The member answered for the added customers at position 0, far behind its log.
+/// R63. A row may have waited in the log and never been scored.
 #[tokio::test]
-async fn r63_a_row_that_waited_in_vain_is_not_cited_for_a_customer_who_was_added_later() {
-    let (nights, mut stopwatch) = (Nights::of(1).await, updates::ages::Stopwatch::default());
-    let ([lapsed, steady, replaced], store) = ([100, 101, 102], &nights.archive.store);
-    let is_stranger = |key: &_| *key == CustomerId::from(lapsed).key();
-    nights.send(lapsed, 10).await;
-    nights.send(steady, 10).await;
-    stopwatch.lap(store, is_stranger).await.unwrap();
-    tokio::time::pause();
-    tokio::time::advance(DAY * 31).await;
-    tokio::time::resume();
-    nights.send(replaced, 10).await;
-    nights.send(replaced, 20).await;
-    let overdue = stopwatch.lap(store, is_stranger).await.unwrap();
-    nights.sweep(4, Box::new(move |key, entry| overdue.has(key, entry.position))).await;
-    // A later row does not make the dropped one look superseded.
-    nights.send(lapsed, 20).await;
-
-    let later_answer = charter::Hindsight::Answered { position: 0, has_record: false };
-    for (no_record_through, hindsight) in [(None, Some(later_answer)), (Some(0), None)] {
-        let added = [lapsed, steady, replaced].map(|it| charter::Addition {
-            key: Digest(CustomerId::from(it).key().0),
-            returned: None,
-            no_record_through,
-            hindsight,
-            erased_after: <_>::default(),
-        });
-        let slopes = |position| Slopes { added: added.to_vec(), ..slopes_of_version_1(position) };
-        let refusal = nights.cited(lapsed, &slopes(3)).await.unwrap_err();
-        assert!(refusal.to_string().contains("in vain"), "{refusal}");
-        for (customer, position, row) in [(steady, 3, 2), (replaced, 3, 3), (lapsed, 5, 5)] {
-            assert_eq!(nights.cited(customer, &slopes(position)).await.unwrap(), row);
-        }
+async fn only_the_row_that_a_decision_names_is_cited() {
+    let nights = Nights::of(1).await;
+    let first = nights.send(nights.row(100, 10).await).await.position();
+    let second = nights.send(nights.row(100, 20).await).await.position();
+    for (customer, position) in [(100, None), (100, Some(first)), (100, Some(second)), (7, Some(0))] {
+        assert_eq!(nights.cited(customer, ExplainedRows::At(position)).await.unwrap(), position);
+    }
+    nights.send(nights.row(100, 30).await.repaired_at(first, false)).await;
+    for (customer, position, why) in [(100, 0, "not on"), (7, second, "no row"), (100, first, "several rows")]
+    {
+        let refusal = nights.cited(customer, ExplainedRows::At(Some(position))).await.unwrap_err();
+        assert!(refusal.to_string().contains(why), "{refusal}");
     }
 }

@@ -19,7 +19,10 @@ use model::{Layout, Towers};
 use serde::{Deserialize, Serialize};
 
 use self::rows::ScoredRow;
-pub use self::{codes::{Code, Codebook, Release}, rows::Cited};
+pub use self::{
+    codes::{Code, Codebook, Release},
+    rows::Cited,
+};
 use crate::archive::Snapshot;
 
 /// What one member holds against one customer.

@@ -88,8 +88,7 @@ impl Snapshot {
         // The version's rows leave the log only after its manifest has gone. A backup can bring that back without them.
         signed::manifest(&self.store, self.version).await?;
         ensure!(
-            !finder.relies_on_absences(&slopes.rows)
-                || updates::expired_below(&self.store).await? <= self.version,
+            !relies_on_absences(&slopes.rows) || updates::expired_below(&self.store).await? <= self.version,
             "the updates of version {} have expired, so nobody can tell which row was scored; ask for slopes with the \
              decision's `--position`",
             self.version
@@ -113,14 +112,6 @@ impl<'a> Finder<'a> {
         let log =
             LogView::of_customers(store, &customers.iter().map(CustomerId::key).collect(), lowest).await?;
         Ok(Self { snapshot, member, bank, sample, table, log })
-    }
-
-    fn relies_on_absences(&self, rows: &ExplainedRows) -> bool {
-        match rows {
-            ExplainedRows::At(_) => false,
-            ExplainedRows::Latest { cursor, .. } => !cursor.is_empty(),
-            ExplainedRows::AsOf(positions) => positions.members > 0,
-        }
     }
 
     fn at(&self, customer: CustomerId, position: Option<u64>) -> Result<Origin> {
@@ -166,7 +157,7 @@ impl<'a> Finder<'a> {
         let register = register.with_context(|| {
             format!("this member's store lacks an erasure of customer {customer}; start its embedders, which fetch it")
         })?;
-        self.served(customer, cursor, &register)
+        self.served(customer, cursor, &register, |row| !row.is_retired)
     }
 
     fn as_of(
@@ -193,7 +184,7 @@ impl<'a> Finder<'a> {
                 self.snapshot.version
             )
         })?;
-        self.served(customer, &LogCursor::converted(members), &register)
+        self.served(customer, &LogCursor::converted(members), &register, |_| true)
     }
 
     /// For each of the customer's lives in turn, a register with the erasures that came before it.
@@ -212,9 +203,16 @@ impl<'a> Finder<'a> {
     }
 
     /// What an embedder gave at this cursor.
-    fn served(&self, customer: CustomerId, cursor: &LogCursor, register: &Register) -> Result<Origin> {
+    fn served(
+        &self,
+        customer: CustomerId,
+        cursor: &LogCursor,
+        register: &Register,
+        counts: fn(&LoggedRow) -> bool,
+    ) -> Result<Origin> {
         let (index, key, version) = (self.log.index(), customer.key(), self.snapshot.version);
-        let rows = index.history_within(&key, &index.expand(cursor));
+        let mut rows = index.history_within(&key, &index.expand(cursor));
+        rows.retain(counts);
         let history = History::new(&key, &rows, &*index, register, self.member);
         let (origin, known_through) = match self.table.value(&key, &history, register) {
             Given::Sealed(_) | Given::Kept(_) => (Origin::Table, self.table.contains.highest_position()),
@@ -270,5 +268,14 @@ impl<'a> Finder<'a> {
             );
         }
         Ok(Record::of(&fetched.rows, &binner))
+    }
+}
+
+/// Whether a row that has been thinned could lead to another's being cited.
+fn relies_on_absences(rows: &ExplainedRows) -> bool {
+    match rows {
+        ExplainedRows::At(_) => false,
+        ExplainedRows::Latest { cursor, .. } => !cursor.is_empty(),
+        ExplainedRows::AsOf(positions) => positions.members > 0,
     }
 }

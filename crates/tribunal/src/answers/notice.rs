@@ -13,7 +13,10 @@ use client::{Action, Answer};
 use member::reasons::{self, Code, Codebook, Release};
 use serde::Serialize;
 
-use super::{logged::Logged, reasons::{Position, read_slopes}};
+use super::{
+    logged::Logged,
+    reasons::{Position, read_slopes},
+};
 use crate::{
     common::{Reporting, enter_node, read_input},
     grading::read_grader,
@@ -127,7 +130,8 @@ impl Writing {
             let release = release_for(&answer, file)?;
             let member = cluster::quote(release.member.clone());
             let scored = rows.get(&release.member);
-            let scored = scored.with_context(|| format!("{} is from {member}, which is no member", file.display()))?;
+            let scored =
+                scored.with_context(|| format!("{} is from {member}, which is no member", file.display()))?;
             ensure!(
                 release.row.fits(*scored),
                 "the codes in {} are for another row than the one that was scored; ask {member} again, with slopes from \

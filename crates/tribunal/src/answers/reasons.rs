@@ -84,10 +84,13 @@ impl Slopes {
         };
         let mut banks = None;
         if let Some(revision) = self.revision
-            && let Some(record) = (Search { day: self.day, ..Search::default() }).first_at(&store, version, revision).await?
+            && let Some(record) =
+                (Search { day: self.day, ..Search::default() }).first_at(&store, version, revision).await?
         {
             let rows = scored_rows(&record, &models::load(&store, version).await?.0)?;
-            let Some(as_of) = rows.values().find_map(|it| it.as_of) else { return Ok(ExplainedRows::At(position)) };
+            let Some(as_of) = rows.values().find_map(|it| it.as_of) else {
+                return Ok(ExplainedRows::At(position));
+            };
             banks = as_of.banks;
         }
         Ok(ExplainedRows::AsOf(FormerPositions { members, banks }))
@@ -156,23 +159,15 @@ impl Reasons {
 }
 
 pub fn read_slopes(file: &Path) -> anyhow::Result<charter::Slopes> {
-    serde_json::from_slice(&read_input(file)?)
-        .with_context(|| format!("{} is not what `tribunal export slopes` writes in this release", file.display()))
+    serde_json::from_slice(&read_input(file)?).with_context(|| {
+        format!("{} is not what `tribunal export slopes` writes in this release", file.display())
+    })
 }
 
 impl fmt::Display for Notices {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for Notice {
-            customer_id,
-            version,
-            member,
-            log_odds,
-            reasons,
-            no_record,
-            changed,
-            row,
-            ..
-        } in &self.notices
+        for Notice { customer_id, version, member, log_odds, reasons, no_record, changed, row, .. } in
+            &self.notices
         {
             writeln!(
                 f,

@@ -21,7 +21,6 @@ mod tests;
 use std::sync::Arc;
 
 use charter::Digest;
-use cluster::store::Store;
 use data::{Preprocessing, Source};
 
 use self::readings::Reading;

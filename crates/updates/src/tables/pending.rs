@@ -76,7 +76,7 @@ impl MembersLog {
         }
     }
 
-    /// Adds every batch that has rows. The others are left out, so that a later table which states the position of the
+    /// Adds the batches up to the last row. Later ones are left out, so that a later table which states the position of the
     /// last update contains no less.
     pub(super) fn with_every_row(&self, Contains { stated, compared }: Contains) -> Contains {
         let (index, mut marks) = (self.view.index(), BTreeMap::from_iter(compared.marks()));
@@ -86,7 +86,10 @@ impl MembersLog {
             let mark = marks.entry(row.batch.stream).or_default();
             *mark = StreamMark::whole(mark.number.max(row.batch.number), mark.position.max(row.position));
         }
-        Contains { stated, compared: LogCursor::new(marks, 0) }
+        // These may have rows that the index omits, since later ones have replaced them.
+        let last = marks.values().map(|mark| mark.position).max().unwrap_or(0);
+        let earlier = index.cursor().marks().filter(|(_, mark)| (stated + 1..=last).contains(&mark.position));
+        Contains { stated, compared: LogCursor::new(marks.into_iter().chain(earlier), 0) }
     }
 
     /// Lost updates cannot be compared, and would outrank the table if a journal brought them back.

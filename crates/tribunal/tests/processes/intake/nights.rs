@@ -60,7 +60,10 @@ async fn no_date_decides_which_updates_a_table_contains() {
     night_gives(risky, "a copy of the table lacks the update").await;
 
     consortium.export("payroll", &[(customer, safe)]);
-    assert_fails_naming(consortium.command(&["refresh"]).await, &["payroll", &format!("`contains_updates = {position}`")]);
+    assert_fails_naming(
+        consortium.command(&["refresh"]).await,
+        &["payroll", &format!("`contains_updates = {position}`")],
+    );
 
     export_dated_early(risky);
     night_gives(risky, "this table has the update").await;
@@ -406,7 +409,10 @@ async fn a_table_that_is_read_before_lost_updates_are_put_back_is_not_outranked_
 
     consortium.kill("payroll-embedder").await;
     fs::remove_dir_all(consortium.cluster.store("payroll").join("updates")).unwrap();
-    assert_fails_naming(consortium.command(&["refresh"]).await, &["payroll", "has lost", &format!("to {position}")]);
+    assert_fails_naming(
+        consortium.command(&["refresh"]).await,
+        &["payroll", "has lost", &format!("to {position}")],
+    );
 
     consortium.start("payroll-embedder");
     consortium.ready("payroll-embedder").await;
@@ -476,7 +482,8 @@ async fn a_run_that_begins_just_after_a_members_store_is_put_back_ends_by_itself
         Damage::Old.befall(&store).unwrap();
         consortium.signal("payroll-trainer", Signal::CONT);
         let (run, operator) = (tokio::spawn(consortium.command(&["train"])), consortium.operator());
-        let is_announced = async || run.is_finished() || operator.record().await.unwrap().serving.next.is_some();
+        let is_announced =
+            async || run.is_finished() || operator.record().await.unwrap().serving.next.is_some();
         eventually("it is announced", is_announced).await;
         consortium.signal("payroll-embedder", Signal::CONT);
         eventually("the run ends", async || run.is_finished()).await;
@@ -488,7 +495,10 @@ async fn a_run_that_begins_just_after_a_members_store_is_put_back_ends_by_itself
         consortium.signal("payroll-embedder", Signal::STOP);
         fs::remove_dir_all(store.join("updates")).unwrap();
         let run = tokio::spawn(consortium.command(&["refresh"]));
-        eventually("it begins", async || run.is_finished() || operator.record().await.unwrap().active_run().is_some()).await;
+        eventually("it begins", async || {
+            run.is_finished() || operator.record().await.unwrap().active_run().is_some()
+        })
+        .await;
         consortium.signal("payroll-embedder", Signal::CONT);
         success(run.await.unwrap());
         let held = consortium.held_from("payroll").await;

@@ -19,9 +19,15 @@ impl Consortium {
     }
 
     /// With payroll's codes from slopes that were exported with these options.
-    async fn write_notice(&self, customer: CustomerId, application: &str, options: &[&str]) -> std::process::Output {
+    async fn write_notice(
+        &self,
+        customer: CustomerId,
+        application: &str,
+        options: &[&str],
+    ) -> std::process::Output {
         self.payrolls_reasons(customer, options).await;
-        let [slopes, codes, release] = ["slopes.json", "codes.toml", "release.json"].map(|it| self.cluster.dir.join(it));
+        let [slopes, codes, release] =
+            ["slopes.json", "codes.toml", "release.json"].map(|it| self.cluster.dir.join(it));
         fs::write(&codes, "[[reason]]\ncode = 'P'\ntext = 'Pay'\ncolumns = ['*']").unwrap();
         let trainer = self.nodes("payroll-trainer").remove(0).config;
         let files = ["--config", text(&trainer), "--slopes", text(&slopes), "--codes", text(&codes)];
@@ -33,13 +39,17 @@ impl Consortium {
 
 #[tokio::test]
 async fn reasons_are_for_the_row_that_an_added_customer_was_scored_on() {
-    let consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'", "keep_versions = 1"]).await;
+    let consortium =
+        Consortium::under(world(), &["privacy.label_epsilon = 'off'", "keep_versions = 1"]).await;
     consortium.train().await;
     let ([updated, risky], added) = (consortium.opposites().await, "newcomer".parse().unwrap());
     consortium.update_with("payroll", updated, risky).await;
     let sealed = consortium.payrolls_reasons(risky, &[]).await;
     assert_eq!(sealed["no_record"], false);
-    let before = [(risky, consortium.decide(risky, "sealed").await), (updated, consortium.decide(updated, "updated").await)];
+    let before = [
+        (risky, consortium.decide(risky, "sealed").await),
+        (updated, consortium.decide(updated, "updated").await),
+    ];
 
     success(consortium.command(&["erase", risky.as_str(), updated.as_str()]).await);
     assert_eq!(consortium.payrolls_reasons(updated, &[]).await["reasons"], sealed["reasons"]);
@@ -51,7 +61,10 @@ async fn reasons_are_for_the_row_that_an_added_customer_was_scored_on() {
     success(consortium.write_notice(risky, "sealed", &["--position", "0"]).await);
     assert_fails_naming(consortium.write_notice(risky, "sealed", &[]).await, &["--position 0"]);
     success(consortium.write_notice(risky, "returned", &[]).await);
-    assert_fails_naming(consortium.write_notice(risky, "returned", &["--position", "0"]).await, &["--position null"]);
+    assert_fails_naming(
+        consortium.write_notice(risky, "returned", &["--position", "0"]).await,
+        &["--position null"],
+    );
     let anothers = consortium.ask_for_reasons("payroll", risky, &["--position", &before[1].1]).await;
     assert_fails_naming(anothers, &["no row at position"]);
 
@@ -59,7 +72,11 @@ async fn reasons_are_for_the_row_that_an_added_customer_was_scored_on() {
     for _ in 0..3 {
         for customer in returned {
             let reasons = consortium.payrolls_reasons(customer, &["--version", "1"]).await;
-            assert_eq!((&reasons["no_record"], &reasons["reasons"]), (&json!(true), &json!([])), "{customer}");
+            assert_eq!(
+                (&reasons["no_record"], &reasons["reasons"]),
+                (&json!(true), &json!([])),
+                "{customer}"
+            );
         }
         for (customer, position) in &before {
             assert_eq!(consortium.reasons_at(*customer, position).await["reasons"], sealed["reasons"]);
@@ -110,7 +127,8 @@ async fn entries_that_are_collected_anew_change_no_decisions_reasons() {
     let consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
     consortium.train().await;
     let ([safe, returner], mut before) = (consortium.opposites().await, Vec::new());
-    let [erased, replaced, unknown] = ["erased", "replaced", "unknown"].map(|it| it.parse::<CustomerId>().unwrap());
+    let [erased, replaced, unknown] =
+        ["erased", "replaced", "unknown"].map(|it| it.parse::<CustomerId>().unwrap());
     success(consortium.command(&["erase", returner.as_str()]).await);
     for customer in [returner, erased, replaced, unknown] {
         consortium.update_with("bank", customer, safe).await;
@@ -118,7 +136,9 @@ async fn entries_that_are_collected_anew_change_no_decisions_reasons() {
     for customer in [erased, replaced] {
         consortium.update_with("payroll", customer, returner).await;
     }
-    for (customer, no_record) in [(safe, false), (returner, true), (erased, false), (replaced, false), (unknown, true)] {
+    for (customer, no_record) in
+        [(safe, false), (returner, true), (erased, false), (replaced, false), (unknown, true)]
+    {
         let position = consortium.decide(customer, customer.as_str()).await;
         let reasons = consortium.reasons_at(customer, &position).await;
         assert_eq!(reasons["no_record"], no_record, "{customer}");
@@ -168,7 +188,8 @@ async fn a_replaced_versions_reasons_outlast_a_later_loss_of_entries() {
 /// R62, R36 and D46.
 #[tokio::test]
 async fn r62_no_erased_row_is_cited_whatever_the_bank_has_lost_of_a_versions_updates() {
-    let mut consortium = Consortium::up_with(world(), |it| it.amendments.push("keep_versions = 0".into())).await;
+    let mut consortium =
+        Consortium::up_with(world(), |it| it.amendments.push("keep_versions = 0".into())).await;
     consortium.train().await;
     let returner = consortium.customers()[0];
     success(consortium.command(&["erase", returner.as_str()]).await);
@@ -178,7 +199,8 @@ async fn r62_no_erased_row_is_cited_whatever_the_bank_has_lost_of_a_versions_upd
     let (operator, store) = (consortium.operator(), consortium.cluster.store("bank"));
     eventually("it has left", async || operator.record().await.unwrap().serving.departed.is_none()).await;
     let has_copy = |node: &local::Node| node.data_dir.join("kept/models/outlines/1").exists();
-    eventually("its last state is copied", async || consortium.nodes("coordinator").iter().any(has_copy)).await;
+    eventually("its last state is copied", async || consortium.nodes("coordinator").iter().any(has_copy))
+        .await;
 
     consortium.kill("coordinator").await;
     consortium.kill("bank-embedder").await;
@@ -186,7 +208,9 @@ async fn r62_no_erased_row_is_cited_whatever_the_bank_has_lost_of_a_versions_upd
         fs::remove_dir_all(store.join(lost)).unwrap();
     }
     assert_eq!(consortium.reasons_at(returner, &position).await["no_record"], true);
-    success(consortium.write_notice(returner, "returned", &["--version", "1", "--position", &position]).await);
+    success(
+        consortium.write_notice(returner, "returned", &["--version", "1", "--position", &position]).await,
+    );
     let erased = consortium.write_notice(returner, "returned", &["--version", "1", "--position", "0"]).await;
     assert_fails_naming(erased, &["another row"]);
     let guess = consortium.command(&["reasons", "--version", "1", returner.as_str()]).await;
@@ -231,4 +255,3 @@ async fn a_standby_does_not_answer_for_an_added_customer_from_a_row_that_its_pee
     eventually("payroll has answered", async || consortium.lacks(returned, &[], true).await).await;
     assert_eq!(consortium.payrolls_reasons(returned, &[]).await["no_record"], true);
 }
-
