@@ -143,7 +143,7 @@ impl RunError {
             Self::Member { error, .. } => error.is_retryable(),
             Self::Data(error) => !error.is_bad_input(),
             Self::Bundle(error) => matches!(error, BundleError::Store(_)),
-            Self::Erasures(error) => error.is::<StoreError>(),
+            Self::Erasures(error) => error.is::<StoreError>() || error.is::<updates::former::Unconverted>(),
             Self::Call(status) => wire::is_retryable(status),
             Self::Store(_) | Self::Ledger(_) | Self::Task(_) | Self::TrainerGone(_) => true,
             _ => false,

@@ -114,6 +114,12 @@ impl Rows {
         Self(arrow_select::filter::filter_record_batch(&self.0, &chosen).expect("each row is chosen or not"))
     }
 
+    /// Some lines of several parts of one update. Each is given by its part, and its place there.
+    pub fn gather(parts: &[Self], lines: &[(usize, usize)]) -> Result<Self, DataError> {
+        let parts = Vec::from_iter(parts.iter().map(|part| &part.0));
+        arrow_select::interleave::interleave_record_batch(&parts, lines).map(Self).map_err(damaged)
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         let write = || {
             let tight = IpcWriteOptions::try_new(8, false, MetadataVersion::V5)?;

@@ -36,6 +36,7 @@ use serde::{Deserialize, Serialize};
 pub use amend::Change;
 pub use found::{Settings, random};
 pub use pid_file::PidFile;
+pub use ports::Ports;
 pub use posts::{Machine, Machines};
 pub use processes::Lifetime;
 pub use records::Records;

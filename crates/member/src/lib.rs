@@ -13,6 +13,7 @@ mod nulls;
 pub mod reasons;
 mod signed;
 pub mod trainer;
+mod upgrade;
 mod waiting;
 mod weights;
 mod witness;

@@ -23,10 +23,15 @@ pub async fn versions(store: &Store) -> Result<Vec<Version>, StoreError> {
 
 /// The signed manifests, less any that the store has lost or damaged.
 pub async fn manifests(store: &Store) -> anyhow::Result<Vec<Manifest>> {
+    Ok(numbered_manifests(store).await?.into_iter().map(|(_, manifest)| manifest).collect())
+}
+
+pub async fn numbered_manifests(store: &Store) -> anyhow::Result<Vec<(Version, Manifest)>> {
     let (series, mut manifests) = (store.series(SIGNED), Vec::new());
     for (number, digest) in series.list().await? {
         let json = unless_lost(series.load(number, digest).await)?;
-        manifests.extend(json.map(|json| wire::document::<Manifest>(&json)).transpose()?);
+        let manifest = json.map(|json| wire::document::<Manifest>(&json)).transpose()?;
+        manifests.extend(manifest.map(|manifest| (Version(number), manifest)));
     }
     Ok(manifests)
 }

@@ -77,8 +77,6 @@ pub(crate) struct RowList {
     pub rows: Vec<RowHead>,
     pub is_repaired: bool,
     pub is_undated: bool,
-    /// An earlier release had dropped these rows from its log. They only explain its decisions.
-    pub is_retired: bool,
     /// The system whose numbers the rows' `source_order` gives.
     pub source: Option<Box<str>>,
 }
@@ -105,12 +103,14 @@ pub enum RowKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct RowHead {
     pub customer: CustomerKey,
-    /// Its place among the rows that the batch had at first.
+    /// Its place among the rows that the batch had at first. A converted batch skips most places.
     pub offset: u32,
     pub life: Life,
     pub kind: RowKind,
     /// Its cells are gone.
     pub is_thinned: bool,
+    /// An earlier release had dropped it from its log. It only explains that release's decisions.
+    pub is_retired: bool,
     pub source_order: Option<NonZeroU64>,
 }
 
@@ -130,6 +130,7 @@ impl RowHead {
             life: Life::EMPTY,
             kind: RowKind::Whole,
             is_thinned: false,
+            is_retired: false,
             source_order: None,
         }
     }
@@ -304,7 +305,7 @@ mod packed_rows {
             bytes.put_slice(&row.life.0);
             bytes.put_u32(row.offset);
             bytes.put_u8(row.kind as u8);
-            bytes.put_u8(row.is_thinned.into());
+            bytes.put_u8(u8::from(row.is_thinned) | u8::from(row.is_retired) << 1);
             bytes.put_u64(row.source_order.map_or(0, NonZeroU64::get));
         }
         serializer.serialize_bytes(&bytes)
@@ -317,7 +318,8 @@ mod packed_rows {
             bytes.copy_to_slice(&mut row.life.0);
             row.offset = bytes.get_u32();
             row.kind = *[RowKind::Whole, RowKind::Withdrawn].get(usize::from(bytes.get_u8()))?;
-            row.is_thinned = bytes.get_u8() != 0;
+            let flags = bytes.get_u8();
+            (row.is_thinned, row.is_retired) = (flags & 1 != 0, flags & 2 != 0);
             row.source_order = NonZeroU64::new(bytes.get_u64());
             Some(row)
         };

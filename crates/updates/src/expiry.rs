@@ -14,6 +14,9 @@ pub async fn expire(store: &Store, oldest: Version) -> Result<(), StoreError> {
         // The next run tries again, and this must not stop the tidying of a store that is full.
         store.put(EXPIRED, wire::json(&oldest)).await.ok();
     }
+    if let Err(error) = crate::former::expire(store, oldest).await {
+        tracing::warn!("cannot delete what is left of release 4's log yet: {error:#}");
+    }
     Ok(())
 }
 

@@ -13,6 +13,7 @@ mod batch;
 mod batch_set;
 mod expiry;
 mod fetch;
+pub mod former;
 mod index;
 mod journal;
 mod log;

@@ -2,13 +2,13 @@
 
 use std::{collections::HashSet, sync::Arc};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use charter::{CustomerKey, LogCursor};
 use cluster::store::Store;
 use parking_lot::RwLockReadGuard;
 
 use crate::{
-    BatchSet, Fetched, Index, LoggedRow, Objects,
+    BatchSet, Fetched, Index, LoggedRow, Objects, former,
     index::Recall,
     reader::{Depth, Reader},
     shelf::{ATTEMPTS, KEEPS_CHANGING},
@@ -23,6 +23,7 @@ pub struct LogView {
 impl LogView {
     /// `floor` names batches that the log is known to have had. Those that the store lacks are gaps.
     pub async fn read(store: &Store, floor: &LogCursor) -> Result<Self> {
+        ensure!(former::is_converted(store).await?, former::Unconverted);
         Self::read_from(Arc::new(store.clone()), floor).await
     }
 

@@ -59,7 +59,7 @@ const REMEMBERED_SIGNATURES: usize = 4;
 pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener) -> anyhow::Result<()> {
     let (enlistment, cache) = (Enlistment::new(&node, &config.enlist)?, node.cache(&config.store)?);
     let secret = config::read_secret(&config.secret)?;
-    let opening = async { tokio::join!(recall(cache.store().clone()), upkeep::open_log(&node, cache.store())) };
+    let opening = async { tokio::join!(recall(cache.store().clone()), upkeep::open_log(&node, cache.store(), &secret)) };
     let Some(((head, stored, declared, _recalling), log)) = node.stopping.run_until_cancelled(opening).await
     else {
         return Ok(());

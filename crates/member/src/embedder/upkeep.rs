@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
+use charter::Secret;
 use cluster::{Node, store::Store};
 use tokio::time::sleep;
 use updates::{Settings, Surroundings, UpdateLog};
@@ -16,7 +17,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 const TEND_EVERY: Duration = Duration::from_secs(2);
 
 /// An embedder that had not read the log could not tell whether a gateway lacks an update.
-pub async fn open_log(node: &Node, store: &Store) -> UpdateLog {
+pub async fn open_log(node: &Node, store: &Store, secret: &Secret) -> UpdateLog {
     let days = node.charter.explain_days.clamp(1, JOURNAL_DAYS);
     let open = async || {
         let settings = Settings {
@@ -24,11 +25,14 @@ pub async fn open_log(node: &Node, store: &Store) -> UpdateLog {
             is_bank: node.identity.peer().member == node.charter.bank(),
             journal_kept_for: Duration::from_hours(24) * days,
         };
-        let surroundings = Surroundings::real(store.clone(), &node.data_dir.join("updates"));
+        let journal = node.data_dir.join("updates");
+        crate::upgrade::convert_log(node, store, secret, Some(&journal)).await?;
+        let surroundings = Surroundings::real(store.clone(), &journal);
         let log = UpdateLog::open(surroundings, settings).await?;
         // Nothing is written until the embedder can tell whether this is the member's store.
         log.guard_with(|| Box::pin(async { false }));
         log.look().await?;
+        updates::former::delete_journal(&journal)?;
         anyhow::Ok(log)
     };
     loop {

@@ -86,6 +86,14 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         session: Mutex::default(),
         long_replies: Semaphore::new(MAX_LONG_REPLIES).into(),
     };
+    let home = trainer.home.clone();
+    let convert = async {
+        // A run tries again.
+        if let Some(Err(error)) = node.stopping.run_until_cancelled(home.convert_log()).await {
+            tracing::warn!("{error:#}");
+        }
+        Ok(())
+    };
     let service =
         trainer_server::TrainerServer::new(trainer).max_decoding_message_size(wire::MAX_MESSAGE_BYTES);
 
@@ -101,7 +109,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         Ok(())
     };
     tokio::select! {
-        ended = async { tokio::try_join!(serve, enlist, tidy) } => Ok(ended.map(drop)?),
+        ended = async { tokio::try_join!(serve, enlist, tidy, convert) } => Ok(ended.map(drop)?),
         never = last_run.keep() => match never {},
     }
 }

@@ -147,7 +147,12 @@ impl Home {
         Ok(Files { preprocessing, current, source, history, sources, contains, warning })
     }
 
+    pub async fn convert_log(&self) -> anyhow::Result<()> {
+        crate::upgrade::convert_log(&self.node, self.cache.store(), &self.secret, None).await
+    }
+
     pub async fn read_log(&self) -> Result<MembersLog, TrainerError> {
+        self.convert_log().await.map_err(TrainerError::Log)?;
         let floor = self.reader.floor.lock().clone();
         MembersLog::once_refilled(self.cache.store(), self.node.identity.name(), &floor)
             .await

@@ -302,11 +302,7 @@ impl Drop for Consortium {
         let panics: Vec<_> =
             self.cluster.nodes.iter().filter(|node| node.log().contains("panicked")).collect();
         if std::thread::panicking() || !panics.is_empty() {
-            for node in &self.cluster.nodes {
-                let log = node.log();
-                let lines: Vec<_> = log.lines().collect();
-                eprintln!("--- {}\n{}", node.name, lines[lines.len().saturating_sub(20)..].join("\n"));
-            }
+            print_last_lines(&self.cluster);
         }
         assert!(std::thread::panicking() || panics.is_empty(), "{} panicked", panics[0].name);
         // Whatever faults a test has caused, they must not make an honest member look greedy.
@@ -318,6 +314,14 @@ impl Drop for Consortium {
         };
         let unjust = breaches.find(|line| !is_flooder(line));
         assert!(std::thread::panicking() || unjust.is_none(), "somebody honest was named: {unjust:?}");
+    }
+}
+
+pub fn print_last_lines(cluster: &LocalCluster) {
+    for node in &cluster.nodes {
+        let log = node.log();
+        let lines: Vec<_> = log.lines().collect();
+        eprintln!("--- {}\n{}", node.name, lines[lines.len().saturating_sub(20)..].join("\n"));
     }
 }
 

@@ -70,8 +70,7 @@ impl Index {
     pub(crate) fn recall(&mut self, recall: &Recall, stored: &Heads) {
         for head in &stored.heads {
             let is_wanted = |row: &RowHead| {
-                recall.customers.contains(&row.customer)
-                    && (recall.with_retired || head.row(row.offset).is_some_and(|(list, _)| !list.is_retired))
+                recall.customers.contains(&row.customer) && (recall.with_retired || !row.is_retired)
             };
             if !self.held.contains(head.id) || !head.rows().any(is_wanted) {
                 continue;

@@ -111,7 +111,7 @@ impl LoggedRow {
             life: row.life,
             is_repaired: list.is_repaired,
             is_undated: list.is_undated,
-            is_retired: list.is_retired,
+            is_retired: row.is_retired,
             kind: row.kind,
             is_thinned: row.is_thinned,
         }
@@ -270,10 +270,8 @@ impl Index {
 
     /// The slow half of [`Self::add`], for one part. It shows nothing yet, so readers may come in between.
     pub(crate) fn prepare(&mut self, batch: BatchId, content: &Content) {
-        if let Content::Rows(RowList { rows, is_retired: false, .. }) = content
-            && !self.held.contains(batch)
-        {
-            for row in rows {
+        if !self.held.contains(batch) {
+            for row in content.rows().iter().filter(|row| !row.is_retired) {
                 let place = self.place(batch, &row.customer, row.offset);
                 self.places.insert(place);
             }

@@ -1,6 +1,7 @@
 //! Separate organisations set a consortium up, rotate its certificates, and find what is wrong with it.
 
 mod diagnoses;
+mod former_release;
 mod interrupted;
 mod membership;
 pub mod rotation;

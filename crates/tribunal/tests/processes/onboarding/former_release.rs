@@ -1,0 +1,170 @@
+//! What release 4.0.0 stored opens whole, and gives the answers that 4.0.0 gave.
+//!
+//! `tests/upgrade/make_fixture.py` has the consortium's history, and the questions. Whoever changes a stored format
+//! sees to it that the history writes it and that a question reads it.
+
+use std::{fs, path::Path, process::Command};
+
+use charter::Role;
+use cluster::{
+    config::{self, IdentityConfig, NodeConfig},
+    files::{self, Readers},
+    identity::Keys,
+};
+use local::{Lifetime, LocalCluster, Ports};
+use rustix::process::Signal;
+use serde::Deserialize;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::support::*;
+
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade/4.0.0.tar.xz");
+/// No fewer than the fixture's nodes have.
+const PORTS: u16 = 63;
+
+/// A command, and what it did under the former release.
+#[derive(Deserialize)]
+struct Step {
+    what: String,
+    arguments: Vec<String>,
+    /// Each line, if they matter.
+    prints: Option<Vec<Value>>,
+    /// Where a later step looks for the output.
+    save_as: Option<String>,
+}
+
+struct Upgraded {
+    cluster: LocalCluster,
+    steps: Vec<Step>,
+    _ports: Ports,
+    _folder: TempDir,
+}
+
+#[tokio::test]
+async fn what_release_4_stored_gives_the_same_answers() {
+    let _turn = turn().await;
+    let mut upgraded = Upgraded::unpack();
+    upgraded.start().await;
+    let mut differences = Vec::new();
+    for step in &upgraded.steps {
+        differences.extend(step.repeat().await.into_iter().map(|it| format!("{}: {it}", step.what)));
+    }
+    assert!(differences.is_empty(), "{}", differences.join("\n"));
+
+    // The stored noisy labels serve for new towers, so no more privacy is spent.
+    success(upgraded.command(&["train"]).await);
+    let status: Value =
+        serde_json::from_str(&success(upgraded.command(&["status", "--json"]).await)).unwrap();
+    assert_eq!(status["label_privacy"]["draws"], 1);
+    for node in &upgraded.cluster.nodes {
+        let log = node.log();
+        let alarm = log.lines().find(|line| ["panicked", "has lost"].iter().any(|it| line.contains(it)));
+        assert_eq!(alarm, None, "{}", node.name);
+    }
+}
+
+impl Upgraded {
+    fn unpack() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let (root, dir) = (folder.path(), folder.path().join("cluster"));
+        let unpacked = Command::new("tar").args(["-xJf", FIXTURE, "-C", text(root)]).output();
+        success(unpacked.expect("this test needs `tar` and `xz`"));
+
+        let mut ports = Ports::claim(PORTS, None).unwrap();
+        let mut blanks =
+            vec![("{root}".to_owned(), text(root).to_owned()), ("{program}".into(), PROGRAM.into())];
+        blanks.extend((0..PORTS).map(|at| (format!("{{port {at}}}"), ports.take().port().to_string())));
+        let nodes = fs::read_dir(dir.join("nodes")).unwrap().map(|it| it.unwrap().path());
+        let nodes = Vec::from_iter(nodes.filter(|file| file.extension().is_some_and(|it| it == "toml")));
+        let others =
+            ["cluster.json", "operator.toml", "updates.toml", "../steps.json"].map(|it| dir.join(it));
+        for file in nodes.iter().chain(&others) {
+            let form = fs::read_to_string(file).unwrap();
+            fs::write(file, blanks.iter().fold(form, |form, (blank, value)| form.replace(blank, value)))
+                .unwrap();
+        }
+
+        let cluster = LocalCluster::open(&dir).unwrap();
+        for file in &nodes {
+            let node: NodeConfig = config::read(file).unwrap();
+            certify(&node.identity, &node.name, node.role.role());
+        }
+        certify(&cluster.operator_config().unwrap().identity, "operator", Role::Operator);
+        let steps = serde_json::from_slice(&fs::read(root.join("steps.json")).unwrap()).unwrap();
+        Self { cluster, steps, _ports: ports, _folder: folder }
+    }
+
+    /// As `docs/installing.md` says.
+    async fn start(&mut self) {
+        for node in self.cluster.nodes.clone() {
+            self.cluster.start(&node.name, Lifetime::Tethered).unwrap();
+        }
+        let ledger = self.cluster.node("bank-ledger-0").unwrap();
+        eventually("the ledger is ready", async || ledger.is_ready().await).await;
+        success(self.command(&["repair", "restore-ledger"]).await);
+        for node in &self.cluster.nodes {
+            eventually(&format!("{} is ready", node.name), async || node.is_ready().await).await;
+        }
+        eventually("every member is present", async || {
+            let answer =
+                serde_json::from_slice::<client::Answer>(&self.command(&["score", "0"]).await.stdout);
+            answer.is_ok_and(|it| it.status.is_full())
+        })
+        .await;
+    }
+
+    async fn command(&self, arguments: &[&str]) -> std::process::Output {
+        tribunal(&[arguments, &["--dir", text(&self.cluster.dir)]].concat()).await
+    }
+}
+
+impl Drop for Upgraded {
+    fn drop(&mut self) {
+        self.cluster.nodes.iter().for_each(|node| node.signal(Signal::KILL));
+        self.cluster.down().ok();
+        if std::thread::panicking() {
+            print_last_lines(&self.cluster);
+        }
+    }
+}
+
+/// The fixture has its members' authorities, and no certificate that could expire.
+fn certify(identity: &IdentityConfig, name: &str, role: Role) {
+    let keys = Keys::open(identity.key.parent().unwrap()).unwrap();
+    let credentials = keys.issue(name, role, 365).unwrap();
+    files::replace(&identity.certificate, &credentials.certificate_pem, Readers::Anyone).unwrap();
+    files::replace(&identity.key, &credentials.key_pem, Readers::Owner).unwrap();
+}
+
+impl Step {
+    /// Returns how today's program differs.
+    async fn repeat(&self) -> Vec<String> {
+        let output = tribunal(&Vec::from_iter(self.arguments.iter().map(String::as_str))).await;
+        if !output.status.success() {
+            return vec![String::from_utf8_lossy(&output.stderr).into()];
+        }
+        if let Some(file) = &self.save_as {
+            fs::write(Path::new(file), &output.stdout).unwrap();
+        }
+        let Some(expected) = self.prints.clone() else { return Vec::new() };
+        let printed = serde_json::Deserializer::from_slice(&output.stdout).into_iter().map(Result::unwrap);
+        differences("", &expected.into(), &Value::Array(printed.collect()))
+    }
+}
+
+/// A later release may add fields, and nothing else.
+fn differences(place: &str, former: &Value, now: &Value) -> Vec<String> {
+    match (former, now) {
+        (Value::Object(fields), Value::Object(_)) => {
+            let place = fields.get("customer_id").and_then(Value::as_str).unwrap_or(place);
+            let of_field = |(name, former)| differences(&format!("{place}.{name}"), former, &now[name]);
+            fields.iter().flat_map(of_field).collect()
+        }
+        (Value::Array(former), Value::Array(now)) if former.len() == now.len() => {
+            former.iter().zip(now).flat_map(|(former, now)| differences(place, former, now)).collect()
+        }
+        _ if former == now => Vec::new(),
+        _ => vec![format!("{place} was {former}, and is {now}")],
+    }
+}

@@ -1,0 +1,352 @@
+#!/usr/bin/env python3
+"""Makes the stopped consortium that `processes/onboarding/former_release.rs` upgrades.
+
+    make_fixture.py PROGRAM 4.0.0.tar.xz
+
+PROGRAM is a build of release 4.0.0. It lives through `history`, and is stopped and packed. It is then started again
+and asked `questions`, and its answers are packed too, as `steps.json`. The test asks today's program the same.
+
+In the packed configurations and steps, `{root}`, `{program}` and `{port N}` stand for what the test fills in. The
+nodes' certificates are left out, since they expire. The other keys protect nothing but these made-up customers.
+"""
+
+import csv
+import json
+import random
+import re
+import shutil
+import subprocess
+import sys
+import tarfile
+import tempfile
+import time
+import urllib.request
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+MEMBERS = ("bank", "insurer", "payroll", "retailer", "telecom")
+COLUMNS = ("level", "trend", "kind")
+ERAS = ("early", "middle", "late")
+# Each era has a customer for each of these fates. The others are not in the first tables.
+ON_THE_ROSTER = ("updated", "erased", "returned", "erased-twice", "returned-twice")
+ADDED = ("added", "added-alone", "waiting")
+ONCE = ("while-expelled", "put-back", "repaired", "repaired-at", "erased-by-repair", "returned-by-repair")
+BYSTANDERS = [str(number) for number in range(400)]
+ROSTER = [f"{era}-{fate}" for era in ERAS for fate in ON_THE_ROSTER] + list(ONCE) + BYSTANDERS
+CAST = [f"{era}-{fate}" for era in ERAS for fate in ON_THE_ROSTER + ADDED] + list(ONCE) + BYSTANDERS[:5]
+# A customer's answer has these whichever release gives it.
+ANSWER = ("customer_id", "version", "status", "prediction", "action", "risk", "risk_bounds", "missing", "alerts")
+SWEEP_SECONDS = 6
+
+
+class Consortium:
+    def __init__(self, program: Path, root: Path) -> None:
+        self.program, self.root, self.dir = program, root, root / "cluster"
+        self.random = random.Random(4)
+        self.labels = {customer: int(self.random.random() < 0.25) for customer in ROSTER}
+        # What each member's own database holds, and the position of its last update.
+        self.sources = {member: {it: self.cells(self.labels[it]) for it in ROSTER} for member in MEMBERS}
+        self.positions = dict.fromkeys(MEMBERS, 0)
+        self.submissions: dict[str, list[str]] = {}
+        self.applications: list[str] = []
+        self.receipts: list[Path] = []
+        self.steps: list[dict[str, Any]] = []
+        for folder in ("data", "files"):
+            (root / folder).mkdir()
+
+    def cells(self, label: int) -> list[object]:
+        level, trend = (round(self.random.gauss(1.5 * label, 1), 3) for _ in range(2))
+        return [level, trend, self.random.choice("abc")]
+
+    def run(self, *arguments: object) -> str:
+        done = subprocess.run([self.program, *map(str, arguments)], capture_output=True, text=True, timeout=300)
+        if done.returncode:
+            raise RuntimeError(f"{arguments}: {done.stderr}")
+        return done.stdout
+
+    def command(self, *arguments: object) -> str:
+        return self.run(*arguments, "--dir", self.dir)
+
+    def write(self, file: Path, member: str, customers: list[str]) -> Path:
+        with file.open("w", newline="") as out:
+            rows = csv.writer(out)
+            rows.writerow(["customer_id", *COLUMNS] + ["default"] * (member == "bank"))
+            for it in customers:
+                rows.writerow([it, *self.sources[member][it]] + [self.labels.get(it)] * (member == "bank"))
+        return file
+
+    def export(self, member: str, *, states_position: bool) -> None:
+        self.write(self.root / "data" / f"{member}.csv", member, list(self.sources[member]))
+        if states_position:
+            description = f'source = "{member}.csv"\ncontains_updates = {self.positions[member]}\n'
+            (self.root / "data" / f"{member}.toml").write_text(description)
+
+    def change(self, member: str, name: str, *customers: str) -> Path:
+        self.sources[member].update({it: self.cells(self.random.randrange(2)) for it in customers})
+        return self.write(self.root / "files" / f"{name}.csv", member, list(customers))
+
+    def submit(self, member: str, name: str, *arguments: str) -> None:
+        self.submissions[name] = [*arguments, "--id", name, "--json"]
+        # After a loss, a new ID is taken only if its sender vouches for it.
+        reply = self.command(*self.submissions[name], "--made-after", self.positions[member])
+        self.positions[member] = json.loads(reply)["position"]
+
+    def update(self, member: str, name: str, *customers: str) -> Path:
+        file = self.change(member, name, *customers)
+        self.submit(member, name, "update", "--member", member, str(file))
+        return file
+
+    def erase(self, name: str, *customers: str) -> None:
+        self.submit("bank", name, "erase", *customers)
+
+    def publish(self, order: str) -> None:
+        self.command(order)
+        time.sleep(SWEEP_SECONDS)
+
+    def nodes(self) -> list[dict[str, Any]]:
+        return list(json.loads((self.dir / "cluster.json").read_text())["nodes"])
+
+    def apply(self, moment: str, *customers: str) -> None:
+        """Leaves a decision in the log for each."""
+        cluster = json.loads((self.dir / "cluster.json").read_text())
+        headers = {"Authorization": f"Bearer {cluster['token']}", "Content-Type": "application/json"}
+        for customer in customers:
+            self.applications.append(f"{customer}-{moment}")
+            body = json.dumps({"customer_id": customer, "application_id": self.applications[-1]}).encode()
+            urllib.request.urlopen(urllib.request.Request(f"{cluster['gateways'][0]}/v1/score", body, headers)).close()
+
+    def keep_receipts(self, name: str, *customers: str) -> None:
+        folder = self.root / "files" / name
+        folder.mkdir()
+        (folder / "receipts.json").write_text(self.command("score", "--receipt", *customers))
+        self.command("heads", "--out", folder / "heads")
+        for file in ("charter.toml", "charter.signatures"):
+            shutil.copy(self.dir / file, folder)
+        self.receipts.append(folder)
+
+    def until(self, holds: Callable[[], object]) -> None:
+        for _ in range(600):
+            try:
+                if holds():
+                    return
+            except RuntimeError:
+                pass
+            time.sleep(0.2)
+        raise TimeoutError
+
+    def settle(self) -> None:
+        self.until(lambda: json.loads(self.command("score", BYSTANDERS[0]))["status"] in ("certified", "flagged"))
+        time.sleep(3)
+
+    def back_up(self, member: str) -> None:
+        time.sleep(SWEEP_SECONDS)
+        shutil.copytree(self.dir / "stores" / member / "updates", self.root / "backup")
+
+    def restore(self, member: str, *, loses_journals: bool) -> None:
+        self.command("down")
+        log = self.dir / "stores" / member / "updates"
+        shutil.rmtree(log)
+        (self.root / "backup").rename(log)
+        for journal in self.dir.glob(f"disks/{member}-embedder-*/updates") if loses_journals else ():
+            shutil.rmtree(journal)
+        self.command("start")
+        if loses_journals:
+            self.until(lambda: "lost-updates" in self.command("status"))
+        time.sleep(3)
+
+    def ask(self, what: str, *arguments: object, keep: tuple[str, ...] | None = None, save: Path | None = None) -> None:
+        """Records a command with the lines that it prints. Of one in JSON, only the fields in `keep` count, if given."""
+        printed, lines = self.run(*arguments), []
+        if save:
+            save.write_text(printed)
+        for line in [printed] if printed.startswith("{\n") else printed.splitlines():
+            if keep is None:
+                lines.append(json.loads(line) if line.startswith("{") else line)
+            elif keep:
+                lines.append({field: value for field, value in json.loads(line).items() if field in keep})
+        step = {"what": what, "arguments": list(map(str, arguments)), "prints": None if keep == () else lines}
+        self.steps.append({**step, "save_as": save and str(save)})
+
+    def ask_cluster(self, what: str, *arguments: object, keep: tuple[str, ...] | None = None) -> None:
+        self.ask(what, *arguments, "--dir", self.dir, keep=keep)
+
+    def ask_scores(self, what: str) -> None:
+        self.ask_cluster(what, "score", *CAST, keep=ANSWER)
+
+
+def live_through(it: Consortium, era: str) -> None:
+    updated, erased, returned, erased_twice, returned_twice, added, alone, waiting = (
+        f"{era}-{fate}" for fate in ON_THE_ROSTER + ADDED
+    )
+    it.apply("at-first", updated)
+    it.update("payroll", f"{era}-first-rows", updated, erased, returned, returned_twice, waiting, added)
+    it.apply("once-updated", updated, returned)
+    for member in MEMBERS:
+        it.update(member, f"{era}-{member}", updated, *[added] * (member != "payroll"), *[alone] * (member == "bank"))
+    it.erase(f"{era}-erasure", erased, returned, erased_twice, returned_twice)
+    it.update("bank", f"{era}-returns", returned, erased_twice, returned_twice)
+    it.update("telecom", f"{era}-rows-after-returns", returned, erased_twice, returned_twice)
+    it.apply("once-returned", returned, returned_twice)
+    it.erase(f"{era}-second-erasure", erased_twice, returned_twice)
+    it.update("bank", f"{era}-second-return", returned_twice)
+    it.update("retailer", f"{era}-last-row", returned_twice)
+    it.apply("at-last", updated, returned_twice, added, alone)
+    it.keep_receipts(era, updated, returned, added, BYSTANDERS[0])
+
+
+def history(it: Consortium) -> None:
+    for member in MEMBERS:
+        it.export(member, states_position=False)
+    # A busy machine must not make a member absent, and no date may make a version too old to explain.
+    terms = ("serving.presence_ms=2000", "serving.lease_seconds=15", "explain_days=36500")
+    settings = [word for term in terms for word in ("--set", term)]
+    it.command("up", "--data", it.root / "data", "--label-epsilon", 3, "--deadline-ms", 2000, *settings, "--detach")
+    it.publish("train")
+    live_through(it, "early")
+
+    it.update("insurer", "before-expulsion", "while-expelled")
+    it.command("amend", "--expel", "insurer")
+    it.publish("train")
+    it.erase("erasure-while-expelled", "while-expelled")
+    it.command("amend", "--admit", "insurer")
+
+    # Once every kept table contains the early updates, sweeps move them to the archive, erasures and returns too.
+    for member in ("bank", "payroll"):
+        it.export(member, states_position=True)
+    for order in ("train", "refresh", "refresh"):
+        it.publish(order)
+    live_through(it, "middle")
+
+    # Only version 6 contains the middle ones, and the insurer's and the telecom's tables never contain any.
+    for member in ("bank", "payroll"):
+        it.export(member, states_position=True)
+    it.export("retailer", states_position=False)
+    it.publish("refresh")
+    it.update("bank", "return-after-expulsion", "while-expelled")
+
+    it.back_up("telecom")
+    it.update("telecom", "put-back", "put-back")
+    it.restore("telecom", loses_journals=False)
+    it.settle()
+
+    for customer in ("repaired", "repaired-at"):
+        it.back_up("payroll")
+        file = it.update("payroll", customer, customer)
+        it.restore("payroll", loses_journals=True)
+        first_at = ["--first-at", it.positions["payroll"]] * (customer == "repaired-at")
+        it.command("repair", "lost-updates", "--member", "payroll", file, *first_at, "--give-up")
+        it.settle()
+
+    it.update("payroll", "before-lost-erasure", "returned-by-repair")
+    it.back_up("bank")
+    it.erase("lost-erasure", "erased-by-repair", "returned-by-repair")
+    file = it.update("bank", "lost-return", "returned-by-repair")
+    time.sleep(SWEEP_SECONDS)
+    it.restore("bank", loses_journals=True)
+    erasures = ("--erase", "erased-by-repair", "--returned", "returned-by-repair")
+    it.command("repair", "lost-updates", "--member", "bank", file, *erasures, "--give-up")
+    it.settle()
+
+    live_through(it, "late")
+    it.command("export", "slopes", "--member", "payroll", "--out", it.root / "files" / "former-slopes.json")
+    it.command("export", "labels", "--out", it.root / "files" / "former-labels.parquet")
+
+
+def ask_about_the_past(it: Consortium) -> None:
+    files, codes = it.root / "files", it.root / "files" / "codes.toml"
+    for folder in it.receipts:
+        evidence = ("--charter", folder / "charter.toml", "--heads", folder / "heads", folder / "receipts.json")
+        it.ask(f"the {folder.name} receipts", "review", "verify", *evidence, keep=())
+    for application in it.applications:
+        it.ask_cluster(f"the record of {application}", "decisions", "--application-id", application)
+        decision = it.steps[-1]["prints"][0]
+        it.ask_cluster(f"the drivers of {application}", "explain", "--json", "--application-id", application)
+        for member in ("bank", "payroll", "telecom"):
+            what, slopes = f"{member}'s reasons for {application}", files / f"{application}-{member}.json"
+            moment = ("--version", decision["version"], "--revision", decision["revision"])
+            position = ("--position", decision["positions"][MEMBERS.index(member)])
+            it.ask_cluster(what, "export", "slopes", "--member", member, *moment, *position, "--out", slopes, keep=())
+            asked = ("--config", it.dir / f"nodes/{member}-trainer-0.toml", "--slopes", slopes, decision["customer_id"])
+            it.ask(what, "reasons", "--json", *asked)
+        release = files / f"{application}-release.json"
+        it.ask(what, "notice", "release", "--codes", codes, *asked, keep=(), save=release)
+        it.ask_cluster(f"the notice of {application}", "notice", "write", "--json", "--application-id", application, release)
+    asked = ("--config", it.dir / "nodes/payroll-trainer-0.toml", "--slopes", files / "former-slopes.json")
+    it.ask("reasons from slopes of before the upgrade", "reasons", "--json", *asked, "late-updated", "late-returned")
+
+
+def questions(it: Consortium) -> None:
+    status = ("version", "model_digest", "label_privacy", "expelled", "past_versions")
+    it.ask_scores("the served version")
+    it.ask_cluster("the status", "status", "--json", keep=status)
+    it.ask_cluster("the decision log has no gap", "decisions", "--check", keep=())
+    ask_about_the_past(it)
+
+    for era in ERAS:
+        for name in (f"{era}-first-rows", f"{era}-erasure", f"{era}-returns"):
+            it.ask_cluster(f"a retry of {name}", *it.submissions[name], keep=("position",))
+    it.ask_scores("retries change nothing")
+
+    for version in (5, 6):
+        it.ask_cluster("a rollback", "rollback", "--to", version, "--json", keep=("version", "model_digest"))
+        it.ask_scores(f"kept version {version}")
+    it.ask_cluster("a refresh", "refresh", "--json", keep=("version", "model_digest"))
+    it.ask_scores("the same tables, read again")
+
+    for member in ("bank", "insurer"):
+        file = it.root / "files" / f"next-{member}.csv"
+        it.ask_cluster(f"new rows from {member}", "update", "--member", member, file, "--json", keep=("rows",))
+    it.ask_cluster("a new erasure", "erase", "early-returned", "late-added", keep=())
+    it.ask_scores("waiting rows count, and erased ones do not")
+
+
+def make_portable(folder: Path, it: Consortium) -> None:
+    ports: dict[str, int] = {}
+    for file in [*folder.glob("cluster/nodes/*.log"), *folder.glob("cluster/nodes/*.pid")]:
+        file.unlink()
+    for file in [*folder.glob("cluster/keys/*/*.crt"), *folder.glob("cluster/keys/*/*.key")]:
+        if not file.name.startswith("authority"):
+            file.unlink()
+    named = ("steps.json", "cluster/cluster.json", "cluster/operator.toml", "cluster/updates.toml")
+    for file in [*(folder / name for name in named), *sorted(folder.glob("cluster/nodes/*.toml"))]:
+        text = file.read_text().replace(str(it.root), "{root}").replace(str(it.program), "{program}")
+        text = re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda port: f"{{port {ports.setdefault(port[0], len(ports))}}}", text)
+        # Neither this machine's cores nor a slow disk may matter.
+        text = re.sub(r"(?m)^threads = \d+", "threads = 2", text)
+        file.write_text(re.sub(r"(?m)^log_timeout_ms = \d+", "log_timeout_ms = 60000", text))
+    for file in folder.rglob("*"):
+        if file.is_file() and str(it.root).encode() in file.read_bytes():
+            raise RuntimeError(f"{file} holds a path")
+
+
+def anonymous(entry: tarfile.TarInfo) -> tarfile.TarInfo:
+    entry.uid, entry.gid, entry.uname, entry.gname = 0, 0, "", ""
+    return entry
+
+
+def main(program: str, out: str) -> None:
+    with tempfile.TemporaryDirectory() as live, tempfile.TemporaryDirectory() as stopped:
+        it, packed = Consortium(Path(program).resolve(), Path(live)), Path(stopped)
+        reasons = (f'[[reason]]\ncode = "{name}"\ntext = "Your {name}"\ncolumns = ["{name}"]\n' for name in COLUMNS)
+        (it.root / "files" / "codes.toml").write_text("\n".join(reasons))
+        try:
+            history(it)
+            comers = [f"{era}-{fate}" for era in ERAS for fate in ("waiting", "erased", "erased-twice")]
+            it.change("bank", "next-bank", *comers, "erased-by-repair")
+            it.change("insurer", "next-insurer", "while-expelled", "late-updated", "late-erased")
+            it.command("down")
+            shutil.copytree(it.root, packed, dirs_exist_ok=True)
+            it.command("start")
+            it.settle()
+            questions(it)
+        finally:
+            it.command("down")
+        (packed / "steps.json").write_text(json.dumps(it.steps, indent=1))
+        make_portable(packed, it)
+        with tarfile.open(out, "w:xz", preset=9) as archive:
+            archive.add(packed, ".", filter=anonymous)
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
