@@ -10,7 +10,7 @@ A row that already has a `replay` keeps its whole peak. In a trial with 60,000 a
 
 **What was rejected.** To carry the peak only under the same towers would let a liar through at each training. So would excusing a row that the member says is unchanged, since the bank cannot check that.
 
-**Tests.** `n34_new_towers_give_added_customers_a_replay`, in `known_issues`, found 21 false alerts without the fix, and none with it. `other_towers_excuse_an_added_customers_small_fall_but_no_leap_and_end_no_alert`, in `model`, holds the allowance to its bounds.
+**Tests.** A script found 21 false alerts without the fix, and none with it. It is now `intake::memory::new_towers_give_no_added_customer_a_replay`. `other_towers_excuse_an_added_customers_small_fall_but_no_leap_and_end_no_alert`, in `model`, holds the allowance to its bounds.
 
 **Cost.** At each change of towers, a liar can lower an added customer's view by one more threshold unnoticed, until the bank's table has them. Payroll gave 200 declined added customers the row of a donor at the 10th percentile, in its file for a training.
 178 were alerted, where 193 had been, and none was a certified approval in either case. The allowance is a bound and no proof, so towers that move a view by more than twice the threshold still raise a `replay`.

@@ -14,7 +14,6 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | N47 | Lost entries, or a version that is no longer kept, end a `replay` if the leader's disk lacks the peaks too, although a standby's has them. |
 | U77 | Behind the fix of U47, a write that is held up across a restore can still take the position of a lost entry that no journal has, and hide that loss. |
 | U113 | While a loss is open and no gateway or coordinator is up, a new erasure or a repair with `--give-up` can take the position of a later lost entry, and hide that loss. |
-| N51 | A returned customer still gets a `replay` from before an erasure that came in a repair, or from the alert history once the bank's table contains the return. |
 | R23 | A leave that a coordinator only finds in the ledger takes two hours to clear the copy of the directory, since trusting it at once caused R41. |
 | R51 | Since the fix of R26, a retired embedder whose object stays under `peers/` keeps its say for two hours. |
 | L26 | Since the fix of L25, a mirror that never heard of a stream leaves it `unclosed` if the gateway's disk is lost. |
