@@ -44,7 +44,7 @@ async fn commit(home: Arc<Home>, mut waiting: mpsc::UnboundedReceiver<Waiting>) 
 impl Intake {
     /// Returns the submission's position, once it is durable.
     pub async fn commit(&self, posted: &Posted<'_>, submission: Submission) -> Result<u64, Refusal> {
-        let _reservation = match self.headroom.reserve(&self.home, &submission).await {
+        let _reservation = match self.headroom.reserve(&self.home, posted.id, &submission).await {
             Ok(reservation) => Some(reservation),
             // A repeat takes no room.
             Err(error) if error.is::<NoRoom>() => match self.known(posted.id).await? {
