@@ -1,11 +1,8 @@
 //! A reply that stops short of the log's head gives each customer their row as of its own cursor.
 
 use bundle::changes::{Changes, SignedChanges};
-use charter::{Cursor, RosterChange};
-use cluster::{
-    net,
-    wire::{self, embedder_client::EmbedderClient},
-};
+use charter::{Cursor, Life, RosterChange};
+use cluster::wire;
 
 use super::*;
 
@@ -21,6 +18,7 @@ async fn what_comes_later_in_the_log_hides_no_row_from_a_reply_that_is_cut_short
     consortium.update_with("retailer", steady, risky).await;
     consortium.update_with("bank", safe, safe).await;
     let served = consortium.operator().record().await.unwrap().serving.active.unwrap();
+    let cursors = consortium.operator().head().await.unwrap().summary.cursors[&served.version].clone();
     consortium.kill("coordinator").await;
 
     let submit = async |member, id: &str, pairs: &[_]| {
@@ -36,28 +34,30 @@ async fn what_comes_later_in_the_log_hides_no_row_from_a_reply_that_is_cut_short
     submit("retailer", "later still", &[(changing, safe)]).await;
     let erasure = consortium.intake("bank").erase("later", &[erased]).await.unwrap().position;
 
-    let ask = async |member: &str, position: u64, roster_changes: &[RosterChange]| -> Changes {
-        let signed = served.signed_versions().nth(served.manifest.contents.place(member).unwrap().index());
+    let ask = async |member: &str, roster_changes: &[RosterChange]| -> Changes {
+        let place = served.manifest.contents.place(member).unwrap().index();
+        let signed = served.signed_versions().nth(place);
+        let made = if member == "bank" { roster_changes.len() as u64 } else { 0 };
+        let since = Cursor { roster_changes: made, ..cursors[place].clone() };
         let versions = vec![wire::ChangesWanted {
             version: served.version.0,
             signed: signed.as_ref().map(Into::into),
-            since: Some(Cursor { position, roster_changes: 0 }.into()),
+            since: Some((&since).into()),
             roster_changes: wire::RosterChange::list(roster_changes),
             ..Default::default()
         }];
-        let identity = consortium.nodes("coordinator")[0].identity().unwrap();
-        let embedder = consortium.nodes(&format!("{member}-embedder")).remove(0);
-        let channel = net::channel(&identity, &embedder.address, embedder.identity().unwrap().peer());
-        let mut client = EmbedderClient::new(channel.unwrap());
+        let mut client = consortium.embedder_of(member);
         let reply = client.changes(wire::ChangesRequest { versions }).await.unwrap().into_inner();
         SignedChanges::try_from(reply.versions[0].changes.clone().unwrap()).unwrap().changes
     };
-    let retailer = ask("retailer", 2, &newcomers.map(RosterChange::Added)).await;
-    let bank = ask("bank", 1, &[]).await;
-    assert!(retailer.until.position < later && bank.until.position < erasure, "a reply is not cut short");
+    let retailer = ask("retailer", &newcomers.map(|it| RosterChange::Added(it, Life::EMPTY))).await;
+    // The erasure comes first, so no gateway is left with the customer and without their row.
+    let ended = ask("bank", &[]).await.roster_changes;
+    assert_eq!(ended, [RosterChange::Erased(erased.key())]);
+    let bank = ask("bank", &ended).await;
+    assert!(retailer.until.log.position() < later && bank.until.log.position() < erasure, "a reply is not cut short");
     assert_eq!(retailer.until.roster_changes, 2);
     let mut embeddings = retailer.embeddings.rchunks(retailer.embeddings.len() / retailer.rows.len());
     let newcomers_are_alike = embeddings.next() == embeddings.next();
-    let has_the_erased_customers_row = bank.rows.len() == everyone.len();
-    assert_eq!((newcomers_are_alike, has_the_erased_customers_row), (true, true));
+    assert_eq!((newcomers_are_alike, bank.rows.len()), (true, others.len()));
 }

@@ -1,11 +1,9 @@
 //! A thief of a member's key claims a position far beyond the end of its log.
 
-use cluster::{
-    net,
-    wire::{self, embedder_client::EmbedderClient},
-};
+use charter::{CursorSet, LogCursor};
+use cluster::{config::{self, NodeConfig, RoleConfig}, wire};
 use lab::{
-    forger::{Forger, Forgery},
+    forger::{Forger, Forgery, made_up},
     liar::{Liar, Lie},
 };
 
@@ -19,28 +17,31 @@ async fn a_position_that_no_log_can_reach_raises_no_floor() {
     let liar = Liar::stand_before(&mut consortium.cluster, "telecom-embedder-0").await.unwrap();
     liar.forge(Forgery::Leap, Forger::new(&consortium.cluster, "telecom-trainer-0").await.unwrap());
     eventually("it is named", async || {
-        assert_eq!(consortium.operator().head().await.unwrap().summary.floor("telecom"), 0);
+        assert_eq!(consortium.operator().head().await.unwrap().summary.floor("telecom").position(), 0);
         consortium.status().await.lagging.get("telecom").is_some_and(|lag| lag.contains("no log can reach"))
     })
     .await;
 }
 
 #[tokio::test]
-async fn a_log_skips_straight_to_a_far_floor_and_its_updates_are_served_after_one_repair() {
+async fn a_far_floor_counts_as_lost_only_if_the_member_signed_it_and_one_repair_mends_it() {
     const FLOOR: u64 = 1 << 50;
     let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;
     let served = consortium.operator().record().await.unwrap().serving.active.unwrap();
     let signed = served.signed_versions().nth(served.manifest.contents.place("payroll").unwrap().index());
     let signed = signed.as_ref().map(Into::into);
-    let wanted = wire::ChangesWanted { version: 1, signed, floor: FLOOR, ..Default::default() };
-    let [coordinator, embedder] =
-        ["coordinator", "payroll-embedder"].map(|it| consortium.nodes(it).remove(0));
-    let peer = embedder.identity().unwrap().peer();
-    let channel = net::channel(&coordinator.identity().unwrap(), &embedder.address, peer).unwrap();
-    EmbedderClient::new(channel).changes(wire::ChangesRequest { versions: vec![wanted] }).await.unwrap();
-
+    let node: NodeConfig = config::read(&consortium.nodes("payroll-embedder")[0].config).unwrap();
+    let RoleConfig::Embedder(own) = node.role else { unreachable!() };
     let intake = consortium.intake("payroll");
+    for secret in [charter::Secret::new([7; 32]), config::read_secret(&own.secret).unwrap()] {
+        assert_eq!(intake.lost().await.unwrap(), None);
+        let floor = CursorSet::from(made_up(&LogCursor::EMPTY, 1, FLOOR, &secret)).to_bytes().into();
+        let wanted = wire::ChangesWanted { version: 1, signed: Option::clone(&signed), floor, ..Default::default() };
+        let request = wire::ChangesRequest { versions: vec![wanted], ..Default::default() };
+        consortium.embedder_of("payroll").changes(request).await.unwrap();
+    }
+
     let lost = intake.lost().await.unwrap().unwrap();
     assert_eq!(lost.last, FLOOR);
     let customer = consortium.customers()[0];
@@ -60,7 +61,7 @@ async fn a_false_head_in_a_ping_is_not_blamed_on_the_bank_and_one_repair_mends_i
     let intake = consortium.intake("payroll");
     let liar = Liar::stand_before(&mut consortium.cluster, "payroll-embedder-0").await.unwrap();
     liar.tell(Some(Lie::Endless));
-    eventually("the log skips", async || intake.lost().await.is_ok_and(|it| it.is_some())).await;
+    eventually("it counts as lost", async || intake.lost().await.is_ok_and(|it| it.is_some())).await;
     liar.tell(None);
     let breaches = r#"tribunal_quota_breaches_total{member="bank",resource="store_space"}"#;
     assert!(consortium.nodes("payroll-embedder")[0].metric(breaches).await <= Some(0.0));

@@ -1,4 +1,5 @@
 use std::{
+    collections::BTreeSet,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
@@ -68,12 +69,12 @@ async fn no_acknowledged_update_is_lost_repeated_or_reordered_while_embedders_fa
     let mut all = acknowledged.concat();
     all.sort_unstable();
     assert!(acknowledged.iter().all(|positions| positions.is_sorted()));
-    assert_eq!(
-        all,
-        Vec::from_iter(1..=all.len() as u64),
-        "each submission has one position, and no other is taken"
-    );
-    consortium.intake("payroll").served(all.len() as u64).await.unwrap();
+    assert!(all.is_sorted_by(|a, b| a < b), "two submissions have one position");
+    consortium.intake("payroll").served(all[all.len() - 1]).await.unwrap();
+    let keys = customers.iter().map(CustomerId::key).collect();
+    let log = updates::LogView::of_customers(&consortium.store_of("payroll"), &keys, 0).await.unwrap();
+    let logged = keys.iter().flat_map(|key| log.index().history(key)).map(|row| row.submission);
+    assert_eq!(BTreeSet::from_iter(logged).len(), all.len(), "the log has each submission, and no other");
     let holds_the_last_rows = async |consortium: &Consortium| {
         let held = consortium.held_from("payroll").await;
         for (writer, positions) in acknowledged.iter().enumerate() {
@@ -88,7 +89,7 @@ async fn no_acknowledged_update_is_lost_repeated_or_reordered_while_embedders_fa
         }
     };
     holds_the_last_rows(&consortium).await;
-    // By now the log has been packed and swept, and a new version reads all of it from the start.
+    // By now the log has been packed, and a new version reads all of it from the start.
     success(consortium.command(&["refresh"]).await);
     holds_the_last_rows(&consortium).await;
 

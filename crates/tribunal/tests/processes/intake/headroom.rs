@@ -7,8 +7,7 @@ use super::*;
 /// Three quarters of the additions and erasures that a version can take.
 const ROOM: usize = 3 << 20;
 
-#[tokio::test]
-async fn new_customers_are_refused_before_they_leave_no_room_for_erasures() {
+async fn with_narrow_tables() -> Consortium {
     let consortium = Consortium::up_with(world(), |settings| {
         settings.replicas = 1;
         fs::remove_dir_all(&settings.data).and_then(|()| fs::create_dir(&settings.data)).unwrap();
@@ -24,12 +23,19 @@ async fn new_customers_are_refused_before_they_leave_no_room_for_erasures() {
     })
     .await;
     consortium.train().await;
+    consortium
+}
+
+fn rows(new: std::ops::Range<usize>) -> Bytes {
+    let mut rows = String::from("customer_id,value\nc1,0\n");
+    new.for_each(|number| writeln!(rows, "n{number},0").unwrap());
+    rows.into()
+}
+
+#[tokio::test]
+async fn new_customers_are_refused_before_they_leave_no_room_for_erasures() {
+    let consortium = with_narrow_tables().await;
     let intake = consortium.intake("bank");
-    let rows = |new: std::ops::Range<usize>| {
-        let mut rows = String::from("customer_id,value\nc1,0\n");
-        new.for_each(|number| writeln!(rows, "n{number},0").unwrap());
-        Bytes::from(rows)
-    };
     intake.update("few", rows(0..10)).await.unwrap();
 
     // Customers who are known, or have been added already, take no room.
@@ -38,4 +44,24 @@ async fn new_customers_are_refused_before_they_leave_no_room_for_erasures() {
     assert!(refusal.contains(&format!("room for {room} more")), "{refusal}");
     assert!(refusal.contains(&format!("has {};", room + 1)) && refusal.contains("refresh"), "{refusal}");
     success(consortium.command(&["erase", "c2"]).await);
+}
+
+#[tokio::test]
+async fn room_that_another_embedder_has_claimed_is_not_given_out_again() {
+    let consortium = with_narrow_tables().await;
+    let (intake, store) = (consortium.intake("bank"), consortium.store_of("bank"));
+    let claim = format!("updates/claims/1-{}-another", ROOM - 1000);
+    store.put(&claim, Bytes::new()).await.unwrap();
+    let (before, many) = (intake.position().await.unwrap(), rows(0..70_000));
+    let embedder = consortium.nodes("bank-embedder").remove(0);
+    let refused = async || embedder.metric("tribunal_embedder_requests_refused_total").await;
+    let refused_before = refused().await;
+    let release = async {
+        eventually("it is put off", async || refused().await > refused_before).await;
+        assert_eq!(intake.position().await.unwrap(), before);
+        success(consortium.command(&["erase", "c2"]).await);
+        store.delete(&claim).await.unwrap();
+    };
+    tokio::join!(intake.update("many", many), release).0.unwrap();
+    eventually("its own claim goes", async || store.list("updates/claims").await.unwrap().is_empty()).await;
 }

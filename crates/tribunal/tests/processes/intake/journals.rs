@@ -105,11 +105,9 @@ async fn a_late_repair_does_not_outrank_a_table_that_was_exported_after_the_loss
     let monday = consortium.lend("payroll", &[(changed, safe)]);
     success(consortium.command(&["update", "--member", "payroll", text(&monday)]).await);
     consortium.put_back("payroll", false).await;
-    // Until the loss is marked, the store's log ends before the table's position, and a run rightly halts.
-    let intake = consortium.intake("payroll");
-    eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
+    let lost = consortium.noticed_loss("payroll").await;
     consortium.export("payroll", &[(changed, risky)]);
-    consortium.state_position("payroll", 2);
+    consortium.state_position("payroll", lost.last);
     success(consortium.command(&["refresh"]).await);
 
     success(
@@ -134,17 +132,18 @@ async fn a_repair_asks_for_each_files_position_if_a_table_was_exported_between_t
     let others = Vec::from_iter(consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it)));
     let [early, late] = others.as_chunks().0[0];
     let [monday, tuesday] = [early, late].map(|it| consortium.lend("payroll", &[(it, safe)]));
-    success(consortium.command(&["update", "--member", "payroll", text(&monday)]).await);
+    let first = consortium.send_row("payroll", early, safe).await.to_string();
     consortium.export("payroll", &[(early, risky), (late, risky)]);
-    consortium.state_position("payroll", 1);
+    consortium.state_position("payroll", &first);
     success(consortium.command(&["refresh"]).await);
     let journal = consortium.lose_payrolls_update(late, safe).await;
     fs::remove_dir_all(journal.with_extension("away")).unwrap();
 
     let repair =
         ["repair", "lost-updates", "--member", "payroll", "--give-up", text(&monday), text(&tuesday)];
-    assert_fails_naming(consortium.command(&repair).await, &["up to position 1", "--first-at"]);
-    success(consortium.command(&[&repair[..], &["--first-at", "1", "--first-at", "2"]].concat()).await);
+    assert_fails_naming(consortium.command(&repair).await, &[&format!("up to position {first}"), "--first-at"]);
+    let last = consortium.noticed_loss("payroll").await.last.to_string();
+    success(consortium.command(&[&repair[..], &["--first-at", &first, "--first-at", &last]].concat()).await);
     consortium.update_with("payroll", safe, safe).await;
     let held = consortium.held_from("payroll").await;
     assert_eq!([&held[&early.key()], &held[&late.key()]], [&held[&risky.key()], &held[&safe.key()]]);
@@ -162,17 +161,16 @@ async fn a_retry_whose_id_is_lost_with_every_journal_undoes_no_erasure() {
     success(consortium.command(&monday).await);
     success(consortium.command(&["erase", erased.as_str()]).await);
     consortium.put_back("bank", false).await;
-    let intake = consortium.intake("bank");
-    eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
+    let last = consortium.noticed_loss("bank").await.last.to_string();
     let repair = ["repair", "lost-updates", "--member", "bank", "--give-up", "--erase", erased.as_str()];
     success(consortium.command(&repair).await);
 
-    assert_fails_naming(consortium.command(&monday).await, &["--made-after 3"]);
+    assert_fails_naming(consortium.command(&monday).await, &[&format!("--made-after {last}")]);
     // What is known to be new is taken, and its own retries are acknowledged with no more ado.
     consortium.update_with("bank", other, other).await;
     let file = consortium.lend("bank", &[(other, other)]);
     let today = ["update", "--member", "bank", "--id", "today", text(&file)];
-    success(consortium.command(&[&today[..], &["--made-after", "3"]].concat()).await);
+    success(consortium.command(&[&today[..], &["--made-after", &last]].concat()).await);
     success(consortium.command(&today).await);
     assert!(consortium.is_unknown(erased).await);
 }
@@ -255,12 +253,11 @@ async fn a_repair_with_no_files_frees_no_version_that_lacks_the_rows() {
     fs::remove_dir_all(consortium.cluster.store("payroll").join("updates")).unwrap();
     consortium.lose_journals("payroll");
     consortium.start("payroll-embedder");
-    let intake = consortium.intake("payroll");
-    eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
+    let line = format!("contains_updates = {}", consortium.noticed_loss("payroll").await.last);
 
     let said = success(consortium.command(&["repair", "lost-updates", "--member", "payroll"]).await);
-    assert!(said.contains("contains_updates = 1"), "{said}");
-    assert_fails_naming(consortium.command(&["refresh"]).await, &["payroll", "contains_updates = 1"]);
+    assert!(said.contains(&line), "{said}");
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["payroll", &line]);
     let held = consortium.held_from("payroll").await;
     assert_eq!(held[&safe.key()], held[&risky.key()]);
 
@@ -269,7 +266,7 @@ async fn a_repair_with_no_files_frees_no_version_that_lacks_the_rows() {
         consortium.customers().into_iter().map(|it| (it, if it == safe { risky } else { it })),
     );
     let fresh = consortium.lend("payroll", &pairs);
-    fs::write(described, format!("source = {fresh:?}\ncontains_updates = 1\n")).unwrap();
+    fs::write(described, format!("source = {fresh:?}\n{line}\n")).unwrap();
     fs::remove_file(table).unwrap();
     success(consortium.command(&["refresh"]).await);
     let held = consortium.held_from("payroll").await;
@@ -292,15 +289,15 @@ async fn a_retry_is_acknowledged_although_its_rows_would_now_be_refused() {
 }
 
 #[tokio::test]
-async fn a_version_whose_rows_a_sweep_has_dropped_does_without_the_member() {
+async fn a_version_whose_rows_the_log_has_dropped_does_without_the_member() {
     let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;
     let customer = consortium.customers()[0];
-    consortium.update_with("payroll", customer, customer).await;
+    let position = consortium.send_row("payroll", customer, customer).await;
     success(consortium.command(&["refresh"]).await);
-    // A sweep begins so if the store has lost version 1, and the later tables contain the update.
+    // Thinning begins so if the store has lost version 1, and the later tables contain the update.
     let store = Store::open(&StoreConfig::folder(&consortium.cluster.store("payroll"))).unwrap();
-    updates::compact::will_drop_through(&store, 1).await.unwrap();
+    updates::tables::will_drop(&store, &[updates::rule::Contains::up_to(position)]).await.unwrap();
     success(consortium.command(&["rollback", "--to", "1"]).await);
     assert!(consortium.ask_each(customer).await.iter().all(|it| it.missing == ["payroll"]));
 }
@@ -318,8 +315,7 @@ impl Consortium {
         fs::rename(&journal, journal.with_extension("away")).unwrap();
         fs::remove_dir_all(self.cluster.store("payroll").join("updates")).unwrap();
         self.start("payroll-embedder");
-        let intake = self.intake("payroll");
-        eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
+        self.noticed_loss("payroll").await;
         journal
     }
 }
@@ -331,6 +327,7 @@ async fn a_journal_that_comes_back_after_a_repair_does_not_outrank_a_table_that_
     let [safe, risky] = consortium.opposites().await;
     let changed = consortium.customers().into_iter().find(|it| ![safe, risky].contains(it)).unwrap();
     let journal = consortium.lose_payrolls_update(changed, safe).await;
+    let lost = consortium.noticed_loss("payroll").await;
     let other = consortium.lend("payroll", &[(safe, safe)]);
     success(
         consortium
@@ -339,7 +336,7 @@ async fn a_journal_that_comes_back_after_a_repair_does_not_outrank_a_table_that_
     );
     consortium.export("payroll", &[(changed, risky)]);
     assert_fails_naming(consortium.command(&["refresh"]).await, &["payroll", "contains_updates"]);
-    consortium.state_position("payroll", 3);
+    consortium.state_position("payroll", lost.last);
     success(consortium.command(&["refresh"]).await);
 
     consortium.kill("payroll-embedder").await;
@@ -363,8 +360,9 @@ async fn a_late_repair_does_not_outrank_the_table_for_a_customer_whom_the_bank_a
     let [safe, risky] = consortium.opposites().await;
     let [early, late, unlisted] = ["early", "late", "unlisted"].map(|it| it.parse::<CustomerId>().unwrap());
     consortium.lose_payrolls_update(early, safe).await;
+    let lost = consortium.noticed_loss("payroll").await;
     consortium.export("payroll", &[(early, risky), (late, risky)]);
-    consortium.state_position("payroll", 1);
+    consortium.state_position("payroll", lost.last);
     success(consortium.command(&["refresh"]).await);
 
     consortium.update_with("bank", early, safe).await;
@@ -403,9 +401,10 @@ async fn an_added_customer_whose_row_was_left_to_the_table_is_not_scored_on_null
         consortium.update_with("bank", customer, safe).await;
     }
     consortium.lose_payrolls_update(added, risky).await;
+    let lost = consortium.noticed_loss("payroll").await;
     success(consortium.command(&["repair", "lost-updates", "--member", "payroll"]).await);
     consortium.export("payroll", &[(added, risky)]);
-    consortium.state_position("payroll", 1);
+    consortium.state_position("payroll", lost.last);
     success(consortium.command(&["refresh"]).await);
 
     eventually("every member has answered for one whom no table has", async || {
@@ -432,9 +431,10 @@ async fn a_returned_customer_whose_row_was_left_to_the_table_is_not_scored_on_nu
         consortium.update_with("bank", customer, returned).await;
     }
     consortium.lose_payrolls_update(returned, risky).await;
+    let lost = consortium.noticed_loss("payroll").await;
     success(consortium.command(&["repair", "lost-updates", "--member", "payroll"]).await);
     consortium.export("payroll", &[(returned, risky)]);
-    consortium.state_position("payroll", 1);
+    consortium.state_position("payroll", lost.last);
     success(consortium.command(&["refresh"]).await);
 
     eventually("every member has answered for one whom no table has", async || {
@@ -459,17 +459,23 @@ async fn an_erasure_that_a_late_journal_puts_back_below_the_table_is_served() {
     consortium.kill("bank-embedder-1").await;
     let updates = consortium.cluster.store("bank").join("updates");
     disk::snapshot(&updates).unwrap();
-    success(consortium.command(&["erase", erased.as_str()]).await);
+    // The gateways hear of the erasure's batch, and no member gets the erasure, which it would hand back.
+    consortium.kill("coordinator").await;
+    consortium.intake("bank").erase("erasure", &[erased]).await.unwrap();
+    let embedder = consortium.nodes("bank-embedder-0").remove(0);
+    let pings = async || embedder.metric("tribunal_embedder_pings_total").await.unwrap();
+    let before = pings().await;
+    eventually("the gateways have heard", async || pings().await > before + 20.0).await;
 
     // The only journal that has the erasure is away until a version has been made without it.
     consortium.kill("bank-embedder-0").await;
     Damage::Old.befall(&updates).unwrap();
     consortium.start("bank-embedder-1");
-    let intake = consortium.intake("bank");
-    eventually("the loss is noticed", async || intake.lost().await.is_ok_and(|it| it.is_some())).await;
+    consortium.start("coordinator");
+    let lost = consortium.noticed_loss("bank").await;
     let repair = ["repair", "lost-updates", "--member", "bank", "--give-up", "--in-table"];
     success(consortium.command(&repair).await);
-    consortium.state_position("bank", 3);
+    consortium.state_position("bank", lost.last);
     success(consortium.command(&["refresh"]).await);
     consortium.update_with("bank", other, other).await;
     assert!(!consortium.is_unknown(erased).await, "the table has the customer");
@@ -496,13 +502,14 @@ async fn a_late_journal_gives_a_returned_customer_a_new_place_only_where_the_tab
     fs::rename(&journal, journal.with_extension("away")).unwrap();
     fs::remove_dir_all(consortium.cluster.store("bank").join("updates")).unwrap();
     consortium.start("bank-embedder");
-    let intake = consortium.intake("bank");
-    eventually("the loss is noticed", async || intake.lost().await.is_ok_and(|it| it.is_some())).await;
+    let lost = consortium.noticed_loss("bank").await;
     let file = consortium.lend("bank", &[(returned, returned)]);
     success(
         consortium.command(&["repair", "lost-updates", "--member", "bank", "--give-up", text(&file)]).await,
     );
-    consortium.state_position("bank", 2);
+    // The repair's row may be from before the erasure, which the members have handed back.
+    assert!(consortium.send_row("bank", returned, returned).await > lost.last);
+    consortium.state_all_updates("bank").await;
     success(consortium.command(&["refresh"]).await);
 
     consortium.kill("bank-embedder").await;
@@ -532,13 +539,17 @@ async fn a_repair_keeps_the_erasure_of_a_customer_who_was_added_again() {
     success(consortium.command(&["erase", returned.as_str()]).await);
     consortium.update_with("bank", returned, returned).await;
     consortium.put_back("bank", false).await;
-    let intake = consortium.intake("bank");
-    eventually("the loss is noticed", async || intake.lost().await.is_ok_and(|it| it.is_some())).await;
+    consortium.noticed_loss("bank").await;
 
     let file = consortium.lend("bank", &[(returned, returned)]);
-    let repair = ["repair", "lost-updates", "--member", "bank", "--give-up", text(&file), "--returned"];
-    assert_fails_naming(consortium.command(&[&repair[..], &["mistyped"]].concat()).await, &["mistyped"]);
-    success(consortium.command(&[&repair[..], &[returned.as_str()]].concat()).await);
+    // Once an update is served, the members have handed the erasure back.
+    consortium.update_with("bank", other, other).await;
+    let output = consortium.command(&["repair", "lost-updates", "--member", "bank", "--give-up", text(&file)]).await;
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && said.contains(&format!("rows for {returned} are withheld")), "{said}");
+    let listed = success(consortium.command(&["export", "new-customers", "--member", "bank"]).await);
+    assert_eq!(listed.trim(), returned.as_str());
+    consortium.update_with("bank", returned, returned).await;
     success(consortium.command(&["refresh"]).await);
     consortium.update_with("bank", other, other).await;
     eventually("every member has answered", async || {
@@ -555,40 +566,24 @@ async fn is_put_off(call: impl Future) -> bool {
 }
 
 #[tokio::test]
-async fn a_journal_waits_for_a_word_from_the_bank_whoever_asks_what_is_lost() {
+async fn a_journal_needs_no_word_from_the_bank_but_a_repair_does() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;
     let customer = consortium.customers()[0];
-    consortium.update_with("payroll", customer, customer).await;
-    consortium.kill("payroll-embedder").await;
-    let (disk, folder) =
-        (consortium.nodes("payroll-embedder").remove(0).data_dir, consortium.cluster.store("payroll"));
-    let away = consortium.cluster.dir.join("away");
-    fs::rename(disk.join("updates"), &away).unwrap();
-    consortium.kill("gateway").await;
-    consortium.kill("coordinator").await;
-
-    // A repair has passed over the journal's entry, which must therefore move.
-    fs::remove_dir_all(&folder).unwrap();
-    fs::create_dir_all(&folder).unwrap();
-    let store = Store::open(&StoreConfig::folder(&folder)).unwrap();
-    let open = async || updates::Log::open(store.clone()).await.unwrap();
-    let repair = updates::Submission::of_repair(charter::Digest::of(b"repair"), None);
-    open().await.append(&[repair], 1).await.unwrap();
-    let head = open().await.head();
-    fs::remove_dir_all(&disk).unwrap();
-    fs::create_dir_all(&disk).unwrap();
-    fs::rename(away, disk.join("updates")).unwrap();
+    let position = consortium.send_row("payroll", customer, customer).await;
+    for nodes in ["payroll-embedder", "gateway", "coordinator"] {
+        consortium.kill(nodes).await;
+    }
+    fs::remove_dir_all(consortium.cluster.store("payroll").join("updates")).unwrap();
     consortium.start("payroll-embedder");
 
     let intake = consortium.intake("payroll");
-    intake.losses().await.unwrap();
-    assert_eq!(open().await.head(), head, "the entry may have taken a lost position");
+    eventually("the update is back", async || consortium.has_in_its_log("payroll", customer).await).await;
+    let losses = intake.losses().await.unwrap();
+    assert_eq!((losses.lost, losses.recovered.map(|it| it.last)), (None, Some(position)));
     assert!(is_put_off(intake.losses_to_repair()).await, "nobody has said what was served");
-    assert_eq!(open().await.head(), head, "the entry may have taken a lost position");
     consortium.start("coordinator");
     eventually("the repair may begin", async || intake.losses_to_repair().await.is_ok()).await;
-    assert!(open().await.head() > head, "the journal still waits");
 }
 
 #[tokio::test]
@@ -601,7 +596,7 @@ async fn a_repair_while_the_banks_nodes_are_down_hides_no_lost_erasure() {
     let journal = consortium.nodes("bank-embedder").remove(0).data_dir.join("updates");
     fs::rename(&journal, journal.with_extension("away")).unwrap();
     consortium.start("bank-embedder");
-    success(consortium.command(&["erase", erased.as_str()]).await);
+    let erasure: Value = consortium.json(&["erase", erased.as_str()]).await;
 
     // The journal that survives has the update, and not the erasure.
     for nodes in ["gateway", "coordinator", "bank-embedder"] {
@@ -615,11 +610,10 @@ async fn a_repair_while_the_banks_nodes_are_down_hides_no_lost_erasure() {
     eventually("the update is back", async || intake.losses().await.is_ok_and(|it| it.recovered.is_some()))
         .await;
     assert!(is_put_off(intake.losses_to_repair()).await, "nobody has said what was served");
-    let recovered = client::Span { first: 1, last: 1 };
-    assert!(is_put_off(intake.repair_by_table("repair", recovered)).await, "it took the erasure's position");
+    let recovered = intake.losses().await.unwrap().recovered.unwrap();
+    intake.repair_by_table("repair", recovered).await.unwrap();
 
     consortium.start("coordinator");
     consortium.start("gateway");
-    let is_reported = async || intake.lost().await.is_ok_and(|lost| lost.is_some_and(|it| it.last == 2));
-    eventually("the loss is noticed", is_reported).await;
+    assert_eq!(erasure["position"], consortium.noticed_loss("bank").await.last);
 }

@@ -24,6 +24,7 @@ use std::{collections::HashMap, fs, path::PathBuf};
 use bytes::Bytes;
 use charter::{CustomerId, CustomerKey};
 use client::{Answer, Intake};
+use cluster::{net, wire::embedder_client::EmbedderClient};
 use data::{Source, synth};
 use local::Records;
 use serde_json::{Value, json};
@@ -67,6 +68,20 @@ impl Consortium {
         let updated: Value = self.json(&["update", "--member", member, text(&file)]).await;
         assert_eq!(updated["rows"], 1);
         updated["revision"].as_u64().unwrap()
+    }
+
+    /// Waits until the member reports a loss.
+    async fn noticed_loss(&self, member: &str) -> client::Span {
+        let intake = self.intake(member);
+        eventually("the loss is noticed", async || intake.lost().await.is_ok_and(|it| it.is_some())).await;
+        intake.lost().await.unwrap().unwrap()
+    }
+
+    /// The member's first embedder, called with a coordinator's keys.
+    fn embedder_of(&self, member: &str) -> EmbedderClient<net::Channel> {
+        let identity = self.nodes("coordinator")[0].identity().unwrap();
+        let embedder = self.nodes(&format!("{member}-embedder")).remove(0);
+        EmbedderClient::new(net::channel(&identity, &embedder.address, embedder.identity().unwrap().peer()).unwrap())
     }
 
     /// Each gateway's answer.

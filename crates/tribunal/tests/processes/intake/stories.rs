@@ -72,8 +72,10 @@ async fn rows_change_customers_come_and_go_and_every_version_follows() {
         "source = 'insurer.parquet'\ncontains_updates = 0",
     )
     .unwrap();
-    assert_fails_naming(consortium.command(&["refresh"]).await, &["telecom", "`contains_updates = 3`"]);
-    consortium.state_position("telecom", 3);
+    let last = consortium.intake("telecom").position().await.unwrap();
+    let line = format!("`contains_updates = {last}`");
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["telecom", &line]);
+    consortium.state_position("telecom", last);
     success(consortium.command(&["refresh"]).await);
     for (member, donor) in [("insurer", risky), ("telecom", safe)] {
         let held = consortium.held_from(member).await;
@@ -83,15 +85,9 @@ async fn rows_change_customers_come_and_go_and_every_version_follows() {
     // The erased customer's row leaves the member's store with the versions that had them.
     let store = Store::open(&StoreConfig::folder(&consortium.cluster.store("payroll"))).unwrap();
     let holds_row = async |customer: CustomerId| {
-        let row = updates::compact::row_as_of(
-            &store,
-            (charter::Version(1), <_>::default()),
-            customer.key(),
-            0,
-            u64::MAX,
-        )
-        .await;
-        row.ok().map(|row| row.is_some())
+        let log = updates::LogView::of_customers(&store, &[customer.key()].into(), 0).await.ok()?;
+        let rows = log.index().history(&customer.key());
+        Some(rows.iter().any(|it| !it.is_thinned))
     };
     for _ in 0..3 {
         success(consortium.command(&["refresh"]).await);
@@ -134,6 +130,7 @@ async fn only_sound_rows_from_the_member_itself_are_taken(consortium: &Consortiu
         fs::write(&file, csv).unwrap();
         consortium.command(&["update", "--json", "--member", "insurer", text(&file)]).await
     };
+    let before = consortium.intake("insurer").position().await.unwrap();
     let sound = (customer.as_str(), "1,5");
     assert_fails_naming(submit(&columns, &[sound, ("7", "plenty")]).await, &["row 2", columns[0]]);
     assert_fails_naming(submit(&columns, &[sound, sound]).await, &["row 2", "duplicate"]);
@@ -159,8 +156,10 @@ async fn only_sound_rows_from_the_member_itself_are_taken(consortium: &Consortiu
     let refusal = consortium.intake("insurer").erase("x", &[customer]).await.unwrap_err();
     assert!(refusal.to_string().contains("only the bank"));
 
+    let after = consortium.intake("insurer").position().await.unwrap();
+    assert_eq!(after, before, "nothing that was refused is in the log");
     let accepted: Value = serde_json::from_str(&success(submit(&columns, &[sound]).await)).unwrap();
-    assert_eq!(accepted["position"], 2, "nothing that was refused is in the log");
+    assert!(accepted["position"].as_u64() > Some(before));
 }
 
 async fn a_retry_is_applied_once(consortium: &Consortium, customer: CustomerId, donors: [CustomerId; 2]) {
@@ -260,4 +259,57 @@ async fn an_embedder_fetches_the_roster_before_its_first_update() {
         let folder = embedder.data_dir.join("cache/sealed/1/roster");
         eventually("it has the roster", async || folder.exists()).await;
     }
+}
+
+#[tokio::test]
+async fn an_update_says_how_many_of_its_rows_matched_no_customer() {
+    let mut consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let known = consortium.customers()[0];
+    let [added, stranger] = ["added", "stranger"].map(|id| id.parse().unwrap());
+    let unmatched = async |consortium: &Consortium, member, customers: &[CustomerId]| {
+        let file = consortium.lend(member, &Vec::from_iter(customers.iter().map(|&it| (it, known))));
+        let output = consortium.command(&["update", "--json", "--member", member, text(&file)]).await;
+        let has_warned = String::from_utf8_lossy(&output.stderr).contains("matched no customer");
+        let count = serde_json::from_str::<Value>(&success(output)).unwrap()["unmatched"].as_u64().unwrap();
+        assert_eq!(has_warned, count > 0);
+        count
+    };
+    assert_eq!(unmatched(&consortium, "bank", &[known, added]).await, 1);
+    assert_eq!(unmatched(&consortium, "bank", &[known, added]).await, 0);
+    // The command goes to the first embedder, and the coordinator is left asking each in turn.
+    for other in ["payroll-embedder-0", "payroll-embedder-1"] {
+        consortium.kill(other).await;
+        assert_eq!(unmatched(&consortium, "payroll", &[known, added]).await, 0);
+        consortium.start(other);
+        consortium.ready(other).await;
+        assert_eq!(unmatched(&consortium, "payroll", &[known, added, stranger]).await, 1);
+    }
+    success(consortium.command(&["erase", known.as_str()]).await);
+    assert_eq!(unmatched(&consortium, "payroll", &[known, added]).await, 1);
+}
+
+#[tokio::test]
+async fn an_update_fails_and_names_the_customer_whose_erasure_it_crossed() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [crossed, other] = consortium.opposites().await;
+    consortium.kill("coordinator").await;
+    let file = consortium.lend("payroll", &[(crossed, other), (other, other)]);
+    consortium.intake("payroll").update("both", fs::read(&file).unwrap().into()).await.unwrap();
+    let bank = consortium.intake("bank");
+    let erasure = bank.erase("erasure", &[crossed]).await.unwrap();
+    consortium.start("coordinator");
+    bank.served(erasure.position).await.unwrap();
+    consortium.update_with("bank", crossed, other).await;
+    let lacks_payroll = async || consortium.ask_each(crossed).await.iter().all(|it| it.missing == ["payroll"]);
+    eventually("the others have answered", lacks_payroll).await;
+    let listed = async || success(consortium.command(&["export", "new-customers", "--member", "payroll"]).await);
+    eventually("payroll lists them", async || listed().await.trim() == crossed.as_str()).await;
+
+    let repeat = consortium.command(&["update", "--member", "payroll", "--id", "both", text(&file)]).await;
+    assert_fails_naming(repeat, &[&format!("rows for {crossed} are withheld")]);
+    consortium.update_with("payroll", crossed, other).await;
+    assert!(consortium.ask_each(crossed).await.iter().all(|it| it.missing.is_empty()));
+    assert_eq!(listed().await, "");
 }

@@ -3,15 +3,14 @@
 use std::{os::unix::fs::symlink, sync::Arc, time::Duration};
 
 use bundle::{Bundle, Overlay, Snapshot};
-use charter::{Cursor, Revision, RosterChange};
+use charter::Revision;
 use client::Status;
 use cluster::{
     cache::Cache,
     config::RoleConfig,
-    net,
     quota::{Resource, Spender},
     store::{Store, StoreConfig},
-    wire::{self, embedder_client::EmbedderClient},
+    wire,
 };
 use lab::{
     campaign::disk::StoreOutage,
@@ -20,7 +19,6 @@ use lab::{
 };
 use rustix::process::Signal;
 use tokio::time::sleep;
-use updates::Log;
 
 use super::*;
 
@@ -74,32 +72,25 @@ async fn a_row_that_is_sent_after_an_erasure_waits_for_its_customer() {
     success(consortium.command(&["erase", returning.as_str()]).await);
     consortium.update_with("payroll", returning, donor).await;
 
-    // The embedder hears of the first erasure anew. The second shows when it has swept its log.
+    // The embedder hears of the first erasure anew. The second ends a row.
     consortium.kill("payroll-embedder").await;
     consortium.start("payroll-embedder");
     consortium.update_with("payroll", risky, risky).await;
     success(consortium.command(&["erase", gone.as_str()]).await);
-    let store = Store::open(&StoreConfig::folder(&consortium.cluster.store("payroll"))).unwrap();
-    eventually("the row from before its erasure goes", async || {
-        Log::open(store.clone()).await.unwrap().customers().await.row(&gone.key()).is_none()
-    })
-    .await;
-
-    consortium.update_with("bank", returning, donor).await;
-    consortium.update_with("payroll", risky, risky).await;
-    let held = consortium.held_from("payroll").await;
-    assert_eq!(held[&returning.key()], held[&donor.key()]);
+    assert_only_the_first_keeps_its_row(&consortium, [returning, gone], donor).await;
 }
 
 #[tokio::test]
 async fn a_row_that_is_collected_together_with_an_earlier_erasure_waits_for_its_customer() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;
-    let [returning, gone] = consortium.opposites().await;
-    consortium.update_with("payroll", gone, gone).await;
+    let [donor, _] = consortium.opposites().await;
+    let mut others = consortium.customers().into_iter().filter(|it| *it != donor);
+    let [returning, gone] = std::array::from_fn(|_| others.next().unwrap());
+    consortium.update_with("payroll", gone, donor).await;
     consortium.kill("coordinator").await;
     consortium.intake("bank").erase("both", &[returning, gone]).await.unwrap();
-    let (payroll, row) = (consortium.intake("payroll"), consortium.lent("payroll", &[(returning, gone)]));
+    let (payroll, row) = (consortium.intake("payroll"), consortium.lent("payroll", &[(returning, donor)]));
     let position = payroll.update("later", row).await.unwrap().position;
 
     // The row is served before the coordinator can hear of the erasure.
@@ -107,11 +98,19 @@ async fn a_row_that_is_collected_together_with_an_earlier_erasure_waits_for_its_
     consortium.start("coordinator");
     payroll.served(position).await.unwrap();
     consortium.signal("bank-embedder", Signal::CONT);
-    eventually("the row from before the erasure goes", async || {
-        !consortium.has_in_its_log("payroll", gone).await
-    })
-    .await;
-    assert!(consortium.has_in_its_log("payroll", returning).await);
+    assert_only_the_first_keeps_its_row(&consortium, [returning, gone], donor).await;
+}
+
+/// Adds two erased customers again, to each of whom payroll has given the donor's row.
+async fn assert_only_the_first_keeps_its_row(consortium: &Consortium, [keeps, loses]: [CustomerId; 2], donor: CustomerId) {
+    let rowless: CustomerId = "rowless".parse().unwrap();
+    for customer in [keeps, loses, rowless] {
+        consortium.update_with("bank", customer, donor).await;
+    }
+    consortium.update_with("payroll", donor, donor).await;
+    let held = consortium.held_from("payroll").await;
+    assert_ne!(held[&donor.key()], held[&rowless.key()]);
+    assert_eq!([&held[&keeps.key()], &held[&loses.key()]], [&held[&donor.key()], &held[&rowless.key()]]);
 }
 
 /// Has the coordinator ask this member's first embedder, and then cuts that one off from the store. Returns
@@ -231,51 +230,19 @@ async fn a_member_that_has_not_answered_for_a_new_customer_is_missing(
     }
 }
 
-/// A version that is catching up replays the bank's log, so it erases a customer some time before it adds them again.
-async fn a_replayed_erasure_drops_no_row(consortium: &mut Consortium, [returned, erased]: [CustomerId; 2]) {
-    let rows = consortium.lent("retailer", &[(returned, erased), (erased, returned)]);
-    let position = consortium.intake("retailer").update("both", rows).await.unwrap().position;
-    let served = consortium.operator().record().await.unwrap().serving.active.unwrap();
-    consortium.kill("coordinator").await;
-    let signed = served.signed_versions().nth(served.manifest.contents.place("retailer").unwrap().index());
-    let (coordinator, embedder) =
-        (&consortium.nodes("coordinator")[0], &consortium.nodes("retailer-embedder")[0]);
-    let peer = embedder.identity().unwrap().peer();
-    let mut client =
-        EmbedderClient::new(net::channel(&coordinator.identity().unwrap(), &embedder.address, peer).unwrap());
-    let store = Store::open(&StoreConfig::folder(&consortium.cluster.store("retailer"))).unwrap();
-    let has_row = async |it: CustomerId| {
-        Log::open(store.clone()).await.unwrap().customers().await.row(&it.key()).is_some()
-    };
+/// A version that is catching up erases a customer some time before it adds them again.
+async fn a_replayed_erasure_drops_no_row(consortium: &mut Consortium, [returned, donor]: [CustomerId; 2]) {
+    success(consortium.command(&["erase", returned.as_str()]).await);
+    for member in ["bank", "retailer"] {
+        consortium.update_with(member, returned, donor).await;
+    }
+    success(consortium.command(&["rollback", "--to", "1"]).await);
+    let held = consortium.held_from("retailer").await;
+    assert_eq!(held[&returned.key()], held[&donor.key()]);
 
     // While we have a coordinator's keys: a list that would swell in memory is not even decoded.
-    let bloated = wire::ChangesRequest { versions: vec![Default::default(); 100_000] };
-    assert!(client.changes(bloated).await.unwrap_err().message().contains("fields"));
-
-    let mut first = 0;
-    eventually("the row of the customer who is really erased goes", async || {
-        let wanted = |(later, customer): (u64, CustomerId)| wire::ChangesWanted {
-            version: served.version.0 + later,
-            signed: signed.as_ref().map(Into::into),
-            since: Some(Cursor { position, roster_changes: 1 }.into()),
-            first_roster_change: first,
-            roster_changes: wire::RosterChange::list(
-                &[RosterChange::Erased(customer.key())][first as usize..],
-            ),
-            is_bank_behind: false,
-            floor: 0,
-            positions_before: charter::ErasedAfter { position, version: served.version, is_repaired: false }
-                .to_bytes()
-                .to_vec()
-                .into(),
-        };
-        let versions = [(0, erased), (1, returned)].map(wanted).into();
-        client.changes(wire::ChangesRequest { versions }).await.unwrap();
-        first = 1;
-        !has_row(erased).await
-    })
-    .await;
-    assert!(has_row(returned).await, "the served version still has this customer");
+    let bloated = wire::ChangesRequest { versions: vec![Default::default(); 100_000], ..Default::default() };
+    assert!(consortium.embedder_of("retailer").changes(bloated).await.unwrap_err().message().contains("fields"));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -304,16 +271,18 @@ async fn a_replay_for_the_swap_set_stops_where_the_files_do_and_keeps_no_history
     let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     success(consortium.command(&["train", "--epochs", "1"]).await);
     let (customers, operator, mut revisions) = (consortium.customers(), consortium.operator(), Vec::new());
+    let mut positions = Vec::new();
     for &donor in &customers[1..6] {
         revisions.push(Revision(consortium.update_with("bank", customers[0], donor).await));
+        positions.push(consortium.intake("bank").position().await.unwrap());
     }
     let store = Store::open(&consortium.cluster.operator_config().unwrap().store).unwrap();
     let cache = Cache::open(&consortium.cluster.dir.join("replay"), store.clone()).unwrap();
     let served = operator.record().await.unwrap().serving.active.unwrap();
     let bundle = Bundle::load(&cache, &operator.charter, served).await.unwrap();
-    let replayed = Overlay::within(bundle.into(), &store, &operator.head().await.unwrap(), &[4; 5]).await;
+    let replayed = Overlay::within(bundle.into(), &store, &operator.head().await.unwrap(), &[positions[3]; 5]).await;
     let mut replayed = Arc::into_inner(replayed).unwrap();
-    assert_eq!(replayed.positions, [4, 0, 0, 0, 0]);
+    assert_eq!(Vec::from_iter(replayed.cursors.iter().map(|it| it.position())), [positions[3], 0, 0, 0, 0]);
 
     // The bank's values are the finest, so two customers' differ.
     let banks = |snapshot: &Snapshot, at: usize| {
