@@ -97,11 +97,11 @@ impl Home {
         // An embedder with no intake is closed from the start.
         self.node.stopping.run_until_cancelled(follow).await;
         self.closed.cancelled().await;
-        timeout(PATIENCE, self.log.store().delete(&name_of(own))).await.ok();
+        timeout(PATIENCE, self.store.delete(&name_of(own))).await.ok();
     }
 
     async fn compare_peers(&self, own: u64, was_there: &mut bool) -> Result<(), StoreError> {
-        let (store, began) = (self.log.store(), Instant::now());
+        let (store, began) = (&self.store, Instant::now());
         let stored = stored(store).await?;
         self.peers.lock().find(&stored, began);
         let is_there = stored.contains(&own);

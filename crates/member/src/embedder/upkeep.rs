@@ -28,7 +28,7 @@ pub async fn open_log(node: &Node, store: &Store, secret: &Secret) -> UpdateLog 
         let journal = node.data_dir.join("updates");
         crate::upgrade::convert_log(node, store, secret, Some(&journal)).await?;
         let surroundings = Surroundings::real(store.clone(), &journal);
-        let log = UpdateLog::open(surroundings, settings).await?;
+        let log = UpdateLog::open(surroundings, settings).await;
         // Nothing is written until the embedder can tell whether this is the member's store.
         log.guard_with(|| Box::pin(async { false }));
         log.look().await?;
