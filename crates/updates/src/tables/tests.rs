@@ -174,7 +174,7 @@ async fn a_changed_table_contains_the_updates_only_if_it_has_each_customers_late
         assert!(halt.contains(advice), "{halt}");
     }
     assert_eq!(member.position("2,6.0 1,7e0").await, Some(last));
-    member.signed = Some(Contains::up_to(first));
+    member.signed = Some(member.state("1,5 2,6", first).await.unwrap().contains);
     assert_eq!(member.position("1,7 2,0").await, Some(last), "the first was contained");
 }
 
@@ -270,6 +270,23 @@ async fn a_table_from_before_the_rows_that_were_dropped_is_refused() {
     member.state("1,30", positions[8]).await.unwrap();
     assert_eq!(member.position("1,40").await, Some(positions[8]));
     assert!(member.store.list("updates/dropped").await.unwrap().len() < 6);
+}
+
+/// Neither of these tables can be seen to include the other.
+#[tokio::test]
+async fn what_a_stated_table_shares_with_a_compared_one_counts_as_dropped() {
+    let member = Member::new();
+    let log = member.embedder("disk").await;
+    let first = append(&log, member.rows("1,7")).await;
+    append(&log, member.rows("2,8")).await;
+    let kept = [member.export("1,7 2,8").await.unwrap(), Contains::up_to(first)];
+    will_drop(&member.store, &kept).await.unwrap();
+    for table in &kept {
+        require_later_updates(&member.store, table).await.unwrap();
+    }
+    assert!(
+        matches!(member.state("1,1", 0).await, Err(TableError::TooOld { dropped, .. }) if dropped == first)
+    );
 }
 
 #[tokio::test]
