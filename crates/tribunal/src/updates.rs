@@ -134,7 +134,11 @@ impl Submitting {
                  another member's waits until the bank does. If you meant known customers, check how the IDs are written"
             );
         }
-        ensure!(withheld.rows == 0, "{}. The other rows are served, from position {position}", in_doubt(&withheld));
+        ensure!(
+            withheld.rows == 0,
+            "{}. The other rows are served, from position {position}",
+            in_doubt(&withheld)
+        );
         let customers = if rows == 1 { "customer" } else { "customers" };
         let in_words =
             format!("{rows} {customers} {done}, as every live gateway shows from revision {revision} on");
@@ -156,7 +160,8 @@ impl NewCustomers {
 
 pub fn in_doubt(Withheld { rows, customers }: &Withheld) -> String {
     let named = Vec::from_iter(customers.iter().map(CustomerId::as_str)).join(", ");
-    let more = rows.checked_sub(customers.len() as u64).filter(|&it| it > 0).map(|it| format!(" and {it} more"));
+    let more =
+        rows.checked_sub(customers.len() as u64).filter(|&it| it > 0).map(|it| format!(" and {it} more"));
     format!(
         "the rows for {named}{} are withheld, since they may be from before those customers' erasure; if they are \
          customers again, hand in their present rows with `tribunal update`",

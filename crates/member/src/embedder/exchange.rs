@@ -11,7 +11,10 @@ use cluster::{
 };
 use tonic::Status;
 
-use super::{Home, lack::LACKS_THE_VERSION};
+use super::{
+    Home,
+    lack::{LACKS_THE_VERSION, is_mounted},
+};
 
 impl Home {
     pub async fn exchange(self: &Arc<Self>, request: ExchangeRequest) -> Result<ExchangeReply, Status> {
@@ -35,7 +38,7 @@ impl Home {
         }
         erasures.retain(|it| !self.log.index().register().has(it));
         if !erasures.is_empty() {
-            ensure!(self.is_mounted().await?, LACKS_THE_VERSION);
+            ensure!(is_mounted(&self.store).await?, LACKS_THE_VERSION);
             self.log.store_erasures(erasures).await?;
         }
         Ok(())

@@ -38,7 +38,8 @@ fn number_of(declaration: &Declaration, bank: &str) -> u64 {
 /// Whether `own` is a later declaration than `stored`, and has more of the bank's log.
 fn is_news(own: Option<&Declaration>, stored: Option<&Declaration>, bank: &str) -> bool {
     let known = stored.map_or(CursorSet::empty(), |it| it.of(bank));
-    own.map(Declaration::rank) > stored.map(Declaration::rank) && own.is_some_and(|it| !known.covers_all(it.of(bank)))
+    own.map(Declaration::rank) > stored.map(Declaration::rank)
+        && own.is_some_and(|it| !known.covers_all(it.of(bank)))
 }
 
 /// The floor with which this member's embedders first heard of the newest version.
@@ -245,7 +246,8 @@ mod tests {
         for it in [&peer, &cut_off] {
             tokio::spawn(it.share_declarations(&store, "bank"));
         }
-        let (cursors, signature) = ([("bank".into(), CursorSet::converted(3))].into(), charter::Signature([0; 64]));
+        let (cursors, signature) =
+            ([("bank".into(), CursorSet::converted(3))].into(), charter::Signature([0; 64]));
         let declaration =
             Some(Declaration { version: Version(1), revision: Revision(9), cursors, signature });
         peer.hear(&Floor { declaration: declaration.clone(), ..floor(1, 9, 0) }, "payroll");

@@ -1,7 +1,7 @@
 //! Whether this embedder's store is the one from which the served version was made.
 //!
 //! A store that has been lost looks just like a folder whose mount has failed. In the second case the member's other
-//! embedders go on with the real log. So while its store lacks the served version, an embedder gives out no position
+//! embedders go on with the real log. So while its store lacks the served version, an embedder takes no submission
 //! except for a repair, and says that it cannot see the log.
 //!
 //! A trainer can sign a later version in either kind of store. That ends only the second of those measures, or a member
@@ -18,6 +18,11 @@ use crate::signed;
 
 pub const LACKS_THE_VERSION: &str = "this embedder's store lacks the served version; check that it is mounted, \
                                      and if it is lost or an old copy, have the bank run `train`";
+
+/// An embedder writes nothing of its own accord to a store in which no version was ever signed.
+pub async fn is_mounted(store: &Store) -> Result<bool, StoreError> {
+    Ok(signed::highest(store).await? > Version(0))
+}
 
 #[derive(Default)]
 pub struct Lack(Mutex<Seen>);

@@ -59,7 +59,9 @@ const REMEMBERED_SIGNATURES: usize = 4;
 pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener) -> anyhow::Result<()> {
     let (enlistment, cache) = (Enlistment::new(&node, &config.enlist)?, node.cache(&config.store)?);
     let secret = config::read_secret(&config.secret)?;
-    let opening = async { tokio::join!(recall(cache.store().clone()), upkeep::open_log(&node, cache.store(), &secret)) };
+    let opening = async {
+        tokio::join!(recall(cache.store().clone()), upkeep::open_log(&node, cache.store(), &secret))
+    };
     let Some(((head, stored, declared, _recalling), log)) = node.stopping.run_until_cancelled(opening).await
     else {
         return Ok(());
@@ -115,9 +117,8 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     let _loading = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
         home.clone().load_ahead(config.intake.is_some()),
     )));
-    let _remembering = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
-        home.gateways().keep_floor(floor_file),
-    )));
+    let _remembering =
+        AbortOnDropHandle::new(tokio::spawn(cluster::vital(home.gateways().keep_floor(floor_file))));
     let tending = on_own_thread(home.clone().tend_log());
     let tend = async {
         node.stopping.run_until_cancelled(tending).await;
@@ -222,7 +223,11 @@ impl Metrics {
         let counter = |name, help| node.register(name, help, Counter::default());
         Self {
             pings: counter("embedder_pings", "Pings answered"),
-            position: node.register("embedder_position", "The highest position in the log of updates", Gauge::default()),
+            position: node.register(
+                "embedder_position",
+                "The highest position in the log of updates",
+                Gauge::default(),
+            ),
             rows_accepted: counter("embedder_rows_accepted", "Rows and erasures acknowledged as durable"),
             rows_sent: counter("embedder_rows_sent", "Embeddings of changed rows sent to the bank"),
             refused: counter("embedder_requests_refused", "The member's own requests that were refused"),
@@ -268,12 +273,6 @@ impl Home {
     async fn store_lacks_version(&self) -> Result<bool, StoreError> {
         let served = self.gateways().latest_version();
         self.lack.look(&self.store, served).await
-    }
-
-    /// Whether the store has the served version or a later one, and so may be written to without an operator's word.
-    async fn is_mounted(&self) -> Result<bool, StoreError> {
-        self.store_lacks_version().await?;
-        Ok(self.lack.lasted().is_none())
     }
 
     fn served_version(&self) -> Option<SignedVersion> {

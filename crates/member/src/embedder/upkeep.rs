@@ -8,7 +8,7 @@ use cluster::{Node, store::Store};
 use tokio::time::sleep;
 use updates::{Settings, Surroundings, UpdateLog};
 
-use super::{Home, RECALL_EVERY};
+use super::{Home, RECALL_EVERY, lack::is_mounted};
 
 /// How long the journal keeps a batch, unless the charter lets members keep old rows for fewer days.
 const JOURNAL_DAYS: u32 = 7;
@@ -29,8 +29,11 @@ pub async fn open_log(node: &Node, store: &Store, secret: &Secret) -> UpdateLog 
         crate::upgrade::convert_log(node, store, secret, Some(&journal)).await?;
         let surroundings = Surroundings::real(store.clone(), &journal);
         let log = UpdateLog::open(surroundings, settings).await;
-        // Nothing is written until the embedder can tell whether this is the member's store.
-        log.guard_with(|| Box::pin(async { false }));
+        let store = store.clone();
+        log.guard_with(move || {
+            let store = store.clone();
+            Box::pin(async move { is_mounted(&store).await.unwrap_or(false) })
+        });
         log.look().await?;
         updates::former::delete_journal(&journal)?;
         anyhow::Ok(log)
@@ -59,14 +62,6 @@ async fn repeat<F: Future<Output = Result<()>>>(pause: Duration, what: &str, mut
 
 impl Home {
     pub async fn follow_log(self: Arc<Self>) {
-        let home = Arc::downgrade(&self);
-        self.log.guard_with(move || {
-            let home = home.upgrade();
-            Box::pin(async move {
-                let Some(home) = home else { return false };
-                home.is_mounted().await.unwrap_or(false)
-            })
-        });
         let look = async || {
             if self.lack.is_seen() {
                 self.store_lacks_version().await?;

@@ -48,7 +48,9 @@ enum Barred {
         .0.last
     )]
     LeftToTable(Loss),
-    #[error("its log has dropped updates that this version lacks, since its store had lost the version; train anew")]
+    #[error(
+        "its log has dropped updates that this version lacks, since its store had lost the version; train anew"
+    )]
     Dropped,
     /// Nothing stores a version again once it has been announced.
     #[error("its store has lost this version ({0}); train anew")]
@@ -168,7 +170,11 @@ impl Home {
         Ok(found)
     }
 
-    async fn draft(self: &Arc<Self>, followed: &mut Followed, since: LogCursor) -> Result<wire::ChangesFound> {
+    async fn draft(
+        self: &Arc<Self>,
+        followed: &mut Followed,
+        since: LogCursor,
+    ) -> Result<wire::ChangesFound> {
         let (sealed, table) = self.load(followed).await?;
         let is_behind = !followed.floor.is_covered_by(&since);
         let limit = REPLY_ROWS.min(REPLY_BYTES / sealed.embedding_bytes);

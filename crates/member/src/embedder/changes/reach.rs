@@ -95,7 +95,9 @@ impl Draft<'_> {
         let contains = &self.table.contains;
         for write_off in self.home.log.index().write_offs().into_iter().filter(|it| it.in_table) {
             let has_rows = write_off.loss.last <= contains.stated
-                || [&self.since, &contains.compared].into_iter().any(|it| it.covers(&write_off.batches.cursor()));
+                || [&self.since, &contains.compared]
+                    .into_iter()
+                    .any(|it| it.covers(&write_off.batches.cursor()));
             ensure!(has_rows, Barred::LeftToTable(write_off.loss));
         }
         Ok(())
@@ -160,7 +162,8 @@ impl Draft<'_> {
             rows += step.len();
             step.advance(&mut until);
             // The bank will end no place for an erasure that it has lost together with its key.
-            let is_lost = step.erasure().is_some_and(|it| !self.home.is_bank && it.signer != self.home.bank_key);
+            let is_lost =
+                step.erasure().is_some_and(|it| !self.home.is_bank && it.signer != self.home.bank_key);
             strides.push(Stride {
                 touch: if step.kind() == StepKind::Erasure && !is_lost { Touch::Erasure } else { Touch::Row },
                 customers: step.customers(),

@@ -108,9 +108,13 @@ mod tests {
         let mut changes = RosterChanges::default();
         let rows =
             |changes: &RosterChanges, counted| [old, new].map(|it| changes.row(&roster, &it.key(), counted));
-        [RosterChange::Added(new, Life::EMPTY), RosterChange::Erased(old.key()), RosterChange::Added(old, Life([1; 16]))]
-            .iter()
-            .for_each(|change| changes.push(change));
+        [
+            RosterChange::Added(new, Life::EMPTY),
+            RosterChange::Erased(old.key()),
+            RosterChange::Added(old, Life([1; 16])),
+        ]
+        .iter()
+        .for_each(|change| changes.push(change));
         assert_eq!(rows(&changes, 3), [Some(Row(4)), Some(Row(3))]);
         assert_eq!(rows(&changes, 2), [None, Some(Row(3))]);
         assert_eq!(changes.fingerprint(&roster, Row(4)), Some(old.key().fingerprint(&roster.salt())));

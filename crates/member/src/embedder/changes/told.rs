@@ -69,7 +69,9 @@ impl Told {
     /// The active version, if the coordinator is asking this embedder, and has sent it the roster changes.
     pub fn active(&self) -> Option<&Followed> {
         let is_asked = self.asked_at.is_some_and(|at| at.elapsed() < ASKED_WITHIN);
-        self.versions.first().filter(|it| is_asked && it.roster_changes.len() as u64 >= it.since.roster_changes)
+        self.versions
+            .first()
+            .filter(|it| is_asked && it.roster_changes.len() as u64 >= it.since.roster_changes)
     }
 
     pub(super) fn take_in(
@@ -80,7 +82,9 @@ impl Told {
     ) -> Result<(), Status> {
         self.asked_at = Some(asked_at);
         let mut before = std::mem::take(&mut self.versions);
-        for Question { version, signed, since, floor, first_roster_change: first, roster_changes } in questions {
+        for Question { version, signed, since, floor, first_roster_change: first, roster_changes } in
+            questions
+        {
             let known = before.iter().position(|it| (it.version, &it.signed) == (version, &signed));
             let mut followed = known.map(|at| before.swap_remove(at)).unwrap_or_else(|| Followed {
                 version,
@@ -95,7 +99,10 @@ impl Told {
             if first <= followed.roster_changes.len() {
                 followed.roster_changes.truncate(first);
                 let changes = wire::RosterChange::parse_list(roster_changes, MAX_ROWS)?;
-                changes.iter().take(MAX_ROSTER_CHANGES - first).for_each(|it| followed.roster_changes.push(it));
+                changes
+                    .iter()
+                    .take(MAX_ROSTER_CHANGES - first)
+                    .for_each(|it| followed.roster_changes.push(it));
             }
             // The version's updates are being collected anew.
             followed.vetted.take_if(|_| !since.covers(&followed.since));

@@ -31,7 +31,11 @@ pub enum Decision {
     /// The bank ends the customer's place.
     Remove(CustomerKey),
     /// The bank gives the customer a new place. It finds their ID in the row that `named_in` stands for.
-    Add { named_in: LoggedRow, life: Life, contribution: Contribution },
+    Add {
+        named_in: LoggedRow,
+        life: Life,
+        contribution: Contribution,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -139,7 +143,8 @@ impl Draft<'_> {
         touch: Touch,
     ) -> Option<Decision> {
         let contribution = self.home.contribution(index, self.table, customer, rows);
-        let is_lost_at_bank = || index.register().of(customer).iter().any(|it| it.signer != self.home.bank_key);
+        let is_lost_at_bank =
+            || index.register().of(customer).iter().any(|it| it.signer != self.home.bank_key);
         match contribution {
             _ if !place.has_ended => self.give(place, contribution, rows),
             // The bank is about to end this place.
@@ -152,7 +157,8 @@ impl Draft<'_> {
 
     fn give(&self, place: Place, contribution: Contribution, rows: &[LoggedRow]) -> Option<Decision> {
         let may_have_been_sent = |row: &LoggedRow| {
-            self.since.contains_row(row.batch(), row.row) && !self.table.contains.has(row.batch(), row.position())
+            self.since.contains_row(row.batch(), row.row)
+                && !self.table.contains.has(row.batch(), row.position())
         };
         match contribution {
             Contribution::Sealed if !self.is_sealed(place) => Some(Contribution::Withheld),

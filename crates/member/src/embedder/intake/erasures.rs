@@ -86,7 +86,9 @@ impl Intake {
 
     /// An erasure stands even for these, since an older version or a later file may have the customer.
     async fn unknown(&self, ids: Vec<CustomerId>) -> Vec<CustomerId> {
-        let (home, Some(version)) = (self.home.clone(), self.home.served_version()) else { return Vec::new() };
+        let (home, Some(version)) = (self.home.clone(), self.home.served_version()) else {
+            return Vec::new();
+        };
         let Ok((_, table)) = home.versions.with_table(&version).await else { return Vec::new() };
         blocking(move || {
             let unknown = home.with_index(ids, |index, id| {

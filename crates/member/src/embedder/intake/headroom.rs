@@ -65,7 +65,12 @@ struct Tally {
 
 impl Headroom {
     /// It fails with [`NoRoom`], or because the changes so far cannot be counted.
-    pub async fn reserve(&self, home: &Arc<Home>, id: Digest, submission: &Submission) -> Result<Reservation> {
+    pub async fn reserve(
+        &self,
+        home: &Arc<Home>,
+        id: Digest,
+        submission: &Submission,
+    ) -> Result<Reservation> {
         let Some(version) = home.served_version().filter(|_| home.is_bank) else {
             return Ok(Reservation::new(&self.reserved, 0));
         };
@@ -159,7 +164,9 @@ impl Tally {
         if erases || step.kind() == StepKind::Rows && !table.contains.has(step.batch(), step.position()) {
             for customer in step.customers() {
                 // Whoever is sealed was erased before the version was made, if at all.
-                if self.lists(table, &customer) == erases && table.sealed_row(&customer, index.register()).is_none() {
+                if self.lists(table, &customer) == erases
+                    && table.sealed_row(&customer, index.register()).is_none()
+                {
                     self.is_listed.insert(customer, !erases);
                     self.changes += 1;
                 }

@@ -26,7 +26,9 @@ impl Intake {
         let is_repair = posted.repair_after.is_some();
         let version = match self.home.served_version() {
             Some(version) => version,
-            None if is_repair => return Err(unavailable(format!("no gateway has named a version; {EXPORT_AFRESH}"))),
+            None if is_repair => {
+                return Err(unavailable(format!("no gateway has named a version; {EXPORT_AFRESH}")));
+            }
             None => return Err(self.no_version().await),
         };
         self.require_fit_to_write(&posted).await?;
@@ -39,7 +41,9 @@ impl Intake {
         let (id, sent) = (posted.id, pieces.clone());
         let position = match posted.repair_after {
             Some(after) => self.repair_rows(&posted, after, digest, pieces).await?,
-            None => self.commit(&posted, blocking(move || Submission::of_rows(id, digest, &pieces)).await).await?,
+            None => {
+                self.commit(&posted, blocking(move || Submission::of_rows(id, digest, &pieces)).await).await?
+            }
         };
         let mut reply = json!(self.outcome(position, Some(sent)).await.unwrap_or_default());
         (reply["rows"], reply["position"]) = (json!(rows), json!(position));
@@ -47,12 +51,17 @@ impl Intake {
     }
 
     /// Gives the body's digest, and its rows in pieces that each fit one reply to the coordinator.
-    async fn parse(&self, posted: &Posted<'_>, version: &SignedVersion) -> Result<(Digest, Vec<Rows>), Refusal> {
+    async fn parse(
+        &self,
+        posted: &Posted<'_>,
+        version: &SignedVersion,
+    ) -> Result<(Digest, Vec<Rows>), Refusal> {
         let advice = String::from_iter(posted.repair_after.map(|_| format!("; {EXPORT_AFRESH}")));
         let sealed = self.home.versions.get(version).await;
         let sealed = sealed.map_err(|error| unavailable(format!("{error:#}{advice}")))?;
         self.home.log.number_above(sealed.highest_position);
-        let (description, body, is_bank) = (self.description().await?, posted.body.clone(), self.home.is_bank);
+        let (description, body, is_bank) =
+            (self.description().await?, posted.body.clone(), self.home.is_bank);
         let parser = self.parsers.clone().acquire_owned().await;
         blocking(move || {
             let (_parser, digest) = (parser, Digest::of(&body));

@@ -80,7 +80,8 @@ impl Intake {
         let kept_by_others = self.home.gateways().kept_by_others.clone();
         let index = self.home.log.index();
         let reaches = |cursors: &CursorSet| {
-            position == 0 || cursors.iter().any(|it| it.position() >= position && index.covers_through(it, position))
+            position == 0
+                || cursors.iter().any(|it| it.position() >= position && index.covers_through(it, position))
         };
         (reaches(&served) && (!self.home.is_bank || reaches(&kept_by_others))).then_some(revision)
     }
@@ -126,7 +127,8 @@ impl Intake {
             None => self.home.log.rows(rows).await?.into_iter().map(|it| it.rows).collect(),
         };
         let keys: HashSet<_> = rows.iter().map(|it| it.customer).collect();
-        let find = move || pieces.iter().flat_map(Rows::customers).filter(|id| keys.contains(&id.key())).collect();
+        let find =
+            move || pieces.iter().flat_map(Rows::customers).filter(|id| keys.contains(&id.key())).collect();
         Ok(blocking(find).await)
     }
 
@@ -144,7 +146,8 @@ impl Intake {
         }
         let told = home.told.clone().lock_owned().await;
         blocking(move || {
-            let changes = &told.active().filter(|it| it.signed == version).ok_or_else(not_asked)?.roster_changes;
+            let changes =
+                &told.active().filter(|it| it.signed == version).ok_or_else(not_asked)?.roster_changes;
             let lacking = home.with_index(changes.additions(0..changes.len()), |index, addition| {
                 let rows = index.history(&addition.key);
                 let history = home.history(index, &addition.key, &rows);
@@ -177,7 +180,12 @@ impl Home {
         (!is_known).then_some(Fate::OffRoster(row))
     }
 
-    fn withheld_winner(&self, index: &Index, table: &VersionTable, customer: &CustomerKey) -> Option<LoggedRow> {
+    fn withheld_winner(
+        &self,
+        index: &Index,
+        table: &VersionTable,
+        customer: &CustomerKey,
+    ) -> Option<LoggedRow> {
         index.register().of(customer).first()?;
         let rows = index.history(customer);
         let history = self.history(index, customer, &rows);

@@ -55,7 +55,10 @@ async fn what_comes_later_in_the_log_hides_no_row_from_a_reply_that_is_cut_short
     let ended = ask("bank", &[]).await.roster_changes;
     assert_eq!(ended, [RosterChange::Erased(erased.key())]);
     let bank = ask("bank", &ended).await;
-    assert!(retailer.until.log.position() < later && bank.until.log.position() < erasure, "a reply is not cut short");
+    assert!(
+        retailer.until.log.position() < later && bank.until.log.position() < erasure,
+        "a reply is not cut short"
+    );
     assert_eq!(retailer.until.roster_changes, 2);
     let mut embeddings = retailer.embeddings.rchunks(retailer.embeddings.len() / retailer.rows.len());
     let newcomers_are_alike = embeddings.next() == embeddings.next();

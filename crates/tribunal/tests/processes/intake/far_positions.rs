@@ -1,7 +1,10 @@
 //! A thief of a member's key claims a position far beyond the end of its log.
 
 use charter::{CursorSet, LogCursor};
-use cluster::{config::{self, NodeConfig, RoleConfig}, wire};
+use cluster::{
+    config::{self, NodeConfig, RoleConfig},
+    wire,
+};
 use lab::{
     forger::{Forger, Forgery, made_up},
     liar::{Liar, Lie},
@@ -37,7 +40,8 @@ async fn a_far_floor_counts_as_lost_only_if_the_member_signed_it_and_one_repair_
     for secret in [charter::Secret::new([7; 32]), config::read_secret(&own.secret).unwrap()] {
         assert_eq!(intake.lost().await.unwrap(), None);
         let floor = CursorSet::from(made_up(&LogCursor::EMPTY, 1, FLOOR, &secret)).to_bytes().into();
-        let wanted = wire::ChangesWanted { version: 1, signed: Option::clone(&signed), floor, ..Default::default() };
+        let wanted =
+            wire::ChangesWanted { version: 1, signed: Option::clone(&signed), floor, ..Default::default() };
         let request = wire::ChangesRequest { versions: vec![wanted], ..Default::default() };
         consortium.embedder_of("payroll").changes(request).await.unwrap();
     }

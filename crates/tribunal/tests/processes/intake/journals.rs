@@ -141,7 +141,10 @@ async fn a_repair_asks_for_each_files_position_if_a_table_was_exported_between_t
 
     let repair =
         ["repair", "lost-updates", "--member", "payroll", "--give-up", text(&monday), text(&tuesday)];
-    assert_fails_naming(consortium.command(&repair).await, &[&format!("up to position {first}"), "--first-at"]);
+    assert_fails_naming(
+        consortium.command(&repair).await,
+        &[&format!("up to position {first}"), "--first-at"],
+    );
     let last = consortium.noticed_loss("payroll").await.last.to_string();
     success(consortium.command(&[&repair[..], &["--first-at", &first, "--first-at", &last]].concat()).await);
     consortium.update_with("payroll", safe, safe).await;
@@ -544,7 +547,8 @@ async fn a_repair_keeps_the_erasure_of_a_customer_who_was_added_again() {
     let file = consortium.lend("bank", &[(returned, returned)]);
     // Once an update is served, the members have handed the erasure back.
     consortium.update_with("bank", other, other).await;
-    let output = consortium.command(&["repair", "lost-updates", "--member", "bank", "--give-up", text(&file)]).await;
+    let output =
+        consortium.command(&["repair", "lost-updates", "--member", "bank", "--give-up", text(&file)]).await;
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success() && said.contains(&format!("rows for {returned} are withheld")), "{said}");
     let listed = success(consortium.command(&["export", "new-customers", "--member", "bank"]).await);

@@ -302,9 +302,11 @@ async fn an_update_fails_and_names_the_customer_whose_erasure_it_crossed() {
     consortium.start("coordinator");
     bank.served(erasure.position).await.unwrap();
     consortium.update_with("bank", crossed, other).await;
-    let lacks_payroll = async || consortium.ask_each(crossed).await.iter().all(|it| it.missing == ["payroll"]);
+    let lacks_payroll =
+        async || consortium.ask_each(crossed).await.iter().all(|it| it.missing == ["payroll"]);
     eventually("the others have answered", lacks_payroll).await;
-    let listed = async || success(consortium.command(&["export", "new-customers", "--member", "payroll"]).await);
+    let listed =
+        async || success(consortium.command(&["export", "new-customers", "--member", "payroll"]).await);
     eventually("payroll lists them", async || listed().await.trim() == crossed.as_str()).await;
 
     let repeat = consortium.command(&["update", "--member", "payroll", "--id", "both", text(&file)]).await;

@@ -102,7 +102,11 @@ async fn a_row_that_is_collected_together_with_an_earlier_erasure_waits_for_its_
 }
 
 /// Adds two erased customers again, to each of whom payroll has given the donor's row.
-async fn assert_only_the_first_keeps_its_row(consortium: &Consortium, [keeps, loses]: [CustomerId; 2], donor: CustomerId) {
+async fn assert_only_the_first_keeps_its_row(
+    consortium: &Consortium,
+    [keeps, loses]: [CustomerId; 2],
+    donor: CustomerId,
+) {
     let rowless: CustomerId = "rowless".parse().unwrap();
     for customer in [keeps, loses, rowless] {
         consortium.update_with("bank", customer, donor).await;
@@ -242,7 +246,9 @@ async fn a_replayed_erasure_drops_no_row(consortium: &mut Consortium, [returned,
 
     // While we have a coordinator's keys: a list that would swell in memory is not even decoded.
     let bloated = wire::ChangesRequest { versions: vec![Default::default(); 100_000], ..Default::default() };
-    assert!(consortium.embedder_of("retailer").changes(bloated).await.unwrap_err().message().contains("fields"));
+    assert!(
+        consortium.embedder_of("retailer").changes(bloated).await.unwrap_err().message().contains("fields")
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -280,7 +286,8 @@ async fn a_replay_for_the_swap_set_stops_where_the_files_do_and_keeps_no_history
     let cache = Cache::open(&consortium.cluster.dir.join("replay"), store.clone()).unwrap();
     let served = operator.record().await.unwrap().serving.active.unwrap();
     let bundle = Bundle::load(&cache, &operator.charter, served).await.unwrap();
-    let replayed = Overlay::within(bundle.into(), &store, &operator.head().await.unwrap(), &[positions[3]; 5]).await;
+    let replayed =
+        Overlay::within(bundle.into(), &store, &operator.head().await.unwrap(), &[positions[3]; 5]).await;
     let mut replayed = Arc::into_inner(replayed).unwrap();
     assert_eq!(Vec::from_iter(replayed.cursors.iter().map(|it| it.position())), [positions[3], 0, 0, 0, 0]);
 
