@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use charter::CustomerId;
 use clap::{Args, Subcommand};
 use client::{Action, Answer};

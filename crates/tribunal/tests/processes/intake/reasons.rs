@@ -169,7 +169,10 @@ async fn a_member_that_has_not_answered_for_an_added_customer_is_not_said_to_hav
     consortium.update_with("payroll", added, donor).await;
     consortium.kill("payroll-embedder").await;
     consortium.update_with("bank", added, donor).await;
-    assert_fails_naming(consortium.ask_payroll(added, &[]).await, &["lacks this member's answer"]);
+    assert_fails_naming(
+        consortium.ask_for_reasons("payroll", added, &[]).await,
+        &["lacks this member's answer"],
+    );
 }
 
 #[tokio::test]
@@ -198,7 +201,7 @@ async fn r62_no_erased_row_is_cited_whatever_the_bank_has_lost_of_a_versions_upd
     success(consortium.command(&["refresh"]).await);
     let (operator, store) = (consortium.operator(), consortium.cluster.store("bank"));
     eventually("it has left", async || operator.record().await.unwrap().serving.departed.is_none()).await;
-    let has_copy = |node: &local::Node| node.data_dir.join("kept/models/outlines/1").exists();
+    let has_copy = |node: &local::LocalNode| node.data_dir.join("kept/models/outlines/1").exists();
     eventually("its last state is copied", async || consortium.nodes("coordinator").iter().any(has_copy))
         .await;
 
