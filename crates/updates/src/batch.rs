@@ -193,9 +193,10 @@ impl Head {
         self.contents().map(Content::len).sum()
     }
 
-    /// Whether the stream's next head says all that this one does.
-    pub fn is_blank(&self) -> bool {
-        self.parts.is_empty() && self.unlisted.is_empty()
+    /// Whether the stream's next head is among these, and says all that this one does.
+    pub fn is_needless_in(&self, batches: &BatchSet) -> bool {
+        let next = BatchId { number: self.id.number + 1, ..self.id };
+        self.parts.is_empty() && self.unlisted.is_empty() && batches.contains(next)
     }
 
     pub fn contents(&self) -> impl Iterator<Item = &Content> {

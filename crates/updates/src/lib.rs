@@ -11,6 +11,7 @@
 
 mod batch;
 mod batch_set;
+mod dead;
 mod expiry;
 mod fetch;
 pub mod former;
@@ -33,6 +34,7 @@ mod waits;
 pub use self::{
     batch::{PART_ROWS, RowKind},
     batch_set::{BatchSet, Loss},
+    dead::Needs,
     expiry::{expire, expired_below},
     fetch::Fetched,
     index::{Index, Known, LoggedRow, Step, StepKind, WriteOff},

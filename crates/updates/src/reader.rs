@@ -1,6 +1,10 @@
 //! The look, which brings an [`Index`] up to date with the store.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -8,7 +12,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{
     BatchSet, Index, Objects,
-    batch::RowHead,
+    batch::{Head, RowHead},
     fetch::Cache,
     index::{Recall, Saved},
     pack::{Encoded, Heads, Label, decode},
@@ -40,7 +44,7 @@ pub(crate) struct Stock {
     /// What the packs hold.
     pub packed: BatchSet,
     /// Each is read in full before it counts again.
-    pub damaged: std::collections::BTreeSet<String>,
+    pub damaged: BTreeSet<String>,
     pub has_looked: bool,
 }
 
@@ -299,16 +303,21 @@ impl Reader {
         if recall.customers.is_empty() {
             return Ok(());
         }
+        self.visit_heads(recall.from, |head| self.index.write().recall(&recall, head)).await
+    }
+
+    /// Visits every stored batch at or above a position, and perhaps others. Some may come twice.
+    pub async fn visit_heads(&self, from: u64, mut visit: impl FnMut(&Head)) -> Result<()> {
         'attempt: for _ in 0..ATTEMPTS {
             // In this order, since a loose batch is deleted only once a pack has it.
             let mut names = shelf::list_log(&*self.store).await?.batches;
             names.extend(shelf::list_packs(&*self.store).await?);
-            names.retain(|name| shelf::position_of(name).is_none_or(|highest| highest >= recall.from));
+            names.retain(|name| shelf::position_of(name).is_none_or(|highest| highest >= from));
             for names in names.chunks(CALLS) {
                 let reads = names.iter().map(|name| shelf::read_heads(&*self.store, name));
                 for (name, read) in names.iter().zip(futures::future::try_join_all(reads).await?) {
                     match read {
-                        Read::Found(heads) => self.index.write().recall(&recall, &heads),
+                        Read::Found(heads) => heads.heads.iter().for_each(|head| visit(head)),
                         Read::Gone => continue 'attempt,
                         Read::Damaged => self.stock.lock().note_damage(name),
                     }

@@ -16,6 +16,7 @@ mod mirror;
 mod peers;
 mod pings;
 mod sealed;
+mod tidying;
 mod upkeep;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{Index, Known, LoggedRow};
 use crate::{
     BatchSet,
-    batch::{Content, Keep, RowHead},
+    batch::{Content, Head, Keep, RowHead},
     pack::{Heads, Label},
 };
 
@@ -67,22 +67,20 @@ impl Index {
         Recall { customers, ..Recall::default() }
     }
 
-    pub(crate) fn recall(&mut self, recall: &Recall, stored: &Heads) {
-        for head in &stored.heads {
-            let is_wanted = |row: &RowHead| {
-                recall.customers.contains(&row.customer) && (recall.with_retired || !row.is_retired)
-            };
-            if !self.held.contains(head.id) || !head.rows().any(is_wanted) {
-                continue;
-            }
-            for row in head.rows().filter(|row| is_wanted(row)) {
-                let place = self.place(head.id, &row.customer, row.offset);
-                self.places.insert(place);
-            }
-            let own = self.heads.get(&head.id).map(|held| held.head.clone());
-            let had = |row: &RowHead| own.as_ref().map_or(Keep::Nothing, |own| own.has(row.offset));
-            self.replace(head.thinned(|row| if is_wanted(row) { Keep::All } else { had(row) }));
+    pub(crate) fn recall(&mut self, recall: &Recall, stored: &Head) {
+        let is_wanted = |row: &RowHead| {
+            recall.customers.contains(&row.customer) && (recall.with_retired || !row.is_retired)
+        };
+        if !self.held.contains(stored.id) || !stored.rows().any(is_wanted) {
+            return;
         }
+        for row in stored.rows().filter(|row| is_wanted(row)) {
+            let place = self.place(stored.id, &row.customer, row.offset);
+            self.places.insert(place);
+        }
+        let own = self.heads.get(&stored.id).map(|held| held.head.clone());
+        let had = |row: &RowHead| own.as_ref().map_or(Keep::Nothing, |own| own.has(row.offset));
+        self.replace(stored.thinned(|row| if is_wanted(row) { Keep::All } else { had(row) }));
     }
 
     /// Takes a row out of its customer's history. [`Self::compact`] then frees its memory.
@@ -92,34 +90,30 @@ impl Index {
         self.omitted_through = self.omitted_through.max(row.position);
     }
 
-    /// Whether a row is in its customer's history.
-    pub(crate) fn lists(&self, batch: BatchId, offset: u32) -> bool {
-        self.heads.get(&batch).is_some_and(|held| held.head.row(offset).is_some())
+    /// Whether the index has read a row, and has since let go of it.
+    pub(crate) fn has_omitted(&self, batch: BatchId, offset: u32) -> bool {
+        self.held.contains(batch) && self.heads.get(&batch).is_none_or(|held| held.head.row(offset).is_none())
     }
 
     pub(crate) fn batches(&self) -> Vec<BatchId> {
         self.heads.keys().copied().collect()
     }
 
-    /// Drops a batch's rows that are in no history, and returns their offsets.
-    pub(crate) fn compact(&mut self, batch: BatchId) -> Vec<u32> {
-        let Some(head) = self.heads.get(&batch).map(|held| held.head.clone()) else { return Vec::new() };
-        let mut dropped = Vec::new();
+    /// Drops a batch's rows that are in no history.
+    pub(crate) fn compact(&mut self, batch: BatchId) {
+        let Some(head) = self.heads.get(&batch).map(|held| held.head.clone()) else { return };
         let head = head.thinned(|row| {
             let place = self.place(batch, &row.customer, row.offset);
-            if self.places.contains(&place) {
-                return Keep::All;
-            }
-            dropped.push(row.offset);
-            Keep::Nothing
+            if self.places.contains(&place) { Keep::All } else { Keep::Nothing }
         });
         self.replace(head);
-        if self.heads[&batch].head.is_blank()
-            && self.held.contains(BatchId { number: batch.number + 1, ..batch })
-        {
+        if self.heads[&batch].head.is_needless_in(&self.held) {
             self.heads.remove(&batch);
         }
-        dropped
+    }
+
+    pub(crate) fn erasures(&self) -> usize {
+        self.erasures_stored.len()
     }
 
     /// Lets the IDs expire up to this position, and any others that there is no room for.

@@ -166,8 +166,8 @@ impl Index {
         heads.flat_map(|head| head.contents()).flat_map(Content::customers)
     }
 
-    pub(crate) fn note_unnoted(&mut self, put_back: BatchSet) {
-        self.losses.unnoted = put_back;
+    pub(crate) fn unnoted(&mut self) -> &mut BatchSet {
+        &mut self.losses.unnoted
     }
 
     /// Takes what a look has lacked. Of that, it forgets what the journal cannot put back, as a reader would that had

@@ -27,7 +27,6 @@ const CHECK_PACKS_EVERY: Duration = Duration::from_secs(10);
 impl UpdateLog {
     /// The work that no submission waits for. Call it every few seconds.
     pub async fn tend(&self) -> Result<()> {
-        let mut checked = self.tending.lock().await;
         self.reader.cache.lock().rest();
         {
             // The journal reports its own failure, and the store needs tending all the same.
@@ -40,13 +39,15 @@ impl UpdateLog {
             let stock = self.reader.stock.lock();
             stock.has_looked && batches_of(&stock.packs).covers(&stock.packed)
         };
-        if !is_whole || !is_listed || *checked + CHECK_PACKS_EVERY <= self.clock.uptime() {
+        let is_checked = self.clock.uptime() < *self.packs_checked.lock() + CHECK_PACKS_EVERY;
+        if !(is_whole && is_listed && is_checked) {
             self.follow(Depth::Thorough).await?;
-            *checked = self.clock.uptime();
         }
         if is_join_due(&self.reader.stock.lock()) {
             self.join().await?;
         }
+        // Thinning may take minutes, and joining must go on meanwhile.
+        let Ok(_repacking) = self.repacking.try_lock() else { return Ok(()) };
         self.merge().await.map(drop)
     }
 
@@ -86,10 +87,10 @@ impl UpdateLog {
         self.follow(Depth::Thorough).await.map(|()| true)
     }
 
-    pub(super) async fn replace(&self, mut names: Vec<String>, pack: Pack) -> Result<()> {
+    pub(super) async fn replace(&self, mut names: Vec<String>, pack: Pack) -> Result<String> {
         let written = shelf::write_pack(&*self.reader.store, &*Encoded::of(pack).await).await?;
         names.retain(|name| *name != written);
-        self.delete(&names).await
+        self.delete(&names).await.map(|()| written)
     }
 
     /// `None` if one of them is damaged, or another embedder has got there first.

@@ -3,21 +3,24 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::{Result, ensure};
-use charter::CustomerKey;
+use charter::{CustomerKey, Digest};
 use futures::future::try_join_all;
 
 use super::{UpdateLog, Writer, joining::LOOSE_BATCHES};
 use crate::{
     BatchSet, Loss, PART_ROWS,
     batch::Content,
-    pack::{Encoded, Pack},
+    pack::{Encoded, Pack, decode, encode},
     reader::Depth,
     rule::Batches,
-    shelf::{self, CALLS},
+    shelf::{self, CALLS, OWED},
 };
 
 impl UpdateLog {
     pub(super) async fn mend(&self, writer: &mut Writer) -> Result<()> {
+        if !writer.has_read_owed {
+            self.read_owed(writer).await?;
+        }
         if !self.index().to_put_back().is_empty() {
             self.put_back(writer).await?;
             self.follow(Depth::Thorough).await?;
@@ -26,36 +29,44 @@ impl UpdateLog {
         let notes = {
             let index = self.index();
             let turned_up = index.turned_up();
-            let mut notes = found(&turned_up, false, index.customers_in(&turned_up));
+            let mut notes = found(&turned_up, false, index.customers_in(&turned_up).collect());
             let erasures = index.unstored_erasures().cloned();
             notes.extend(erasures.map(|erasure| Content::Erasure { receipt: None, erasure }));
             (!notes.is_empty() || !writer.owed.is_empty() || index.needs_an_empty_batch()).then_some(notes)
         };
         match notes {
-            Some(notes) => self.note(writer, notes).await,
+            Some(notes) => self.note(writer, &notes).await.map(drop),
             None => Ok(()),
         }
     }
 
-    /// Writes these with the notes that are owed, unless the store seems not to be mounted.
-    async fn note(&self, writer: &mut Writer, notes: Vec<Content>) -> Result<()> {
-        if self.is_mounted().await {
-            self.commit(writer, [writer.owed.clone(), notes].concat()).await?;
-            writer.owed.clear();
+    /// Writes these with the notes that are owed. It returns `false` instead if the store seems not to be mounted.
+    async fn note(&self, writer: &mut Writer, notes: &[Content]) -> Result<bool> {
+        let is_mounted = (self.guard.lock())();
+        if !is_mounted.await {
+            return Ok(false);
         }
-        let unnoted = writer.owed.iter().filter_map(|note| match note {
-            Content::Found { batches, .. } => Some(batches),
-            _ => None,
-        });
-        self.reader.index.write().note_unnoted(unnoted.collect());
-        Ok(())
+        self.commit(writer, writer.owed.values().flatten().chain(notes).cloned().collect()).await?;
+        self.reader.index.write().unnoted().clone_from(&BatchSet::default());
+        self.delete(&Vec::from_iter(std::mem::take(&mut writer.owed).into_keys())).await.map(|()| true)
     }
 
-    pub(super) async fn is_mounted(&self) -> bool {
-        match self.guard.get() {
-            Some(is_mounted) => is_mounted().await,
-            None => true,
+    fn owe(&self, writer: &mut Writer, name: String, note: Vec<Content>) {
+        if let Some(Content::Found { batches, .. }) = note.first() {
+            self.reader.index.write().unnoted().add(batches);
         }
+        writer.owed.insert(name, note);
+    }
+
+    /// What earlier processes have left unwritten.
+    async fn read_owed(&self, writer: &mut Writer) -> Result<()> {
+        for name in self.reader.store.list(OWED).await? {
+            if let Some(bytes) = self.reader.store.get(&name).await? {
+                self.owe(writer, name, decode(&bytes).unwrap_or_default());
+            }
+        }
+        writer.has_read_owed = true;
+        Ok(())
     }
 
     /// The note comes first, since a retry that was taken meanwhile would otherwise pass for the one that counts.
@@ -76,14 +87,9 @@ impl UpdateLog {
                 head.contents().any(|content| content.receipt().is_some())
                     && !self.index().was_put_back(head.id)
             });
-            let is_owed =
-                |note: &Content| matches!(note, Content::Found { batches: it, .. } if it.covers(&batches));
-            if needs_note && !writer.owed.iter().any(is_owed) {
-                let customers = heads.iter().flat_map(|head| head.rows()).map(|row| row.customer);
-                writer.owed.extend(found(&batches, true, customers));
-            }
-            if !writer.owed.is_empty() {
-                self.note(writer, Vec::new()).await?;
+            if needs_note {
+                let customers = heads.iter().flat_map(|head| head.rows()).map(|row| row.customer).collect();
+                self.note_put_back(writer, found(&batches, true, customers)).await?;
             }
             if objects.len() >= LOOSE_BATCHES {
                 objects = vec![Encoded::of(Pack::union(objects).await?).await];
@@ -91,6 +97,17 @@ impl UpdateLog {
             for objects in objects.chunks(CALLS) {
                 try_join_all(objects.iter().map(|object| shelf::write(&*self.reader.store, object))).await?;
             }
+        }
+        Ok(())
+    }
+
+    async fn note_put_back(&self, writer: &mut Writer, note: Vec<Content>) -> Result<()> {
+        if !self.note(writer, &note).await? {
+            // Unlike a batch, this is named in no cursor, so nobody misses it if this is the wrong store.
+            let bytes = encode(&note);
+            let name = format!("{OWED}/{}", Digest::of(&bytes));
+            self.reader.store.put(&name, bytes).await?;
+            self.owe(writer, name, note);
         }
         Ok(())
     }
@@ -104,8 +121,8 @@ impl UpdateLog {
 }
 
 /// A note in as many parts as its customers need.
-fn found(batches: &BatchSet, by_journal: bool, customers: impl Iterator<Item = CustomerKey>) -> Vec<Content> {
-    let customers = Vec::from_iter(BTreeSet::from_iter(customers));
+fn found(batches: &BatchSet, by_journal: bool, customers: BTreeSet<CustomerKey>) -> Vec<Content> {
+    let customers = Vec::from_iter(customers);
     let pieces =
         customers.chunks(PART_ROWS).chain((customers.is_empty() && !batches.is_empty()).then_some(&[][..]));
     pieces.map(|it| Content::Found { batches: batches.clone(), by_journal, customers: it.to_vec() }).collect()

@@ -6,8 +6,11 @@
 mod copying;
 mod joining;
 mod mending;
+mod thinning;
+mod tidying;
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::SeqCst},
@@ -44,8 +47,9 @@ pub struct Settings {
 
 /// Whoever needs several of its locks takes them in the order of the fields.
 pub struct UpdateLog {
-    /// The uptime at which the packs were last checked.
-    tending: AsyncMutex<Duration>,
+    tidying: AsyncMutex<tidying::Tidying>,
+    /// Held while packs are being replaced.
+    repacking: AsyncMutex<()>,
     writer: AsyncMutex<Writer>,
     /// The number of the last look that succeeded.
     looking: AsyncMutex<u64>,
@@ -55,6 +59,8 @@ pub struct UpdateLog {
     at_hand: Mutex<BatchSet>,
     /// What the first look found, which may be too old for the journal.
     found_at_start: OnceLock<BatchSet>,
+    /// The uptime at the last thorough look.
+    packs_checked: Mutex<Duration>,
     looks_begun: AtomicU64,
     /// The uptime at which the last look began that succeeded.
     followed: Mutex<Option<Duration>>,
@@ -63,7 +69,7 @@ pub struct UpdateLog {
     /// See [`Start::told`].
     told: AtomicU64,
     clock: Arc<dyn Clock>,
-    guard: OnceLock<Box<Guard>>,
+    guard: Mutex<Box<Guard>>,
     changes: watch::Sender<()>,
 }
 
@@ -75,8 +81,9 @@ struct Writer {
     repairs: Option<StreamEnd>,
     /// See [`Start::given`].
     given: u64,
-    /// The notes for what was put back while the store seemed not to be mounted.
-    owed: Vec<Content>,
+    /// The notes for what was put back while the store seemed not to be mounted, by their names in the store.
+    owed: BTreeMap<String, Vec<Content>>,
+    has_read_owed: bool,
 }
 
 impl UpdateLog {
@@ -85,7 +92,9 @@ impl UpdateLog {
         let journal = Journal::open(disk, clock.clone(), settings.journal_kept_for).await;
         let register = settings.bank_key.map(Register::new).unwrap_or_default();
         Self {
-            tending: clock.uptime().into(),
+            tidying: AsyncMutex::default(),
+            repacking: AsyncMutex::default(),
+            packs_checked: Mutex::default(),
             writer: AsyncMutex::default(),
             looking: AsyncMutex::default(),
             reader: Reader::new(store, Index::new(register, settings.is_bank)),
@@ -97,7 +106,7 @@ impl UpdateLog {
             journal: journal.into(),
             told: AtomicU64::default(),
             clock,
-            guard: OnceLock::new(),
+            guard: Mutex::new(Box::new(|| Box::pin(async { true }))),
             changes: watch::Sender::new(()),
         }
     }
@@ -106,7 +115,7 @@ impl UpdateLog {
     /// the member's other embedders, so the log asks this before it writes one of its own accord. Whoever hands it
     /// something to write must ask for themselves.
     pub fn guard_with(&self, is_mounted: impl Fn() -> BoxFuture<'static, bool> + Send + Sync + 'static) {
-        self.guard.get_or_init(|| Box::new(is_mounted));
+        *self.guard.lock() = Box::new(is_mounted);
     }
 
     /// Never hold it across an `await`, or twice at once.
@@ -173,6 +182,9 @@ impl UpdateLog {
         looked?;
         self.found_at_start.get_or_init(|| self.index().held().clone());
         *self.followed.lock() = Some(began);
+        if depth == Depth::Thorough {
+            *self.packs_checked.lock() = began;
+        }
         *last_good = number;
         Ok(())
     }

@@ -1,0 +1,78 @@
+//! Tells the log what the kept versions need of it, so that it can let go of the rest.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Result;
+use charter::{Contents, LogCursor};
+use tokio::time::{Instant, sleep};
+use updates::{Needs, tables, version_table::VersionTable};
+
+use super::{Home, gateways::stored_floor};
+use crate::signed;
+
+const ASK_EVERY: Duration = Duration::from_secs(2);
+/// After a tidying, the next waits this many times as long as it took.
+const REST: u32 = 20;
+
+impl Home {
+    pub async fn keep_log_tidy(&self) {
+        loop {
+            let began = Instant::now();
+            if let Err(error) = self.tidy_if_due().await {
+                tracing::warn!("cannot compact the log of updates yet: {error:#}");
+                sleep(ASK_EVERY * REST).await;
+                continue;
+            }
+            sleep(ASK_EVERY.max(began.elapsed() * REST)).await;
+        }
+    }
+
+    async fn tidy_if_due(&self) -> Result<()> {
+        let Some(version) = self.served_version() else { return Ok(()) };
+        let Some((_, served)) = self.gateways().served() else { return Ok(()) };
+        let is_asked = self.told.lock().await.active().is_some_and(|it| it.signed == version);
+        if !self.log.is_tidying_due(version.version, is_asked).await? {
+            return Ok(());
+        }
+        // A store that is empty, or an old copy, cannot say which versions are kept, or what they need.
+        if self.store_lacks_version().await? {
+            return Ok(());
+        }
+        let kept = self.versions.kept().await?;
+        if !kept.contains(&self.versions.get(&version).await?.contents) {
+            return Ok(());
+        }
+        let tables = self.tables_of(&kept).await?;
+        tables::will_drop(&self.store, &Vec::from_iter(tables.iter().map(|it| it.contains.clone()))).await?;
+        if self.versions.kept().await?.iter().any(|it| !kept.contains(it)) {
+            return Ok(());
+        }
+        // A restored ledger names an old version, although later ones have been served on these rows.
+        // A floor is only the bank's word, so it cannot put them under a number that would never expire.
+        let remembered = self.gateways().remembered().version;
+        let remembered = stored_floor(&self.store).await?.version.max(remembered);
+        let believed = served.iter().filter(|it| it.is_believed_by(&self.key));
+        let needs = Needs {
+            member: self.node.identity.name().into(),
+            active: version.version,
+            newest: signed::highest(&self.store).await?.min(remembered).max(version.version),
+            served: believed.fold(LogCursor::EMPTY, |all, it| all.union(it.cursor())),
+            tables,
+            added: self.told.lock().await.active().filter(|it| it.signed == version).map(|active| {
+                let changes = &active.roster_changes;
+                changes.additions(0..changes.len()).map(|addition| addition.key).collect()
+            }),
+        };
+        let tidied = self.log.tidy(needs).await;
+        self.versions.clear_disk();
+        tidied
+    }
+
+    async fn tables_of(&self, versions: &[Contents]) -> Result<Vec<Arc<VersionTable>>> {
+        let mut tables = Vec::new();
+        for contents in versions {
+            tables.push(self.versions.table_of(contents).await?);
+        }
+        Ok(tables)
+    }
+}

@@ -1,0 +1,101 @@
+//! Which rows can change no answer under any kept version. Like the rule, it reads no file and no clock.
+
+use std::{collections::HashSet, sync::Arc};
+
+use charter::{CustomerKey, LogCursor, Version};
+
+use crate::{
+    Index, LoggedRow, RowKind,
+    batch::Keep,
+    rule::{History, Hold, Verdict},
+    version_table::VersionTable,
+    waits::{STRANGERS_KEPT, Waits},
+};
+
+/// What the versions that the bank keeps need of the log.
+#[derive(Clone)]
+pub struct Needs {
+    pub member: String,
+    pub active: Version,
+    /// No later version has been served.
+    pub newest: Version,
+    /// What every gateway serves. No other row is dead yet.
+    pub served: LogCursor,
+    /// Of every kept version. [`crate::tables::will_drop`] must have been told of them before they were listed.
+    pub tables: Vec<Arc<VersionTable>>,
+    /// The customers whom the bank has added to the served version. Only the embedder that the coordinator asks knows
+    /// them, so only that one thins the store.
+    pub added: Option<HashSet<CustomerKey>>,
+}
+
+/// One customer's.
+pub(crate) struct DeadRows {
+    /// Nothing need stay of these.
+    pub omitted: Vec<LoggedRow>,
+    /// These stay in the index until they are thinned, and this much of each stays for good.
+    pub condemned: Vec<(LoggedRow, Keep)>,
+    /// They have a row that cannot be served now, and may be later.
+    pub is_waiting: bool,
+}
+
+/// `needs.served` must be exact.
+pub(crate) fn dead_rows(index: &Index, needs: &Needs, waits: &Waits, customer: &CustomerKey) -> DeadRows {
+    let (rows, register) = (index.history(customer), index.register());
+    let history = History::new(customer, &rows, index, register, &needs.member);
+    let is_bank = needs.tables.iter().any(|table| table.is_banks);
+    let served = Vec::from_iter(rows.iter().filter(|row| needs.served.contains_row(row.batch, row.row)));
+
+    // A submission's first copy is never skipped, so whatever comes later, the winner is the last of those or follows it.
+    let mut submissions = HashSet::new();
+    let originals = (0..served.len()).filter(|&at| submissions.insert(served[at].submission));
+    let (replaced, candidates) = served.split_at(originals.max().unwrap_or(0));
+    submissions.extend(rows.iter().map(|row| row.submission));
+    let has_repeat = submissions.len() < rows.len();
+
+    // Elsewhere than at the bank, a run keeps a customer who is off the roster only because the log has their row.
+    let is_settled = needs.tables.iter().all(|table| {
+        table.hold(customer, register) == Hold::Speaks
+            && (is_bank || table.sealed_row(customer, register).is_some())
+            && candidates.iter().all(|row| history.is_in(&table.contains, row))
+    });
+    let is_stranger = !is_bank
+        && needs.added.as_ref().is_some_and(|added| !added.contains(customer))
+        && needs.tables.iter().all(|table| table.roster.row_of_key(customer).is_none());
+    let outranks_a_table = |row| {
+        needs.tables.iter().any(|table| {
+            table.hold(customer, register) == Hold::Speaks
+                && table.kept.get(customer).is_some_and(|kept| kept.cells.is_some())
+                && !history.is_in(&table.contains, row)
+        })
+    };
+    // Each run needs it to tell whether the bank's table contains the customer's return.
+    let is_return = |row: &&LoggedRow| row.kind == RowKind::Whole && history.judge(row) == Verdict::Good;
+    let the_return = (is_bank && !history.life().is_empty()).then(|| rows.iter().find(is_return)).flatten();
+
+    let mut dead = DeadRows { omitted: Vec::new(), condemned: Vec::new(), is_waiting: false };
+    let mut bury = |row: &LoggedRow, keep: Option<Keep>| match if has_repeat || the_return == Some(row) {
+        Some(Keep::Head)
+    } else {
+        keep
+    } {
+        Some(keep) => dead.condemned.push((*row, keep)),
+        None => dead.omitted.push(*row),
+    };
+    replaced.iter().for_each(|row| bury(row, None));
+    for &row in candidates {
+        let after_waiting = match history.judge(row) {
+            _ if is_settled => None,
+            Verdict::Ended => None,
+            Verdict::Withheld => Some(Keep::Head),
+            Verdict::Good if is_stranger && !outranks_a_table(row) => Some(Keep::Nothing),
+            Verdict::Good => continue,
+        };
+        dead.is_waiting |= after_waiting.is_some();
+        let has_waited =
+            || waits.has_waited_in_vain(customer) && row.position <= waits.older_than(STRANGERS_KEPT);
+        if after_waiting.is_none() || has_waited() {
+            bury(row, after_waiting);
+        }
+    }
+    dead
+}
