@@ -111,11 +111,12 @@ impl Draft<'_> {
         if until == since {
             return Ok(None);
         }
-        let withheld = lines.values().filter(|it| it.cells.is_none() && it.position.is_none()).count();
+        let added = lines.range(Row(self.table.roster.len() as u32)..).map(|(_, line)| line);
+        let withheld = added.filter(|it| it.cells.is_none() && it.position.is_none()).count();
         if withheld > 0 && !reach.has_more {
             tracing::warn!(
-                "this member counts as missing for {withheld} customers in version {version}, since their rows are in \
-                 doubt; `tribunal export new-customers` lists those who need a new one"
+                "this member counts as missing for {withheld} added customers in version {version}, since their rows \
+                 are in doubt; `tribunal export new-customers` lists those who need a new one"
             );
         }
 
