@@ -41,6 +41,11 @@ impl<'a> Step<'a> {
         if let Some(Content::Erasure { erasure, .. }) = self.content() { Some(erasure) } else { None }
     }
 
+    /// Whether it only notes that a journal has put batches back. That can change no value but by a repeated submission.
+    pub fn is_put_back_note(&self) -> bool {
+        matches!(self.content(), Some(Content::Found { by_journal: true, .. }))
+    }
+
     pub fn batch(&self) -> BatchId {
         self.held.head.id
     }

@@ -180,8 +180,10 @@ impl Home {
         let limit = REPLY_ROWS.min(REPLY_BYTES / sealed.embedding_bytes);
         let mut draft = Draft { home: self, sealed: &sealed, table: &table, followed, since, limit };
 
+        let gaps = self.log.index().gaps().clone();
         let reach = draft.reach()?;
         let decisions = draft.decide(&reach);
+        ensure!(gaps.covers(self.log.index().gaps()), "its store has just lost updates");
         let changes = draft.sign(&reach, decisions).await?;
         // Thinning spares only the versions that the store has, and this one may have outlived a restore in memory.
         // The mark is written before any row goes, so it is read after the rows.

@@ -4,12 +4,15 @@
 //! the same whatever the gap holds. So a version that had the lost batches still gets new rows, and every version
 //! still gets the bank's erasures.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use anyhow::{Result, ensure};
 use charter::{CustomerKey, LogCursor};
 use updates::{
-    Index, Loss, StepKind,
+    Index, LoggedRow, Loss, StepKind,
     rule::{Hold, Logged},
 };
 
@@ -46,6 +49,7 @@ struct Stride {
     until: LogCursor,
     /// The log had it before this question was sent.
     was_offered: bool,
+    is_put_back_note: bool,
 }
 
 impl Draft<'_> {
@@ -81,8 +85,8 @@ impl Draft<'_> {
         }
         let rows = index.history_within(customer, until);
         // Whether a repeat counts depends on the rows between its copies.
-        rows.split_last().is_some_and(|(last, earlier)| {
-            last.position() > gap.last && !earlier.iter().any(|it| it.is_copy_of(last))
+        rows.last().is_some_and(|last| {
+            last.position > gap.last && rows.iter().filter(|it| it.is_copy_of(last)).count() == 1
         })
     }
 
@@ -125,7 +129,11 @@ impl Draft<'_> {
     fn take_batches(&self, reach: &mut Reach) {
         let (strides, is_all) = self.strides();
         let mut roster_changes = 0;
-        for stride in strides {
+        for mut stride in strides {
+            if stride.is_put_back_note {
+                let repeated = |index: &Index, key| has_a_repeat(&index.history(&key)).then_some(key);
+                stride.customers = self.home.with_index(stride.customers, repeated).collect();
+            }
             roster_changes += self.roster_changes_in(&stride, reach);
             reach.obstacle = self.obstacle_in(&stride, reach, roster_changes);
             if reach.obstacle.is_some() || self.must_wait(&stride) {
@@ -169,6 +177,7 @@ impl Draft<'_> {
                 customers: step.customers(),
                 until: until.clone(),
                 was_offered: self.followed.offered.contains(step.batch()),
+                is_put_back_note: step.is_put_back_note(),
             });
         }
         (strides, true)
@@ -179,7 +188,10 @@ impl Draft<'_> {
     fn must_wait(&self, stride: &Stride) -> bool {
         let changes = &self.followed.roster_changes;
         let is_unknown = |customer| changes.row(&self.table.roster, customer, changes.len()).is_none();
-        !self.home.is_bank && !stride.was_offered && stride.customers.iter().any(is_unknown)
+        !self.home.is_bank
+            && stride.touch == Touch::Row
+            && !stride.was_offered
+            && stride.customers.iter().any(is_unknown)
     }
 
     fn obstacle_in(&self, stride: &Stride, reach: &Reach, roster_changes: usize) -> Option<anyhow::Error> {
@@ -226,4 +238,8 @@ impl Draft<'_> {
         let added = changes.additions(places.start..reach.answered);
         reach.touched.extend(added.map(|it| (it.key, Touch::Addition)));
     }
+}
+
+fn has_a_repeat(rows: &[LoggedRow]) -> bool {
+    BTreeSet::from_iter(rows.iter().map(|row| row.submission)).len() < rows.len()
 }

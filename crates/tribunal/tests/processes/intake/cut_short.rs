@@ -47,7 +47,11 @@ async fn what_comes_later_in_the_log_hides_no_row_from_a_reply_that_is_cut_short
             ..Default::default()
         }];
         let mut client = consortium.embedder_of(member);
-        let reply = client.changes(wire::ChangesRequest { versions }).await.unwrap().into_inner();
+        let reply = client
+            .changes(wire::ChangesRequest { versions, ..Default::default() })
+            .await
+            .unwrap()
+            .into_inner();
         SignedChanges::try_from(reply.versions[0].changes.clone().unwrap()).unwrap().changes
     };
     let retailer = ask("retailer", &newcomers.map(|it| RosterChange::Added(it, Life::EMPTY))).await;
