@@ -17,7 +17,10 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
-use updates::{rule::Contains, tables::MembersLog};
+use updates::{
+    rule::Contains,
+    tables::{MembersLog, TableError},
+};
 
 use super::{
     reading::{CancelOnDrop, Files, Wanted},
@@ -318,9 +321,7 @@ impl Session {
         let must_agree =
             self.member() == self.charter().bank() && (table != Contains::NOTHING || !lives.is_empty());
         blocking(move || {
-            let agrees = || {
-                log.agrees_with(&roster, &lives, &file, &table).map_err(|loss| TrainerError::Log(loss.into()))
-            };
+            let agrees = || log.agrees_with(&roster, &lives, &file, &table).map_err(TableError::Lost);
             if must_agree && !agrees()? {
                 return Err(TrainerError::TwoReadings);
             }

@@ -41,8 +41,8 @@ impl MembersLog {
         Ok(erased)
     }
 
-    /// At the bank: whether the coordinator made this roster from the same table, and took it to contain the same returns.
-    /// Erasures that have come since do not matter, since they change their customers' lives.
+    /// At the bank: whether the coordinator made this roster from the same table, and sealed no return that it lacks.
+    /// A return that the coordinator missed is served from a kept row, and a later erasure changes its customer's life.
     pub fn agrees_with(
         &self,
         roster: &Roster,
@@ -52,9 +52,10 @@ impl MembersLog {
     ) -> Result<bool, Loss> {
         let gone = self.erased(table)?.gone;
         let index = self.view.index();
-        let is_premature =
-            |(customer, life)| gone.contains(&customer) && index.register().life(&customer) == life;
-        Ok(file.matches(roster, |customer| gone.contains(customer)) && !lives.iter().any(is_premature))
+        let register = index.register();
+        let is_premature = |(customer, life)| gone.contains(&customer) && register.life(&customer) == life;
+        Ok(file.matches(roster, |customer| !register.of(customer).is_empty())
+            && !lives.iter().any(is_premature))
     }
 
     /// What the file says of each customer who has a good row in the log, and will not be sealed.
