@@ -2,7 +2,7 @@
 
 import * as api from "./api.js";
 import { byId, code, empty, fact, html, notice, show } from "./dom.js";
-import { NOTHING, list, percent, range, roundPercent } from "./format.js";
+import { NOTHING, list, percent, plural, range, roundPercent } from "./format.js";
 import { drawMembers, drawPanels } from "./panels.js";
 
 const MAX_ID_BYTES = 128;
@@ -15,10 +15,10 @@ const ACTIONS = {
 const ALERTS = {
   replay: "finds this customer much safer than it used to, and the other members do not",
   anomaly: "sealed something implausible for this customer",
-  no_record: "has withdrawn its record of this customer, and most members now hold none",
+  no_record: "has withdrawn its record of this customer, and too few members now hold one",
 };
 const NAMELESS_ALERTS = {
-  no_record: "Most members hold no record of this customer, so the identity may be invented",
+  no_record: "Too few members hold a record of this customer, so the identity may be invented",
   incomplete: "The application leaves out one of the loan's terms",
   anomaly: "One of the loan's terms is outside the range of all the loans that the model learned from",
 };
@@ -97,6 +97,8 @@ async function answerFor(customer) {
       fact("Status", status, { id: "status", class: status }),
       fact("Risk of default", percent(risk ?? NaN, 2), { id: "risk" }),
       fact("Bounds", bounds ? range(...bounds) : NOTHING, { id: "bounds" }),
+      "holds_against" in answer &&
+        fact("Holds against", plural(answer.holds_against, "member"), { id: "holds-against" }),
       offer && fact("Offer's risk", percent(offer.risk, 2), { id: "offer-risk" }),
       fact("Version", answer.version ?? NOTHING),
       fact("Revision", answer.revision ?? NOTHING, { id: "revision" }),
@@ -131,7 +133,7 @@ function explanation(answer, served) {
   return [drawPanels(answer, served.members, served.cutoff), drawMembers(answer, served.members)];
 }
 
-/** The action comes first, since it is what a lender may rely on. Only a certified prediction is mentioned. */
+/** The action comes first, since it is what a lender may rely on. Only a firm prediction is mentioned. */
 function meaning(answer) {
   const { status, action, offer, missing, reason } = answer;
   if (status === "refused") {
@@ -148,12 +150,14 @@ function meaning(answer) {
 function grounds({ status, action, prediction, could_flip: flippers, missing, alerts, within_grace: inGrace }) {
   if (status === "certified")
     return [`Every panel votes to ${prediction}. No single member could have changed that.`];
+  if (status === "anchored")
+    return [`The model says to ${prediction}. No single member but the bank could have changed that.`];
   return [
     alerts.length > 0 && "An alert was raised.",
     missing.length > 0 &&
       `${list(missing)} is missing. Its last contribution was used, and may be out of date.`,
     inGrace && "It left so recently that the charter's grace still holds.",
-    flippers.length > 0 && `The panels disagree, and any one of these could flip them: ${flippers.join(", ")}.`,
-    action !== "refer" && "This action comes from the charter's policy, and is not certified.",
+    flippers.length > 0 && `Any one of these could flip the prediction: ${flippers.join(", ")}.`,
+    action !== "refer" && "This action comes from the charter's policy, and carries no guarantee.",
   ];
 }

@@ -114,6 +114,8 @@ export function drawPanels(answer, members, cutoff) {
 
 export function drawMembers(answer, members) {
   const panels = panelsOf(answer, members);
+  // The anchored layer adds its panels up, so those without a member bound nothing.
+  const isByVote = !("holds_against" in answer);
   const greatest = Math.max(1, ...answer.drivers.map((driver) => Math.abs(driver.log_odds)));
   const push = (logOdds) => {
     const width = (50 * Math.abs(logOdds)) / greatest;
@@ -133,7 +135,7 @@ export function drawMembers(answer, members) {
       html("th", { scope: "row" }, member),
       html("td", { class: "track" }, track(push(logOdds), upright("rule", "50%"))),
       html("td", { class: "number" }, `× ${Math.exp(logOdds).toFixed(2)}`),
-      html("td", { class: "number wide" }, range(Math.min(...without), Math.max(...without))),
+      isByVote && html("td", { class: "number wide" }, range(Math.min(...without), Math.max(...without))),
       html("td", { class: "number" }, standing),
     );
   };
@@ -145,7 +147,7 @@ export function drawMembers(answer, members) {
     "Member",
     [[ends, unseen("Effect")], { class: "track" }],
     ["Odds", { class: "number", title: "What this member's data multiplied the odds of default by" }],
-    ["Panels without it", { class: "number wide" }],
+    ...(isByVote ? [["Panels without it", { class: "number wide" }]] : []),
     ["Could flip", { class: "number" }],
   ];
   return [

@@ -3,7 +3,7 @@
 import { fact, heading, html, show, svg } from "./dom.js";
 import { duration, milliseconds, percent, plural, roundUp, sum, whole } from "./format.js";
 
-const STATUSES = ["certified", "flagged", "degraded", "refused"];
+const STATUSES = ["certified", "anchored", "flagged", "degraded", "refused"];
 const [LEAST_SPAN_MS, MOST_SPAN_MS] = [30_000, 300_000];
 /** Shares are taken over this long, so that they can be read. */
 const RECENT_MS = 10_000;
@@ -22,7 +22,7 @@ function recentShare(count) {
 
 export const markShare = (member, mark) => recentShare((sample) => sample.marks[`${member}/${mark}`]);
 
-export function showTraffic({ at_unix_ms: at, traffic, gateway }) {
+export function showTraffic({ at_unix_ms: at, traffic, gateway, served }) {
   samples = [
     ...samples.filter((sample) => sample.at < at && sample.at >= at - MOST_SPAN_MS),
     { at, ...traffic },
@@ -32,7 +32,7 @@ export function showTraffic({ at_unix_ms: at, traffic, gateway }) {
     traffic.gateways === null ? `${gateway} only` : `across ${plural(traffic.gateways, "gateway")}`,
   );
   showLatency(traffic);
-  showMix();
+  showMix(served);
 }
 
 function showRate(traffic, scope) {
@@ -65,9 +65,12 @@ function showLatency(traffic) {
   );
 }
 
-function showMix() {
+function showMix(served) {
+  // Each top layer gives only one of the first two, but the chart may reach back to a version with the other.
+  const unused = served?.top_layer === "anchored" ? "certified" : "anchored";
+  const statuses = STATUSES.filter((it) => it !== unused || samples.some((sample) => sample.answers[it] > 0));
   const upTo = (end) => (sample) =>
-    sum(STATUSES.slice(0, end).map((status) => sample.answers[status] ?? 0)) / rate(sample);
+    sum(statuses.slice(0, end).map((status) => sample.answers[status] ?? 0)) / rate(sample);
   const figure = (status) => {
     const share = recentShare((sample) => sample.answers[status]);
     const isSlight = (part) => part > 0 && part < 0.1;
@@ -78,10 +81,10 @@ function showMix() {
   show(
     "mix",
     heading("Answers", `last ${duration(RECENT_MS)}`),
-    figures(STATUSES.map(figure)),
+    figures(statuses.map(figure)),
     chart(
       null,
-      STATUSES.map((status, at) => area(`band ${status}`, upTo(at), upTo(at + 1))),
+      statuses.map((status, at) => area(`band ${status}`, upTo(at), upTo(at + 1))),
     ),
   );
 }

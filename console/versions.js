@@ -11,7 +11,7 @@ const columns = () => [
   ["Assessed", { class: "wide" }],
   number("AUC"),
   number("Approved", "The share predicted to be approved", "wide"),
-  number("Certified", "The share of answers that no member could flip"),
+  number("Certified", "The share of answers that are certified, or under the anchored layer anchored"),
   number("Drift", "Population stability, against the version served before", "wide"),
   [unseen("Report")],
 ];

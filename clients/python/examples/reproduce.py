@@ -21,6 +21,7 @@ from xxhash import xxh3_64_intdigest
 MISSING, OTHER, FIRST_FREQUENT = 0, 1, 2
 # The sealed levels on each side of zero, for each `privacy.disclosure` and for the label holder.
 LEVELS, LABEL_HOLDER_LEVELS = {"scores": 7, "rich": 3}, 127
+ANCHOR = {"weight": 0.8, "max_fall": 0.3, "max_rise": 0.4}
 NULLS = {b"", b"NA", b"N/A", b"#N/A", b"NULL", b"null", b"NaN", b"nan", b"\\N"}
 
 
@@ -103,14 +104,33 @@ def embed(file, weights, customers, levels):
     return np.round(127 * values / levels).astype("int8")
 
 
+def head(heads: dict[str, np.ndarray], number: int, towers: list[np.ndarray]) -> np.ndarray:
+    """One head's log-odds."""
+    # A field that an application leaves out is read as the median loan's, whose input is 0.
+    fields = np.zeros((len(towers[0]), sum(name.startswith("application.") for name in heads)))
+    return network(heads, f"head.{number:02}", np.hstack([*towers, fields]) / 127).ravel()
+
+
+def judge_anchored(
+    embeddings: list[np.ndarray], heads: dict[str, np.ndarray], bank: int, anchor: dict[str, float]
+) -> tuple[np.ndarray, np.ndarray]:
+    """The anchored layer's served risks, and each panel's, with the bank alone first."""
+    own, others = embeddings[bank], embeddings[:bank] + embeddings[bank + 1 :]
+    alone = head(heads, 0, [own[:, 0]])
+    pairs = []
+    for number, other in enumerate(others, 1):
+        seated = [other[:, 0], own[:, number]] if number <= bank else [own[:, number], other[:, 0]]
+        pairs.append(head(heads, number, [*seated, own[:, 0]]))
+    terms = np.clip(anchor["weight"] * (np.array(pairs) - alone), -anchor["max_fall"], anchor["max_rise"])
+    risks = 1 / (1 + np.exp(-np.column_stack([alone + terms.sum(axis=0), alone, *pairs])))
+    return risks[:, 0], risks[:, 1:]
+
+
 def judge(embeddings, heads):
     """The served risks, and each panel's, with the bench last. `embeddings` is in the charter's order."""
     everyone = tuple(range(len(embeddings)))
     panels = list(combinations(everyone, len(everyone) - 2))
     trained = [*panels, everyone]
-
-    # A field that an application leaves out is read as the median loan's, whose input is 0.
-    fields = np.zeros((len(embeddings[0]), sum(name.startswith("application.") for name in heads)))
 
     scores = {}
     for number, panel in enumerate(trained):
@@ -118,7 +138,7 @@ def judge(embeddings, heads):
         towers = [
             embeddings[member][:, sum(member in earlier for earlier in trained[:number])] for member in panel
         ]
-        scores[panel] = network(heads, f"head.{number:02}", np.hstack([*towers, fields]) / 127).ravel()
+        scores[panel] = head(heads, number, towers)
 
     risks = {panel: 1 / (1 + np.exp(-scores[panel])) for panel in trained}
     without = np.array([[risks[panel] for panel in panels if member not in panel] for member in everyone])
@@ -132,7 +152,11 @@ def reproduce(charter_file, data, weights, customers):
     levels = dict.fromkeys(names, LEVELS[charter.get("privacy", {}).get("disclosure", "scores")])
     levels[charter["label_holder"]] = LABEL_HOLDER_LEVELS
     embeddings = [embed(data / f"{name}.parquet", weights / name, customers, levels[name]) for name in names]
-    return judge(embeddings, load_file(weights / "heads.safetensors"))
+    heads = load_file(weights / "heads.safetensors")
+    if charter.get("top_layer") == "anchored":
+        anchor = ANCHOR | charter.get("anchor", {})
+        return judge_anchored(embeddings, heads, names.index(charter["label_holder"]), anchor)
+    return judge(embeddings, heads)
 
 
 if __name__ == "__main__":

@@ -23,6 +23,7 @@ OUTPUTS = [
     "reason",
     "application_id",
     "revision",
+    "holds_against",
 ]
 CODES = {400: "INVALID_ARGUMENT", 401: "UNAUTHENTICATED", 404: "NOT_FOUND", 413: "INVALID_ARGUMENT"}
 CODES |= {429: "RESOURCE_EXHAUSTED", 503: "UNAVAILABLE"}
@@ -70,6 +71,7 @@ def assert_same(result, answers, outputs=OUTPUTS):
         **dict.fromkeys(["risk", "offer_risk", "offer_limit"], lambda it: np.nan if it is None else it),
         "risk_bounds": lambda bounds: bounds or [np.nan, np.nan],
         "revision": int,
+        "holds_against": lambda count: count or 0,
         "could_flip": ",".join,
         "missing": ",".join,
         "alerts": lambda alerts: ",".join(":".join(filter(None, [it["member"], it["kind"]])) for it in alerts),

@@ -14,11 +14,16 @@ mod receipt;
 mod seal;
 mod watch;
 
-use charter::{Candidate, Charter, CharterError, PublicKey, Publication, RunId, Unsigned, Version};
+use std::ops::Range;
+
+use arrayvec::ArrayVec;
+use charter::{
+    Candidate, Charter, CharterError, MAX_MEMBERS, PublicKey, Publication, RunId, Unsigned, Version,
+};
 use cluster::{cache::Cache, folders, store::StoreError};
 use data::{DataError, Roster};
 use futures::{StreamExt, TryStreamExt, stream};
-use model::{Heads, Layout, WeightsError, alerts::Alerts, scoring::Recipe};
+use model::{Heads, Layout, WeightsError, scoring::Recipe};
 
 pub use self::{
     overlay::{Inputs, Overlay, Snapshot},
@@ -127,7 +132,7 @@ impl Bundle {
         let (roster, alerts, files) = tokio::try_join!(load(contents.roster), load(manifest.alerts), files)?;
         let roster = cluster::blocking(|| Roster::from_bytes(roster)).await?;
         let alerts = SealedRows::from_bytes(alerts)?;
-        if alerts.shape() != [roster.len(), Alerts::BYTES] {
+        if alerts.shape() != [roster.len(), layout.alert_bytes()] {
             return Err(BundleError::Misshapen("alerts"));
         }
 
@@ -148,8 +153,19 @@ impl Bundle {
         self.publication.version
     }
 
-    /// The size of one member's embedding of one customer. It is the same for all, as all sit on equally many panels.
+    /// Where each member's embedding of one customer lies, if they are put side by side.
+    fn places(&self) -> ArrayVec<Range<usize>, MAX_MEMBERS> {
+        let mut end = 0;
+        let place = |member: &SealedRows| {
+            let start = end;
+            end += member.shape()[1];
+            start..end
+        };
+        self.members.iter().map(place).collect()
+    }
+
+    /// The size of the widest member's embedding of one customer.
     fn embedding_bytes(&self) -> usize {
-        self.members[0].shape()[1]
+        self.members.iter().map(|member| member.shape()[1]).max().unwrap_or_default()
     }
 }

@@ -168,7 +168,7 @@ impl Receipt {
         });
         let mut embeddings = embeddings.collect::<Result<Vec<_>, _>>()?;
         let signed = claim.check(Subject::Alerts, &self.alerts).ok_or(Unproven::Alerts)?;
-        let (&alerts, basis) = signed.split_first_chunk().ok_or(Unproven::Alerts)?;
+        let (alerts, basis) = signed.split_at_checked(claim.layout.alert_bytes()).ok_or(Unproven::Alerts)?;
         let alerts = Alerts::from_bytes(alerts);
 
         let changed = charter.everyone().iter().zip(&embeddings);

@@ -3,7 +3,9 @@
 //! A charter needs the signature of each of its own members, and must keep all but at most one of the members
 //! before it. So it takes all the others to expel a member, and everyone to admit one.
 
-use crate::{Charter, CharterError, Digest, MIN_MEMBERS, Member, MemberId, Publication, SignedCharter};
+use crate::{
+    Charter, CharterError, Digest, MIN_MEMBERS, Member, MemberId, Publication, SignedCharter, TopLayer,
+};
 
 /// What a successor is to change.
 #[derive(Clone, Debug, Default)]
@@ -133,7 +135,11 @@ impl Charter {
             let rule = "cannot be amended; give it as --seed when the charter is first made".into();
             return Err(CharterError::Field { field: "seed", rule });
         }
-        let amended = Self { seed: self.seed, source: self.source.clone(), ..amended };
+        let mut amended = Self { seed: self.seed, source: self.source.clone(), ..amended };
+        if amended.top_layer == TopLayer::Anchored {
+            // Members should read the constants in the text that they sign.
+            amended.anchor.get_or_insert_default();
+        }
         amended.validate().map(|()| amended)
     }
 }

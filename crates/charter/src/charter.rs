@@ -3,8 +3,8 @@ use std::{fmt, str::FromStr, sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CharterError, Digest, Gates, MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, Policy, PublicKey, Schedule,
-    ServingTerms,
+    Anchor, CharterError, Digest, Gates, MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, Policy, PublicKey,
+    Schedule, ServingTerms, TopLayer,
     error::{require, require_plain, require_within},
 };
 
@@ -61,6 +61,10 @@ pub struct Charter {
     /// training. It has no journal entry but `journal/bugs/D13-a-ban-stops-updates.md`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub banned_columns: Vec<String>,
+    #[serde(default, skip_serializing_if = "TopLayer::is_default")]
+    pub top_layer: TopLayer,
+    /// Only the anchored layer reads it.
+    pub anchor: Option<Anchor>,
     #[serde(default)]
     pub policy: Policy,
     #[serde(default)]
@@ -210,6 +214,8 @@ impl Charter {
             application: Vec::new(),
             risk_rises_with: Vec::new(),
             banned_columns: Vec::new(),
+            top_layer: TopLayer::default(),
+            anchor: None,
             policy: Policy::default(),
             privacy: Privacy::default(),
             learning: Learning::default(),
@@ -316,6 +322,8 @@ impl Charter {
                 format!("cannot list `{needed}`, which the bank needs"),
             )?;
         }
+        self.anchor.iter().try_for_each(Anchor::validate)?;
+        require_within("policy.min_records", self.policy.min_records, 1..=count)?;
         self.policy.validate()?;
         self.serving.validate()?;
         self.learning.validate()
@@ -413,6 +421,15 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn only_a_charter_that_chooses_the_anchored_layer_mentions_it_and_it_spells_out_the_constants() {
+        assert!(!["anchor", "top_layer", "min_records"].iter().any(|word| sample().to_toml().contains(word)));
+        let text = sample().amended(&["top_layer = 'anchored'".into()]).unwrap().to_toml();
+        assert!(
+            text.contains("[anchor]\nweight = 0.8\nmax_fall = 0.3\nmax_rise = 0.4\nmax_offer_rise = 1.5\n")
+        );
+    }
+
+    #[test]
     fn errors_name_the_field() {
         let edits = [
             ("cutoff = 0.12", "cutoff = 0.12\ncutof = 0.2", "cutof"),
@@ -433,6 +450,12 @@ pub(crate) mod tests {
             ("max_surcharge = 0.6", "max_surcharge = nan", "policy.max_surcharge"),
             ("reduced_limit = 0.25", "reduced_limit = 25", "policy.reduced_limit"),
             ("absence_grace_seconds = 0", "absence_grace_seconds = 86400", "policy.absence_grace_seconds"),
+            ("held_out = 0.05", "top_layer = 'ladder'", "`panels` or `anchored`"),
+            ("held_out = 0.05", "anchor.weight = nan", "anchor.weight"),
+            ("held_out = 0.05", "anchor.max_fall = -0.3", "anchor.max_fall"),
+            ("held_out = 0.05", "anchor.max_rise = 2", "anchor.max_offer_rise"),
+            ("max_discount = 0.2", "min_records = 0", "policy.min_records"),
+            ("max_discount = 0.2", "min_records = 4", "`policy.min_records` must be from 1 to 3"),
             ("tower_hidden = 32", "tower_hidden = 0", "learning.tower_hidden"),
             ("label_holder = \"bank\"", "label_holder = \"baker\"", "label_holder"),
             ("name = \"insurer\"", "name = \"bank\"", "members"),

@@ -19,6 +19,7 @@ mod serving;
 mod signatures;
 mod signing;
 mod slopes;
+mod top_layer;
 
 pub use amendment::Amendment;
 pub use application::{MAX_FIELD_NAME_BYTES, MAX_FIELDS};
@@ -41,3 +42,4 @@ pub use serving::{LONGEST_LEASE, ServingTerms};
 pub use signatures::{Signatures, SignedCharter};
 pub use signing::{PublicKey, Signature};
 pub use slopes::{Addition, Hindsight, Slopes};
+pub use top_layer::{Anchor, TopLayer};

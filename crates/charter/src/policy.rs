@@ -12,7 +12,7 @@ use crate::{
 /// An absent member's data may be out of date, and lending on it for longer than this is no stopgap.
 const MAX_GRACE_SECONDS: u32 = 3600;
 /// In log-odds. It is a factor of 150 in the odds, which is as good as no bound.
-const MAX_SHIFT: f64 = 5.0;
+pub(crate) const MAX_SHIFT: f64 = 5.0;
 
 /// The terms that turn an answer into an action. None of them changes its status or its prediction.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,6 +40,10 @@ pub struct Policy {
     pub absence_grace_seconds: u32,
     /// A `replay` or an `anomaly` is raised in at most this many versions in a row, and then ends.
     pub alert_versions: u16,
+    /// A customer of whom fewer members hold a record gets `no_record`. Unset, it is a majority under the panels, and 1
+    /// under the anchored layer, which also wants two holders if the bank is not one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_records: Option<usize>,
 }
 
 /// What becomes of an application that one member could have swayed.
@@ -81,6 +85,7 @@ impl Default for Policy {
             reduced_limit: 0.25,
             absence_grace_seconds: 0,
             alert_versions: 30,
+            min_records: None,
         }
     }
 }

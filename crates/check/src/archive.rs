@@ -49,21 +49,26 @@ impl<'a> Reference<'a> {
         &self.snapshot.bundle.charter
     }
 
-    /// The bench is last.
     pub fn panels(&self) -> &'a [Panel] {
         self.snapshot.bundle.layout.panels()
     }
 
-    /// One for each panel, if the customer is on the roster.
-    pub fn risks(&self, customer: CustomerId, application: FieldValues) -> Option<Vec<f32>> {
+    /// What the heads give to the top layer, if the customer is on the roster.
+    pub fn outputs(&self, customer: CustomerId, application: FieldValues) -> Option<Vec<f32>> {
         let inputs = self.inputs(customer)?;
-        Some(self.snapshot.bundle.heads.risks(&inputs.embeddings(), application.of(self.charter()), 1))
+        let Bundle { recipe, heads, charter, .. } = &*self.snapshot.bundle;
+        Some(recipe.layer().outputs(heads, &inputs.embeddings(), application.of(charter), 1))
+    }
+
+    /// Under the anchored layer, the members that hold no record of the customer.
+    pub fn unknown_to(&self, customer: CustomerId) -> MemberSet {
+        self.inputs(customer).map(|inputs| inputs.alerts.unknown_to).unwrap_or_default()
     }
 
     /// The customer's alerts at this revision, and those that the application draws, in the order in which an answer lists them.
     pub fn alerts(&self, customer: CustomerId, application: FieldValues) -> Vec<Alert> {
         let Some(inputs) = self.inputs(customer) else { return Vec::new() };
-        let Alerts { replay, anomaly, no_record, withdrawn, incomplete, out_of_range } =
+        let Alerts { replay, anomaly, no_record, withdrawn, incomplete, out_of_range, unknown_to: _ } =
             self.snapshot.bundle.heads.alerts_with(inputs.alerts, application.of(self.charter()));
         let named = |(kind, members)| {
             self.charter().names(members).into_iter().map(move |member| Alert::at(&member, kind))
@@ -83,7 +88,8 @@ impl<'a> Reference<'a> {
     /// How the members and the fields drove this customer's `risk`.
     pub fn drivers(&self, customer: CustomerId, application: FieldValues, risk: f64) -> Option<Drivers> {
         let inputs = self.inputs(customer)?;
-        Some(self.snapshot.bundle.heads.drivers(&inputs.embeddings(), application.of(self.charter()), risk))
+        let Bundle { recipe, heads, charter, .. } = &*self.snapshot.bundle;
+        Some(recipe.layer().drivers(heads, &inputs.embeddings(), application.of(charter), risk))
     }
 
     /// The members that must be missing for this customer alone, because they had yet to answer for them.

@@ -5,6 +5,7 @@
 //! their updates, and the second reading holds each line to the [`promises`].
 
 mod archive;
+mod layers;
 mod lines;
 mod promises;
 mod report;

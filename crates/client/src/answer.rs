@@ -22,6 +22,9 @@ pub struct Answer {
     pub action: Action,
     pub risk: Option<f64>,
     pub risk_bounds: Option<[f64; 2]>,
+    /// Under the anchored top layer, how many members other than the bank could not together have changed the prediction.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub holds_against: Option<u8>,
     pub offer: Option<Offer>,
     #[serde(default)]
     pub could_flip: Vec<String>,
@@ -107,7 +110,7 @@ macro_rules! words {
     };
 }
 
-words!(Status { Certified, Flagged, Degraded, Refused });
+words!(Status { Certified, Anchored, Flagged, Degraded, Refused });
 words!(Prediction { Approve, Decline });
 words!(Action { Approve, ApproveLimited, Decline, Refer });
 words!(AlertKind { Replay, Anomaly, NoRecord, Incomplete });
@@ -115,6 +118,6 @@ words!(AlertKind { Replay, Anomaly, NoRecord, Incomplete });
 impl Status {
     /// Whether every member contributed.
     pub fn is_full(self) -> bool {
-        matches!(self, Self::Certified | Self::Flagged)
+        matches!(self, Self::Certified | Self::Anchored | Self::Flagged)
     }
 }

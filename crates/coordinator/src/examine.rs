@@ -77,16 +77,17 @@ impl Attempt<'_> {
         let (seals, examined, held_out): (_, Vec<_>, _) = examined.into_iter().collect::<Result<_, _>>()?;
         let new_towers = matches!(self.pinned(|run| run.job), Job::Train { .. });
         let terms = Terms::new(self.charter(), new_towers);
+        let layout = self.layout.clone();
         let raise = move || {
             let Raised { alerts, warnings } = alerts::raise(&examined, terms, &mut history);
-            (alerts.into_iter().flat_map(Alerts::to_bytes).collect::<Bytes>(), warnings, history)
+            (alerts.into_iter().flat_map(|it| it.to_bytes(&layout)).collect::<Bytes>(), warnings, history)
         };
         let (alerts, warnings, history) = blocking(raise).await;
         for (member, warning) in warnings {
             self.warn(member, warning).await;
         }
-        let picked = assessment.held_out.pick(&alerts, Alerts::BYTES);
-        let picked = picked.as_chunks().0.iter().copied().map(Alerts::from_bytes).collect();
+        let picked = assessment.held_out.pick(&alerts, self.layout.alert_bytes());
+        let picked = picked.chunks(self.layout.alert_bytes()).map(Alerts::from_bytes).collect();
         let sampled = SampledEmbeddings { held_out, alerts: picked };
 
         // The alerts pass through the heads. These salts hide them from members, and are new in every run.

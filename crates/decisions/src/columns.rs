@@ -7,11 +7,12 @@ use arrow_array::{
     UInt64Array,
     builder::{
         ArrayBuilder, BinaryBuilder, BooleanBuilder, Float64Builder, ListBuilder, MapBuilder, StringBuilder,
-        StructBuilder, UInt64Builder,
+        StructBuilder, UInt8Builder, UInt64Builder,
     },
     cast::AsArray,
+    new_null_array,
 };
-use arrow_schema::{ArrowError, DataType, Field};
+use arrow_schema::{ArrowError, DataType, Field, FieldRef, SchemaRef};
 use arrow_select::filter::filter_record_batch;
 use charter::{MemberSet, Revision, Version};
 use cluster::config::OPERATOR_TOKEN;
@@ -73,6 +74,11 @@ pub struct Decision<'a> {
     pub members: Vec<&'a str>,
     /// How far each member's log of updates had been applied. The entries that say so go when their version does.
     pub positions: Cow<'a, [u64]>,
+    /// Only a prediction of the anchored layer has this, and the members that hold no record, which may limit it.
+    #[serde(default)]
+    pub holds_against: Option<u8>,
+    #[serde(default)]
+    pub unknown_to: MemberSet,
 }
 
 /// Consecutive decisions of one stream, with the time of each.
@@ -152,6 +158,12 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
         lists.append(true);
     });
 
+    let holds =
+        column(decisions, UInt8Builder::new(), |holds, decision| holds.append_option(decision.holds_against));
+    let unknown_to = column(decisions, ListBuilder::new(StringBuilder::new()), |lists, decision| {
+        lists.append_option(decision.holds_against.map(|_| names(decision, decision.unknown_to)))
+    });
+
     let (required, nullable) = (false, true);
     RecordBatch::try_from_iter_with_nullable([
         ("time", Arc::new(times) as ArrayRef, required),
@@ -177,7 +189,18 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
         ("reason", words(|decision| decision.reason), nullable),
         ("positions", positions, required),
         (CONTRIBUTIONS, contributions, required),
+        ("holds_against", holds, nullable),
+        ("unknown_to", unknown_to, nullable),
     ])
+}
+
+/// A table that an earlier release wrote, with nulls in the columns that have been added since.
+pub fn widened(table: &RecordBatch, schema: SchemaRef) -> Result<RecordBatch, ArrowError> {
+    let column = |field: &FieldRef| match table.column_by_name(field.name()) {
+        Some(column) => column.clone(),
+        None => new_null_array(field.data_type(), table.num_rows()),
+    };
+    RecordBatch::try_new(schema.clone(), schema.fields().iter().map(column).collect())
 }
 
 /// The rows that are applications. An operator's look-ups and tests are in the log too, but count in no figures.

@@ -95,7 +95,8 @@ impl Search {
         let empty =
             columns::table(&Stream::new("", <_>::default())?.0, &Origin::default(), &Rows::default())?;
         let mut writer = ArrowWriter::try_new(out, empty.schema(), Some(columns::properties()))?;
-        let coverage = self.each(store, |table| Ok(writer.write(&table)?)).await?;
+        let coverage =
+            self.each(store, |table| Ok(writer.write(&columns::widened(&table, empty.schema())?)?)).await?;
         writer.append_key_value_metadata(KeyValue::new(COVERAGE.into(), serde_json::to_string(&coverage)?));
         Ok((writer.close()?.file_metadata().num_rows() as u64, coverage))
     }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bundle::{Bundle, NoReceipt, Receipt, Snapshot};
-use charter::{Charter, CustomerId, FieldMap, FieldValues, MemberId, MemberSet, Revision, Version};
+use charter::{Charter, CustomerId, FieldMap, FieldValues, MemberId, MemberSet, Revision, TopLayer, Version};
 use cluster::store::Store;
 use decisions::Decision;
 use model::{
@@ -11,7 +11,7 @@ use model::{
     alerts::Alerts,
     offer::{Action, Advice, Offer},
     scoring::{Explanation, Ruling},
-    verdict::{Prediction, Standing, Verdict, widen},
+    verdict::{Prediction, Standing, Verdict},
 };
 use schemars::JsonSchema;
 use serde::{Serialize, Serializer};
@@ -67,16 +67,18 @@ pub enum Refusal {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Status {
     Certified,
+    Anchored,
     Flagged,
     Degraded,
     Refused,
 }
 
 impl Status {
-    pub const ALL: [Self; 4] = [Self::Certified, Self::Flagged, Self::Degraded, Self::Refused];
+    pub const ALL: [Self; 5] =
+        [Self::Certified, Self::Anchored, Self::Flagged, Self::Degraded, Self::Refused];
 
     pub fn name(self) -> &'static str {
-        ["certified", "flagged", "degraded", "refused"][self as usize]
+        ["certified", "anchored", "flagged", "degraded", "refused"][self as usize]
     }
 }
 
@@ -134,6 +136,7 @@ impl Answer {
     pub fn status(&self) -> Status {
         match self.verdict.map(|verdict| verdict.standing) {
             Ok(Standing::Certified(_)) => Status::Certified,
+            Ok(Standing::Anchored(_)) => Status::Anchored,
             Ok(Standing::Flagged { .. }) => Status::Flagged,
             Ok(Standing::Degraded { .. }) => Status::Degraded,
             Err(_) => Status::Refused,
@@ -145,6 +148,10 @@ impl Answer {
             Prediction::Approve => "approve",
             Prediction::Decline => "decline",
         })
+    }
+
+    pub fn holds_against(&self) -> Option<u8> {
+        self.verdict.ok()?.holds_against
     }
 
     pub fn action(&self) -> Action {
@@ -170,7 +177,8 @@ impl Answer {
             (Mark::Alerted, _) => self.alerts.named(),
             (Mark::CouldFlip, _) => could_flip,
             (Mark::Dissent, Some(version))
-                if could_flip.len() + 1 == version.bundle.charter.members.len() =>
+                if version.bundle.charter.top_layer == TopLayer::Panels
+                    && could_flip.len() + 1 == version.bundle.charter.members.len() =>
             {
                 could_flip.iter().fold(version.bundle.charter.everyone(), MemberSet::without)
             }
@@ -218,6 +226,8 @@ impl Answer {
             incomplete: self.alerts.incomplete,
             out_of_range: self.alerts.out_of_range,
             withdrawn: self.alerts.withdrawn,
+            holds_against: self.holds_against(),
+            unknown_to: self.alerts.unknown_to,
             contributions: &self.contributions,
             positions: self.version.as_ref()?.positions.as_slice().into(),
             members: if members.clone().eq(usual) { Vec::new() } else { members.collect() },
@@ -264,9 +274,7 @@ impl Answer {
         let explained = terms.zip(self.explanation.as_deref());
         let panels = explained.map(|(terms, Explanation { risks, .. })| {
             let panels = terms.layout.panels().iter().zip(risks);
-            panels
-                .map(|(&panel, &risk)| PanelJson { members: names(panel).collect(), risk: widen(risk) })
-                .collect()
+            panels.map(|(&panel, &risk)| PanelJson { members: names(panel).collect(), risk }).collect()
         });
         let drivers = explained.map(|(terms, Explanation { drivers, .. })| {
             let driver = |&(member, log_odds)| DriverJson { member: terms.charter.name(member), log_odds };
@@ -292,6 +300,7 @@ impl Answer {
             action: self.action().name(),
             risk: verdict.map(|verdict| verdict.risk),
             risk_bounds: verdict.map(|verdict| verdict.risk_bounds),
+            holds_against: self.holds_against(),
             offer: self.offer().map(|Offer { risk, limit }| OfferJson { risk, limit }),
             could_flip: names(self.marked(Mark::CouldFlip)).collect(),
             missing: names(self.missing).collect(),
@@ -338,16 +347,21 @@ pub struct AnswerJson<'a> {
     status: &'a str,
     #[schemars(extend("enum" = ["approve", "decline", null]))]
     prediction: Option<&'a str>,
-    /// What to do. It is the prediction if that is certified, and `refer` if there is an alert or no
+    /// What to do. It is the prediction if that is certified or anchored, and `refer` if there is an alert or no
     /// prediction. Otherwise the charter's policy decides.
     #[schemars(extend("enum" = Action::ALL.map(Action::name)))]
     action: &'a str,
     /// The probability of default.
     #[schemars(range(min = 0, max = 1))]
     risk: Option<f64>,
-    /// Where an honest run's risk lies, whoever the one liar is.
+    /// Where an honest run's risk lies, whoever the one liar is. The anchored layer takes the bank to be honest.
     #[schemars(inner(range(min = 0, max = 1)))]
     risk_bounds: Option<[f64; 2]>,
+    /// Only under the anchored top layer, with a prediction. This many members other than the bank could not
+    /// together have changed it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "u8", range(max = charter::MAX_MEMBERS - 1))]
+    holds_against: Option<u8>,
     /// Null only in a refusal.
     offer: Option<OfferJson>,
     /// The members that could each have changed the prediction.
@@ -364,7 +378,7 @@ pub struct AnswerJson<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "String", extend("enum" = Refusal::ALL.map(Refusal::reason)))]
     reason: Option<&'a str>,
-    /// With `explain`. The bench is last.
+    /// With `explain`. The bench is last, or under the anchored layer the bank alone is first.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Vec<PanelJson>")]
     panels: Option<Vec<PanelJson<'a>>>,

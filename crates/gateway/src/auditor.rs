@@ -77,7 +77,8 @@ impl Auditor {
         }
         let embeddings: Vec<_> = embeddings.iter().map(AsRef::as_ref).collect();
         let due = self.recompute((publication.version, revision), &stated, &embeddings, alerts)?;
-        if let Some(member) = behind.iter().find(|&member| !self.missing(&stated).contains(member)) {
+        if let Some(member) = behind.iter().find(|&member| !self.members(&stated, "missing").contains(member))
+        {
             return Err(Forgery::Behind(self.charter.name(member).into()));
         }
         if !behind.is_empty() && stated.get("within_grace") == Some(&Value::Bool(true)) {
@@ -110,19 +111,22 @@ impl Auditor {
             anomaly: named("anomaly"),
             no_record: of_kind("no_record").next().is_some(),
             withdrawn: named("no_record"),
+            unknown_to: self.members(record, "unknown_to"),
             ..Alerts::default()
         };
         let revision = Revision::deserialize(record.get("revision").unwrap_or(&Value::Null))?;
         let due = self.recompute((version, revision), record, &embeddings, alerts)?;
         let outcome =
             ["status", "prediction", "action", "risk", "risk_bounds", "offer", "could_flip", "alerts"];
-        compare(outcome, record, &due)?;
+        // An answer of the panels lacks this field, which is null in its record, or absent from an older one.
+        let holds_against = Some("holds_against").filter(|&field| due.contains_key(field));
+        compare(outcome.into_iter().chain(holds_against), record, &due)?;
         Ok(due.into())
     }
 
-    fn missing(&self, stated: &Map<String, Value>) -> MemberSet {
-        let missing = stated.get("missing").and_then(Value::as_array).into_iter().flatten();
-        missing.filter_map(|name| self.charter.member(name.as_str()?)).collect()
+    fn members(&self, stated: &Map<String, Value>, field: &str) -> MemberSet {
+        let names = stated.get(field).and_then(Value::as_array).into_iter().flatten();
+        names.filter_map(|name| self.charter.member(name.as_str()?)).collect()
     }
 
     fn recompute(
@@ -132,7 +136,7 @@ impl Auditor {
         embeddings: &[&[u8]],
         alerts: Alerts,
     ) -> Result<Map<String, Value>, Forgery> {
-        let missing = self.missing(stated);
+        let missing = self.members(stated, "missing");
         let recently_present = stated.get("within_grace") == Some(&Value::Bool(true));
         // No member signs the application's fields, so the answer is checked against the ones that it states.
         let application =

@@ -177,7 +177,7 @@ impl Counts {
             self.refusals[refusal as usize] += 1;
         }
         self.no_record += u32::from(answer.alerts.no_record);
-        if status != Status::Certified {
+        if !matches!(status, Status::Certified | Status::Anchored) {
             for mark in Mark::ALL {
                 answer.marked(mark).iter().for_each(|member| self.marks[member.index()][mark as usize] += 1);
             }

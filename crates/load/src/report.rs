@@ -14,7 +14,7 @@ use crate::DEADLINE;
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
     pub sent: u64,
-    /// Certified and flagged answers that came within 150 ms of when they were due.
+    /// Certified, anchored and flagged answers that came within 150 ms of when they were due.
     pub on_time: u64,
     pub by_status: ByStatus,
     pub p50_ms: f64,
@@ -58,6 +58,7 @@ pub struct Second {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct ByStatus {
     pub certified: u64,
+    pub anchored: u64,
     pub flagged: u64,
     pub degraded: u64,
     pub refused: u64,
@@ -66,12 +67,13 @@ pub struct ByStatus {
 
 impl ByStatus {
     pub fn total(&self) -> u64 {
-        self.certified + self.flagged + self.degraded + self.refused + self.unanswered
+        self.certified + self.anchored + self.flagged + self.degraded + self.refused + self.unanswered
     }
 
     pub fn count(&mut self, status: Option<Status>) {
         *match status {
             Some(Status::Certified) => &mut self.certified,
+            Some(Status::Anchored) => &mut self.anchored,
             Some(Status::Flagged) => &mut self.flagged,
             Some(Status::Degraded) => &mut self.degraded,
             Some(Status::Refused) => &mut self.refused,
@@ -82,8 +84,13 @@ impl ByStatus {
 
 impl fmt::Display for ByStatus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { certified, flagged, degraded, refused, unanswered } = self;
-        write!(f, "{certified} certified, {flagged} flagged, {degraded} degraded, ")?;
+        let Self { certified, anchored, flagged, degraded, refused, unanswered } = self;
+        match (certified, anchored) {
+            (_, 0) => write!(f, "{certified} certified, ")?,
+            (0, _) => write!(f, "{anchored} anchored, ")?,
+            _ => write!(f, "{certified} certified, {anchored} anchored, ")?,
+        }
+        write!(f, "{flagged} flagged, {degraded} degraded, ")?;
         write!(f, "{refused} refused, {unanswered} unanswered")
     }
 }
@@ -91,6 +98,7 @@ impl fmt::Display for ByStatus {
 impl AddAssign for ByStatus {
     fn add_assign(&mut self, other: Self) {
         self.certified += other.certified;
+        self.anchored += other.anchored;
         self.flagged += other.flagged;
         self.degraded += other.degraded;
         self.refused += other.refused;
@@ -107,10 +115,7 @@ impl fmt::Display for Report {
             f,
             "sent        {sent} in {seconds:.1} s, with {shed} shed, {retries} retries and {hedges} hedges"
         )?;
-        writeln!(
-            f,
-            "on time     {on_time} ({on_time_percent:.2}%) certified or flagged within {DEADLINE:?}"
-        )?;
+        writeln!(f, "on time     {on_time} ({on_time_percent:.2}%) answered in full within {DEADLINE:?}")?;
         writeln!(f, "answers     {}", self.by_status)?;
         write!(f, "latency     p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms, ")?;
         writeln!(f, "p99.9 {p999_ms:.1} ms, max {max_ms:.1} ms")?;

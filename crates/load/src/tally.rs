@@ -54,7 +54,7 @@ impl Tally {
     pub fn add(&mut self, sample: Sample) {
         let status = sample.status.as_ref().ok().copied();
         let taken_s = sample.received - sample.due;
-        let is_full = matches!(status, Some(Status::Certified | Status::Flagged));
+        let is_full = status.is_some_and(Status::is_full);
         let second = (sample.due as usize).min(self.by_second.len() - 1);
         let span = &mut self.by_second[second];
         span.by_status.count(status);

@@ -6,14 +6,17 @@
 //!
 //! The effects do not quite add up to the served risk, because heads bend and the clamp discounts a member that
 //! stands alone. So they are scaled until they do, in a way that changes no sign.
+//!
+//! The anchored layer's risk is a sum, so nothing is scaled there. Each other member's effect is how far its own term
+//! would fall, and the bank's is the rest.
 
-use charter::{Disclosure, MemberId};
+use charter::{Disclosure, MemberId, MemberSet};
 
 use crate::{
     Heads,
-    encoding::decode_embedding,
     privacy::{log_odds, sigmoid},
     slopes,
+    verdict::AnchoredRule,
 };
 
 /// Keeps the log-odds of a risk of 0 or 1 finite.
@@ -21,7 +24,7 @@ const LEAST_RISK: f64 = 1e-9;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Drivers {
-    /// The bench's risk for a customer whom every member finds typical, with the median loan.
+    /// For a customer whom every member finds typical, with the median loan. Under the panels it is the bench's.
     pub base_risk: f64,
     /// What each member added to the log-odds of default, greatest first.
     pub log_odds: Vec<(MemberId, f64)>,
@@ -30,22 +33,16 @@ pub struct Drivers {
 }
 
 impl Heads {
-    /// Which members and which fields drove one application's served `risk`.
+    /// Which members and which fields drove one application's served `risk`, under the panels.
     pub fn drivers(&self, embeddings: &[&[u8]], application: &[f64], risk: f64) -> Drivers {
         let layout = self.layout();
-        let said = |member: MemberId, at: usize| {
-            decode_embedding(layout.sealed_levels(member).nearest(embeddings[member.index()][at]))
-        };
+        let said = layout.values_of(embeddings);
         let asked = self.scores_of(said, application);
         let fall_to = |other: Vec<f32>| {
             let falls = asked.iter().zip(other).map(|(asked, other)| f64::from(asked - other));
             falls.sum::<f64>() / asked.len() as f64
         };
-        let of_field = |field: usize| {
-            let mut median = application.to_vec();
-            median[field] = f64::NAN;
-            fall_to(self.scores_of(said, &median))
-        };
+        let of_field = |field| fall_to(self.scores_of(said, &with_median(application, field)));
         let of_member = |member: MemberId| {
             let (slopes, typical) = (self.slopes(member), self.typical(member));
             let push = slopes::push(slopes, typical, &embeddings[member.index()][..slopes.len()]);
@@ -63,10 +60,49 @@ impl Heads {
         let base = self.scores_of(|member, at| self.typical(member)[at], &[])[layout.panels().len() - 1];
         let whole = f64::from(log_odds(risk.clamp(LEAST_RISK, 1.0 - LEAST_RISK)) - base);
         let left_over = scale_to(&mut effects, whole - fields.iter().sum::<f64>());
-        let mut log_odds: Vec<_> = layout.members().iter().zip(effects).collect();
-        log_odds.sort_by(|a, b| b.1.total_cmp(&a.1));
-        Drivers { base_risk: sigmoid(base + left_over as f32).into(), log_odds, fields }
+        Drivers::new(sigmoid(base + left_over as f32).into(), effects, fields)
     }
+
+    /// A member's term also moves with the bank's values. That part is the bank's, or a notice could cite a member
+    /// whose own scores speak for the customer.
+    pub(crate) fn anchored_drivers(
+        &self,
+        rule: &AnchoredRule,
+        embeddings: &[&[u8]],
+        application: &[f64],
+    ) -> Drivers {
+        let (layout, said) = (self.layout(), self.layout().values_of(embeddings));
+        let with_typical = |members: MemberSet, application: &[f64]| {
+            let value = |member, at| {
+                if members.contains(member) { self.typical(member)[at] } else { said(member, at) }
+            };
+            rule.log_odds(&self.scores_of(value, application))
+        };
+        let (asked, base) =
+            (with_typical(MemberSet::EMPTY, application), with_typical(layout.members(), &[]));
+        let of_field = |field| asked - with_typical(MemberSet::EMPTY, &with_median(application, field));
+        let fields: Vec<_> = (0..application.len()).map(of_field).collect();
+        let of_member = |member| asked - with_typical(MemberSet::only(member), application);
+        let mut effects: Vec<_> = layout.members().iter().map(of_member).collect();
+        let rest = asked - base - effects.iter().chain(&fields).sum::<f64>();
+        effects[layout.bank().expect("an anchored layout has a bank").index()] += rest;
+        Drivers::new(1.0 / (1.0 + libm::exp(-base)), effects, fields)
+    }
+}
+
+impl Drivers {
+    /// `effects` is by member.
+    fn new(base_risk: f64, effects: Vec<f64>, fields: Vec<f64>) -> Self {
+        let mut log_odds: Vec<_> = (0..).map(MemberId).zip(effects).collect();
+        log_odds.sort_by(|a, b| b.1.total_cmp(&a.1));
+        Self { base_risk, log_odds, fields }
+    }
+}
+
+fn with_median(application: &[f64], field: usize) -> Vec<f64> {
+    let mut changed = application.to_vec();
+    changed[field] = f64::NAN;
+    changed
 }
 
 /// Multiplies the adverse effects by a factor, and divides the others by it, so that they add up to `total`.

@@ -80,7 +80,7 @@ impl<'a> Replies<'a> {
 
     /// Writes one row's gradient for each of a panel's members, whose towers have one value each.
     pub fn write_row(&mut self, panel: usize, row: usize, gradient: impl Fn(MemberId) -> f32) {
-        for seat in self.layout.seats(panel) {
+        for seat in self.layout.own_seats(panel) {
             self.by_member[seat.member.index()][row * seat.stride + seat.start] =
                 encode_gradient(gradient(seat.member));
         }
@@ -89,7 +89,7 @@ impl<'a> Replies<'a> {
     /// Deals the gradient at a panel's inputs out to its members.
     pub fn scatter(&mut self, panel: usize, rows: Range<usize>, at_inputs: &[f32]) {
         let (seats, width) = (self.layout.seats(panel), self.layout.embedding_width());
-        for (index, seat) in seats.iter().enumerate() {
+        for (index, seat) in self.layout.own_seats(panel).iter().enumerate() {
             let values = &mut *self.by_member[seat.member.index()];
             for (row, at_inputs) in rows.clone().zip(at_inputs.chunks_exact(seats.len() * width)) {
                 let tower = &mut values[row * seat.stride + seat.start..][..width];

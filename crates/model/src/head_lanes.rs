@@ -7,7 +7,7 @@
 use bytemuck::{Pod, Zeroable};
 use charter::{MAX_EMBEDDING_WIDTH, MAX_FIELDS, MAX_MEMBERS, MemberId};
 
-use crate::{Layout, encoding::decode_embedding, fields::FieldInputs, kernel::widely, network::Network};
+use crate::{Layout, fields::FieldInputs, kernel::widely, network::Network};
 
 const LANES: usize = 16;
 
@@ -63,22 +63,8 @@ impl HeadLanes {
         Self(groups.map(|(index, heads)| Group::new(layout, index * LANES, heads)).collect())
     }
 
-    /// Writes each panel's log-odds, given each member's embedding of one customer, and the inputs for the
-    /// application fields.
-    pub fn score(&self, layout: &Layout, embeddings: &[&[u8]], fields: &FieldInputs, scores: &mut [f32]) {
-        let value = |member: MemberId, at: usize| {
-            decode_embedding(layout.sealed_levels(member).nearest(embeddings[member.index()][at]))
-        };
-        self.score_values(value, fields, scores);
-    }
-
-    /// The same, if `value` gives what lies at each place in each member's embedding.
-    pub fn score_values(
-        &self,
-        value: impl Fn(MemberId, usize) -> f32,
-        fields: &FieldInputs,
-        scores: &mut [f32],
-    ) {
+    /// Writes each panel's log-odds for one customer. `value` gives what lies at each place in each member's embedding.
+    pub fn score(&self, value: impl Fn(MemberId, usize) -> f32, fields: &FieldInputs, scores: &mut [f32]) {
         for (group, scores) in self.0.iter().zip(scores.chunks_mut(LANES)) {
             let lanes = match group.inputs {
                 ..=USUAL_INPUTS => group.score::<USUAL_INPUTS>(&value, fields),
@@ -190,7 +176,7 @@ mod tests {
             let (lanes, mut scores) = (HeadLanes::new(&layout, &heads), vec![0.0; ROWS * heads.len()]);
             for (row, scores) in scores.chunks_mut(heads.len()).enumerate() {
                 let embeddings: Vec<_> = tables.iter().map(|table| &table[row * width..][..width]).collect();
-                lanes.score(&layout, &embeddings, &fields[row], scores);
+                lanes.score(layout.values_of(&embeddings), &fields[row], scores);
             }
             let embeddings = Embeddings::sealed(&layout, &tables, ROWS).with_fields(field_count, &fields);
             let mut block = Block::default();

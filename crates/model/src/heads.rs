@@ -8,7 +8,7 @@
 
 use std::ops::Range;
 
-use charter::{Disclosure, Epsilon, MAX_MEMBERS, MemberId, Secret, Step};
+use charter::{Disclosure, Epsilon, MAX_MEMBERS, MemberId, Secret, Step, TopLayer};
 use rayon::prelude::*;
 
 use crate::{
@@ -34,6 +34,8 @@ use crate::{
 /// A guess at any lender's odds of default. The true odds would leak into the first gradients.
 const FIRST_LOG_ODDS: f32 = -2.0;
 
+/// Only the heads of the anchored layer have a tensor of this name.
+const ANCHORED: &str = "anchored";
 const BASE_LOG_ODDS: &str = "base_log_odds";
 const SLOPES: &str = "slopes";
 const TYPICAL: &str = "typical";
@@ -122,13 +124,27 @@ impl Heads {
     /// Writes each panel's probability of default for one customer, with the bench's last. It allocates
     /// nothing, and gives the same bits as [`Self::risks`].
     pub fn customer_risks(&self, embeddings: &[&[u8]], application: &[f64], risks: &mut [f32]) {
-        self.score_lanes(embeddings, &self.fields.inputs(application), risks);
+        self.customer_scores(embeddings, application, risks);
         risks.iter_mut().for_each(|score| *score = sigmoid(*score));
     }
 
-    fn score_lanes(&self, embeddings: &[&[u8]], fields: &FieldInputs, scores: &mut [f32]) {
-        assert!(embeddings.len() == self.layout.members().len() && scores.len() == self.networks.len());
-        self.lanes.score(&self.layout, embeddings, fields, scores);
+    /// Writes the log-odds that [`Layout::scores`] counts.
+    pub(crate) fn customer_scores(&self, embeddings: &[&[u8]], application: &[f64], scores: &mut [f32]) {
+        assert_eq!(embeddings.len(), self.layout.members().len());
+        self.write_scores(self.layout.values_of(embeddings), application, scores);
+    }
+
+    fn write_scores(&self, value: impl Fn(MemberId, usize) -> f32, application: &[f64], scores: &mut [f32]) {
+        assert_eq!(scores.len(), self.layout.scores());
+        let (fields, median) = (self.fields.inputs(application), FieldInputs::default());
+        let (panels, rest) = scores.split_at_mut(self.networks.len());
+        self.lanes.score(&value, &fields, panels);
+        if let [bank_alone] = rest {
+            *bank_alone = panels[0];
+            if fields != median {
+                self.lanes.score(&value, &median, panels);
+            }
+        }
     }
 
     /// A customer's sealed alerts, and those that the application draws by itself.
@@ -160,26 +176,26 @@ impl Heads {
 
     /// Each panel's log-odds for one customer, if `value` gives what lies at each place in each member's embedding.
     pub(crate) fn scores_of(&self, value: impl Fn(MemberId, usize) -> f32, application: &[f64]) -> Vec<f32> {
-        let mut scores = vec![0.0; self.networks.len()];
-        self.lanes.score_values(value, &self.fields.inputs(application), &mut scores);
+        let mut scores = vec![0.0; self.layout.scores()];
+        self.write_scores(value, application, &mut scores);
         scores
     }
 
     /// Each panel's log-odds of default, row by row.
-    fn scores(&self, embeddings: &[&[u8]], applications: &[f64], rows: usize) -> Vec<f32> {
+    pub(crate) fn scores(&self, embeddings: &[&[u8]], applications: &[f64], rows: usize) -> Vec<f32> {
         let fields = if applications.is_empty() { 0 } else { self.fields.len() };
         assert_eq!(applications.len(), rows * fields);
-        let (layout, mut scores) = (&self.layout, vec![0.0; rows * self.networks.len()]);
+        let (layout, mut scores) = (&self.layout, vec![0.0; rows * self.layout.scores()]);
         let widths: Vec<_> = layout.members().iter().map(|member| layout.embedding_bytes(member)).collect();
         assert_eq!(embeddings.len(), widths.len());
         let tables = || embeddings.iter().zip(&widths);
         assert!(tables().all(|(table, width)| table.len() == rows * width));
 
         let mut customer = Vec::new();
-        for (row, scores) in scores.chunks_mut(self.networks.len()).enumerate() {
+        for (row, scores) in scores.chunks_mut(layout.scores()).enumerate() {
             customer.clear();
             customer.extend(tables().map(|(table, width)| &table[row * width..]));
-            self.score_lanes(&customer, &self.fields.inputs(&applications[row * fields..][..fields]), scores);
+            self.customer_scores(&customer, &applications[row * fields..][..fields], scores);
         }
         scores
     }
@@ -231,6 +247,9 @@ impl Heads {
             writer.weights(&start_prefix(panel), start.shape, &start.weights);
         }
         writer.number(BASE_LOG_ODDS, self.base_log_odds);
+        if self.layout.top_layer() == TopLayer::Anchored {
+            writer.number(ANCHORED, 1f32);
+        }
         self.fields.write(&mut writer);
         for member in self.layout.members().iter() {
             writer.vector(&member_name(SLOPES, member), self.slopes(member));
@@ -242,6 +261,9 @@ impl Heads {
 
     pub fn from_bytes(layout: &Layout, bytes: &[u8]) -> Result<Self, WeightsError> {
         let reader = Reader::new(bytes)?;
+        if (reader.count_under(ANCHORED) > 0) != (layout.top_layer() == TopLayer::Anchored) {
+            return Err(WeightsError::OtherLayer);
+        }
         let fields = Fields::read(layout.fields(), &reader)?;
         let (mut networks, mut starts) = (Vec::new(), Vec::new());
         for (at, &panel) in layout.panels().iter().enumerate() {
@@ -337,6 +359,7 @@ impl HeadTraining {
             gradient.clear(head.shape);
             embeddings.gather(panel, rows.clone(), &mut inputs);
             for (row, values) in inputs.chunks(seats).take(rows.len()).enumerate() {
+                let values = &values[..self.layout.own_seats(panel).len()];
                 let (at_bias, by_member) =
                     self.rounding.gradients(sum_head::log_odds(head, values), labels[row], dithers[row]);
                 gradient.at_weights[0] += at_bias;

@@ -1,8 +1,13 @@
 use std::iter;
 
-use charter::{Charter, Disclosure, Learning, MemberId, MemberSet, Panel};
+use charter::{Charter, Disclosure, Learning, MemberId, MemberSet, Panel, TopLayer};
 
-use crate::{Levels, encoding::GRADIENT_BYTES, network::Shape};
+use crate::{
+    Levels,
+    alerts::RecordRule,
+    encoding::{GRADIENT_BYTES, decode_embedding},
+    network::Shape,
+};
 
 /// How many levels a member rounds its values to: in training, and when they are sealed. Training can
 /// do with fewer, because it dithers. `journal/disclosure.md` has the measurements.
@@ -19,7 +24,9 @@ fn level_counts(disclosure: Disclosure) -> [usize; 2] {
 /// panels that seat it.
 #[derive(Clone, Debug)]
 pub struct Layout {
+    top_layer: TopLayer,
     panels: Vec<Panel>,
+    /// For each panel, the towers that its head reads. Its own come first.
     seats: Vec<Vec<Seat>>,
     members: MemberSet,
     learning: Learning,
@@ -31,6 +38,7 @@ pub struct Layout {
     fields: Vec<String>,
     /// Those of them that may never lower a risk by rising.
     rising_fields: Vec<String>,
+    record_rule: RecordRule,
 }
 
 /// Where one of a panel's towers lies in its member's rows, counted in values.
@@ -42,7 +50,7 @@ pub(crate) struct Seat {
 }
 
 impl Layout {
-    /// The charter's panels, with the bench last.
+    /// The panels of the charter's top layer.
     pub fn of(charter: &Charter) -> Self {
         let (everyone, bank, disclosure) = (charter.everyone(), charter.bank(), charter.privacy.disclosure);
         let mut learning = charter.learning.clone();
@@ -52,9 +60,17 @@ impl Layout {
         // The bank's own values never leave it, so it has nothing to gain by rounding them.
         let counts = |member| if member == bank { [Levels::FINEST; 2] } else { level_counts(disclosure) };
         let levels = everyone.iter().map(|member| counts(member).map(Levels::new)).collect();
-        let plain = Self::new([everyone.panels(), vec![everyone]].concat(), &learning);
+        let top_layer = charter.top_layer;
+        let mut plain = Self::new(top_layer.panels(everyone, bank), &learning);
+        if top_layer == TopLayer::Anchored {
+            // With the bank's lone tower to read, a pair's head differs from `b` only by what its member adds. No
+            // gradient goes back that way, so no other member has a hand in that tower.
+            let lone_tower = plain.seats[0][0];
+            plain.seats[1..].iter_mut().for_each(|seats| seats.push(lone_tower));
+        }
+        let record_rule = RecordRule::of(charter);
         let (fields, rising_fields) = (charter.application.clone(), charter.risk_rises_with.clone());
-        Self { disclosure, bank: Some(bank), levels, fields, rising_fields, ..plain }
+        Self { top_layer, disclosure, bank: Some(bank), levels, fields, rising_fields, record_rule, ..plain }
     }
 
     /// Plain split networks that hide nothing, to compare ours with. Any panels will do, as long as none
@@ -74,6 +90,7 @@ impl Layout {
             panel.iter().map(seat).collect()
         });
         Self {
+            top_layer: TopLayer::Panels,
             seats: seats.collect(),
             panels,
             members,
@@ -83,7 +100,35 @@ impl Layout {
             levels: vec![[Levels::FINEST; 2].map(Levels::new); members.len()],
             fields: Vec::new(),
             rising_fields: Vec::new(),
+            record_rule: RecordRule::majority_of(members),
         }
+    }
+
+    pub fn top_layer(&self) -> TopLayer {
+        self.top_layer
+    }
+
+    /// How many log-odds the heads give for one application: one for each panel. The anchored layer takes those at the
+    /// median loan, and then the bank's own once more, at the loan that is asked for.
+    pub(crate) fn scores(&self) -> usize {
+        self.panels.len() + usize::from(self.top_layer == TopLayer::Anchored)
+    }
+
+    /// For one row. Only the anchored layer needs the last byte, which says who holds no record.
+    pub fn alert_bytes(&self) -> usize {
+        3 + usize::from(self.top_layer == TopLayer::Anchored)
+    }
+
+    pub(crate) fn record_rule(&self) -> RecordRule {
+        self.record_rule
+    }
+
+    /// What the heads read at each place in each member's sealed embedding of one customer.
+    pub(crate) fn values_of<'a>(
+        &'a self,
+        embeddings: &'a [&[u8]],
+    ) -> impl Fn(MemberId, usize) -> f32 + Copy + 'a {
+        move |member, at| decode_embedding(self.sealed_levels(member).nearest(embeddings[member.index()][at]))
     }
 
     pub fn panels(&self) -> &[Panel] {
@@ -143,8 +188,14 @@ impl Layout {
         self.bank
     }
 
+    /// The towers that a panel's head reads.
     pub(crate) fn seats(&self, panel: usize) -> &[Seat] {
         &self.seats[panel]
+    }
+
+    /// Those of them that belong to the panel, and so learn from it.
+    pub(crate) fn own_seats(&self, panel: usize) -> &[Seat] {
+        &self.seats[panel][..self.panels[panel].len()]
     }
 
     pub(crate) fn towers_shape(&self, member: MemberId, inputs: usize) -> Shape {
@@ -153,7 +204,8 @@ impl Layout {
     }
 
     pub(crate) fn head_shape(&self, panel: Panel) -> Shape {
-        let inputs = panel.len() * self.embedding_width();
+        let reads_lone_tower = self.top_layer == TopLayer::Anchored && panel.len() > 1;
+        let inputs = (panel.len() + usize::from(reads_lone_tower)) * self.embedding_width();
         Shape { inputs, stacked: 1, hidden: self.learning.head_hidden, outputs: 1 }
     }
 }

@@ -63,7 +63,8 @@ pub struct Advice {
 
 /// All that any policy needs to know of one application's panels, at any cut-off.
 ///
-/// The panels that *count* are all of them, or those that seat the label holder if it is trusted.
+/// The panels that *count* are all of them, or those that seat the label holder if it is trusted. The anchored layer
+/// fills in the same: its bounds for the panels' range, and its sum for the bench, with no caps and then with them.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Assessment {
     /// The lowest and the highest of all the panels. A cut-off between them leaves the answer flagged.
@@ -77,6 +78,25 @@ pub struct Assessment {
 }
 
 impl Assessment {
+    /// The offer and the action for a verdict on the same application. `recently_present` says whether the
+    /// missing member, if there is one, was present within the charter's grace.
+    pub fn advise(
+        &self,
+        (policy, cutoff): (&Policy, f64),
+        verdict: &Verdict,
+        alerts: Alerts,
+        recently_present: bool,
+    ) -> Advice {
+        let degraded = matches!(verdict.standing, Standing::Degraded { .. });
+        let within_grace = degraded && recently_present && policy.absence_grace_seconds > 0;
+        let action = if alerts.is_empty() && (within_grace || !degraded) {
+            self.action(policy, cutoff)
+        } else {
+            Action::Refer
+        };
+        Advice { offer: self.offer(policy, cutoff), action, within_grace }
+    }
+
     /// The action when every member is present and there is no alert.
     pub fn action(&self, policy: &Policy, cutoff: f64) -> Action {
         let [lowest, highest] = self.range;
@@ -111,10 +131,9 @@ impl Assessment {
     }
 }
 
-/// The offer rule. Its methods take one risk for each panel, then the bench's.
+/// The panels' offer rule. Its methods take one risk for each panel, then the bench's.
 #[derive(Clone, Debug)]
 pub struct OfferRule {
-    policy: Policy,
     cutoff: f64,
     bench: usize,
     /// The members that may be lying.
@@ -138,7 +157,6 @@ impl OfferRule {
         let untouched =
             |member| (0..panels.len()).filter(|&at| counts(at) && !panels[at].contains(member)).collect();
         Self {
-            policy,
             cutoff,
             bench: panels.len(),
             suspects,
@@ -146,20 +164,6 @@ impl OfferRule {
             discount: libm::exp(-policy.max_discount),
             surcharge: libm::exp(policy.max_surcharge),
         }
-    }
-
-    /// The offer and the action for a verdict on the same risks. `recently_present` says whether the
-    /// missing member, if there is one, was present within the charter's grace.
-    pub fn advise(&self, verdict: &Verdict, alerts: Alerts, recently_present: bool, risks: &[f32]) -> Advice {
-        let assessment = self.assess(risks);
-        let degraded = matches!(verdict.standing, Standing::Degraded { .. });
-        let within_grace = degraded && recently_present && self.policy.absence_grace_seconds > 0;
-        let action = if alerts.is_empty() && (within_grace || !degraded) {
-            assessment.action(&self.policy, self.cutoff)
-        } else {
-            Action::Refer
-        };
-        Advice { offer: assessment.offer(&self.policy, self.cutoff), action, within_grace }
     }
 
     /// The member whose [bad news is discounted](Assessment::discounts_bad_news), if there is one. It is the one

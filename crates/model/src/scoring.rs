@@ -1,24 +1,15 @@
 //! The whole recipe for one application: the heads, the alerts, the verdict, the offer and the explanation.
 //! Whatever serves a decision, or works one out again, does it here.
 
-use charter::{Charter, MAX_MEMBERS, MemberId, MemberSet};
+use charter::{Charter, MemberId, MemberSet, Policy};
 
-use crate::{
-    alerts::Alerts,
-    drivers::Drivers,
-    heads::Heads,
-    offer::{Advice, OfferRule},
-    verdict::{Rule, Verdict},
-};
-
-/// There is a panel for each pair of members, and the bench.
-const MAX_RISKS: usize = MAX_MEMBERS * (MAX_MEMBERS - 1) / 2 + 1;
+use crate::{Layer, alerts::Alerts, drivers::Drivers, heads::Heads, offer::Advice, verdict::Verdict};
 
 /// What a charter adds to a version's heads.
 pub struct Recipe {
-    rule: Rule,
-    offer_rule: OfferRule,
-    risk_count: usize,
+    layer: Layer,
+    policy: Policy,
+    cutoff: f64,
 }
 
 /// All that a decision depends on, apart from its version.
@@ -43,8 +34,8 @@ pub struct Ruling {
 }
 
 pub struct Explanation {
-    /// Each panel's risk, and then the bench's.
-    pub risks: Vec<f32>,
+    /// The risk of each of the layout's panels.
+    pub risks: Vec<f64>,
     pub drivers: Drivers,
     /// The member whose bad news the clamp kept from declining the application.
     pub discounted: Option<MemberId>,
@@ -52,28 +43,29 @@ pub struct Explanation {
 
 impl Recipe {
     pub fn of(charter: &Charter) -> Self {
-        Self {
-            rule: Rule::new(charter.everyone(), charter.cutoff),
-            offer_rule: OfferRule::of(charter),
-            risk_count: charter.everyone().panels().len() + 1,
-        }
+        Self { layer: Layer::of(charter), policy: charter.policy, cutoff: charter.cutoff }
+    }
+
+    pub fn layer(&self) -> &Layer {
+        &self.layer
     }
 
     /// There is no ruling while two members are missing.
     pub fn apply(&self, heads: &Heads, case: &Case, explain: bool) -> Option<Ruling> {
         let Case { embeddings, fields, missing, recently_present, .. } = *case;
-        let risks = &mut [0.0; MAX_RISKS][..self.risk_count];
-        heads.customer_risks(embeddings, fields, risks);
+        let outputs = &mut [0.0; Layer::MAX_OUTPUTS][..self.layer.width()];
+        self.layer.write_outputs(heads, embeddings, fields, outputs);
         let alerts = heads.alerts_with(case.alerts, fields);
-        let verdict = self.rule.judge(missing, alerts, risks)?;
+        let verdict = self.layer.judge(missing, alerts, outputs)?;
         let explanation = explain.then(|| {
             Box::new(Explanation {
-                risks: risks.to_vec(),
-                drivers: heads.drivers(embeddings, fields, verdict.risk),
-                discounted: self.offer_rule.discounted(risks),
+                risks: self.layer.panel_risks(outputs),
+                drivers: self.layer.drivers(heads, embeddings, fields, verdict.risk),
+                discounted: self.layer.discounted(outputs),
             })
         });
-        let advice = self.offer_rule.advise(&verdict, alerts, recently_present, risks);
+        let assessment = self.layer.assess(outputs);
+        let advice = assessment.advise((&self.policy, self.cutoff), &verdict, alerts, recently_present);
         Some(Ruling { verdict, advice, alerts, explanation })
     }
 }

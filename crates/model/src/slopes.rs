@@ -5,7 +5,7 @@
 //! The refitted heads would give true labels away: a member could set one value for one customer alone,
 //! and read that customer's label from the sign of its slope.
 
-use charter::MemberId;
+use charter::{MemberId, Panel, TopLayer};
 use rayon::prelude::*;
 
 use crate::{
@@ -19,16 +19,24 @@ const PROBES: usize = 1024;
 /// Each value is moved between this and its negative.
 const SWING: f32 = 0.5;
 
-/// By member. Under a plain sum, every value has the same slope.
+/// Whether a member's slopes describe this panel. Under the anchored layer, the bank's part in a risk is its lone
+/// panel's. Its other towers only set off what the other members add.
+fn counts(layout: &Layout, member: MemberId, panel: Panel) -> bool {
+    let is_anchor = layout.top_layer() == TopLayer::Anchored && layout.bank() == Some(member);
+    if is_anchor { panel == Panel::only(member) } else { panel.contains(member) }
+}
+
+/// By member. Under a plain sum, every value that counts has the same slope.
 pub(crate) fn of_sum_head(layout: &Layout) -> Vec<Vec<f32>> {
     let of = |member| {
-        let values = layout.embedding_bytes(member);
-        vec![sum_head::GAIN / values as f32; values]
+        let counted = || layout.panels_of(member).map(|panel| counts(layout, member, panel));
+        let slope = sum_head::GAIN / counted().filter(|&counts| counts).count() as f32;
+        counted().map(|counts| if counts { slope } else { 0.0 }).collect()
     };
     layout.members().iter().map(of).collect()
 }
 
-/// For each value of the member's embedding, the slope of the mean log-odds of the panels that seat it.
+/// For each value of the member's embedding, the slope of the mean log-odds of the panels that count.
 /// It is averaged over random embeddings, and so is the same for every customer.
 pub(crate) fn measure(
     layout: &Layout,
@@ -46,8 +54,9 @@ pub(crate) fn measure(
         probes[member.index()].chunks_exact_mut(width).for_each(|row| row[at] = encode_embedding(value));
         let embeddings: Vec<_> = probes.iter().map(Vec::as_slice).collect();
         let scores = score(&embeddings, PROBES);
-        let seated = layout.panels().iter().cycle().zip(scores).filter(|(panel, _)| panel.contains(member));
-        seated.clone().map(|(_, score)| f64::from(score)).sum::<f64>() / seated.count() as f64
+        let scores = scores.chunks(layout.scores()).flat_map(|row| layout.panels().iter().zip(row));
+        let seated = scores.filter(|&(&panel, _)| counts(layout, member, panel));
+        seated.clone().map(|(_, &score)| f64::from(score)).sum::<f64>() / seated.count() as f64
     };
     (0..width)
         .into_par_iter()

@@ -22,6 +22,7 @@
 //! `z` is log-odds. A checkpoint adds the optimiser's tensors. Towers also have a `salt`, which is no weight.
 //! `start.00` and so on are what a refit begins from, and play no part in a risk.
 //!
+//! Under the anchored layer, the `x` of each head but the first goes on with the values of the bank's first tower.
 //! With application fields, a head's `x` ends with each field's rank among the `application.*.quantiles`.
 
 use bytemuck::{Pod, cast_slice, pod_read_unaligned};
@@ -39,6 +40,8 @@ pub enum WeightsError {
     Shape { name: String, found: String, expected: String },
     #[error("the heads were fitted to other application fields than the charter lists; train afresh")]
     OtherFields,
+    #[error("the heads were trained under another `top_layer` than the charter's; train afresh")]
+    OtherLayer,
     #[error("the heads were not fitted under the charter's `risk_rises_with`; train afresh")]
     NotMonotone,
 }

@@ -1,12 +1,7 @@
 //! From the held-out customers' sealed embeddings to a candidate's figures.
 
 use charter::{Charter, CustomerKey, MemberId};
-use model::{
-    Heads,
-    alerts::Alerts,
-    offer::OfferRule,
-    verdict::{Rule, Standing, Verdict},
-};
+use model::{Heads, Layer, alerts::Alerts, verdict::Verdict};
 
 use crate::{
     Answer, Baseline, Calibration, Figures, MemberFigures, Ranking, lending::Applicants, scored::ScoredBatch,
@@ -35,10 +30,9 @@ pub struct Evidence<'a> {
 impl Evidence<'_> {
     /// What gateways will say of these customers.
     pub fn answers(&self) -> Vec<Answer> {
-        let verdicts = self.verdicts(&self.risks(None));
+        let verdicts = self.verdicts(&self.outputs(None));
         let answer = |((&customer, alerts), verdict): ((_, &Alerts), &Verdict)| {
-            let certified = alerts.is_empty() && matches!(verdict.standing, Standing::Certified(_));
-            // The served risk is always some panel's, so nothing is rounded.
+            let certified = alerts.is_empty() && verdict.standing.is_firm();
             Answer { customer, risk: verdict.risk as f32, certified }
         };
         self.customers.iter().zip(self.alerts).zip(&verdicts).map(answer).collect()
@@ -46,8 +40,8 @@ impl Evidence<'_> {
 
     /// `None` if there are no customers.
     pub fn figures(&self) -> Option<Figures> {
-        let risks = self.risks(None);
-        (!self.customers.is_empty()).then(|| self.measure(&risks, &self.verdicts(&risks)))
+        let outputs = self.outputs(None);
+        (!self.customers.is_empty()).then(|| self.measure(&outputs, &self.verdicts(&outputs)))
     }
 
     /// A history has no alerts, so its figures take the members' shares of them from today's customers.
@@ -62,17 +56,15 @@ impl Evidence<'_> {
         share(self.alerts.iter().map(|alerts| alerts.named().contains(member))).unwrap_or_default()
     }
 
-    fn measure(&self, risks: &[f32], verdicts: &[Verdict]) -> Figures {
-        let everyone = self.charter.everyone();
+    fn measure(&self, outputs: &[f32], verdicts: &[Verdict]) -> Figures {
+        let (everyone, layer) = (self.charter.everyone(), Layer::of(self.charter));
         let alerted: Vec<_> = self.alerts.iter().map(|alerts| !alerts.is_empty()).collect();
         let scored =
-            ScoredBatch::new(everyone, risks, alerted.iter().copied().zip(self.defaulted.iter().copied()));
-        let rule = OfferRule::of(self.charter);
-        let offered =
-            risks.chunks(self.heads.layout().panels().len()).map(|risks| rule.assess(risks).offer_risk);
+            ScoredBatch::new(&layer, outputs, alerted.iter().copied().zip(self.defaulted.iter().copied()));
+        let offered = outputs.chunks(layer.width()).map(|outputs| layer.assess(outputs).offer_risk);
         let applicants = Applicants {
             charter: self.charter,
-            risks,
+            outputs,
             alerted: &alerted,
             defaulted: self.defaulted,
             bank_alone: self.bank_alone,
@@ -80,6 +72,7 @@ impl Evidence<'_> {
         let served = scored.served();
         let approving = |parts| scored.at_approvals(f64::from(parts) / f64::from(CUTOFFS));
         Figures {
+            top_layer: self.charter.top_layer,
             customers: self.customers.len(),
             labelled: self.defaulted.iter().flatten().count(),
             default_rate: share(self.defaulted.iter().flatten().copied()),
@@ -98,11 +91,8 @@ impl Evidence<'_> {
     }
 
     fn member(&self, member: MemberId, verdicts: &[Verdict], served: Option<&Ranking>) -> MemberFigures {
-        let muted = self.rank(self.verdicts(&self.risks(Some(member))).iter().map(|verdict| verdict.risk));
-        let could_flip = |verdict: &Verdict| match verdict.standing {
-            Standing::Flagged { could_flip } => could_flip.contains(member),
-            _ => false,
-        };
+        let muted = self.rank(self.verdicts(&self.outputs(Some(member))).iter().map(|verdict| verdict.risk));
+        let could_flip = |verdict: &Verdict| verdict.standing.could_flip().contains(member);
         MemberFigures {
             name: self.charter.name(member).to_owned(),
             auc_without: muted.as_ref().map(|muted| muted.auc),
@@ -113,7 +103,7 @@ impl Evidence<'_> {
     }
 
     /// A muted member gives every customer its average embedding.
-    fn risks(&self, muted: Option<MemberId>) -> Vec<f32> {
+    fn outputs(&self, muted: Option<MemberId>) -> Vec<f32> {
         let rows = self.customers.len();
         let mut embeddings: Vec<_> = self.embeddings.iter().map(|member| &member[..]).collect();
         let average =
@@ -121,12 +111,12 @@ impl Evidence<'_> {
         if let Some((member, average)) = &average {
             embeddings[member.index()] = average;
         }
-        self.heads.risks(&embeddings, &self.applications, rows)
+        Layer::of(self.charter).outputs(self.heads, &embeddings, &self.applications, rows)
     }
 
-    fn verdicts(&self, risks: &[f32]) -> Vec<Verdict> {
-        let rule = Rule::new(self.charter.everyone(), self.charter.cutoff);
-        risks.chunks(self.heads.layout().panels().len()).map(|risks| rule.full(risks)).collect()
+    fn verdicts(&self, outputs: &[f32]) -> Vec<Verdict> {
+        let layer = Layer::of(self.charter);
+        outputs.chunks(layer.width()).map(|outputs| layer.full(outputs)).collect()
     }
 
     fn rank(&self, risks: impl Iterator<Item = f64>) -> Option<Ranking> {

@@ -1,6 +1,6 @@
 //! A candidate's figures on the held-out customers.
 
-use charter::FlaggedPolicy;
+use charter::{FlaggedPolicy, TopLayer};
 use serde::{Deserialize, Serialize};
 
 use crate::{AtCutoff, Baseline, Calibration, Lending, Ranking, UnderPolicy};
@@ -8,10 +8,13 @@ use crate::{AtCutoff, Baseline, Calibration, Lending, Ranking, UnderPolicy};
 /// Shares are of all held-out customers. Whatever needs an outcome is over those with a label.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Figures {
+    #[serde(default)]
+    pub top_layer: TopLayer,
     pub customers: usize,
     pub labelled: usize,
     pub default_rate: Option<f64>,
     pub served: Option<Ranking>,
+    /// Under the anchored layer, of its sum with no caps.
     pub bench: Option<Ranking>,
     /// From a model of the bank's own columns, trained on the true labels.
     pub bank_alone: Option<Ranking>,

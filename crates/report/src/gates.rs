@@ -148,6 +148,7 @@ mod tests {
     fn candidate() -> Figures {
         let (default_rate, certified_default_rate) = (None, None);
         Figures {
+            top_layer: <_>::default(),
             customers: 4,
             labelled: 4,
             default_rate,

@@ -1,7 +1,10 @@
 //! What each policy would have lent to the held-out customers, at many cut-offs, with and without a liar.
 
-use charter::{Charter, FlaggedPolicy, MemberId, Policy};
-use model::offer::{Action, Assessment, OfferRule};
+use charter::{Charter, FlaggedPolicy, MemberId, MemberSet, Policy};
+use model::{
+    Layer,
+    offer::{Action, Assessment},
+};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -111,8 +114,8 @@ impl Lending {
 /// The held-out customers as applicants. Every list is in their order.
 pub struct Applicants<'a> {
     pub charter: &'a Charter,
-    /// A row for each: the panels' risks, then the bench's.
-    pub risks: &'a [f32],
+    /// A row for each, as the charter's [`Layer`] reads them.
+    pub outputs: &'a [f32],
     pub alerted: &'a [bool],
     pub defaulted: &'a [Option<bool>],
     pub bank_alone: &'a [f32],
@@ -134,15 +137,14 @@ impl Applicants<'_> {
         cutoffs.sort_by(f64::total_cmp);
         cutoffs.dedup();
 
-        let is_trusted = |member| self.charter.policy.trust_label_holder && member == self.charter.bank();
+        let layer = Layer::of(self.charter);
         let lies_of = |member| Lies {
             member,
-            selling: self.assess(Some(member), true, 0.0),
-            spoiling: self.assess(Some(member), false, 1.0),
+            selling: self.assess(&layer, MemberSet::only(member), true),
+            spoiling: self.assess(&layer, MemberSet::only(member), false),
         };
-        let lies: Vec<_> =
-            self.charter.everyone().iter().filter(|&it| !is_trusted(it)).map(lies_of).collect();
-        let honest = self.assess(None, false, 0.0);
+        let lies: Vec<_> = layer.suspects().iter().map(lies_of).collect();
+        let honest = self.assess(&layer, MemberSet::EMPTY, false);
         let at = |cutoff| Lending {
             cutoff,
             policies: FlaggedPolicy::ALL.map(|flagged| {
@@ -156,20 +158,17 @@ impl Applicants<'_> {
         cutoffs.into_par_iter().map(at).collect()
     }
 
-    /// The liar turns every panel that it sits on to `lie`, for the customers whose outcome is `victims`.
-    /// What is lent never rises with a panel's risk, so no lie does more than 0 or 1.
-    fn assess(&self, liar: Option<MemberId>, victims: bool, lie: f32) -> Vec<Assessment> {
-        let (rule, everyone) = (OfferRule::of(self.charter), self.charter.everyone());
-        let seats = [everyone.panels(), vec![everyone]].concat();
-        let mut told = vec![0.0; seats.len()];
-        let assess = |(risks, &defaulted): (&[f32], _)| {
-            let liar = liar.filter(|_| defaulted == Some(victims));
-            for ((told, &risk), panel) in told.iter_mut().zip(risks).zip(&seats) {
-                *told = if liar.is_some_and(|liar| panel.contains(liar)) { lie } else { risk };
+    /// The liars do all that they can to suggest the other outcome, for the customers whose outcome is `victims`.
+    fn assess(&self, layer: &Layer, liars: MemberSet, victims: bool) -> Vec<Assessment> {
+        let mut told = vec![0.0; layer.width()];
+        let assess = |(outputs, &defaulted): (&[f32], _)| {
+            told.copy_from_slice(outputs);
+            if defaulted == Some(victims) {
+                layer.assume_worst(liars, !victims, &mut told);
             }
-            rule.assess(&told)
+            layer.assess(&told)
         };
-        self.risks.chunks(seats.len()).zip(self.defaulted).map(assess).collect()
+        self.outputs.chunks(layer.width()).zip(self.defaulted).map(assess).collect()
     }
 
     fn under(&self, policy: &Policy, cutoff: f64, honest: &[Assessment], lies: &[Lies]) -> UnderPolicy {
@@ -214,7 +213,7 @@ impl Applicants<'_> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use charter::{Member, PublicKey, Secret};
 
     use super::*;
@@ -228,7 +227,7 @@ mod tests {
     ];
     const DEFAULTED: [Option<bool>; 4] = [Some(false), Some(true), Some(true), Some(false)];
 
-    fn charter() -> Charter {
+    pub fn charter() -> Charter {
         let member = |name: &str| Member {
             name: name.into(),
             public_key: PublicKey::of(&Secret::new([0; 32])),
@@ -245,7 +244,7 @@ mod tests {
             charter.policy.max_surcharge = max_surcharge;
             let applicants = Applicants {
                 charter: &charter,
-                risks: risks.as_flattened(),
+                outputs: risks.as_flattened(),
                 alerted: &[false; 4],
                 defaulted: &[Some(true), Some(false), Some(false), Some(false)],
                 bank_alone: &[0.1; 4],
@@ -264,7 +263,7 @@ mod tests {
         let charter = charter();
         let applicants = Applicants {
             charter: &charter,
-            risks: RISKS.as_flattened(),
+            outputs: RISKS.as_flattened(),
             alerted: &[false, false, false, true],
             defaulted: &DEFAULTED,
             bank_alone: &[0.1, 0.1, 0.2, 0.2],

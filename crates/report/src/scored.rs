@@ -1,7 +1,6 @@
-//! What the panels said of some customers, and what any cut-off would make of it.
+//! What the top layer said of some customers, and what any cut-off would make of it.
 
-use charter::MemberSet;
-use model::verdict::{Rule, widen};
+use model::{Layer, verdict::Verdict};
 use serde::{Deserialize, Serialize};
 
 use crate::{Calibration, Ranking, share};
@@ -9,7 +8,7 @@ use crate::{Calibration, Ranking, share};
 struct Scored {
     risk: f64,
     bench: f64,
-    /// The least and the greatest of the panels. A cut-off outside them certifies the answer.
+    /// The risk's bounds. A cut-off outside them makes the answer certified, or anchored.
     bounds: [f64; 2],
     alerted: bool,
     defaulted: Option<bool>,
@@ -18,7 +17,8 @@ struct Scored {
 /// In rising order of served risk.
 pub struct ScoredBatch(Vec<Scored>);
 
-/// What one cut-off does. All but the default rates are shares of every customer.
+/// What one cut-off does. All but the default rates are shares of every customer. Under the anchored layer, which
+/// certifies nothing, the figures of that name are those of the `anchored` answers.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AtCutoff {
     pub cutoff: f64,
@@ -39,21 +39,19 @@ impl AtCutoff {
 }
 
 impl ScoredBatch {
-    /// `risks` has a row for each customer: the panels' risks, then the bench's. `customers` says
-    /// of each whether they have an alert, and whether they defaulted.
+    /// `outputs` has a row for each customer. `customers` says of each whether they have an alert, and whether they
+    /// defaulted.
     pub fn new(
-        everyone: MemberSet,
-        risks: &[f32],
+        layer: &Layer,
+        outputs: &[f32],
         customers: impl IntoIterator<Item = (bool, Option<bool>)>,
     ) -> Self {
-        // Neither the served risk nor its bounds depend on the rule's cut-off.
-        let (rule, bench) = (Rule::new(everyone, 0.5), everyone.panels().len());
-        let hear = |(risks, (alerted, defaulted)): (&[f32], _)| {
-            let verdict = rule.full(risks);
-            let bounds = verdict.risk_bounds;
-            Scored { risk: verdict.risk, bench: widen(risks[bench]), bounds, alerted, defaulted }
+        let hear = |(outputs, (alerted, defaulted)): (&[f32], _)| {
+            // Neither the served risk nor its bounds depend on the layer's cut-off.
+            let Verdict { risk, risk_bounds: bounds, .. } = layer.full(outputs);
+            Scored { risk, bench: layer.assess(outputs).bench_risk, bounds, alerted, defaulted }
         };
-        let mut scored: Vec<_> = risks.chunks(bench + 1).zip(customers).map(hear).collect();
+        let mut scored: Vec<_> = outputs.chunks(layer.width()).zip(customers).map(hear).collect();
         scored.sort_by(|a, b| a.risk.total_cmp(&b.risk));
         Self(scored)
     }
@@ -99,6 +97,7 @@ impl ScoredBatch {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::lending::tests::charter;
 
     const RISKS: [[f32; 4]; 4] =
         [[0.1, 0.1, 0.2, 0.9], [0.1, 0.2, 0.7, 0.0], [0.3, 0.4, 0.5, 0.4], [0.6, 0.8, 0.9, 0.8]];
@@ -110,7 +109,7 @@ mod tests {
     #[test]
     fn four_customers_are_counted_as_by_hand() {
         let customers = [false, true, false, true].map(|defaulted| (false, Some(defaulted)));
-        let scored = ScoredBatch::new(MemberSet::all(3), RISKS.as_flattened(), customers);
+        let scored = ScoredBatch::new(&Layer::of(&charter()), RISKS.as_flattened(), customers);
         assert_eq!((scored.served().unwrap().auc, scored.bench().unwrap().auc), (0.75, 0.25));
 
         assert_eq!(shares(scored.at_approvals(0.5)), [0.5, 0.25, 0.5]);
@@ -121,7 +120,8 @@ mod tests {
     #[test]
     fn an_alert_demotes_and_an_unknown_outcome_counts_in_shares_alone() {
         let customers = [(true, None), (false, Some(true)), (false, Some(false)), (false, None)];
-        let at_half = ScoredBatch::new(MemberSet::all(3), RISKS.as_flattened(), customers).at_approvals(0.5);
+        let at_half =
+            ScoredBatch::new(&Layer::of(&charter()), RISKS.as_flattened(), customers).at_approvals(0.5);
         assert_eq!(shares(at_half), [0.5, 0.0, 0.5]);
         assert_eq!((at_half.default_rate, at_half.certified_default_rate), (Some(1.0), None));
     }

@@ -4,7 +4,7 @@
 use charter::{Charter, MemberId, MemberSet};
 use model::{
     Layout,
-    verdict::{Prediction, Rule, Standing, widen},
+    verdict::{PanelRule, Prediction, Standing, widen},
 };
 use serde::Serialize;
 
@@ -45,7 +45,7 @@ pub struct Court {
     pub layout: Layout,
     cutoff: f64,
     /// The rivals have none, and go by the majority.
-    rule: Option<Rule>,
+    rule: Option<PanelRule>,
 }
 
 impl Court {
@@ -60,7 +60,7 @@ impl Court {
             TopLayer::SinglesAndPairs => seat(singles.chain(everyone.iter().flat_map(later)).collect()),
             TopLayer::Tribunal => Layout::of(charter),
         };
-        let rule = (top == TopLayer::Tribunal).then(|| Rule::new(everyone, charter.cutoff));
+        let rule = (top == TopLayer::Tribunal).then(|| PanelRule::new(everyone, charter.cutoff));
         Self { layout, cutoff: charter.cutoff, rule }
     }
 

@@ -8,7 +8,7 @@ from typing import Any, Literal, Self
 class Alert:
     """A reason to refer, with the member that it names, if any.
 
-    `no_record` says that most members do not know the customer, and names each one that used to. `incomplete`
+    `no_record` says that too few members know the customer, and names each one that used to. `incomplete`
     says that an application field was left out, and `anomaly` without a member that a field is outside the
     range that the model learned from.
     """
@@ -45,7 +45,7 @@ class Answer:
     version: int | None
     revision: int | None
     """The answer reflects the members' updates up to this one."""
-    status: Literal["certified", "flagged", "degraded", "refused"]
+    status: Literal["certified", "anchored", "flagged", "degraded", "refused"]
     prediction: Literal["approve", "decline"] | None
     action: Literal["approve", "approve_limited", "decline", "refer"]
     risk: float | None
@@ -71,6 +71,8 @@ class Answer:
     """None only in a refusal."""
     within_grace: bool = False
     """A member is missing, but so briefly that the action is what it would be with the member present."""
+    holds_against: int | None = None
+    """Under the anchored top layer, how many members other than the bank could not together have flipped it."""
 
     @classmethod
     def from_json(cls, answer: dict[str, Any]) -> Self:
@@ -89,6 +91,7 @@ class Answer:
             risk_bounds=answer["risk_bounds"] and tuple(answer["risk_bounds"]),
             offer=Offer(offer["risk"], offer["limit"]) if (offer := answer.get("offer")) else None,
             within_grace=answer.get("within_grace", False),
+            holds_against=answer.get("holds_against"),
             could_flip=tuple(answer["could_flip"]),
             missing=tuple(answer["missing"]),
             alerts=tuple(Alert(alert["member"], alert["kind"]) for alert in answer["alerts"]),

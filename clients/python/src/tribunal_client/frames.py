@@ -63,5 +63,6 @@ def tabulate(answers: Sequence[Answer], index: pandas.Index) -> pandas.DataFrame
         "within_grace": column("within_grace", "bool"),
         "alerts": alerts,
         "reason": column("reason", "string"),
+        "holds_against": column("holds_against", "UInt8"),
     }
     return pandas.DataFrame(columns).set_axis(index)

@@ -155,7 +155,7 @@ impl Base {
                 rows: alerts.iter().map(|&(row, ..)| row).collect(),
                 embeddings: alerts
                     .iter()
-                    .flat_map(|(_, it, basis)| it.to_bytes().into_iter().chain(basis.0))
+                    .flat_map(|(_, it, basis)| it.to_bytes(&self.layout).chain(basis.0))
                     .collect(),
                 records: vec![false; alerts.len()],
                 salt_key: secret
@@ -191,7 +191,8 @@ pub fn authors<'a>(
         manifest: if member.is_some() { manifest } else { alerts_of(manifest) },
         key,
         is_bank: member == Some(charter.bank()),
-        embedding_bytes: member.map_or(Alerts::BYTES + Basis::BYTES, |member| layout.embedding_bytes(member)),
+        embedding_bytes: member
+            .map_or(layout.alert_bytes() + Basis::BYTES, |member| layout.embedding_bytes(member)),
     })
 }
 

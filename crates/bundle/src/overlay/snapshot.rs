@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    ops::Range,
     sync::{
         Arc, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -65,12 +66,13 @@ pub struct Inputs {
     /// The members that must count as missing, because they have withheld this row, or have yet to answer for this added
     /// customer. The alert `no_record` is no excuse, since their silence may be its only cause.
     pub awaited: MemberSet,
-    width: usize,
+    /// Where each member's embedding lies in `contributions`.
+    places: ArrayVec<Range<usize>, MAX_MEMBERS>,
 }
 
 impl Inputs {
     pub fn embeddings(&self) -> ArrayVec<&[u8], MAX_MEMBERS> {
-        self.contributions.chunks(self.width).collect()
+        self.places.iter().map(|place| &self.contributions[place.clone()]).collect()
     }
 }
 
@@ -105,21 +107,22 @@ impl Snapshot {
 
     /// There are zeros from each member that has withheld the row, or has yet to answer for an added customer.
     pub fn inputs(&self, row: Row) -> Inputs {
-        let (members, width) = (&self.bundle.members, self.bundle.embedding_bytes());
-        let mut contributions = vec![0; members.len() * width];
+        let (members, places) = (&self.bundle.members, self.bundle.places());
+        let mut contributions = vec![0; places[members.len() - 1].end];
         let mut alerts = self.sealed_alerts(row).unwrap_or(Alerts { no_record: true, ..Alerts::default() });
         let mut unanswered = 0;
         if (row.0 as usize) < self.bundle.roster.len() {
-            let embeddings = contributions.chunks_mut(width).zip(members);
-            embeddings.for_each(|(embedding, sealed)| embedding.copy_from_slice(sealed.value(row)));
+            let embeddings = places.iter().cloned().zip(members);
+            embeddings.for_each(|(place, sealed)| contributions[place].copy_from_slice(sealed.value(row)));
         } else {
             unanswered = MemberSet::all(members.len()).bits();
         }
         self.changes.cells.read(row, self.revision, |column, _, value| match column {
             ERASED => {}
-            ALERTS => alerts = alerts_in(value),
+            ALERTS => alerts = Alerts::from_bytes(value),
             member => {
-                let contribution = &mut contributions[usize::from(member) * width..][..width];
+                let contribution = &mut contributions[places[usize::from(member)].clone()];
+                let width = contribution.len();
                 if is_withheld(&value[..width]) {
                     contribution.fill(0);
                     unanswered |= 1 << member;
@@ -130,7 +133,7 @@ impl Snapshot {
             }
         });
         let awaited = MemberSet::from_bits(unanswered);
-        Inputs { contributions, alerts, awaited, width }
+        Inputs { contributions, alerts, awaited, places }
     }
 
     /// The revision whose entry has this row's embedding or alerts, unless they are still the sealed ones.
@@ -143,7 +146,8 @@ impl Snapshot {
     }
 
     fn sealed_alerts(&self, row: Row) -> Option<Alerts> {
-        ((row.0 as usize) < self.bundle.roster.len()).then(|| alerts_in(self.bundle.alerts.value(row)))
+        ((row.0 as usize) < self.bundle.roster.len())
+            .then(|| Alerts::from_bytes(self.bundle.alerts.value(row)))
     }
 
     fn row_of_key(&self, key: CustomerKey) -> Option<Row> {
@@ -173,17 +177,13 @@ impl Changed {
     }
 }
 
-fn alerts_in(value: &[u8]) -> Alerts {
-    Alerts::from_bytes(value.as_chunks().0[0])
-}
-
 impl Snapshot {
     /// The version as it was sealed.
     pub fn sealed(bundle: Arc<Bundle>) -> Self {
         let (rows, contents) = (bundle.roster.len(), &bundle.publication.manifest.contents);
         let changes = Changed {
             numbering: NUMBERINGS.fetch_add(1, Relaxed),
-            cells: Cells::new(rows, bundle.embedding_bytes().max(Alerts::BYTES)),
+            cells: Cells::new(rows, bundle.embedding_bytes().max(bundle.layout.alert_bytes())),
             added: (0..ADDED_SHARDS).map(|_| RwLock::default()).collect(),
             fingerprints: RwLock::default(),
         };
@@ -253,9 +253,11 @@ impl Writer {
         }
         // Most changes leave a customer's alerts as they were, and those take no room.
         for Change { row, embedding: value, .. } in alerts.iter().flat_map(|alerts| alerts.iter()) {
-            let before = next.newest((row, ALERTS), |_, value| alerts_in(value)).or(next.sealed_alerts(row));
-            if before != Some(alerts_in(value)) {
-                write((row, ALERTS), &value[..Alerts::BYTES]);
+            let value = &value[..bundle.layout.alert_bytes()];
+            let before =
+                next.newest((row, ALERTS), |_, value| Alerts::from_bytes(value)).or(next.sealed_alerts(row));
+            if before != Some(Alerts::from_bytes(value)) {
+                write((row, ALERTS), value);
             }
         }
         self.earlier.push_back(Arc::downgrade(&self.newest));

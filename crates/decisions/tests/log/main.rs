@@ -155,6 +155,8 @@ fn decision(customer_id: &str) -> Decision<'_> {
         incomplete: false,
         out_of_range: false,
         contributions: &[],
+        holds_against: None,
+        unknown_to: MemberSet::EMPTY,
     }
 }
 

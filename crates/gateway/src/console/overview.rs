@@ -56,6 +56,7 @@ struct Served {
     /// Those that made it. After an amendment they may not be the charter's.
     members: Vec<String>,
     cutoff: f64,
+    top_layer: charter::TopLayer,
     /// The names of its application fields.
     application: Vec<String>,
 }
@@ -177,6 +178,7 @@ impl Served {
             freshness: freshness.collect(),
             members: charter.member_names(),
             cutoff: charter.cutoff,
+            top_layer: charter.top_layer,
             application: charter.application.clone(),
         }
     }

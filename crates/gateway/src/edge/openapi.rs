@@ -60,7 +60,7 @@ fn operations() -> Vec<Operation> {
 fn scoring() -> Vec<Operation> {
     let single = Operation::post("/v1/score", "score", "Score one application", body::<Single>)
         .takes_at_most(&format!("{MAX_SINGLE_BYTES} bytes"))
-        .replies(StatusCode::OK, "Certified, flagged or degraded.", Some(body::<AnswerJson>));
+        .replies(StatusCode::OK, "Certified, anchored, flagged or degraded.", Some(body::<AnswerJson>));
     let single = Refusal::ALL.into_iter().fold(single, |single, refusal| {
         single.replies(refusal.status(), &format!("Refused: {}.", refusal.reason()), Some(body::<AnswerJson>))
     });

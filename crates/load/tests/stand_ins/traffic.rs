@@ -26,7 +26,14 @@ fn run(load: Load, meanwhile: impl FnOnce()) -> (Report, Vec<Line>) {
 /// What healthy gateways make of this many hundred requests.
 fn healthy(hundreds: u64) -> ByStatus {
     let tenth = 10 * hundreds;
-    ByStatus { certified: 6 * tenth, flagged: tenth, degraded: tenth, refused: 2 * tenth, unanswered: 0 }
+    ByStatus {
+        anchored: 0,
+        certified: 6 * tenth,
+        flagged: tenth,
+        degraded: tenth,
+        refused: 2 * tenth,
+        unanswered: 0,
+    }
 }
 
 fn wait_for_requests(gateway: &Gateway, count: u64) {

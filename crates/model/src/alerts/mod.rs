@@ -2,7 +2,7 @@
 //!
 //! The bank examines every sealed embedding once, as it publishes a version. Each member is first
 //! examined alone ([`Examined`]), and the members are then compared with each other and with their
-//! [`History`] ([`raise`]). What comes out is three bytes for each customer, so serving an alert is a
+//! [`History`] ([`raise`]). What comes out is a few bytes for each customer, so serving an alert is a
 //! look-up. `docs/alerts.md` says what each test catches.
 //!
 //! | alert | raised when | module |
@@ -10,7 +10,7 @@
 //! | `replay` | a member's view of a customer has leapt towards approval, and the others' have not | `leaps` |
 //! | `anomaly` | the others find a member's safest customers risky | `favourites` |
 //! | `anomaly` | an embedding is far from all the member's others | `spread` |
-//! | `no_record` | no majority of the members knows the customer; it names those that used to | `records` |
+//! | `no_record` | too few members know the customer; it names those that used to | `records` |
 //!
 //! `own_head` turns a member's values into its view, and `lifetime` says when an alert ends. Between
 //! versions, a [`Watch`] puts each changed row through the same tests.
@@ -29,7 +29,6 @@ use std::collections::BTreeMap;
 
 use charter::{Charter, MAX_MEMBERS, MemberId, MemberSet, Row};
 
-pub(crate) use self::own_head::OwnHead;
 pub use self::{
     bitmap::Records,
     history::{History, Trace},
@@ -37,6 +36,7 @@ pub use self::{
     watch::{Inherited, Switch, Watch},
 };
 use self::{history::MemberHistory, leaps::Leaps, lifetime::Age, own_head::Scale, spread::Boundary};
+pub(crate) use self::{own_head::OwnHead, records::RecordRule};
 use crate::Layout;
 
 /// Why one customer's application must be referred, whatever the panels say.
@@ -45,10 +45,13 @@ pub struct Alerts {
     /// The members whose sealed embeddings for this customer look like lies, by the kind of lie.
     pub replay: MemberSet,
     pub anomaly: MemberSet,
-    /// No majority of the members holds a record of the customer, who may be an invented identity.
+    /// Too few members hold a record of the customer, who may be an invented identity.
     pub no_record: bool,
     /// The members that `no_record` names: those that once held a record of the customer, and now deny it.
     pub withdrawn: MemberSet,
+    /// Under the anchored layer, the members that hold no record of the customer. It is no alert, but is worked out and
+    /// signed with them, since it limits what an answer holds against.
+    pub unknown_to: MemberSet,
     /// The application leaves out a field that the charter names. This and the next come from the
     /// request, so they are no part of a bundle.
     pub incomplete: bool,
@@ -57,20 +60,23 @@ pub struct Alerts {
 }
 
 impl Alerts {
-    pub const BYTES: usize = 3;
     /// The third byte of a `no_record` that names nobody. It would also mean all of eight members, which says no more.
     const NAMELESS: u8 = u8::MAX;
 
-    pub fn to_bytes(self) -> [u8; Self::BYTES] {
+    /// There are [`Layout::alert_bytes`] of them.
+    pub fn to_bytes(self, layout: &Layout) -> impl Iterator<Item = u8> + use<> {
         let is_nameless = self.no_record && self.withdrawn.is_empty();
         let no_record = if is_nameless { Self::NAMELESS } else { self.withdrawn.bits() };
-        [self.replay.bits(), self.anomaly.bits(), no_record]
+        [self.replay.bits(), self.anomaly.bits(), no_record, self.unknown_to.bits()]
+            .into_iter()
+            .take(layout.alert_bytes())
     }
 
-    pub fn from_bytes(bytes: [u8; Self::BYTES]) -> Self {
-        let [replay, anomaly, no_record] = bytes.map(MemberSet::from_bits);
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        let [replay, anomaly, no_record, unknown_to] =
+            std::array::from_fn(|at| MemberSet::from_bits(bytes.get(at).copied().unwrap_or_default()));
         let withdrawn = if no_record.bits() == Self::NAMELESS { MemberSet::EMPTY } else { no_record };
-        Self { replay, anomaly, no_record: !no_record.is_empty(), withdrawn, ..Self::default() }
+        Self { replay, anomaly, no_record: !no_record.is_empty(), withdrawn, unknown_to, ..Self::default() }
     }
 
     /// Every member that an alert names.
@@ -79,7 +85,7 @@ impl Alerts {
     }
 
     pub fn is_empty(self) -> bool {
-        self == Self::default()
+        self == Self { unknown_to: self.unknown_to, ..Self::default() }
     }
 }
 
@@ -91,6 +97,7 @@ pub struct Examined {
     /// The log-odds of default among all customers.
     base_log_odds: f32,
     records: Records,
+    record_rule: RecordRule,
     boundary: Boundary,
     outliers: Vec<Row>,
 }
@@ -111,6 +118,7 @@ impl Examined {
             scale: own_head.scale,
             base_log_odds,
             records,
+            record_rule: layout.record_rule(),
             outliers: boundary.outliers(embeddings).into_iter().map(|row| Row(row as u32)).collect(),
             boundary,
         }

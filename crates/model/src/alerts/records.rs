@@ -3,7 +3,7 @@
 //! A member can force referrals by denying the records that it holds. So the bank remembers each record that
 //! a member has *withdrawn*, for as long as it stays away, and small denials add up from night to night.
 
-use charter::MemberId;
+use charter::{Charter, MemberId, MemberSet, TopLayer};
 use rayon::prelude::*;
 
 use super::{Alerts, Examined, History, Raised, Records, Warning, history::MemberHistory};
@@ -12,6 +12,47 @@ use super::{Alerts, Examined, History, Raised, Records, Warning, history::Member
 const WITHDRAWN_SHARE: f64 = 0.01;
 /// or once `no_record` names it for this share.
 const REFERRED_SHARE: f64 = 0.001;
+
+/// Who must hold a record of a customer, so that no one liar can have invented them.
+#[derive(Clone, Copy, Debug)]
+pub struct RecordRule {
+    everyone: MemberSet,
+    min_records: usize,
+    /// The bank, under the anchored layer.
+    anchor: Option<MemberId>,
+}
+
+impl RecordRule {
+    pub fn of(charter: &Charter) -> Self {
+        let mut rule = Self::majority_of(charter.everyone());
+        if charter.top_layer == TopLayer::Anchored {
+            rule = Self { min_records: 1, anchor: Some(charter.bank()), ..rule };
+        }
+        Self { min_records: charter.policy.min_records.unwrap_or(rule.min_records), ..rule }
+    }
+
+    pub fn majority_of(everyone: MemberSet) -> Self {
+        Self { everyone, min_records: everyone.len() / 2 + 1, anchor: None }
+    }
+
+    /// `no_record` and `unknown_to`, for a customer of whom each member `holds` a record or not.
+    pub(super) fn alerts(self, holds: impl Fn(usize) -> bool) -> Alerts {
+        let unknown_to: MemberSet = self.everyone.iter().filter(|member| !holds(member.index())).collect();
+        let lacks_anchor = self.anchor.is_some_and(|bank| unknown_to.contains(bank));
+        let needed = if lacks_anchor { self.min_records.max(2) } else { self.min_records };
+        Alerts {
+            no_record: self.everyone.len() - unknown_to.len() < needed,
+            unknown_to: if self.anchor.is_some() { unknown_to } else { MemberSet::EMPTY },
+            ..Alerts::default()
+        }
+    }
+
+    /// Whether the member holds a record, as far as sealed alerts can tell. Under the panels they say only whether
+    /// enough members do, and all are then taken to.
+    pub(super) fn is_held(self, sealed: Alerts, member: MemberId) -> bool {
+        if self.anchor.is_some() { !sealed.unknown_to.contains(member) } else { !sealed.no_record }
+    }
+}
 
 /// Compares each member's records with the served version's, and raises `no_record`.
 pub fn compare(members: &[Examined], history: &mut History) -> Raised {
@@ -24,18 +65,19 @@ pub fn compare(members: &[Examined], history: &mut History) -> Raised {
         past.records = member.records.clone();
     }
     let (rows, everyone) = (members[0].views.len(), || (0..).map(MemberId).zip(&history.members));
+    let rule = members[0].record_rule;
     let of_row = |row| {
-        let holders = members.iter().filter(|member| member.records.holds(row)).count();
-        if 2 * holders > members.len() {
-            return Alerts::default();
+        let alerts = rule.alerts(|member| members[member].records.holds(row));
+        if !alerts.no_record {
+            return alerts;
         }
         let withdrawn = everyone().filter(|(_, past)| past.withdrawn.holds(row)).map(|(member, _)| member);
-        Alerts { no_record: true, withdrawn: withdrawn.collect(), ..Alerts::default() }
+        Alerts { withdrawn: withdrawn.collect(), ..alerts }
     };
     let alerts: Vec<_> = (0..rows).into_par_iter().map(of_row).collect();
 
-    let (held, denied): (Vec<_>, Vec<_>) = history.members.iter().map(with_updates).unzip();
-    let is_referred = |row| 2 * held.iter().filter(|held| held.holds(row)).count() <= members.len();
+    let (held, denied): (Vec<Records>, Vec<_>) = history.members.iter().map(with_updates).unzip();
+    let is_referred = |row| rule.alerts(|member| held[member].holds(row)).no_record;
     let mut warnings = Vec::new();
     for ((member, past), denied) in everyone().zip(&denied) {
         let customers = denied.count();

@@ -37,6 +37,8 @@ impl Boundary {
         let sample = (0..rows.min(SAMPLE_ROWS)).map(pick).flat_map(|row| &embeddings[row * width..][..width]);
         // The margin keeps the rows that tie at the rare distance inside it, though the seal's spread differs a little.
         let far = (1.2 * rare_distance).clamp(FAR * width as f32, FARTHEST * width as f32);
+        // A lone value has no others to disagree with. It is far from the mean for every customer of a member that holds few.
+        let far = if width == 1 { f32::INFINITY } else { far };
         Self { spread: Spread::fit(layout, member, &sample.copied().collect::<Vec<_>>()), far }
     }
 

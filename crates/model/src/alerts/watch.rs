@@ -16,7 +16,7 @@ use super::{
     others_view,
     own_head::Steps,
 };
-use crate::Heads;
+use crate::{Heads, Layout};
 
 /// What it takes to examine updates to one version: about 26 bytes a customer, with five members.
 pub struct Watch {
@@ -62,15 +62,17 @@ struct Past {
 
 impl Watch {
     /// `members` are the examined seals, whose records are replaced here, and `sealed` is the version's alerts. With
-    /// no history, leaps are measured from the seals, and everyone is taken to know each customer whom a majority knew.
+    /// no history, leaps are measured from the seals, and records are read from those alerts.
     pub fn new(heads: Heads, mut members: Vec<Examined>, sealed: Vec<u8>, history: Option<History>) -> Self {
-        let (count, rows) = (members.len(), sealed.len() / Alerts::BYTES);
+        let (count, rows, layout) = (members.len(), members[0].views.len(), heads.layout());
         let history = history.unwrap_or_else(|| {
-            let known =
-                Records::from_fn(rows, |row| !Alerts::from_bytes(sealed.as_chunks().0[row]).no_record);
             let mut history = History::empty(count, rows);
-            for (past, member) in history.members.iter_mut().zip(&members) {
-                (past.peaks, past.records) = (member.views.clone(), known.clone());
+            for (id, (past, member)) in layout.members().iter().zip(history.members.iter_mut().zip(&members))
+            {
+                let is_held = |row| {
+                    sealed_at(layout, &sealed, row).is_some_and(|it| layout.record_rule().is_held(it, id))
+                };
+                (past.peaks, past.records) = (member.views.clone(), Records::from_fn(rows, is_held));
             }
             history
         });
@@ -144,7 +146,11 @@ impl Watch {
     }
 
     fn is_added(&self, row: Row) -> bool {
-        row.0 as usize >= self.sealed.len() / Alerts::BYTES
+        self.sealed(row.0 as usize).is_none()
+    }
+
+    fn sealed(&self, row: usize) -> Option<Alerts> {
+        sealed_at(self.heads.layout(), &self.sealed, row)
     }
 
     /// The riskiest view that the member has had of the row.
@@ -163,10 +169,9 @@ impl Watch {
 
     /// The same, for every row that has one.
     pub fn all_leapt_from(&self, id: MemberId) -> impl Iterator<Item = (Row, Steps)> {
-        let (sealed, changed) = (self.sealed.as_chunks().0, &self.pasts[id.index()].changed);
-        let may_have = move |&at: &usize| {
-            changed.holds(at) || sealed.get(at).is_some_and(|&it| Alerts::from_bytes(it).replay.contains(id))
-        };
+        let changed = &self.pasts[id.index()].changed;
+        let may_have =
+            move |&at: &usize| changed.holds(at) || self.sealed(at).is_some_and(|it| it.replay.contains(id));
         let rows = (0..self.rows()).filter(may_have).map(|at| Row(at as u32));
         rows.filter_map(move |row| Some((row, self.leapt_from(id, row)?)))
     }
@@ -223,7 +228,7 @@ impl Watch {
 
     pub fn alerts(&self, row: Row) -> Alerts {
         let (row, count) = (row.0 as usize, self.members.len());
-        let sealed = self.sealed.as_chunks().0.get(row).copied().map(Alerts::from_bytes);
+        let sealed = self.sealed(row);
         let mut alerts = sealed.unwrap_or_default();
         let those = |is: &dyn Fn(usize) -> bool| -> MemberSet {
             (0..count).filter(|&at| is(at)).map(|at| MemberId(at as u8)).collect()
@@ -253,10 +258,16 @@ impl Watch {
         let holders = those(&|at| self.members[at].records.holds(row));
         // A new customer needs an answer from all members but one. That one counts as missing instead.
         let is_unheard_of = sealed.is_none() && changed.len() + 1 < count;
-        alerts.no_record = 2 * holders.len() <= count || is_unheard_of;
+        let by_records = self.heads.layout().record_rule().alerts(|at| holders.contains(MemberId(at as u8)));
+        alerts.no_record = by_records.no_record || is_unheard_of;
+        alerts.unknown_to = by_records.unknown_to;
         alerts.withdrawn = those(&|at| {
             alerts.no_record && self.pasts[at].held.holds(row) && !holders.contains(MemberId(at as u8))
         });
         alerts
     }
+}
+
+fn sealed_at(layout: &Layout, sealed: &[u8], row: usize) -> Option<Alerts> {
+    sealed.chunks_exact(layout.alert_bytes()).nth(row).map(Alerts::from_bytes)
 }

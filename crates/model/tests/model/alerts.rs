@@ -6,7 +6,7 @@ use charter::{MemberId, MemberSet, Row};
 use model::{
     Heads, Layout,
     alerts::{Alerts, History, Records, Switch, Terms, Warning, Watch, raise},
-    verdict::{Rule, Standing},
+    verdict::{PanelRule, Standing},
 };
 use proptest::prelude::*;
 
@@ -110,7 +110,7 @@ impl<'a> World<'a> {
 
     /// Publishes a version, and watches the updates to it.
     fn watch(&mut self) -> Watch {
-        let sealed = self.publish().into_iter().flat_map(Alerts::to_bytes).collect();
+        let sealed = self.publish().into_iter().flat_map(|it| it.to_bytes(self.heads.layout())).collect();
         let examine = |(member, embeddings): (u8, Vec<u8>)| {
             self.heads.examine(MemberId(member), &embeddings, Records::from_fn(ROWS, |_| true), 2)
         };
@@ -585,9 +585,9 @@ fn the_threads_change_neither_the_alerts_nor_the_history() {
 
 proptest! {
     #[test]
-    fn an_alert_only_demotes(risks in prop::array::uniform11(0f32..0.14), missing in prop::sample::select(&[0, 0, 4, 6][..]), bytes: [u8; Alerts::BYTES]) {
-        let (rule, missing) = (Rule::new(MemberSet::all(5), 0.12), MemberSet::from_bits(missing));
-        let alerts = Alerts::from_bytes(bytes);
+    fn an_alert_only_demotes(risks in prop::array::uniform11(0f32..0.14), missing in prop::sample::select(&[0, 0, 4, 6][..]), bytes: [u8; 4]) {
+        let (rule, missing) = (PanelRule::new(MemberSet::all(5), 0.12), MemberSet::from_bits(missing));
+        let alerts = Alerts::from_bytes(&bytes);
         let mut due = rule.judge(missing, Alerts::default(), &risks);
         if let Some(due) = &mut due && matches!(due.standing, Standing::Certified(_)) && !alerts.is_empty() {
             due.standing = Standing::Flagged { could_flip: MemberSet::EMPTY };

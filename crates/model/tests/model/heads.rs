@@ -1,7 +1,7 @@
 //! What a lender may say of refitted heads: which way the risk moves, and that it reads as a probability.
 
-use charter::{Charter, Disclosure, MemberId};
-use model::{Applications, Heads, Layout, Outcomes, WeightsError, slopes, verdict::Rule};
+use charter::{Charter, Disclosure, MemberId, TopLayer};
+use model::{Applications, Heads, Layer, Layout, Outcomes, WeightsError, slopes, verdict::PanelRule};
 
 use crate::{MODES, charter_of, noise, slices};
 
@@ -135,7 +135,7 @@ fn a_worse_score_never_lowers_a_risk() {
 #[test]
 fn a_member_counts_against_a_customer_just_when_its_own_scores_say_so() {
     let (charter, world) = (charter(Disclosure::Scores, &[]), World::new(0..5000, plain));
-    let (heads, rule) = (world.fit(&charter), Rule::new(charter.everyone(), charter.cutoff));
+    let (heads, rule) = (world.fit(&charter), PanelRule::new(charter.everyone(), charter.cutoff));
     for row in 0..2000 {
         let (said, risk) = (world.said(row), rule.full(&world.risks(&heads, row)).risk);
         let drivers = heads.drivers(&said, &world.terms[2 * row..][..2], risk);
@@ -184,5 +184,40 @@ fn a_refit_changes_nothing_on_the_same_labels_and_little_on_a_few_more() {
         let unanimous = |heads, row| [false, true].map(|vote| votes(heads, row) == [vote; PANELS]);
         let moved = (0..20_000).filter(|&row| unanimous(&before, row) != unanimous(&after, row)).count();
         assert!(moved < 100, "{moved}");
+    }
+}
+
+#[test]
+fn the_anchored_layer_keeps_a_larger_loan_riskier_and_its_drivers_agree_with_the_members() {
+    let mut world = World::new(0..20_000, perverse);
+    for (member, sealed) in world.embeddings.iter_mut().enumerate() {
+        let towers = if member == 0 { MEMBERS } else { 1 };
+        *sealed = sealed.chunks(TOWERS).flat_map(|row| &row[..towers]).copied().collect();
+    }
+    let said =
+        |row| Vec::from_iter(world.embeddings.iter().flat_map(|it| it.chunks(it.len() / 20_000).nth(row)));
+    for disclosure in MODES {
+        let charter = Charter { top_layer: TopLayer::Anchored, ..charter(disclosure, &["amount"]) };
+        let (heads, layer) = (world.fit(&charter), Layer::of(&charter));
+        for said in (0..200).map(said) {
+            let risk = |terms: &[f64]| layer.full(&layer.outputs(&heads, &said, terms, 1)).risk;
+            let risks = Vec::from_iter((-110..110).map(|step| risk(&[f64::from(step) / 100.0, 0.3])));
+            assert!(risks.is_sorted() && risks[0] < risks[110]);
+
+            let terms = [-0.5, 0.3];
+            let drivers = layer.drivers(&heads, &said, &terms, risk(&terms));
+            let sum: f64 = drivers.log_odds.iter().map(|(_, driver)| driver).chain(&drivers.fields).sum();
+            let exactly = |risk: f64| (risk / (1.0 - risk)).ln();
+            assert!((exactly(drivers.base_risk) + sum - exactly(risk(&terms))).abs() < 1e-9);
+            for &(member, driver) in drivers.log_odds.iter().filter(|(member, _)| *member != charter.bank()) {
+                let level = heads.layout().sealed_levels(member).nearest(said[member.index()][0]);
+                let own = slopes::push(heads.slopes(member), heads.typical(member), &[level]);
+                assert!(
+                    driver.abs() <= 0.7 && (disclosure == Disclosure::Rich || driver * f64::from(own) >= 0.0)
+                );
+            }
+        }
+        let under_panels = Layout::of(&Charter { top_layer: TopLayer::Panels, ..charter });
+        assert!(matches!(Heads::from_bytes(&under_panels, &heads.to_bytes()), Err(WeightsError::OtherLayer)));
     }
 }

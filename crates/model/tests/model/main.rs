@@ -1,4 +1,5 @@
 mod alerts;
+mod anchored;
 mod disclosure;
 mod heads;
 mod offer;

@@ -19,7 +19,8 @@ fn offer_rule(members: usize, policy: Policy) -> OfferRule {
 }
 
 fn advise(members: usize, policy: Policy, risks: &[f32]) -> Advice {
-    offer_rule(members, policy).advise(&rule(members).full(risks), Alerts::default(), false, risks)
+    let (assessment, verdict) = (offer_rule(members, policy).assess(risks), rule(members).full(risks));
+    assessment.advise((&policy, CUTOFF.into()), &verdict, Alerts::default(), false)
 }
 
 fn logit(risk: f64) -> f64 {
@@ -113,7 +114,8 @@ fn an_alert_always_refers_and_so_does_an_absence_outside_the_grace() {
         let policy =
             Policy { flagged: FlaggedPolicy::Offer, absence_grace_seconds: grace, ..Policy::default() };
         let verdict = rule(5).judge(missing, alerts, &risks).unwrap();
-        let advice = offer_rule(5, policy).advise(&verdict, alerts, recently_present, &risks);
+        let assessment = offer_rule(5, policy).assess(&risks);
+        let advice = assessment.advise((&policy, CUTOFF.into()), &verdict, alerts, recently_present);
         (advice.action, advice.within_grace)
     };
     let (nobody, one, none) = (MemberSet::EMPTY, MemberSet::only(MemberId(0)), Alerts::default());

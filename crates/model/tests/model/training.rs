@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use charter::{CustomerId, Disclosure, Epsilon, Input, MemberId, Step};
+use charter::{Charter, CustomerId, Disclosure, Epsilon, Input, MemberId, Step, TopLayer};
 use model::{
-    HeadTraining, Heads, Layout, Outcomes, Plan, Schedule, TowerTraining, Towers, randomised_response,
+    HeadTraining, Heads, Layer, Layout, Outcomes, Plan, Schedule, TowerTraining, Towers, randomised_response,
 };
 
 use crate::{MODES, charter_of, noise, secret, slices};
@@ -14,6 +14,7 @@ const SEED: u64 = 11;
 /// Member `m` has `3 * m` columns, so the first has none. Every column hints at one hidden risk.
 #[derive(Clone)]
 struct World {
+    charter: Charter,
     layout: Layout,
     plan: Plan,
     tables: Vec<Vec<Vec<f32>>>,
@@ -45,7 +46,13 @@ impl World {
             labels: (0..rows).map(|row| noise(row, 99, 1) < 2.0 * risks[row] - 1.0).collect(),
             risks,
             forged: None,
+            charter,
         }
+    }
+
+    fn under(self, top_layer: TopLayer) -> Self {
+        let charter = Charter { top_layer, ..self.charter };
+        Self { layout: Layout::of(&charter), charter, ..self }
     }
 
     /// Six steps, each of several shards and a ragged last block.
@@ -137,12 +144,13 @@ impl<'a> Run<'a> {
         Heads::from_bytes(&self.world.layout, &heads.to_bytes()).unwrap()
     }
 
-    /// For each panel, its risk for every row.
+    /// For each panel, its output for every row, which under the panels is its risk.
     fn risks(&self, heads: &Heads) -> Vec<Vec<f32>> {
         let embeddings = self.embeddings();
-        let risks = heads.risks(&slices(&embeddings), &[], self.world.plan.rows);
-        let panels = self.world.layout.panels().len();
-        (0..panels).map(|panel| risks.iter().copied().skip(panel).step_by(panels).collect()).collect()
+        let layer = Layer::of(&self.world.charter);
+        let outputs = layer.outputs(heads, &slices(&embeddings), &[], self.world.plan.rows);
+        let of_panel = |panel| outputs.iter().copied().skip(panel).step_by(layer.width()).collect();
+        (0..self.world.layout.panels().len()).map(of_panel).collect()
     }
 }
 
@@ -207,17 +215,19 @@ fn a_wrong_checkpoint_is_refused_and_changes_nothing() {
 
 const POISONER: MemberId = MemberId(2);
 
-fn assert_poison_is_confined(disclosure: Disclosure, members: usize, poison: impl FnOnce(&mut World)) {
-    let honest = World::brief(disclosure, members);
-    let mut poisoned = honest.clone();
-    poison(&mut poisoned);
-    let [before, after] = [&honest, &poisoned].map(|world| {
-        let run = Run::whole(world);
-        run.risks(&run.refitted())
-    });
-    for (index, panel) in honest.layout.panels().iter().enumerate() {
-        let case = format!("{panel:?} of {members}, {disclosure:?}, forged {:?}", poisoned.forged);
-        assert_eq!(before[index] != after[index], panel.contains(POISONER), "{case}");
+fn assert_poison_is_confined(disclosure: Disclosure, members: usize, poison: impl Fn(&mut World)) {
+    for top_layer in [TopLayer::Panels, TopLayer::Anchored] {
+        let honest = World::brief(disclosure, members).under(top_layer);
+        let mut poisoned = honest.clone();
+        poison(&mut poisoned);
+        let [before, after] = [&honest, &poisoned].map(|world| {
+            let run = Run::whole(world);
+            run.risks(&run.refitted())
+        });
+        for (index, panel) in honest.layout.panels().iter().enumerate() {
+            let case = format!("{panel:?} of {members}, {disclosure:?}, forged {:?}", poisoned.forged);
+            assert_eq!(before[index] != after[index], panel.contains(POISONER), "{case}");
+        }
     }
 }
 

@@ -3,14 +3,14 @@
 use charter::{MemberId, MemberSet};
 use model::{
     alerts::Alerts,
-    verdict::{Prediction, Rule, Standing, Verdict, widen},
+    verdict::{PanelRule, Prediction, Standing, Verdict, widen},
 };
 use proptest::prelude::*;
 
 pub const CUTOFF: f32 = 0.125;
 
-pub fn rule(members: usize) -> Rule {
-    Rule::new(MemberSet::all(members), CUTOFF.into())
+pub fn rule(members: usize) -> PanelRule {
+    PanelRule::new(MemberSet::all(members), CUTOFF.into())
 }
 
 /// The positions of the panels that seat `member`, and the bench's.

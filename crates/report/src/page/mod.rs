@@ -6,6 +6,7 @@ mod monitor;
 mod plots;
 
 use anyhow::{Context, Result};
+use charter::TopLayer;
 use chrono::DateTime;
 use commit::Job;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
@@ -35,7 +36,7 @@ impl Report {
             @if let Some(shortfall) = self.figures.as_ref().and_then(Figures::shortfall) {
                 p.warning {
                     b { (shortfall) } " What the other members add, if anything, is spent on label privacy and on bounding \
-                    every member's influence, the bank's included."
+                    the members' influence."
                 }
             }
             (self.origin())
@@ -50,7 +51,7 @@ impl Report {
                 (ranking(figures)?)
                 (cutoff(figures)?)
                 (calibration(figures)?)
-                (stability(self.comparison.as_ref())?)
+                (stability(self.comparison.as_ref(), figures.top_layer)?)
                 (members(figures))
             } @else {
                 p.warning { "Nobody was held out, so nothing was measured. Label more customers, or raise the charter's " code { "held_out" } "." }
@@ -205,7 +206,7 @@ fn summary(figures: &Figures) -> Markup {
         (percent(served.map(|it| it.refer)), "referred"),
         (percent(served.map(|it| it.decline)), "declined"),
         (percent(served.and_then(|it| it.default_rate)), "defaults, if approved"),
-        (percent(at.certified()), "certified"),
+        (percent(at.certified()), figures.top_layer.firm_status()),
         (number(figures.auc()), "AUC"),
     ];
     html! {
@@ -213,12 +214,16 @@ fn summary(figures: &Figures) -> Markup {
         p.note {
             "These are the actions under the policy " code { (figures.policy.name()) } " at the cut-off of " (at.cutoff) ", on " (figures.customers) " held-out customers, whose labels neither training nor \
              the refit has seen. " (figures.labelled) " of them have a label, and " (percent(figures.default_rate))
-            " of those defaulted. An answer with an alert is referred, and is not certified."
+            " of those defaulted. An answer with an alert is referred, and is not " (figures.top_layer.firm_status()) "."
         }
     }
 }
 
 fn ranking(figures: &Figures) -> Result<Markup> {
+    let bench = match figures.top_layer {
+        TopLayer::Panels => "the split network over all members",
+        TopLayer::Anchored => "the sum of all members' terms with no caps",
+    };
     let named =
         [("served", &figures.served), ("the bench", &figures.bench), ("the bank alone", &figures.bank_alone)];
     let rankings: Vec<_> =
@@ -234,7 +239,7 @@ fn ranking(figures: &Figures) -> Result<Markup> {
                         tr { td { (name) } @for figure in [it.auc, it.auc_standard_error, it.gini, it.ks] { td { (number(figure)) } } }
                     }
                 }
-                p.note { b { "The bench" } " is the split network over all members, unprotected: any one of them can steer it." }
+                p.note { b { "The bench" } " is " (bench) ", unprotected: any one of them can steer it." }
                 p.note {
                     b { "The bank alone" } " is a small network over the bank's own columns, trained on the true labels of up to a \
                     quarter of a million training customers. A model that the bank tuned by hand could do a little better."
@@ -269,8 +274,8 @@ fn calibration(figures: &Figures) -> Result<Markup> {
                     }
                 }
                 p.note {
-                    "Use " code { "risk" } " to rank applicants and to explain a prediction. Its bounds draw it towards the middle \
-                    of the panels, so it can understate the default rate. Use " code { "offer.risk" } " to set a limit or a price: it \
+                    "Use " code { "risk" } " to rank applicants and to explain a prediction. It discounts what one member alone \
+                    says, so it can understate the default rate. Use " code { "offer.risk" } " to set a limit or a price: it \
                     is cautious on purpose, and one member can move it only so far. For provisions, read the default rate from this \
                     plot instead of taking either at its word. Chance alone puts small groups some way off."
                 }
@@ -279,7 +284,7 @@ fn calibration(figures: &Figures) -> Result<Markup> {
     })
 }
 
-fn stability(comparison: Option<&Comparison>) -> Result<Markup> {
+fn stability(comparison: Option<&Comparison>, top_layer: TopLayer) -> Result<Markup> {
     Ok(html! {
         h2 { "Population stability" }
         @if let Some(comparison) = comparison {
@@ -301,7 +306,7 @@ fn stability(comparison: Option<&Comparison>) -> Result<Markup> {
                             tr { td { "AUC, by the newer labels" } td { (number(auc.served)) } td { (number(auc.candidate)) } }
                         }
                         @if let Some(certified) = comparison.certified {
-                            tr { td { "certified" } td { (percent(certified.served)) } td { (percent(certified.candidate)) } }
+                            tr { td { (top_layer.firm_status()) } td { (percent(certified.served)) } td { (percent(certified.candidate)) } }
                         }
                     }
                 }
@@ -336,8 +341,7 @@ fn members(figures: &Figures) -> Markup {
             values do not add up."
         }
         p.note {
-            b { "Could flip" } " is the share of answers on which the panels without that member disagree, so that it could \
-            have decided the prediction. It is no accusation."
+            b { "Could flip" } " is the share of answers whose prediction that member could have decided. It is no accusation."
         }
     }
 }

@@ -88,7 +88,7 @@ pub fn profits(figures: &Figures, economics: Economics) -> Result<String> {
 pub fn shares(figures: &Figures) -> Result<String> {
     let lines = vec![
         by_cutoff(figures, "predicted to repay", |at| Some(at.approvals)),
-        by_cutoff(figures, "certified", |at| Some(at.certified())),
+        by_cutoff(figures, figures.top_layer.firm_status(), |at| Some(at.certified())),
         by_cutoff(figures, "both", |at| Some(at.certified_approvals)),
     ];
     against_cutoff(figures, "Predictions and certificates", "of all customers", lines)
@@ -97,7 +97,9 @@ pub fn shares(figures: &Figures) -> Result<String> {
 pub fn defaults(figures: &Figures) -> Result<String> {
     let lines = vec![
         by_cutoff(figures, "if predicted to repay", |at| at.default_rate),
-        by_cutoff(figures, "if also certified", |at| at.certified_default_rate),
+        by_cutoff(figures, &format!("if also {}", figures.top_layer.firm_status()), |at| {
+            at.certified_default_rate
+        }),
     ];
     against_cutoff(figures, "Default rate", "defaulted", lines)
 }

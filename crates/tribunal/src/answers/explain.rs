@@ -80,6 +80,9 @@ impl fmt::Display for InWords<'_> {
             writeln!(f, "{name:names$}  {log_odds:+8.2}  {odds:>6}  {left:>BAR_WIDTH$}|{right}")?;
         }
         writeln!(f)?;
+        if let Some(members) = self.0.holds_against {
+            writeln!(f, "holds against: {members} of the members other than the bank")?;
+        }
         for (what, members) in [("could flip it", could_flip), ("missing", missing)] {
             if !members.is_empty() {
                 writeln!(f, "{what}: {}", members.join(", "))?;

@@ -1,5 +1,6 @@
 //! Whole consortia on real processes, driven as a user would drive them.
 
+mod anchored;
 mod answers;
 mod application_fields;
 mod attacks;

@@ -8,7 +8,7 @@ use data::synth::World;
 use local::Records;
 use serde_json::{Value, json};
 
-use crate::support::*;
+use crate::{anchored::ANCHORED, support::*};
 
 /// The first 32 customers are known to every possible set of the five members. The next 32 are
 /// too, but the other members have a row of nulls for them, in place of no row.
@@ -139,4 +139,31 @@ async fn a_member_that_denies_a_few_more_records_each_night_is_named() {
     );
     let answer = consortium.client().score(thin[0], false).await.unwrap();
     assert!(answer.alerts.contains(&Alert { member: None, kind: AlertKind::NoRecord }), "{answer:?}");
+}
+
+#[tokio::test]
+async fn the_charter_says_how_many_members_must_hold_a_record() {
+    // The fewest holders that will do: if the bank is not among them, and if it is.
+    let cases: [(&[&str], [u32; 2]); 3] = [
+        (&["policy.min_records = 2"], [2, 2]),
+        (&[ANCHORED], [2, 1]),
+        (&[ANCHORED, "policy.min_records = 4"], [4, 4]),
+    ];
+    for (terms, needed) in cases {
+        let consortium = Consortium::up_with(small_world(), |settings| {
+            settings.replicas = 1;
+            settings.amendments.extend(terms.iter().chain(&["cutoff = 0.999"]).map(|&term| term.to_owned()));
+            write_files(&World::new(small_world()).unwrap(), &settings.data);
+        })
+        .await;
+        consortium.train().await;
+        for (index, answer) in (0..STRANGERS).zip(consortium.answers().await) {
+            let (holders, is_banks) = ((index % 32).count_ones(), holds_record(0, index));
+            let has_alert = answer.alerts.iter().any(|alert| alert.kind == AlertKind::NoRecord);
+            assert_eq!(has_alert, holders < needed[usize::from(is_banks)], "{terms:?}: {answer:?}");
+            let holds_against = if is_banks { 4 } else { holders.saturating_sub(1) as u8 };
+            assert_eq!(answer.holds_against, terms.contains(&ANCHORED).then_some(holds_against));
+        }
+        consortium.passes_the_checker().await;
+    }
 }

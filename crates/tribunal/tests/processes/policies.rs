@@ -20,15 +20,6 @@ async fn trained_under(policy: &[&str]) -> Consortium {
     consortium
 }
 
-/// Has `tribunal check` work some answers out again, by its own copy of the rules.
-async fn passes_the_checker(consortium: &Consortium) {
-    let history = consortium.cluster.dir.join("history");
-    let load =
-        ["load", "--rate", "1000", "--seconds", "0.5", "--keys", "uniform", "--history", text(&history)];
-    success(consortium.command(&load).await);
-    success(consortium.command(&["check", text(&history)]).await);
-}
-
 #[tokio::test]
 async fn a_policy_changes_the_action_and_neither_the_status_nor_the_prediction() {
     use Action::*;
@@ -44,7 +35,7 @@ async fn a_policy_changes_the_action_and_neither_the_status_nor_the_prediction()
     let mut first = None;
     for (policy, expected) in cases {
         let consortium = trained_under(policy).await;
-        passes_the_checker(&consortium).await;
+        consortium.passes_the_checker().await;
         let answers = consortium.answers().await;
         let disputed = answers.iter().filter(|it| it.status == Status::Flagged && it.alerts.is_empty());
         let actions: BTreeSet<_> = disputed.map(|answer| answer.action).collect();
@@ -93,7 +84,7 @@ async fn a_liar_that_poisons_training_moves_no_offer_past_its_bounds() {
     let is_declined = |at: u64| honest[at as usize].prediction == Some(Prediction::Decline);
     file_rows(&consortium, &rows, |at| if is_declined(at) { best } else { worst });
     success(consortium.command(&["refresh", "--accept-data-change", "telecom"]).await);
-    passes_the_checker(&consortium).await;
+    consortium.passes_the_checker().await;
 
     let (mut sold, mut spoilt, mut withstood) = (0, 0, 0);
     for (honest, lied) in honest.iter().zip(consortium.answers().await) {
@@ -126,7 +117,7 @@ async fn a_member_that_has_just_left_has_grace_at_the_gateways_that_saw_it() {
         |full: &Answer| Answer { status: Status::Degraded, missing: vec!["telecom".into()], ..full.clone() };
     let graced = present.iter().map(|full| Answer { within_grace: true, ..degraded(full) });
     assert!(graced.eq(consortium.answers().await));
-    passes_the_checker(&consortium).await;
+    consortium.passes_the_checker().await;
     let limited = present.iter().find(|answer| answer.action == Action::ApproveLimited).unwrap();
     is_on_the_record(&consortium, limited).await;
 

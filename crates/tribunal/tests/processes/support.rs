@@ -154,6 +154,15 @@ impl Consortium {
         Ledger::connect(&config.ledger, &config.identity.load().unwrap().1).unwrap()
     }
 
+    /// Has `tribunal check` work some answers out again, by its own copy of the rules.
+    pub async fn passes_the_checker(&self) {
+        let history = self.cluster.dir.join("history");
+        let load =
+            ["load", "--rate", "1000", "--seconds", "0.5", "--keys", "uniform", "--history", text(&history)];
+        success(self.command(&load).await);
+        success(self.command(&["check", text(&history)]).await);
+    }
+
     /// Checks receipts offline, against the charter and the heads that are served.
     pub async fn verify(&self, receipts: &str) -> Output {
         let [charter, heads, file] =

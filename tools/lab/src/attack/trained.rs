@@ -194,7 +194,10 @@ impl<'a> Trained<'a> {
     }
 
     fn alerts_on_update(&self, rows: &[Row], forged: Option<&Seal>) -> Vec<Alerts> {
-        let sealed = self.alerts_on_seal(&self.scene.rows(), None).into_iter().flat_map(Alerts::to_bytes);
+        let sealed = self
+            .alerts_on_seal(&self.scene.rows(), None)
+            .into_iter()
+            .flat_map(|it| it.to_bytes(&self.court.layout));
         let history = Some(self.history.clone());
         let mut watch = Watch::new(self.heads.clone(), self.examined.clone(), sealed.collect(), history);
         let (mut places, mut senders) = (rows.to_vec(), Vec::from_iter(forged));

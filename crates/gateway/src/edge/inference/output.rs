@@ -10,8 +10,8 @@ use crate::{
     mark::Mark,
 };
 
-/// A tensor has no nulls or lists. Null is the empty string or NaN, and a list is joined with commas.
-pub const ALL: [Output; 13] = [
+/// A tensor has no nulls or lists. Null is the empty string, NaN or 0, and a list is joined with commas.
+pub const ALL: [Output; 14] = [
     Output::text("status", |answer| answer.status().name().into()),
     Output::text("prediction", |answer| answer.prediction().unwrap_or_default().into()),
     Output::text("action", |answer| answer.action().name().into()),
@@ -25,6 +25,7 @@ pub const ALL: [Output; 13] = [
     Output::text("reason", |answer| answer.verdict.err().map_or("", Refusal::reason).into()),
     Output::text("application_id", |answer| answer.application_id.clone().unwrap_or_default()),
     Output { name: "revision", field: Field::Count(|answer| Some(answer.terms()?.revision.0)) },
+    Output { name: "holds_against", field: Field::Count(|answer| answer.holds_against().map(u64::from)) },
 ];
 
 #[derive(Clone, Copy)]

@@ -1,0 +1,146 @@
+//! A charter's top layer, whichever it is.
+//!
+//! A layer reads a few *outputs* of the heads for each application. They are probabilities under the panels, and
+//! log-odds under the anchored layer, so only the layer that gave them can make sense of them.
+
+use charter::{Charter, MAX_MEMBERS, MemberId, MemberSet, Panel, TopLayer};
+
+use crate::{
+    Drivers, Heads,
+    alerts::Alerts,
+    offer::{Assessment, OfferRule},
+    verdict::{AnchoredRule, PanelRule, Verdict, widen},
+};
+
+pub struct Layer {
+    rules: Rules,
+    /// For each output, the members that have a hand in it.
+    hands: Vec<Panel>,
+    suspects: MemberSet,
+}
+
+enum Rules {
+    Panels(PanelRule, OfferRule),
+    Anchored(AnchoredRule),
+}
+
+impl Layer {
+    /// There is a panel for each pair of members, and the bench.
+    pub const MAX_OUTPUTS: usize = MAX_MEMBERS * (MAX_MEMBERS - 1) / 2 + 1;
+
+    pub fn of(charter: &Charter) -> Self {
+        let (everyone, bank) = (charter.everyone(), charter.bank());
+        let mut hands = charter.top_layer.panels(everyone, bank);
+        let (rules, trusts_bank) = match charter.top_layer {
+            TopLayer::Panels => {
+                let rule = PanelRule::new(everyone, charter.cutoff);
+                (Rules::Panels(rule, OfferRule::of(charter)), charter.policy.trust_label_holder)
+            }
+            TopLayer::Anchored => {
+                hands.push(MemberSet::only(bank));
+                let anchor = charter.anchor.unwrap_or_default();
+                (Rules::Anchored(AnchoredRule::new(everyone, bank, anchor, charter.cutoff)), true)
+            }
+        };
+        Self { rules, hands, suspects: if trusts_bank { everyone.without(bank) } else { everyone } }
+    }
+
+    /// How many outputs one application has.
+    pub fn width(&self) -> usize {
+        self.hands.len()
+    }
+
+    /// The members against which its offers protect.
+    pub fn suspects(&self) -> MemberSet {
+        self.suspects
+    }
+
+    /// Row by row. `applications` has each row's fields, end to end.
+    pub fn outputs(
+        &self,
+        heads: &Heads,
+        embeddings: &[&[u8]],
+        applications: &[f64],
+        rows: usize,
+    ) -> Vec<f32> {
+        match self.rules {
+            Rules::Panels(..) => heads.risks(embeddings, applications, rows),
+            Rules::Anchored(_) => heads.scores(embeddings, applications, rows),
+        }
+    }
+
+    /// The same for one customer. It allocates nothing.
+    pub fn write_outputs(
+        &self,
+        heads: &Heads,
+        embeddings: &[&[u8]],
+        application: &[f64],
+        outputs: &mut [f32],
+    ) {
+        match self.rules {
+            Rules::Panels(..) => heads.customer_risks(embeddings, application, outputs),
+            Rules::Anchored(_) => heads.customer_scores(embeddings, application, outputs),
+        }
+    }
+
+    /// The verdict to serve. There is none if two members are missing.
+    pub fn judge(&self, missing: MemberSet, alerts: Alerts, outputs: &[f32]) -> Option<Verdict> {
+        match &self.rules {
+            Rules::Panels(rule, _) => rule.judge(missing, alerts, outputs),
+            Rules::Anchored(rule) => rule.judge(missing, alerts, outputs),
+        }
+    }
+
+    /// The verdict when every member is present and holds a record, and there is no alert.
+    pub fn full(&self, outputs: &[f32]) -> Verdict {
+        match &self.rules {
+            Rules::Panels(rule, _) => rule.full(outputs),
+            Rules::Anchored(rule) => rule.full(outputs),
+        }
+    }
+
+    pub fn assess(&self, outputs: &[f32]) -> Assessment {
+        match &self.rules {
+            Rules::Panels(_, rule) => rule.assess(outputs),
+            Rules::Anchored(rule) => rule.assess(outputs),
+        }
+    }
+
+    /// Each panel's probability of default, as an explanation shows it.
+    pub fn panel_risks(&self, outputs: &[f32]) -> Vec<f64> {
+        match &self.rules {
+            Rules::Panels(..) => outputs.iter().copied().map(widen).collect(),
+            Rules::Anchored(rule) => rule.panel_risks(outputs),
+        }
+    }
+
+    /// The member whose bad news the panels' clamp kept from declining the application.
+    pub fn discounted(&self, outputs: &[f32]) -> Option<MemberId> {
+        match &self.rules {
+            Rules::Panels(_, rule) => rule.discounted(outputs),
+            Rules::Anchored(_) => None,
+        }
+    }
+
+    /// Which members and which fields drove one application's served `risk`.
+    pub fn drivers(&self, heads: &Heads, embeddings: &[&[u8]], application: &[f64], risk: f64) -> Drivers {
+        match &self.rules {
+            Rules::Panels(..) => heads.drivers(embeddings, application, risk),
+            Rules::Anchored(rule) => heads.anchored_drivers(rule, embeddings, application),
+        }
+    }
+
+    /// Turns every output that the liars have a hand in to certain default, or else to certain repayment. What is lent
+    /// never rises with such an output, so no real lie does more.
+    pub fn assume_worst(&self, liars: MemberSet, to_default: bool, outputs: &mut [f32]) {
+        let extremes = match self.rules {
+            Rules::Panels(..) => [0.0, 1.0],
+            Rules::Anchored(_) => [f32::MIN, f32::MAX],
+        };
+        for (output, hands) in outputs.iter_mut().zip(&self.hands) {
+            if liars.iter().any(|liar| hands.contains(liar)) {
+                *output = extremes[usize::from(to_default)];
+            }
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! The anchored top layer, from the charter to everything that reads an answer.
+
+use std::{collections::BTreeSet, fs};
+
+use client::{Action, AlertKind, Answer, Prediction, Status};
+use data::{Source, synth};
+use local::{Change, Lifetime, Records};
+use serde_json::{Value, json};
+use servers::Browser;
+
+use crate::support::*;
+
+pub const ANCHORED: &str = "top_layer = 'anchored'";
+const OFFER: &str = "policy.flagged = 'offer'";
+/// A small table learns too little through the usual noise.
+const LITTLE_NOISE: &str = "privacy.label_epsilon = 4";
+
+async fn post(consortium: &Consortium, path: &str, body: Value) -> Value {
+    let (_, reply) = consortium.client().post(0, path, body.to_string().into()).await.unwrap();
+    serde_json::from_slice(&reply).unwrap()
+}
+
+fn logit(risk: f64) -> f64 {
+    (risk / (1.0 - risk)).ln()
+}
+
+/// Works an answer out from its own panels, by the formula in the documents.
+fn assert_follows_the_formula(answer: &Answer) {
+    let panels = Vec::from_iter(answer.panels.iter().flatten().map(|panel| logit(panel.risk)));
+    let terms =
+        |cap| panels[1..].iter().map(|pair| 0.8 * (pair - panels[0])).map(move |it| it.clamp(-0.3, cap));
+    let risk = panels[0] + terms(0.4).sum::<f64>();
+    let low = risk - terms(0.4).fold(f64::MIN, f64::max) - 0.3;
+    let high = risk - terms(0.4).fold(f64::MAX, f64::min) + 0.4;
+    let offer = high.min(panels[0] + terms(1.5).sum::<f64>());
+    let [served_low, served_high] = answer.risk_bounds.unwrap();
+    let served = [answer.risk.unwrap(), served_low, served_high, answer.offer.unwrap().risk].map(logit);
+    assert!(
+        served.iter().zip([risk, low, high, offer]).all(|(served, due)| (served - due).abs() < 1e-8),
+        "{answer:?}"
+    );
+
+    let members = answer.drivers.iter().flatten().map(|it| it.log_odds);
+    let drivers: f64 = members.chain(answer.field_drivers.iter().flatten().map(|it| it.log_odds)).sum();
+    assert!((logit(answer.base_risk.unwrap()) + drivers - risk).abs() < 1e-8, "{answer:?}");
+    let is_anchored =
+        answer.holds_against.unwrap() > 0 && answer.alerts.is_empty() && answer.missing.is_empty();
+    assert_eq!(answer.status == Status::Anchored, is_anchored, "{answer:?}");
+    assert_ne!(answer.status, Status::Certified);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_anchored_answer_is_the_same_wherever_it_is_read() -> anyhow::Result<()> {
+    let world = synth::Settings { application: 0.2, ..small_world() };
+    let fields = ["application = ['amount', 'term']", "risk_rises_with = ['amount', 'term']"];
+    let consortium = Consortium::under(world, &[ANCHORED, OFFER, LITTLE_NOISE, fields[0], fields[1]]).await;
+    consortium.train().await;
+    let answers = consortium.answers().await;
+    answers.iter().for_each(assert_follows_the_formula);
+    assert_eq!(BTreeSet::from_iter(answers.iter().flat_map(|it| it.holds_against)), (0..=4).collect());
+    consortium.passes_the_checker().await;
+
+    let customer =
+        &answers.iter().find(|it| it.holds_against == Some(4) && it.alerts.len() == 1).unwrap().customer_id;
+    let terms = json!({"amount": 12_000, "term": 36});
+    let request =
+        json!({"customer_id": customer, "application_id": "A-1", "application": terms, "explain": true});
+    let told: Answer = serde_json::from_value(post(&consortium, "/v1/score", request).await)?;
+    assert_follows_the_formula(&told);
+    assert_eq!(told.status, Status::Anchored);
+
+    let input = |name, datatype, value: &Value| json!({"name": name, "datatype": datatype, "shape": [1], "data": [value]});
+    let inputs = [
+        input("customer_id", "BYTES", &json!(customer)),
+        input("amount", "FP64", &terms["amount"]),
+        input("term", "FP64", &terms["term"]),
+    ];
+    let outputs = ["status", "risk", "holds_against"].map(|name| json!({"name": name}));
+    let reply =
+        post(&consortium, "/v2/models/tribunal/infer", json!({"inputs": inputs, "outputs": outputs})).await;
+    assert_eq!(
+        [0, 1, 2].map(|at| reply["outputs"][at]["data"][0].clone()),
+        [json!("anchored"), json!(told.risk), json!(told.holds_against)]
+    );
+
+    let logged = ["explain", "--application-id", "A-1"];
+    eventually("the decision is in the log", async || consortium.command(&logged).await.status.success())
+        .await;
+    assert_eq!(consortium.json::<Answer>(&logged).await, told);
+    let record: Value =
+        serde_json::from_str(&success(consortium.command(&["decisions", "--application-id", "A-1"]).await))?;
+    assert_eq!(
+        (&record["status"], &record["holds_against"]),
+        (&json!("anchored"), &json!(told.holds_against))
+    );
+
+    let receipt = success(consortium.command(&["score", "--receipt", customer]).await);
+    success(consortium.verify(&receipt).await);
+    let forged = receipt.replace(r#""holds_against":4"#, r#""holds_against":3"#);
+    assert_fails_naming(consortium.verify(&forged).await, &["1 of 1"]);
+
+    let page = consortium.cluster.dir.join("report.html");
+    success(consortium.command(&["report", "--out", text(&page)]).await);
+    assert!(fs::read_to_string(page)?.contains("</b>anchored</div>"));
+
+    let mut browser = Browser::start()?;
+    browser.open(&format!(
+        "{}#token={}&customer={customer}",
+        consortium.cluster.console(),
+        consortium.cluster.token
+    ))?;
+    browser.sees("#holds-against", "4 members")?;
+    browser.sees("#answer", "5 panels")?;
+    browser.sees("#mix", "anchored")?;
+    assert_eq!(browser.errors(), [""; 0]);
+
+    consortium.lose("telecom").await;
+    let degraded = |full| Answer { status: Status::Degraded, missing: vec!["telecom".into()], ..full };
+    assert!(answers.into_iter().map(degraded).eq(consortium.answers().await));
+    consortium.passes_the_checker().await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn members_that_hold_few_customers_leave_few_applicants_referred() {
+    for (members, disclosure) in [(3, RICH), (8, "privacy.disclosure = 'scores'")] {
+        let (absent_last, absence_signal, strangers) = (Some(0.85), Some(0.5), Some(500));
+        let world =
+            synth::Settings { members, absent: 0.3, absent_last, absence_signal, strangers, ..small_world() };
+        let consortium = Consortium::under(world, &[ANCHORED, OFFER, LITTLE_NOISE, disclosure]).await;
+        consortium.train().await;
+        let answers = consortium.answers().await;
+        answers.iter().for_each(assert_follows_the_formula);
+        let referred = answers.iter().filter(|it| it.action == Action::Refer).count();
+        assert!(20 * referred <= answers.len(), "{referred} were referred among {members} members");
+        consortium.passes_the_checker().await;
+    }
+}
+
+#[tokio::test]
+async fn a_customer_whom_the_bank_knows_nothing_of_needs_two_other_holders() {
+    let consortium =
+        Consortium::under(synth::Settings { absent: 0.0, ..small_world() }, &[ANCHORED, "cutoff = 0.95"])
+            .await;
+    consortium.train().await;
+    let (client, file) = (consortium.client(), consortium.cluster.dir.join("withdrawal.csv"));
+    let withdraw = async |member: &str, index| {
+        let customer = consortium.world.customer(index);
+        let source = Source::at(&consortium.file(member)).unwrap();
+        let columns = source.features(member == "bank");
+        let nulls = ",".repeat(columns.len());
+        fs::write(&file, format!("customer_id,{}\n{customer}{nulls}\n", columns.join(","))).unwrap();
+        success(consortium.command(&["update", "--member", member, text(&file)]).await);
+        success(
+            consortium
+                .verify(&success(consortium.command(&["score", "--receipt", customer.as_str()]).await))
+                .await,
+        );
+        let answer = client.score(customer, false).await.unwrap();
+        (answer.holds_against.unwrap(), answer.alerts.iter().any(|alert| alert.kind == AlertKind::NoRecord))
+    };
+    for member in &MEMBERS[1..] {
+        assert_eq!(withdraw(member, 0).await, (4, false), "the bank's own record is enough");
+    }
+    for (member, due) in MEMBERS.into_iter().zip([(3, false), (2, false), (1, false), (0, true)]) {
+        assert_eq!(withdraw(member, 1).await, due, "once {member} has withdrawn");
+    }
+    let logged: Answer = consortium
+        .json(&["explain", "--token", "trial", "--logged", consortium.world.customer(1).as_str()])
+        .await;
+    assert_eq!(logged.holds_against, Some(0));
+}
+
+#[tokio::test]
+async fn liars_that_poison_training_and_replay_flip_no_answer_that_holds_against_as_many() {
+    let consortium = Consortium::under(small_world(), &[ANCHORED, OFFER, LITTLE_NOISE]).await;
+    consortium.train().await;
+    let (world, honest) = (&consortium.world, consortium.answers().await);
+    let tables = ["telecom", "payroll"].map(|liar| (liar, Records::read(&consortium.file(liar)).unwrap()));
+    for liars in [&tables[..1], &tables[..]] {
+        // Each customer gets the row of whomever the liar finds safest, or riskiest, or keeps their own.
+        let file_rows = |to_default: &dyn Fn(u64) -> Option<bool>| {
+            for (liar, rows) in liars {
+                let pull = |&at: &u64| {
+                    honest[at as usize]
+                        .drivers
+                        .iter()
+                        .flatten()
+                        .find(|it| it.member == *liar)
+                        .unwrap()
+                        .log_odds
+                };
+                let mut ranked = Vec::from_iter(
+                    world
+                        .roster()
+                        .filter(|&at| world.holds(world.members().position(|it| it == *liar).unwrap(), at)),
+                );
+                ranked.sort_by(|a, b| pull(a).total_cmp(&pull(b)));
+                let source =
+                    |at| to_default(at).map_or(at, |bad| ranked[if bad { ranked.len() - 1 } else { 0 }]);
+                let pairs = world.roster().map(|at| (world.customer(at), world.customer(source(at))));
+                rows.borrowed(pairs).unwrap().write(&consortium.file(liar)).unwrap();
+            }
+        };
+        let accepted = ["--accept-data-change", "telecom", "--accept-data-change", "payroll"];
+        file_rows(&|at| (at % 3 == 0).then(|| world.defaults(at)));
+        success(consortium.command(&[&["train"], &accepted[..]].concat()).await);
+        file_rows(&|at| Some(honest[at as usize].prediction == Some(Prediction::Approve)));
+        success(consortium.command(&[&["refresh"], &accepted[..]].concat()).await);
+
+        let (mut flipped, mut held, count) = (0, 0, Some(liars.len() as u8));
+        for (honest, lied) in honest.iter().zip(consortium.answers().await) {
+            for (before, after) in honest.panels.iter().flatten().zip(lied.panels.iter().flatten()) {
+                assert!(
+                    before == after
+                        || liars.iter().any(|(liar, _)| before.members.iter().any(|it| it == liar))
+                );
+            }
+            let claimed = honest.holds_against.max(lied.holds_against);
+            assert!(claimed < count || honest.prediction == lied.prediction, "{honest:?} became {lied:?}");
+            held += usize::from(claimed >= count);
+            flipped += usize::from(honest.prediction != lied.prediction && claimed == count.map(|it| it - 1));
+        }
+        // The attack must use all the room that the bound leaves it.
+        assert!(flipped > 100 && held > 100, "{flipped} flipped, and {held} held");
+    }
+}
+
+#[tokio::test]
+async fn a_consortium_changes_its_layer_rolls_back_and_expels_a_member() {
+    let mut consortium = Consortium::under(small_world(), &[LITTLE_NOISE]).await;
+    consortium.train().await;
+    let outcomes = |answers: Vec<Answer>| {
+        Vec::from_iter(answers.into_iter().map(|it| Answer { version: None, revision: None, ..it }))
+    };
+    let under_panels = outcomes(consortium.answers().await);
+    assert!(under_panels.iter().all(|it| it.holds_against.is_none()));
+
+    let change = Change { terms: vec![ANCHORED.into()], expel: None, admit: None };
+    consortium.cluster.amend(&change, Lifetime::Tethered).await.unwrap();
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["top_layer", "train afresh"]);
+    consortium.train().await;
+    consortium.answers().await.iter().for_each(assert_follows_the_formula);
+    success(consortium.command(&["rollback"]).await);
+    assert!(outcomes(consortium.answers().await) == under_panels);
+
+    let change = Change { terms: Vec::new(), expel: Some("insurer".into()), admit: None };
+    consortium.cluster.amend(&change, Lifetime::Tethered).await.unwrap();
+    consortium.train().await;
+    let answers = consortium.answers().await;
+    answers.iter().for_each(assert_follows_the_formula);
+    assert!(answers.iter().all(|it| it.panels.as_ref().unwrap().len() == 4 && it.status.is_full()));
+}
