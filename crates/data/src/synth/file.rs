@@ -81,7 +81,11 @@ impl<'a> MemberFile<'a> {
     }
 
     pub fn groups(&self) -> u64 {
-        self.world.settings.customers.div_ceil(GROUP_ROWS)
+        self.people().div_ceil(GROUP_ROWS)
+    }
+
+    fn people(&self) -> u64 {
+        self.world.settings.people_at(self.member)
     }
 
     /// Every cell of a row group that has these customers.
@@ -107,7 +111,7 @@ impl<'a> MemberFile<'a> {
     }
 
     fn places(&self, group: u64) -> Range<u64> {
-        group * GROUP_ROWS..self.world.settings.customers.min((group + 1) * GROUP_ROWS)
+        group * GROUP_ROWS..self.people().min((group + 1) * GROUP_ROWS)
     }
 
     pub fn fields(&self) -> Vec<Field> {
@@ -149,7 +153,7 @@ impl<'a> MemberFile<'a> {
 
     /// The customers at one group's places in this member's own order, less those that it lacks.
     pub fn customers_in(&self, group: u64) -> Vec<u64> {
-        let customers = u128::from(self.world.settings.customers);
+        let customers = u128::from(self.people());
         let stride = (0..=self.member).fold(1, |stride, _| stride * STRIDE_PRIME % customers);
         let start = u128::from(self.world.rng(Purpose::Order, self.member as u64).bits());
         let first = self.world.roster().start;

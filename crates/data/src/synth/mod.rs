@@ -10,6 +10,7 @@ mod risk;
 mod rng;
 
 use std::{
+    f64::consts::SQRT_2,
     fs, io,
     ops::Range,
     path::{Path, PathBuf},
@@ -75,6 +76,18 @@ pub struct Settings {
     /// The share of customers that each member but the bank lacks.
     #[arg(long, default_value_t = Settings::default().absent)]
     pub absent: f64,
+    /// The share that the last member lacks. The members before it are then spaced evenly from `--absent` to this.
+    #[arg(long)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub absent_last: Option<f64>,
+    /// How far having no record goes with having thin means, which is risky. It is a correlation, from 0 to 1.
+    #[arg(long)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub absence_signal: Option<f64>,
+    /// How many more people there are, whom the bank does not know. The other members hold their usual share of them.
+    #[arg(long, value_name = "N")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub strangers: Option<u64>,
     /// The share of customers with a null label.
     #[arg(long, default_value_t = Settings::default().unlabelled)]
     pub unlabelled: f64,
@@ -110,6 +123,9 @@ impl Default for Settings {
             missing: 0.05,
             categories: 0.05,
             absent: 0.02,
+            absent_last: None,
+            absence_signal: None,
+            strangers: None,
             unlabelled: 0.0,
             default_rate: 0.08,
             arrears: 0.0,
@@ -134,6 +150,9 @@ impl Settings {
             ("missing", self.missing, 0.0, 0.9),
             ("categories", self.categories, 0.0, 1.0),
             ("absent", self.absent, 0.0, 0.9),
+            ("absent_last", self.absent_last.unwrap_or_default(), 0.0, 0.9),
+            ("absence_signal", self.absence_signal.unwrap_or_default(), 0.0, 1.0),
+            ("strangers", self.strangers.unwrap_or_default() as f64, 0.0, Roster::MAX_ROWS as f64),
             ("unlabelled", self.unlabelled, 0.0, 1.0),
             ("default_rate", self.default_rate, 0.001, 0.999),
             ("arrears", self.arrears, 0.0, 5.0),
@@ -144,6 +163,17 @@ impl Settings {
             }
             None => Ok(()),
         }
+    }
+
+    /// The share of people that a member other than the bank lacks.
+    fn absent_at(&self, member: usize) -> f64 {
+        let spread = self.absent_last.map_or(0.0, |last| last - self.absent);
+        self.absent + spread * (member - 1) as f64 / (self.members - 2) as f64
+    }
+
+    /// How many people a member could hold.
+    fn people_at(&self, member: usize) -> u64 {
+        self.customers + self.strangers.filter(|_| member > 0).unwrap_or_default()
     }
 
     /// Every member has one column, and the rest go by weight.
@@ -170,7 +200,8 @@ enum Purpose {
     Cells,
 }
 
-/// Customers are numbered from 0, and those who joined after the history come last. The numbers appear in no file.
+/// Customers are numbered from 0, and those who joined after the history come last. Then come the strangers. The
+/// numbers appear in no file.
 #[derive(Clone, Debug)]
 pub struct World {
     settings: Settings,
@@ -208,7 +239,8 @@ impl World {
 
     /// The rows of all files, counting those that a member lacks.
     pub fn rows(&self) -> u64 {
-        self.settings.customers * self.settings.members as u64 + self.past().map_or(0, |past| past.rows())
+        let today: u64 = (0..self.settings.members).map(|member| self.settings.people_at(member)).sum();
+        today + self.past().map_or(0, |past| past.rows())
     }
 
     /// Writes `<member>.parquet` for each member; a file appears only once it is whole. `progress` is told
@@ -292,8 +324,18 @@ impl World {
             && !self.rng(Purpose::Labelled, index).chance(self.settings.unlabelled)
     }
 
-    fn holds(&self, member: usize, index: u64) -> bool {
-        member == 0 || !self.rng(Purpose::Absence, index).fork(member as u64).chance(self.settings.absent)
+    /// Whether a member's file has a row for this customer or stranger.
+    pub fn holds(&self, member: usize, index: u64) -> bool {
+        if member == 0 {
+            return self.roster().contains(&index);
+        }
+        let mut rng = self.rng(Purpose::Absence, index).fork(member as u64);
+        let absent = self.settings.absent_at(member);
+        let Some(signal) = self.settings.absence_signal else { return !rng.chance(absent) };
+        // This is a standard normal too, so the member lacks just its share, whatever the signal.
+        let [.., thin_means] = self.factors(index).common.map(f64::from);
+        let aloofness = signal * thin_means + (1.0 - signal * signal).sqrt() * f64::from(rng.normal());
+        0.5 * libm::erfc(aloofness / SQRT_2) >= absent
     }
 
     fn factors(&self, index: u64) -> Factors {

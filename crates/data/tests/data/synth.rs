@@ -143,3 +143,32 @@ fn a_streamed_world_ingests_as_its_files_do() {
     };
     assert!(ingest(streamed.path()) == ingest(files.path()));
 }
+
+#[test]
+fn members_may_hold_uneven_shares_of_the_safer_customers_and_of_strangers() {
+    let (absent_last, absence_signal, strangers) = (Some(0.85), Some(0.6), Some(20_000));
+    let base = Settings { customers: 120_000, features: 5, absent: 0.3, ..Settings::default() };
+    let (world, folder) = (
+        World::new(Settings { absent_last, absence_signal, strangers, ..base }).unwrap(),
+        TempDir::new().unwrap(),
+    );
+    world.write(folder.path(), |rows| assert!(rows <= world.rows())).unwrap();
+    for ((at, member), share) in world.members().enumerate().zip([1.0, 0.7, 0.517, 0.333, 0.15]) {
+        let ids = contents(folder.path(), member).column(0).as_primitive::<UInt64Type>().values().to_vec();
+        let held = Vec::from_iter((0..140_000).filter(|&index| world.holds(at, index)));
+        assert_eq!(ids.len(), held.len());
+        assert!(BTreeSet::from_iter(ids) == held.iter().map(|&index| world.customer_number(index)).collect());
+
+        let (customers, strangers) = held.split_at(held.partition_point(|&index| index < 120_000));
+        assert!((customers.len() as f64 / 120_000.0 - share).abs() < 0.015, "{member}");
+        let risk =
+            customers.iter().map(|&index| world.probability(index)).sum::<f64>() / customers.len() as f64;
+        match at {
+            0 => assert!(strangers.is_empty()),
+            _ => assert!(
+                (strangers.len() as f64 / 20_000.0 - share).abs() < 0.02 && risk < 0.075,
+                "{member}: {risk}"
+            ),
+        }
+    }
+}
