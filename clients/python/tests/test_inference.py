@@ -214,3 +214,13 @@ def test_typed_contents_over_tls(cluster):
         request = service_pb2.ModelInferRequest(model_name="tribunal", inputs=[tensor])
         response = client._client_stub.ModelInfer(request, metadata=list(cluster.headers.items()))
         assert_same(tritonclient.grpc.InferResult(response), cluster.answers(customers))
+
+
+def test_each_health_reply_has_the_body_that_kserves_client_reads(cluster):
+    address = cluster.alter_first_gateway(tls=False)
+    for path, body in {
+        "health/live": {"live": True},
+        "health/ready": {"ready": True},
+        "models/tribunal/ready": {"name": "tribunal", "ready": True},
+    }.items():
+        assert requests.get(f"http://{address}/v2/{path}", headers=cluster.headers).json() == body

@@ -19,7 +19,8 @@ spec:
   serviceName: {{ .name }}-pods
   replicas: {{ len .pods }}
   selector: {matchLabels: {{ $labels }}}
-  podManagementPolicy: Parallel
+  # Under Parallel, an upgrade deletes the last ready replica while another is down, and may ignore minReadySeconds.
+  podManagementPolicy: OrderedReady
   # The gateways need a few seconds to hear of a restarted embedder, before its sibling may go.
   minReadySeconds: 10
   template:

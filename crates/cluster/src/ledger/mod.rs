@@ -39,8 +39,8 @@ use crate::{
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A read that takes longer is put to the next server too. While versions switch, applications wait for reads.
 const HEDGE_AFTER: Duration = Duration::from_millis(20);
-/// Under etcd's own limit, so that both ledgers refuse the same writes.
-pub const MAX_VALUE_BYTES: usize = 1 << 20;
+/// A write carries the value that it replaces too, and the two must fit in etcd's 1.5 MiB. Both ledgers refuse the same.
+pub const MAX_VALUE_BYTES: usize = 750 << 10;
 const MAX_REPLY_BYTES: usize = 64 << 20;
 
 /// When a key was last written. Revisions rise across the whole ledger, and only a restore takes them back.

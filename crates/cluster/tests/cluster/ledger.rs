@@ -85,7 +85,10 @@ async fn the_largest_value_fits(ledger: &Ledger) {
     let value = Bytes::from(vec![7; MAX_VALUE_BYTES + 1]);
     assert!(matches!(ledger.put("large", value.clone(), &[]).await, Err(LedgerError::TooLarge { .. })));
     ledger.put("large", value.slice(1..), &[]).await.unwrap();
-    assert!(ledger.get("large").await.unwrap().unwrap().value == value[1..]);
+    let entry = ledger.get("large").await.unwrap().unwrap();
+    assert!(entry.value == value[1..]);
+    let next = Bytes::from(vec![8; MAX_VALUE_BYTES]);
+    assert!(ledger.put_while("large", next, &[], Some(&entry)).await.unwrap().is_some());
 }
 
 async fn no_racing_increment_is_lost(ledger: &Ledger) {

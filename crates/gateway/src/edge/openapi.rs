@@ -14,7 +14,10 @@ use serde_json::{Map, Value, json};
 use super::{
     inference::{
         self,
-        rest::{InferRequest, InferResponse, JSON_LENGTH, ModelMetadata, ServerMetadata},
+        rest::{
+            InferRequest, InferResponse, JSON_LENGTH, ModelMetadata, ModelReady, ServerLive, ServerMetadata,
+            ServerReady,
+        },
     },
     reply::ErrorJson,
     request::{Batch, Rejection, Single},
@@ -38,8 +41,12 @@ fn body<T: JsonSchema>(generator: &mut SchemaGenerator) -> Schema {
 
 fn operations() -> Vec<Operation> {
     let mut operations = scoring();
-    operations.extend(health("/healthz", "/readyz", ["live", "ready"]));
-    operations.extend(health("/v2/health/live", "/v2/health/ready", ["serverLive", "serverReady"]));
+    operations.extend(health("/healthz", "/readyz", [("live", None), ("ready", None)]));
+    operations.extend(health(
+        "/v2/health/live",
+        "/v2/health/ready",
+        [("serverLive", Some(body::<ServerLive>)), ("serverReady", Some(body::<ServerReady>))],
+    ));
     operations.extend(model("/v2/models/{name}", "model"));
     operations.extend(model("/v2/models/{name}/versions/{version}", "version"));
     operations.extend([
@@ -82,17 +89,18 @@ fn scoring() -> Vec<Operation> {
     vec![single, batch]
 }
 
-fn health(live_path: &str, ready_path: &str, [live, ready]: [&str; 2]) -> [Operation; 2] {
+fn health(live_path: &str, ready_path: &str, names_and_bodies: [(&str, Option<Body>); 2]) -> [Operation; 2] {
+    let [(live, live_body), (ready, ready_body)] = names_and_bodies;
     let not_ready = "It is catching up, cannot write its decision log or read its tokens, or is stopping.";
     [
         Operation::get(live_path, live, "Whether the process answers").replies(
             StatusCode::OK,
             "It does.",
-            None,
+            live_body,
         ),
         Operation::get(ready_path, ready, "Whether to send this gateway traffic")
-            .replies(StatusCode::OK, "It knows what to serve, even if that is nothing yet.", None)
-            .replies(StatusCode::SERVICE_UNAVAILABLE, not_ready, None),
+            .replies(StatusCode::OK, "It knows what to serve, even if that is nothing yet.", ready_body)
+            .replies(StatusCode::SERVICE_UNAVAILABLE, not_ready, ready_body),
     ]
 }
 
@@ -107,7 +115,7 @@ fn model(path: &str, prefix: &str) -> [Operation; 3] {
         Operation::get(&ready, &format!("{prefix}Ready"), "Whether it is served").needs_token().replies(
             StatusCode::OK,
             "It is.",
-            None,
+            Some(body::<ModelReady>),
         ),
         Operation::post(&infer, &format!("{prefix}Infer"), "Score customers", body::<InferRequest>)
             .takes_a_batch()

@@ -39,8 +39,8 @@ pub fn routes() -> Router<Arc<Edge>> {
         .route("/infer", post(infer));
     Router::new()
         .route("/v2", get(server_metadata))
-        .route("/v2/health/live", get(StatusCode::OK))
-        .route("/v2/health/ready", get(async |State(edge): State<Arc<Edge>>| edge.node.readiness()))
+        .route("/v2/health/live", get(async || Json(ServerLive { live: true })))
+        .route("/v2/health/ready", get(server_ready))
         .nest("/v2/models/{name}", model.clone())
         .nest("/v2/models/{name}/versions/{version}", model)
 }
@@ -136,6 +136,25 @@ pub struct ModelMetadata {
     outputs: Vec<Metadata>,
 }
 
+#[derive(Serialize, JsonSchema)]
+#[schemars(deny_unknown_fields)]
+pub struct ServerLive {
+    live: bool,
+}
+
+#[derive(Serialize, JsonSchema)]
+#[schemars(deny_unknown_fields)]
+pub struct ServerReady {
+    ready: bool,
+}
+
+#[derive(Serialize, JsonSchema)]
+#[schemars(deny_unknown_fields)]
+pub struct ModelReady {
+    name: &'static str,
+    ready: bool,
+}
+
 type Shared = State<Arc<Edge>>;
 type Visiting = Extension<Arc<Visit>>;
 
@@ -155,8 +174,13 @@ async fn model_metadata(
     Ok(Json(ModelMetadata { name: NAME, versions, platform: NAME, inputs, outputs }))
 }
 
-async fn model_ready(edge: Shared, visit: Visiting, model: Model) -> Result<(), Failure> {
-    model_metadata(edge, visit, model).await.map(drop)
+async fn server_ready(State(edge): Shared) -> (StatusCode, Json<ServerReady>) {
+    let status = edge.node.readiness();
+    (status, Json(ServerReady { ready: status.is_success() }))
+}
+
+async fn model_ready(edge: Shared, visit: Visiting, model: Model) -> Result<Json<ModelReady>, Failure> {
+    model_metadata(edge, visit, model).await.map(|_| Json(ModelReady { name: NAME, ready: true }))
 }
 
 async fn infer(

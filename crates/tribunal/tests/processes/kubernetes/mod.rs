@@ -167,6 +167,7 @@ async fn the_chart_protects_its_pods_and_says_what_is_wrong_with_its_values() {
     for set in of_kind("StatefulSet") {
         let budgeted = of_kind("PodDisruptionBudget").any(|budget| budget["selector"] == set["selector"]);
         assert_eq!(budgeted, set["replicas"] != 1, "{set}");
+        assert_eq!(set["podManagementPolicy"], "OrderedReady", "an upgrade must spare the last ready pod");
         let pod = &set["template"]["spec"];
         assert_eq!(pod["securityContext"]["runAsNonRoot"], true);
         assert!(pod["containers"][0]["resources"]["limits"]["memory"].is_string());
