@@ -10,6 +10,7 @@ Found while checking the fix of [R57](R57-restore-ledger-over-two-histories.md).
 
 **Test.** `r58_a_leader_on_the_old_ledger_deletes_nothing_of_a_backup_with_a_higher_version`, in `training::old_ledger`, was seen to fail without the fix.
 
-**What no fix removes.** A file that arrives before its record looks just like one that a failed run left. So `docs/recovery.md` says to stop the bank's coordinators and trainers for the copying. The backup still has whatever was deleted, and should be copied again. With those nodes stopped, the case held in three tries of three. With them running, and the copy made just as a run halts, it still failed in one of three.
+**What that left.** A file that arrives before its record looks just like one that a failed run left. With the nodes running, and a copy by hand made just as a run halts, the case still failed in one try of three.
+We called that a limit, and were wrong: the copier can say that it is at work. `tribunal restore` [holds the store](../backups.md), so that no node deletes anything, and brings the records first.
 
 **Cost.** The leader reads some twenty copies of the record after each run.

@@ -133,8 +133,8 @@ impl Cache {
     pub async fn clear_if_over(&self, bytes: u64) {
         /// However small a file is, it takes about this much.
         const BLOCK_BYTES: u64 = 4096;
-        let sizes = self.disk.run("", Folder::sizes).await.unwrap_or_default();
-        if sizes.into_iter().map(|size| size.max(BLOCK_BYTES)).sum::<u64>() > bytes {
+        let files = self.disk.run("", Folder::survey).await.unwrap_or_default();
+        if files.values().map(|it| it.bytes.max(BLOCK_BYTES)).sum::<u64>() > bytes {
             self.retain(|_| false).await;
         }
     }

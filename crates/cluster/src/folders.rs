@@ -15,6 +15,11 @@ use crate::{
     store::{RUN_FOLDERS, Series, Store, StoreError, unless_lost},
 };
 
+/// The manifests that the member has signed, as a [`Series`] by version.
+pub const SIGNED: &str = "signed";
+/// The bank's copies of the ledger's record, as a [`Series`].
+pub const LEDGER_COPIES: &str = "ledger";
+
 /// What a run needs only until it ends.
 pub fn scratch(run: RunId, kind: &str) -> String {
     format!("scratch/{run}/{kind}")

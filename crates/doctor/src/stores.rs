@@ -99,7 +99,7 @@ async fn probe(store: &Store) -> anyhow::Result<()> {
         let digest = store.save(PROBES, object.into()).await?;
         let name = format!("{PROBES}/{digest}");
         let (listed, loaded) = (store.list(PROBES).await, store.load(PROBES, digest).await);
-        store.delete(&name).await.and(loaded)?;
+        store.delete_even_if_held(&name).await.and(loaded)?;
         ensure!(listed?.contains(&name), "a new object was not listed, and stores must list one at once");
         Ok(())
     };
@@ -114,7 +114,7 @@ async fn race(servers: &[Store]) -> anyhow::Result<()> {
     let taken =
         join_all(writers.map(|(writer, server)| server.put_if_absent(&name, vec![writer].into()))).await;
     let taken_late = store.put_if_absent(&name, "late".into()).await;
-    store.delete(&name).await?;
+    store.delete_even_if_held(&name).await?;
     store.delete_ballots(PROBES, |other| other == name).await?;
     // S3 may answer a write that overlaps another with an error.
     let winners = taken.into_iter().flatten().chain([taken_late?]).filter(|&won| won).count();

@@ -4,12 +4,10 @@
 use anyhow::bail;
 use charter::{Digest, Manifest, SignedVersion, Version};
 use cluster::{
+    folders::SIGNED,
     store::{Store, StoreError, unless_lost},
     wire,
 };
-
-/// A series of manifests, numbered by version.
-const SIGNED: &str = "signed";
 
 /// The highest version that the member has signed, or 0.
 pub async fn highest(store: &Store) -> Result<Version, StoreError> {

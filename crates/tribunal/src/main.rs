@@ -139,6 +139,8 @@ fn the_public_commands_keep_their_names_and_flags() {
         load --dir D --rate 9 --seconds 1 --keys unique --http 1.1 --threads 1 --history F --json
         load --dir D --trace F --http 2
         check --dir D F F
+        backup --dir D --member M --out F
+        restore --dir D --member M F
         doctor --dir D
         down --dir D
         node --config F"#;

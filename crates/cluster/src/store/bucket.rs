@@ -1,7 +1,7 @@
 //! Named objects in an S3 bucket, which any of several servers can reach.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     error::Error,
     ops::Range,
     time::Duration,
@@ -12,14 +12,14 @@ use futures::{TryFutureExt, TryStreamExt};
 use object_store::{
     Certificate, ClientOptions, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
     RetryConfig,
-    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum},
     path::Path as Key,
 };
 use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::StoreConfig;
+use super::{Listed, StoreConfig};
 use crate::{explain, failover::FailoverList, files, identity::tls, net};
 
 /// How long a server may stay silent before the next is tried.
@@ -34,6 +34,9 @@ const ROUND_PAUSE: Duration = Duration::from_millis(250);
 const FOLDER_TRUST: Duration = Duration::from_secs(10);
 /// Begins the name of an object that is put only to make its folder, and is then deleted.
 const FOLDER_MAKER: &str = "folder-maker-";
+/// S3's codes for a call to the wrong region, and the client's words for the redirect that Amazon sends.
+const WRONG_REGION: [&str; 3] =
+    ["AuthorizationHeaderMalformed", "IllegalLocationConstraint", "incorrectly configured region"];
 
 pub type Failure = Box<dyn Error + Send + Sync>;
 
@@ -199,7 +202,7 @@ impl Bucket {
 
     /// The objects below the prefix. If there are none, the object that it names, under an empty name.
     pub async fn survey(&self) -> Result<Vec<(String, ObjectMeta)>, Failure> {
-        let below = self.objects("").await;
+        let below = self.objects("").await.map(without_folder_markers);
         if self.prefix.is_root() || below.as_ref().map_or_else(|it| !it.is::<Refusal>(), |it| !it.is_empty())
         {
             return below;
@@ -220,12 +223,16 @@ impl Bucket {
         }
     }
 
-    /// The size of each object, by its name.
-    pub async fn list(&self, prefix: &str) -> Result<BTreeMap<String, u64>, Failure> {
+    pub(super) async fn list(&self, prefix: &str) -> Result<BTreeMap<String, Listed>, Failure> {
         let mut objects = self.objects(prefix).await?;
         objects
             .retain(|(_, object)| !object.location.filename().is_some_and(|it| it.starts_with(FOLDER_MAKER)));
-        Ok(objects.into_iter().map(|(name, object)| (name, object.size)).collect())
+        let listed = |object: ObjectMeta| Listed {
+            bytes: object.size,
+            written: object.last_modified.into(),
+            stamp: format!("{} {}", object.e_tag.unwrap_or_default(), object.last_modified),
+        };
+        Ok(objects.into_iter().map(|(name, object)| (name, listed(object))).collect())
     }
 
     async fn objects(&self, prefix: &str) -> Result<Vec<(String, ObjectMeta)>, Failure> {
@@ -272,7 +279,11 @@ impl Bucket {
                 let reason =
                     |(endpoint, failure): (_, Failure)| format!("{endpoint}: {}", explain(&*failure));
                 let reasons = failures.into_iter().map(reason).collect::<Vec<_>>().join("; ");
-                return Err(if is_refused { Refusal(reasons).into() } else { reasons.into() });
+                return Err(if is_refused {
+                    Refusal(format!("{}{reasons}", advice(&reasons))).into()
+                } else {
+                    reasons.into()
+                });
             }
             sleep(ROUND_PAUSE).await;
         }
@@ -281,6 +292,16 @@ impl Bucket {
     fn key(&self, name: &str) -> Key {
         self.prefix.parts().chain(Key::from(name).parts()).collect()
     }
+}
+
+/// Hadoop and pyarrow leave an empty object, such as `year=2026/`, for each folder. The client drops that last slash, so a
+/// marker is known by the objects below it. Any other empty object may be a part that was cut short.
+fn without_folder_markers(mut objects: Vec<(String, ObjectMeta)>) -> Vec<(String, ObjectMeta)> {
+    let above = |name: &String| Vec::from_iter(name.match_indices('/').map(|(at, _)| name[..at].to_owned()));
+    let folders: HashSet<String> = objects.iter().flat_map(|(name, _)| above(name)).collect();
+    objects
+        .retain(|(name, object)| object.size > 0 || !(folders.contains(name) || name.ends_with("_$folder$")));
+    objects
 }
 
 async fn download(found: GetResult) -> Result<Bytes, Failure> {
@@ -320,6 +341,8 @@ fn builder(config: &StoreConfig, connect_timeout: Duration) -> Result<AmazonS3Bu
         .with_client_options(options)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
         .with_disable_bulk_delete(true)
+        // Under Object Lock, Amazon refuses a put that has no checksum. This one is far quicker than SHA-256.
+        .with_checksum_algorithm(Checksum::CRC64NVME)
         // Signing a body would hash it on an async thread. TLS and our own digests protect it.
         .with_unsigned_payload(true))
 }
@@ -348,7 +371,25 @@ fn unless_absent<T>(result: object_store::Result<T>) -> Result<Option<T>, Failur
 fn is_refusal(failure: &Failure) -> bool {
     use object_store::Error::{PermissionDenied, Unauthenticated};
     // A failed listing has no kind of its own, so only its words tell.
-    let says = |status| explain(&**failure).contains(status);
+    let words = explain(&**failure);
+    let says = |any: &[&str]| any.iter().any(|it| words.contains(it));
+    // S3 also gives 400 for a body that the network has delayed, cut short or damaged.
+    let is_bad_request = says(&["400 Bad Request"])
+        && !says(&["RequestTimeout", "IncompleteBody", "BadDigest", "ChecksumMismatch"]);
     matches!(failure.downcast_ref(), Some(PermissionDenied { .. } | Unauthenticated { .. }))
-        || ["403 Forbidden", "NoSuchBucket"].into_iter().any(says)
+        || is_bad_request
+        || says(&["403 Forbidden", "NoSuchBucket"])
+        || says(&WRONG_REGION)
+}
+
+/// What to change after a refusal in these words, if they are too cryptic to say so themselves.
+fn advice(reasons: &str) -> &'static str {
+    let says = |any: &[&str]| any.iter().any(|it| reasons.contains(it));
+    if says(&WRONG_REGION) {
+        "the bucket seems to be in another region, so set `region`: "
+    } else if says(&["ExpiredToken", "InvalidToken", "TokenRefreshRequired"]) {
+        "the session token is no longer valid, so renew the credentials: "
+    } else {
+        ""
+    }
 }

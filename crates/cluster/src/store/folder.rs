@@ -1,15 +1,19 @@
 //! Named objects as files under one directory, which several processes may share.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io::{self, ErrorKind, Read, Seek, SeekFrom, Write},
     ops::Range,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
 use tempfile::{NamedTempFile, PersistError};
+
+use super::Listed;
 
 /// Where a file is written before it takes its name. No object's name begins with a dot.
 const DRAFTS: &str = ".drafts";
@@ -146,9 +150,15 @@ impl Folder {
         Ok(names)
     }
 
-    pub fn sizes(&self, prefix: &str) -> io::Result<Vec<u64>> {
-        let metadata = |name| unless_absent(fs::metadata(self.root.join(name))).transpose();
-        self.list(prefix)?.into_iter().filter_map(metadata).map(|metadata| Ok(metadata?.len())).collect()
+    pub fn survey(&self, prefix: &str) -> io::Result<BTreeMap<String, Listed>> {
+        let mut listed = BTreeMap::new();
+        for name in self.list(prefix)? {
+            if let Some(file) = unless_absent(fs::metadata(self.root.join(&name)))? {
+                let stamp = format!("{} {}.{}", file.ino(), file.ctime(), file.ctime_nsec());
+                listed.insert(name, Listed { bytes: file.len(), written: file.modified()?, stamp });
+            }
+        }
+        Ok(listed)
     }
 
     pub fn delete(&self, name: &str) -> io::Result<()> {

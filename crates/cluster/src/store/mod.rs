@@ -6,17 +6,20 @@
 //! a paused server can apply the first copy long after the second succeeded. Whatever must never go
 //! backwards needs a new name each time, such as a digest or a sequence number.
 
+pub mod backup;
 mod ballots;
 pub(crate) mod bucket;
 pub(crate) mod folder;
+mod hold;
 mod quota;
 mod series;
 
 use std::{
+    collections::BTreeMap,
     ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use bucket::{Bucket, Failure};
@@ -27,7 +30,7 @@ use folder::{Durability, Folder};
 use quota::SpaceQuota;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-pub use self::series::Series;
+pub use self::{hold::Hold, series::Series};
 use crate::{
     blocking,
     metrics::ERRORS,
@@ -105,6 +108,16 @@ pub struct Store {
     place: Place,
     quota: Option<Arc<SpaceQuota>>,
     packing: Option<Arc<Packing>>,
+    holds: Arc<hold::SeenHolds>,
+}
+
+/// What a listing says of an object.
+pub(crate) struct Listed {
+    pub bytes: u64,
+    /// By the store's own clock.
+    written: SystemTime,
+    /// Differs whenever the contents may.
+    stamp: String,
 }
 
 #[derive(Clone)]
@@ -144,7 +157,7 @@ impl Store {
         let url = &config.url;
         let place = Place::open(config, persistence, open)
             .map_err(|reason| StoreError::Config { store: url.clone(), reason: crate::explain(&*reason) })?;
-        Ok(Self { url: url.as_str().into(), place, quota: None, packing: None })
+        Ok(Self { url: url.as_str().into(), place, quota: None, packing: None, holds: Arc::default() })
     }
 
     /// The same store, which refuses to let runs keep more than this in it, and then names `account`'s member.
@@ -259,17 +272,22 @@ impl Store {
         Ok(names)
     }
 
-    /// The size in bytes of each object that [`Self::list`] would name.
-    async fn sizes(&self, prefix: &str) -> Result<Vec<u64>, StoreError> {
-        let sizes = match &self.place {
-            Place::Folder(folder) => folder.run(prefix, Folder::sizes).await.map_err(Failure::from),
-            Place::Bucket(bucket) => bucket.list(prefix).await.map(|found| found.into_values().collect()),
+    /// Each object that [`Self::list`] would name.
+    async fn survey(&self, prefix: &str) -> Result<BTreeMap<String, Listed>, StoreError> {
+        let listed = match &self.place {
+            Place::Folder(folder) => folder.run(prefix, Folder::survey).await.map_err(Failure::from),
+            Place::Bucket(bucket) => bucket.list(prefix).await,
         };
-        sizes.map_err(|reason| self.unreachable("list", prefix, &reason))
+        listed.map_err(|reason| self.unreachable("list", prefix, &reason))
     }
 
-    /// It is fine if the object is absent.
+    /// It is fine if the object is absent. During a [`Hold`] the object stays, as if a restore had brought it back.
     pub async fn delete(&self, name: &str) -> Result<(), StoreError> {
+        if self.is_held().await? { check(name) } else { self.delete_even_if_held(name).await }
+    }
+
+    /// For an object that no backup needs, and that no later tidying would delete.
+    pub async fn delete_even_if_held(&self, name: &str) -> Result<(), StoreError> {
         check(name)?;
         let done = match &self.place {
             Place::Folder(folder) => folder.run(name, Folder::delete).await.map_err(Failure::from),

@@ -14,7 +14,7 @@ const MIN_OBJECT_BYTES: u64 = 4096;
 const UNMEASURED_PART: u64 = 100;
 
 /// The manifests that the member has signed, and the bank's notes of its draws.
-const RECORD_FOLDERS: [&str; 2] = ["signed", "draw-notes"];
+const RECORD_FOLDERS: [&str; 2] = [crate::folders::SIGNED, "draw-notes"];
 
 pub(super) struct SpaceQuota {
     /// The records have a tenth more for themselves, so that a run which has filled the store blocks no rollback.
@@ -65,7 +65,7 @@ impl SpaceQuota {
 async fn measure(store: &Store, folders: &[&str]) -> Result<u64, StoreError> {
     let mut used = 0;
     for folder in folders {
-        used += store.sizes(folder).await?.into_iter().map(|size| size.max(MIN_OBJECT_BYTES)).sum::<u64>();
+        used += store.survey(folder).await?.values().map(|it| it.bytes.max(MIN_OBJECT_BYTES)).sum::<u64>();
     }
     Ok(used)
 }

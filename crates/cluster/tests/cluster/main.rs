@@ -1,5 +1,6 @@
 //! The crate's tests, on real sockets, disks and servers.
 
+mod backups;
 mod cache;
 mod consortium;
 mod handshakes;

@@ -86,13 +86,88 @@ async fn a_failed_listing_of_a_table_shows_no_value_of_a_partition_and_no_token(
         (breaks_off, "broke off"),
         (odd_name, "an object's name"),
     ] {
-        let dir = with_a_key();
-        let s3 = format!("s3 = {{ endpoints = ['http://{address}'], credentials = 'key.toml' }}");
-        fs::write(dir.path().join("insurer.toml"), format!("source = 's3://bucket/table'\n{s3}")).unwrap();
-        let error = blocking(move || tables::find(dir.path(), "insurer").err().unwrap().to_string()).await;
+        let error = open_table(address).await.err().unwrap().to_string();
         assert!(
             !error.contains("oncology") && !error.contains("hunter2") && error.contains(words),
             "{error}"
         );
     }
+}
+
+async fn open_table(address: SocketAddr) -> Result<data::Source, data::DataError> {
+    let dir = with_a_key();
+    let s3 = format!("s3 = {{ endpoints = ['http://{address}'], credentials = 'key.toml' }}");
+    fs::write(dir.path().join("insurer.toml"), format!("source = 's3://bucket/table'\n{s3}")).unwrap();
+    blocking(move || tables::find(dir.path(), "insurer")).await
+}
+
+#[tokio::test]
+async fn a_wrong_region_or_an_expired_token_is_named_and_not_waited_on() {
+    fn bad_request(code: &str) -> (StatusCode, String) {
+        (StatusCode::BAD_REQUEST, format!("<Error><Code>{code}</Code></Error>"))
+    }
+    for (address, words) in [
+        (serve(|_| bad_request("AuthorizationHeaderMalformed")), "set `region`"),
+        (serve(|_| (StatusCode::MOVED_PERMANENTLY, String::new())), "set `region`"),
+        (serve(|_| bad_request("ExpiredToken")), "renew the credentials"),
+        (serve(|_| bad_request("InvalidBucketName")), "InvalidBucketName"),
+    ] {
+        let error = open_table(address).await.err().unwrap();
+        assert!(error.is_bad_input() && error.to_string().contains(words), "{error}");
+    }
+    assert!(!open_table(serve(|_| bad_request("RequestTimeout"))).await.err().unwrap().is_bad_input());
+}
+
+#[tokio::test]
+async fn the_marker_of_a_folder_is_no_part_of_a_table() {
+    const PART: &str = "customer_id,age\n1,30\n2,40\n";
+    let (listener, address) = crate::consortium::listen_anywhere();
+    let answer = async |uri: Uri| {
+        let headers = [
+            ("etag", "\"0\"".into()),
+            ("last-modified", "Tue, 01 Jan 2030 00:00:00 GMT".into()),
+            ("content-range", format!("bytes 0-{}/{}", PART.len() - 1, PART.len())),
+        ];
+        let objects = [("ages.csv/", 0), ("ages.csv_$folder$", 0), ("ages.csv/0.csv", PART.len())].map(
+            |(name, size)| {
+                let date = "<LastModified>2030-01-01T00:00:00Z</LastModified>";
+                format!("<Contents><Key>table/{name}</Key><Size>{size}</Size>{date}</Contents>")
+            },
+        );
+        match uri.query() {
+            Some(_) => (
+                StatusCode::OK,
+                headers,
+                format!("<ListBucketResult>{}</ListBucketResult>", objects.concat()),
+            ),
+            None => (StatusCode::PARTIAL_CONTENT, headers, PART.into()),
+        }
+    };
+    tokio::spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());
+    let table = open_table(address).await.unwrap();
+    assert_eq!(blocking(move || table.customers().unwrap().len()).await, 2);
+}
+
+#[tokio::test]
+async fn a_put_has_the_checksum_that_object_lock_requires() {
+    let (listener, address) = crate::consortium::listen_anywhere();
+    let answer = async |request: axum::extract::Request| {
+        // The check value of CRC-64/NVME.
+        let is_right =
+            request.headers().get("x-amz-checksum-crc64nvme").is_some_and(|it| it == "rosUhgp5mIg=");
+        let status =
+            if is_right || request.method() != "PUT" { StatusCode::OK } else { StatusCode::BAD_REQUEST };
+        (status, [("etag", "\"0\"")], page("folder/digits", "").1)
+    };
+    tokio::spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());
+    let dir = with_a_key();
+    let config = StoreConfig {
+        url: "s3://bucket".into(),
+        endpoints: vec![format!("http://{address}")],
+        credentials: Some(dir.path().join("key.toml")),
+        ..StoreConfig::default()
+    };
+    let store = Store::open(&config).unwrap();
+    store.put("folder/digits", "123456789".into()).await.unwrap();
+    assert!(store.put("folder/digits", "other".into()).await.is_err());
 }

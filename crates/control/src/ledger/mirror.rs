@@ -2,12 +2,12 @@
 //! backup, and is what such a ledger is repaired from.
 
 use cluster::{
+    folders::LEDGER_COPIES,
     store::{Store, StoreError, unless_lost},
     wire,
 };
 use commit::{Chain, Link, Record};
 
-const FOLDER: &str = "ledger";
 /// Old copies are deleted a batch at a time, which keeps listing off most commits.
 const SWEEP_EVERY: u64 = 16;
 
@@ -15,7 +15,7 @@ pub const STALE_LEDGER: &str = "the ledger is behind the copy in the bank's stor
     probably restored from a backup; run `tribunal repair restore-ledger`";
 
 pub async fn write(store: &Store, record: &Record) -> Result<(), StoreError> {
-    let (copies, sequence) = (store.series(FOLDER), record.sequence);
+    let (copies, sequence) = (store.series(LEDGER_COPIES), record.sequence);
     copies.save(sequence, wire::json(record)).await?;
     if sequence.is_multiple_of(SWEEP_EVERY) {
         tokio::spawn(async move { copies.delete_below(sequence.saturating_sub(1)).await });
@@ -26,7 +26,7 @@ pub async fn write(store: &Store, record: &Record) -> Result<(), StoreError> {
 /// Every copy that is intact. They are of two histories if a backup was copied into a store that had gone on without
 /// it. Their sequence numbers then say nothing about which is the later.
 pub async fn all(store: &Store) -> Result<Vec<Record>, StoreError> {
-    let (series, mut copies) = (store.series(FOLDER), Vec::new());
+    let (series, mut copies) = (store.series(LEDGER_COPIES), Vec::new());
     for (sequence, digest) in series.list().await? {
         let json = unless_lost(series.load(sequence, digest).await)?;
         copies.extend(json.and_then(|json| serde_json::from_slice::<Record>(&json).ok()));
@@ -50,6 +50,6 @@ pub async fn drop_abandoned_heads(store: &Store, kept: &Record, copies: &[Record
 
 /// The newest copy that is intact.
 pub async fn newest(store: &Store) -> Result<Record, StoreError> {
-    let json = store.series(FOLDER).newest().await?;
+    let json = store.series(LEDGER_COPIES).newest().await?;
     Ok(json.and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default())
 }

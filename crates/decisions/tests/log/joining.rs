@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 
 use arrow_array::{cast::AsArray, types::UInt64Type};
+use cluster::store::backup::Backup;
 use decisions::{Joiner, Mirror, has_arrived};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use tokio_util::sync::CancellationToken;
@@ -235,24 +236,15 @@ async fn a_file_that_the_store_cannot_read_holds_up_no_other_stream() {
     }
 }
 
-/// The runbook's way to copy a live store. Its first pass is so slow that two rounds of joining overtake it.
+/// The backup is so slow that three rounds of joining overtake it.
 #[tokio::test]
 async fn a_backup_that_the_joining_overtakes_has_every_decision_from_before_it() {
     let site = Site::with_files(3).await;
-    let listed = site.files("store", "");
+    let backup = Backup::begin(&site.store, "bank", &site.path("backup")).await.unwrap();
     site.join_all().await;
-    let back_up = |files: Vec<PathBuf>| {
-        for file in files {
-            let to = site.path("backup").join(file.strip_prefix(site.path("store")).unwrap());
-            fs::create_dir_all(to.parent().unwrap()).unwrap();
-            fs::copy(file, to).ok();
-        }
-    };
-    back_up(listed);
-    if include_str!("../../../../docs/runbook.md").contains(r#"until rsync -a "$STORE/decisions" "$BACKUP/""#)
-    {
-        back_up(site.files("store/decisions", ""));
-    }
+    backup.finish(|_| ()).await.unwrap();
+    site.join_all().await;
+    assert_eq!(site.counts(), (0, 1), "what the backup held back is deleted afterwards");
     fs::remove_dir_all(site.path("store")).unwrap();
     fs::rename(site.path("backup"), site.path("store")).unwrap();
     assert_eq!(site.logged().await, whole(0..6));

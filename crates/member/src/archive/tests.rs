@@ -216,7 +216,7 @@ async fn a_damaged_patch_is_reported_and_costs_no_later_version_nor_any_room() {
 }
 
 #[tokio::test]
-async fn a_backup_that_the_tidying_overtakes_has_every_table() {
+async fn a_plain_copy_that_the_tidying_overtakes_is_found_to_be_torn() {
     let mut nights = Nights::of(2).await;
     nights.tidy(&[2], 0).await;
     nights.seal(0..50, "a", |id| id.to_string()).await;
@@ -236,11 +236,18 @@ async fn a_backup_that_the_tidying_overtakes_has_every_table() {
     let restored = Store::open(&StoreConfig::folder(&backup)).unwrap();
     let torn = check_patches(&restored, "bank").await.expect_err("a torn copy passes for a whole one");
     assert!(format!("{torn:#}").contains("sealed/2/"), "{torn:#}");
+}
 
-    if include_str!("../../../../docs/runbook.md").contains("for folder in sealed ") {
-        copy(store.list("sealed").await.unwrap());
-    }
-    nights.archive.store = restored;
+#[tokio::test]
+async fn a_backup_that_the_tidying_overtakes_has_every_table() {
+    let mut nights = Nights::of(2).await;
+    nights.tidy(&[2], 0).await;
+    nights.seal(0..50, "a", |id| id.to_string()).await;
+    let folder = nights.folder.path().join("backup");
+    let backup = cluster::store::backup::Backup::begin(&nights.archive.store, "bank", &folder).await.unwrap();
+    nights.tidy(&[3], 1).await;
+    backup.finish(|_| ()).await.unwrap();
+    nights.archive.store = Store::open(&StoreConfig::folder(&folder)).unwrap();
     assert!(nights.has(1).await && nights.has(2).await && nights.has(3).await);
     check_patches(&nights.archive.store, "bank").await.unwrap();
 }

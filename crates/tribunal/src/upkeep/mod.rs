@@ -1,5 +1,6 @@
 //! Setting up a real consortium, and running its nodes.
 
+mod backups;
 mod charters;
 mod doctor;
 mod keys;
@@ -20,6 +21,10 @@ pub enum Command {
     Node(node::Run),
     /// Check data, certificates, the charter, stores, the ledger and every node, and say what to fix
     Doctor(doctor::Doctor),
+    /// Copy a member's store into a folder, while its nodes run
+    Backup(backups::Backup),
+    /// Copy a backup into a member's store, while its nodes run. It deletes nothing
+    Restore(backups::Restore),
 }
 
 impl Command {
@@ -29,6 +34,8 @@ impl Command {
             Self::Charter(command) => command.run(),
             Self::Node(_) => unreachable!("a node makes its own runtime"),
             Self::Doctor(doctor) => doctor.run().await,
+            Self::Backup(backup) => backup.run().await,
+            Self::Restore(restore) => restore.run().await,
         }
     }
 }

@@ -4,6 +4,7 @@ mod anchored;
 mod answers;
 mod application_fields;
 mod attacks;
+mod backups;
 mod bad_input;
 mod bank_alone;
 mod broken_data;

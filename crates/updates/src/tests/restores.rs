@@ -792,51 +792,22 @@ async fn a_retry_of_what_a_journal_has_moved_undoes_nothing() {
     }
 }
 
-/// The runbook's way to copy a live store. A sweep comes at each step in turn, and the first copy goes in either order.
 #[tokio::test]
 async fn a_backup_that_a_sweep_overtakes_has_all_that_was_acknowledged_before_it() {
-    let runbook = include_str!("../../../../docs/runbook.md");
-    let parts = runbook.split_once("for part in ").and_then(|(_, rest)| rest.split_once(';'));
-    let again = Vec::from_iter(parts.into_iter().flat_map(|(parts, _)| parts.split(' ')));
-    for (is_reversed, sweep_at) in (0..48).map(|it| (it % 2 == 1, it / 2)) {
-        let member = Member::new();
-        let log = member.embedder().await;
-        member.send(&log, 1, 1).await;
-        compact::pack(&member.store, 1).await.unwrap();
-        member.send(&log, 2, 2).await;
-        append(&log, erasure("erasure", 1)).await;
-        let mut steps = 0..;
-        let mut step = async || {
-            if steps.next() == Some(sweep_at) {
-                let is_needless = Box::new(|_: &_, _: &_| false);
-                let needs = Needs { version: Version(1), served: 3, contained: 0, is_needless };
-                compact::sweep(&member.store, needs).await.unwrap();
-            }
-        };
-        let mut copy_part = async |part: &str| {
-            step().await;
-            let mut is_whole = true;
-            for name in member.store.list(&format!("updates/{part}")).await.unwrap() {
-                step().await;
-                let [from, to] = ["store", "backup"].map(|it| member.folder.path().join(it).join(&name));
-                fs::create_dir_all(to.parent().unwrap()).unwrap();
-                is_whole &= fs::copy(from, to).is_ok();
-            }
-            is_whole
-        };
-        let mut all = ["archive", "indexes", "log", "packed", "packs"];
-        if is_reversed {
-            all.reverse();
-        }
-        for part in all {
-            copy_part(part).await;
-        }
-        for part in &again {
-            while !copy_part(part).await {}
-        }
-        member.restore();
-        assert_eq!(member.standing().await, [(2, 2)].into(), "with the sweep at step {sweep_at}");
-    }
+    let member = Member::new();
+    let log = member.embedder().await;
+    member.send(&log, 1, 1).await;
+    compact::pack(&member.store, 1).await.unwrap();
+    member.send(&log, 2, 2).await;
+    append(&log, erasure("erasure", 1)).await;
+    let folder = member.folder.path().join("backup");
+    let backup = cluster::store::backup::Backup::begin(&member.store, "bank", &folder).await.unwrap();
+    let needs =
+        Needs { version: Version(1), served: 3, contained: 0, is_needless: Box::new(|_: &_, _: &_| false) };
+    compact::sweep(&member.store, needs).await.unwrap();
+    backup.finish(|_| ()).await.unwrap();
+    member.restore();
+    assert_eq!(member.standing().await, [(2, 2)].into());
 }
 
 #[tokio::test]
