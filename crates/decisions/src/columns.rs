@@ -211,8 +211,11 @@ pub fn applications(table: &RecordBatch) -> Result<RecordBatch, ArrowError> {
 }
 
 /// As much of a decision as reviews read back.
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Logged<'a> {
     pub unix_us: i64,
+    pub stream: &'a str,
+    pub sequence: u64,
     pub token: &'a str,
     pub application_id: Option<&'a str>,
     pub customer_id: &'a str,
@@ -222,16 +225,23 @@ pub struct Logged<'a> {
     pub risk: Option<f64>,
 }
 
+/// The columns that [`read`] needs.
+pub const READ: [&str; 9] =
+    ["time", "stream", "sequence", "token", APPLICATION_ID, CUSTOMER_ID, "version", "action", "risk"];
+
 /// `None` if a column is absent.
 pub fn read(table: &RecordBatch) -> Option<impl Iterator<Item = Logged<'_>>> {
     let words = |name| table.column_by_name(name)?.as_string_opt::<i32>();
     let (applications, customers, actions) = (words(APPLICATION_ID)?, words(CUSTOMER_ID)?, words("action")?);
-    let tokens = words("token")?;
+    let (tokens, streams) = (words("token")?, words("stream")?);
+    let sequences: &UInt64Array = table.column_by_name("sequence")?.as_primitive_opt()?;
     let times: &TimestampMicrosecondArray = table.column_by_name("time")?.as_primitive_opt()?;
     let versions: &UInt64Array = table.column_by_name("version")?.as_primitive_opt()?;
     let risks: &Float64Array = table.column_by_name("risk")?.as_primitive_opt()?;
     Some((0..table.num_rows()).map(move |row| Logged {
         unix_us: times.value(row),
+        stream: streams.value(row),
+        sequence: sequences.value(row),
         token: tokens.value(row),
         application_id: applications.is_valid(row).then(|| applications.value(row)),
         customer_id: customers.value(row),

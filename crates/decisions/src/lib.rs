@@ -28,6 +28,7 @@ mod mirror;
 mod mirrors;
 mod outbox;
 pub mod recent;
+mod repeats;
 mod search;
 mod segment;
 mod sent;

@@ -1,11 +1,11 @@
 //! A sample of recent applicants, for trying a candidate on real traffic.
 //!
 //! Any token can fill the log with whatever it likes. So each token has a sample of its own, in which a
-//! customer appears once, and a refusal does not appear at all.
+//! customer appears once, by their last answer, and a refusal does not appear at all.
 
 use std::{cmp::Reverse, collections::BTreeMap, iter};
 
-use arrow_array::{Array, RecordBatch, cast::AsArray, types::Float64Type};
+use arrow_array::{RecordBatch, cast::AsArray, types::Float64Type};
 use charter::{CustomerId, CustomerKey};
 use chrono::{DateTime, NaiveDate};
 use cluster::{
@@ -16,9 +16,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parquet::arrow::ProjectionMask;
 
 use crate::{
-    columns::{APPLICATION, CUSTOMER_ID, applications},
+    columns::{self, APPLICATION, applications},
     file::{self, File, Name},
     joined::Shelf,
+    repeats::Place,
 };
 
 /// A week at full load has billions of decisions. This much is read of the files of each size, so that a
@@ -33,9 +34,9 @@ pub struct Application {
     pub fields: Vec<(String, f64)>,
 }
 
-/// By token, the first application that was read of each of the customers with the lowest keys.
+/// By token, the last application of each of the customers with the lowest keys, among the files that were read.
 #[derive(Default)]
-struct Sample(BTreeMap<String, BTreeMap<CustomerKey, Application>>);
+struct Sample(BTreeMap<String, BTreeMap<CustomerKey, (Place<String>, Application)>>);
 
 /// By token, at most `most` applications of so many days up to this time. Damaged files are passed over.
 pub async fn sample(
@@ -70,13 +71,16 @@ pub async fn sample(
     let add =
         async |sample: Sample, tables| Ok::<_, StoreError>(blocking(move || sample.with(tables, most)).await);
     let Sample(by_token) = read.buffered(PARALLEL_FILES).try_fold(Sample::default(), add).await?;
-    Ok(by_token.into_iter().map(|(token, sample)| (token, sample.into_values().collect())).collect())
+    Ok(by_token
+        .into_iter()
+        .map(|(token, sample)| (token, sample.into_values().map(|it| it.1).collect()))
+        .collect())
 }
 
 fn read(file: File) -> Option<Vec<RecordBatch>> {
     let (_, reader) = file.open().ok()?;
     let wanted =
-        ProjectionMask::columns(reader.parquet_schema(), ["token", CUSTOMER_ID, APPLICATION, "risk"]);
+        ProjectionMask::columns(reader.parquet_schema(), columns::READ.into_iter().chain([APPLICATION]));
     reader.with_projection(wanted).build().ok()?.map(|table| applications(&table.ok()?).ok()).collect()
 }
 
@@ -88,16 +92,13 @@ impl Sample {
 
     /// `None` if a column is absent.
     fn add(&mut self, table: &RecordBatch, most: usize) -> Option<()> {
-        let words = |name| table.column_by_name(name)?.as_string_opt::<i32>();
-        let (tokens, customers, risks) =
-            (words("token")?, words(CUSTOMER_ID)?, table.column_by_name("risk")?);
         let applications = table.column_by_name(APPLICATION)?.as_map_opt()?;
-        for row in (0..table.num_rows()).filter(|&row| risks.is_valid(row)) {
-            let customer: CustomerId = customers.value(row).parse().ok()?;
-            let (sample, key) = (self.0.entry(tokens.value(row).to_owned()).or_default(), customer.key());
+        for (row, answer) in columns::read(table)?.enumerate().filter(|(_, it)| it.risk.is_some()) {
+            let customer: CustomerId = answer.customer_id.parse().ok()?;
+            let (sample, key) = (self.0.entry(answer.token.to_owned()).or_default(), customer.key());
             let is_beyond =
                 sample.len() >= most && sample.last_key_value().is_some_and(|(&last, _)| key > last);
-            if is_beyond || sample.contains_key(&key) {
+            if is_beyond || sample.get(&key).is_some_and(|(earlier, _)| !answer.supersedes(earlier)) {
                 continue;
             }
             let given = applications.value(row);
@@ -105,7 +106,7 @@ impl Sample {
                 (given.column(0).as_string_opt::<i32>()?, given.column(1).as_primitive_opt::<Float64Type>()?);
             let fields =
                 names.iter().zip(values).filter_map(|(name, value)| Some((name?.to_owned(), value?)));
-            sample.insert(key, Application { customer, fields: fields.collect() });
+            sample.insert(key, (answer.place(), Application { customer, fields: fields.collect() }));
             if sample.len() > most {
                 sample.pop_last();
             }

@@ -22,6 +22,7 @@ use crate::{
     gaps::{Chain, Coverage, Gap, Loss},
     index,
     joined::Shelf,
+    repeats::Repeats,
     stream::{Origin, Stream},
 };
 
@@ -143,17 +144,21 @@ impl Search {
         Ok(is_known && stream.is_signed())
     }
 
-    /// Gives `take` each answer to a real application, which leaves out what operators have asked.
+    /// Gives `take` one answer for each real application, in no order: its last, if it was [repeated](crate::repeats).
+    /// That leaves out what operators have asked.
     pub async fn for_each_application(
         &self,
         store: &Store,
         mut take: impl FnMut(Logged<'_>) -> Result<()>,
     ) -> Result<Coverage> {
-        let take = |table| {
+        let mut repeats = Repeats::new();
+        let sort = |table| {
             let table = columns::applications(&table)?;
-            columns::read(&table).context("a file of the log lacks a column")?.try_for_each(&mut take)
+            let mut answers = columns::read(&table).context("a file of the log lacks a column")?;
+            answers.try_for_each(|it| if it.application_id.is_some() { repeats.add(&it) } else { take(it) })
         };
-        self.each(store, take).await
+        let coverage = self.each(store, sort).await?;
+        repeats.for_each_last(take).map(|()| coverage)
     }
 
     async fn each(&self, store: &Store, take: impl FnMut(RecordBatch) -> Result<()>) -> Result<Coverage> {

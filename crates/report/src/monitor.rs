@@ -44,7 +44,7 @@ pub struct Monitoring {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Month {
-    /// An application that was sent twice counts twice here, and once among the outcomes.
+    /// One for each application, however often it was sent.
     pub answers: u64,
     /// The number of answers with each action. A refusal's is `refer`.
     pub actions: BTreeMap<String, u64>,

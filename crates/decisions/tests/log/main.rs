@@ -639,7 +639,10 @@ async fn a_sample_of_recent_applicants_has_each_once_and_no_token_crowds_another
     let log = site.start(&[0..500, 0..20]).await;
     let loan = Decision { token: "broker", application: vec![("amount", 900.0)], ..decision("11") };
     let refused = Decision { token: "broker", risk: None, ..decision("x") };
-    log.record([loan, refused, Decision { token: "operator", ..decision("12") }].into_iter()).await.unwrap();
+    let superseded = Decision { application: vec![("amount", 100.0)], ..loan.clone() };
+    log.record([superseded, loan, refused, Decision { token: "operator", ..decision("12") }].into_iter())
+        .await
+        .unwrap();
     stop(log).await;
 
     let sample = async |days_later: u64, most| {

@@ -78,7 +78,7 @@ impl Monitoring {
                     }
                 }
             }
-            p.note { "A refusal is also counted under " code { "refer" } ". An application that was sent twice is counted twice." }
+            p.note { "A refusal is also counted under " code { "refer" } ". An application that was repeated under its ID counts once, by its last answer." }
         })
     }
 

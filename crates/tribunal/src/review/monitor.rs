@@ -47,7 +47,9 @@ impl Monitor {
         let mut tallies = Tallies::new(baselines, defaulted.unwrap_or_default());
         let hasher = RandomState::new();
         let add =
-            |Logged { unix_us, version, action, risk, application_id, token, customer_id }: Logged<'_>| {
+            |Logged { unix_us, version, action, risk, application_id, token, customer_id, .. }: Logged<
+                '_,
+            >| {
                 let row = || applications.as_ref()?.row(application_id?.parse().ok()?);
                 let outcome = row().map(|row| (row.0 as usize, hasher.hash_one((token, customer_id))));
                 tallies.add(Served { unix_us, version, action: action_named(action)?, risk, outcome });

@@ -24,6 +24,8 @@ async fn the_page_counts_real_applications_and_none_of_the_operators_questions()
     let apply =
         |(&customer, id)| Application { application_id: Some(id), ..Application::new(customer, false) };
     let applications: Vec<_> = customers.iter().zip(ids.iter().map(String::as_str)).map(apply).collect();
+    // These are sent again below, and must count once.
+    client.decide_all(&applications[900..1100]).await.unwrap();
     let mut answers = client.decide_all(&applications[..1000]).await.unwrap();
     success(consortium.command(&["refresh"]).await);
     answers.extend(client.decide_all(&applications[1000..]).await.unwrap());
@@ -90,7 +92,7 @@ async fn no_application_is_mistaken_for_another_with_the_same_id() {
     let monitor = ["monitor", "--outcomes", text(&outcomes), "--json", "--token", "trial"];
     eventually("the decisions are in the store", async || {
         let printed = consortium.command(&monitor[..4]).await.stdout;
-        serde_json::from_slice(&printed).is_ok_and(|it| count(&it, None) == 8)
+        serde_json::from_slice(&printed).is_ok_and(|it| count(&it, None) == 7)
     })
     .await;
 
