@@ -11,12 +11,13 @@ import { showVersions } from "./versions.js";
 
 const REFRESH_MS = 1000;
 
-/** A link may carry `#token=…&customer=…`. Neither should stay in the address bar. */
+const TOKEN_IN_LINK = "A link cannot sign you in, since browsers keep links. Have the token that was in it replaced.";
+
+/** A link may carry `#customer=…`, which should not stay in the address bar. */
 function takeFragment() {
   const fragment = new URLSearchParams(location.hash.slice(1));
   history.replaceState(null, "", location.pathname);
-  if (fragment.has("token")) api.token.set(fragment.get("token"));
-  return fragment.get("customer");
+  return fragment;
 }
 
 function askForToken(complaint) {
@@ -32,7 +33,7 @@ function signOut() {
   location.reload();
 }
 
-async function signIn(customer) {
+async function signIn() {
   let permissions;
   try {
     ({ permissions } = await api.session());
@@ -46,7 +47,7 @@ async function signIn(customer) {
   byId("sign-in").hidden = true;
   byId("console").hidden = false;
   startLookUp(permissions);
-  if (customer) lookUp(customer);
+  if (link.get("customer")) lookUp(link.get("customer"));
   keepFresh(permissions);
 }
 
@@ -94,6 +95,7 @@ byId("sign-in").addEventListener("submit", (event) => {
 byId("sign-out").addEventListener("click", signOut);
 addEventListener("hashchange", () => location.reload());
 
-const customer = takeFragment();
-if (api.token.get()) signIn(customer);
+const link = takeFragment();
+if (link.has("token")) askForToken(TOKEN_IN_LINK);
+else if (api.token.get()) signIn();
 else askForToken();

@@ -91,6 +91,13 @@ impl Browser {
         self.call("Input.dispatchKeyEvent", enter).map(drop)
     }
 
+    /// Opens a link to a console that is signed out, and signs in.
+    pub fn sign_in(&mut self, link: &str, token: &str) -> Result<()> {
+        self.open(link)?;
+        self.sees("#sign-in:not([hidden])", "")?;
+        self.submit("#token", token)
+    }
+
     /// The whole page, as a PNG.
     pub fn screenshot(&mut self) -> Result<Vec<u8>> {
         let page =

@@ -138,7 +138,8 @@ impl Shown {
     async fn stay(self) -> anyhow::Result<()> {
         println!("9. Sending {STAY_PER_SECOND} applications a second.");
         let cluster = &self.cluster;
-        println!("   Open {}#token={}&customer={}", cluster.console(), cluster.token, self.example);
+        println!("   Open {}#customer={}", cluster.console(), self.example);
+        println!("   Sign in with the token {}", cluster.token);
         println!("   Try: tribunal train --dir {}", cluster.dir.display());
         println!("   Or kill some of the nodes in its cluster.json. Ctrl-C stops them all, and cleans up.");
         let target = Target { dir: cluster.dir.clone() };

@@ -192,7 +192,7 @@ async fn towers_read_the_terms(consortium: &Consortium) -> bool {
 
 fn the_console_asks_for_the_terms(consortium: &Consortium) -> anyhow::Result<()> {
     let (mut browser, customer) = (Browser::start()?, consortium.world.customer(0).to_string());
-    browser.open(&format!("{}#token={}", consortium.cluster.console(), consortium.cluster.token))?;
+    browser.sign_in(&consortium.cluster.console(), &consortium.cluster.token)?;
     browser.sees("#versions", "served")?;
     browser.evaluate("document.querySelector('[name=amount]').value = '12000'")?;
     browser.submit("#customer", &customer)?;

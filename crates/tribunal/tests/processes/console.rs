@@ -40,6 +40,8 @@ async fn the_console_shows_the_cluster_to_those_with_a_token() -> anyhow::Result
     let customer = looks_up_as_the_api_does(&mut browser, &consortium).await?;
 
     browser.open(&format!("{console}#token={PLAIN_TOKEN}&customer={customer}"))?;
+    browser.sees("#sign-in-error", "A link cannot sign you in")?;
+    browser.submit("#token", PLAIN_TOKEN)?;
     browser.sees("#answer", "lacks the explain permission")?;
     assert_eq!(browser.evaluate("location.href")?, console);
     browser.sees("#versions", "served")?;

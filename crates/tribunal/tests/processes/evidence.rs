@@ -80,7 +80,7 @@ async fn offences_outlast_a_restart_and_a_member_that_stalls_every_night_is_name
         Some(3.0)
     );
     let mut browser = Browser::start()?;
-    browser.open(&format!("{}#token={}", consortium.cluster.console(), consortium.cluster.token))?;
+    browser.sign_in(&consortium.cluster.console(), &consortium.cluster.token)?;
     browser.sees("#summary", "is old")?;
 
     let file = consortium.cluster.dir.join("members.html");

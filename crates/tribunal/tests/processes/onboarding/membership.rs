@@ -306,11 +306,7 @@ async fn has_a_receipt(scene: &Scene, customer: &str, charter: &str) {
 
 fn shows_in_the_console(scene: &Scene, customer: &str) -> anyhow::Result<()> {
     let mut browser = Browser::start()?;
-    browser.open(&format!(
-        "{}#token={}&customer={customer}",
-        scene.cluster.console(),
-        scene.cluster.token
-    ))?;
+    browser.sign_in(&format!("{}#customer={customer}", scene.cluster.console()), &scene.cluster.token)?;
     browser.sees("#summary", "insurer has been expelled")?;
     browser.sees("#answer", "Bench")?;
     assert_eq!(browser.errors(), Vec::<String>::new());
