@@ -32,8 +32,6 @@ import pandas as pd
 from scipy.special import expit, logit
 from sklearn.metrics import roc_auc_score
 
-import pooled
-
 BANK, LOSS, TARGETED = "bank", 0.6, 0.05
 # The defaults of the charter's `[policy]`.
 MAX_DISCOUNT, MAX_SURCHARGE, REDUCED_LIMIT = 0.2, 0.6, 0.25
@@ -41,6 +39,18 @@ SHARE_LENT = {"approve": 1, "approve_limited": REDUCED_LIMIT, "decline": 0, "ref
 # In log-odds.
 CERTAIN = 30.0
 CALL_CUSTOMERS, CALL_ATTEMPTS = 1000, 50
+FOLDS = 4
+BOOSTING = {
+    "objective": "binary",
+    "learning_rate": 0.05,
+    "num_leaves": 15,
+    "min_data_in_leaf": 200,
+    "feature_fraction": 0.4,
+    "early_stopping_round": 50,
+    "num_threads": 4,
+    "deterministic": True,
+    "verbose": -1,
+}
 
 
 @dataclass(frozen=True)
@@ -125,13 +135,21 @@ def panels_of(answers, cutoff, trust_bank):
     return panels
 
 
+def read(folder: Path) -> tuple[list[pd.DataFrame], pd.Series]:
+    """Each member's columns, and the labels, in the order of their IDs, which must be unsigned integers."""
+    files = sorted(folder.glob("*.parquet"))
+    tables = [pd.read_parquet(file).astype({"customer_id": "uint64"}).set_index("customer_id") for file in files]
+    labels = next(table for table in tables if "default" in table).pop("default").dropna().sort_index()
+    return [table.reindex(labels.index) for table in tables], labels
+
+
 def boosted(tables, labels, is_applicant):
     """LightGBM's probabilities for the applicants. A tenth of the other customers tell it when to stop."""
-    columns = pooled.side_by_side(tables)
+    columns = pd.concat(tables, axis=1, ignore_index=True)
+    columns = columns.astype(dict.fromkeys(columns.select_dtypes(exclude="number").columns, "category"))
     is_check = ~is_applicant & (np.random.default_rng(0).random(len(labels)) < 0.1)
     taught, check = (lightgbm.Dataset(columns[rows], labels[rows]) for rows in (~is_applicant & ~is_check, is_check))
-    settings = pooled.SETTINGS | {"early_stopping_round": 50, "num_threads": 4}
-    return lightgbm.train(settings, taught, 2000, [check]).predict(columns[is_applicant])
+    return lightgbm.train(BOOSTING, taught, 2000, [check]).predict(columns[is_applicant])
 
 
 class Book:
@@ -169,9 +187,9 @@ class Book:
 
 
 def measure(arguments, fold):
-    tables, labels = pooled.read(arguments.data)
+    tables, labels = read(arguments.data)
     bank = tables[sorted(file.stem for file in arguments.data.glob("*.parquet")).index(BANK)]
-    is_applicant = np.arange(len(labels)) % pooled.FOLDS == fold
+    is_applicant = np.arange(len(labels)) % FOLDS == fold
     applicants, labels = labels.index[is_applicant], labels.to_numpy(int)
     cutoff = 1.5 * labels[~is_applicant].mean()
 
@@ -208,7 +226,7 @@ def measure(arguments, fold):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("data", type=Path)
-    parser.add_argument("--folds", type=int, choices=range(1, pooled.FOLDS + 1), default=1, help="quarters to hide in turn")
+    parser.add_argument("--folds", type=int, choices=range(1, FOLDS + 1), default=1, help="quarters to hide in turn")
     parser.add_argument("--label-epsilon", default="off")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--set", action="append", default=[], metavar="FIELD=VALUE", help="a term of the charter")
