@@ -21,6 +21,13 @@ image:
 # {persistentVolumeClaim: {claimName: exports, readOnly: true}}.
 data: {}
 
+# What the bank's runs may do with that table, as in docs/disclosure.md. The bank itself needs no consent.
+consent:
+  # While this is false, only a graded table is taken. With true, a bank that cheats can read any column.
+  rawColumns: false
+  # How often towers may be trained on raw columns.
+  trainingsAYear: 24
+
 # A ConfigMap with charter.toml and charter.signatures. Restart the nodes after you amend it.
 charter: tribunal-charter
 

@@ -54,6 +54,12 @@ pub struct Charter {
     /// which more is never safer. See `journal/monotone-heads.md`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub risk_rises_with: Vec<String>,
+    /// The other application fields, of which a larger value may win an approval. If it is present, as in every draft,
+    /// each field must be in one of the two lists.
+    pub risk_may_fall_with: Option<Vec<String>>,
+    /// Whether a run halts rather than learn from today's rows, which may already show the defaults. A draft has it on.
+    /// A charter that does not mention it, such as a trial's, has it off. See `journal/safe-defaults.md`.
+    pub require_history: Option<bool>,
     /// No member's towers may read a column with one of these names, in upper or lower case.
     ///
     /// That keeps a column out of the model whatever a member exports, which has no gain to measure. There are none by
@@ -82,8 +88,8 @@ pub struct Charter {
     /// Without them, every candidate is published.
     ///
     /// The sample's gates rejected every candidate in which 30% of customers had been given a defaulter's rows, and
-    /// none of 236 honest nights. They are off by default, since no limit suits every table, and they let a member veto
-    /// a version unnamed. Set them before nights run unwatched. See `journal/gates.md`.
+    /// none of 236 honest nights. A draft has some. A trial has none, since on its small tables chance alone fails them.
+    /// Set them before its nights run unwatched. See `journal/gates.md`.
     pub gates: Option<Gates>,
     pub members: Vec<Member>,
     #[serde(skip)]
@@ -213,6 +219,8 @@ impl Charter {
             held_out: default_held_out(),
             application: Vec::new(),
             risk_rises_with: Vec::new(),
+            risk_may_fall_with: None,
+            require_history: None,
             banned_columns: Vec::new(),
             top_layer: TopLayer::default(),
             anchor: None,
@@ -224,6 +232,16 @@ impl Charter {
             gates: None,
             members,
             source: Source::default(),
+        }
+    }
+
+    /// The same with the safeguards that a real consortium should have, unless its members waive them.
+    pub fn draft(members: Vec<Member>, label_holder: &str, seed: u64) -> Self {
+        Self {
+            risk_may_fall_with: Some(Vec::new()),
+            require_history: Some(true),
+            gates: Some(Gates::usual()),
+            ..Self::new(members, label_holder, seed)
         }
     }
 
@@ -314,7 +332,11 @@ impl Charter {
         require_within("held_out", self.held_out, 0.0..=0.5)?;
         self.schedule.iter().try_for_each(Schedule::validate)?;
         self.gates.iter().try_for_each(|gates| gates.validate(self.held_out))?;
-        crate::application::validate(&self.application, &self.risk_rises_with)?;
+        crate::application::validate(
+            &self.application,
+            &self.risk_rises_with,
+            self.risk_may_fall_with.as_deref(),
+        )?;
         for needed in self.application.iter().map(String::as_str).chain(["customer_id", "default"]) {
             require(
                 !self.bans(needed),

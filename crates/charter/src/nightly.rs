@@ -76,6 +76,17 @@ pub struct Gates {
 }
 
 impl Gates {
+    /// Those that suit any table, since they compare a candidate with the served version. A floor does not, and
+    /// `max_changed_actions` tells members a little of who has applied.
+    pub fn usual() -> Self {
+        Self {
+            max_auc_drop: Some(0.02),
+            max_certified_drop: Some(0.1),
+            max_drift: Some(0.25),
+            ..Self::default()
+        }
+    }
+
     pub(crate) fn validate(&self, held_out: f64) -> Result<(), CharterError> {
         let on_held_out = Self { max_changed_actions: None, approval: false, ..self.clone() };
         require(

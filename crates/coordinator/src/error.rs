@@ -46,6 +46,12 @@ pub enum RunError {
     #[error("every `default` in {bank}'s file is null, so there is nothing to learn")]
     NoLabels { bank: String },
     #[error(
+        "the charter requires a history, and {bank}'s data has no `history/`. Today's rows already show the defaults, so a \
+         model that learns from them promises too much. Have every member add its rows as they stood before the outcomes, \
+         as in docs/tables.md, or amend the charter with `--set require_history=false`"
+    )]
+    NoHistory { bank: String },
+    #[error(
         "every `default` that training would use in {bank}'s file is {}, so every customer would get the same answer; \
          export the loans with the other outcome too", u8::from(*.outcome)
     )]

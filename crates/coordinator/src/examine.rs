@@ -2,9 +2,10 @@
 
 use bundle::{SealedRows, Subject};
 use bytes::Bytes;
-use charter::{Contents, Digest, Manifest, MemberId, Seal, Secret};
-use cluster::{blocking, wire};
+use charter::{Contents, Digest, Manifest, MemberId, Publication, Seal, Secret};
+use cluster::{blocking, store::StoreError, wire};
 use commit::{Job, Reply};
+use control::blanks::Blanks;
 use data::Roster;
 use model::{
     Heads,
@@ -14,6 +15,7 @@ use tokio::sync::Semaphore;
 
 use super::{
     assess::{Assessment, SampledEmbeddings},
+    attachments,
     attempt::{Attempt, collect},
     error::RunError,
     member_checks,
@@ -22,6 +24,8 @@ use super::{
 /// Members are examined side by side while their embeddings come to no more than this. For 40 million customers that
 /// is all of them, except with `rich`.
 const EXAMINED_BYTES: usize = 2 << 30;
+/// The kind of attachment that holds a candidate's [`Blanks`].
+const BLANKS: &str = "blanks";
 
 impl Attempt<'_> {
     /// Stores every member's sealed embeddings, and the alerts. Returns the manifest of it all, the
@@ -41,8 +45,9 @@ impl Attempt<'_> {
             let replies = trainer.seal(request).await?.into_inner();
             let _turn = turns.acquire().await;
             let (rows, mut salt_key, mut records) = (roster.len(), Bytes::new(), Vec::new());
+            let mut blank = Bytes::new();
             let piece = |reply: wire::SealReply| {
-                salt_key = reply.salt_key;
+                (salt_key, blank) = (reply.salt_key, reply.blank);
                 if records.len() <= Records::bytes(rows) {
                     records.extend_from_slice(&reply.records);
                 }
@@ -51,6 +56,9 @@ impl Attempt<'_> {
             let embeddings = collect(replies, piece, rows * self.layout.embedding_bytes(member)).await?;
             let records_digest = Digest::of(&records);
             let records = Records::from_bytes(records, rows).ok_or(RunError::MalformedRecords)?;
+            if blank.len() != self.layout.embedding_bytes(member) {
+                return Err(RunError::MalformedRecords);
+            }
             if let Some(warning) = member_checks::sameness(&embeddings, embeddings.len() / rows, &records) {
                 self.warn(member, warning).await;
             }
@@ -71,10 +79,15 @@ impl Attempt<'_> {
             let (file, seal, examined, held_out) = examined.await;
             self.pin(member, Reply::Seal, seal.embeddings.then(records_digest)).await?;
             // The bank's own trouble must not be put down to the member.
-            Ok(self.store().save(&bundle::folder(self.run), file).await.map(|_| (seal, examined, held_out)))
+            Ok(self
+                .store()
+                .save(&bundle::folder(self.run), file)
+                .await
+                .map(|_| (seal, examined, held_out, blank.to_vec())))
         });
         let (examined, mut history) = tokio::try_join!(examine, history)?;
-        let (seals, examined, held_out): (_, Vec<_>, _) = examined.into_iter().collect::<Result<_, _>>()?;
+        let (seals, examined, held_out, blanks): (_, Vec<_>, _, _) =
+            examined.into_iter().collect::<Result<_, _>>()?;
         let new_towers = matches!(self.pinned(|run| run.job), Job::Train { .. });
         let terms = Terms::new(self.charter(), new_towers);
         let layout = self.layout.clone();
@@ -104,6 +117,14 @@ impl Attempt<'_> {
         };
         let (file, manifest) = blocking(seal_alerts).await;
         self.store().save(&bundle::folder(self.run), file).await?;
+        attachments::save(self.store(), BLANKS, &manifest, wire::json(&Blanks(blanks))).await?;
         Ok((manifest, history, sampled))
+    }
+
+    /// Files a candidate's blanks under the number that it is published as. Notices do without any that are lost.
+    pub async fn keep_blanks(&self, publication: &Publication) -> Result<(), StoreError> {
+        let json = attachments::load(self.store(), BLANKS, &publication.manifest).await?;
+        let blanks: Blanks = json.and_then(|json| wire::document(&json).ok()).unwrap_or_default();
+        blanks.keep(self.store(), publication.version).await
     }
 }

@@ -188,6 +188,9 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
     hub.table.note(run.id, read.as_ref().is_err_and(|error| !error.is_bad_input()));
     drop(pause);
     let (file, profiles, copies) = read?;
+    if file.current.is_none() && run.job != Job::Refresh && hub.charter().require_history == Some(true) {
+        return Err(RunError::NoHistory { bank: hub.charter().label_holder.clone() });
+    }
     let scored = file.current.as_ref().map_or(&file.roster, |(roster, _)| roster);
     let mut warnings = label_checks::check(hub, (record, run), scored, &file.outcomes, profiles).await?;
     warnings.extend(copies.iter().map(ToString::to_string));

@@ -103,7 +103,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
     tokio::select! {
         served = net::serve(listener, &node.identity, admit, routes, node.stopping.clone()) => Ok(served?),
         never = election::stand(hub.clone()) => match never {},
-        never = heartbeat::keep(&node, &hub.ledger, || News::Coordinator(registry.attendance())) => match never {},
+        never = heartbeat::keep(&node, &hub.ledger, || async { News::Coordinator(registry.attendance()) }) => match never {},
         never = control::conduct::keep(&node, hub.store(), || hub.metrics.conduct(hub.charter())) => match never {},
         never = copyist.keep(&hub.directory, hub.store()) => match never {},
         never = file_charter(&hub) => match never {},

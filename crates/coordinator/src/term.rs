@@ -260,6 +260,7 @@ impl Attempt<'_> {
             self.carry_over(member, &mut publication).await?;
         }
         self.leader.with_store(|| control::models::keep(self.store(), &publication)).await;
+        self.leader.with_store(|| self.keep_blanks(&publication)).await;
         self.leader.hub.model_kept.notify_one();
         self.leader.with_store(|| outlines::file_past(self.leader)).await;
         self.leader.promptly(crate::overlay::until_another_version_is_allowed(self.leader)).await;

@@ -13,7 +13,7 @@ use tokio::time::{error::Elapsed, timeout};
 use crate::{Check, Finding, Report};
 
 const READING: Duration = Duration::from_secs(15);
-const PATIENCE: Duration = Duration::from_secs(40);
+pub const PATIENCE: Duration = Duration::from_secs(40);
 
 /// One table by itself, which needs no charter and no node.
 pub async fn table(path: &Path) -> Report {
@@ -38,6 +38,11 @@ pub async fn check(charter: &Charter, folders: impl IntoIterator<Item = (String,
         histories.map(|(member, folder)| (member.clone(), folder.join(HISTORY))).collect();
     let mut findings: Vec<_> =
         folders.iter().filter_map(|(member, folder)| fit(charter, member, folder, is_used(folder))).collect();
+    for (member, _) in folders.iter().filter(|it| charter.require_history == Some(true) && !is_used(&it.1)) {
+        let fix = "put each table as it stood before the outcomes in `history/`, or agree on `require_history = false`";
+        findings
+            .push(Check::Data.of(member).failed("the charter requires a history, and there is none", fix));
+    }
     let (current, past) =
         tokio::join!(read(charter, folders, histories.is_empty()), read(charter, histories.clone(), true));
     let mark = |finding: Finding| Finding { detail: format!("its history: {}", finding.detail), ..finding };

@@ -3,6 +3,7 @@
 //! Checks run side by side, each under a time limit. They change nothing but one object that they put
 //! in a store and delete again, and no finding quotes a secret or a cell of a member's file.
 
+mod consent;
 mod consortium;
 mod data_files;
 mod identity;

@@ -11,7 +11,7 @@ use cluster::{
 };
 use futures::future::{OptionFuture, join_all};
 
-use crate::{Check, Finding, Report, Severity, data_files, identity, ledger, reach, stores};
+use crate::{Check, Finding, Report, Severity, consent, data_files, identity, ledger, reach, stores};
 
 /// Relative paths in `file` are taken from the current folder, which must be the one that holds it.
 pub async fn node(file: &Path) -> Report {
@@ -19,7 +19,8 @@ pub async fn node(file: &Path) -> Report {
     let Some((config, identity)) = on_disk(file, &mut findings) else { return Report::new(findings) };
     let (charter, role) = (identity.charter(), &config.role);
     let member = charter.name(identity.peer().member);
-    let (data, store, version, ledger, coordinators, itself) = tokio::join!(
+    let (consent, data, store, version, ledger, coordinators, itself) = tokio::join!(
+        consent::check(role, &identity),
         data_files::check(charter, role.data().map(|folder| (member.to_owned(), folder.to_owned()))),
         OptionFuture::from(role.store().map(|store| stores::works(member, store))),
         served_version(role, &identity),
@@ -28,7 +29,7 @@ pub async fn node(file: &Path) -> Report {
         itself(&config, &identity),
     );
     findings.extend([data, ledger.unwrap_or_default(), coordinators, itself].concat());
-    findings.extend(store.into_iter().chain(version));
+    findings.extend(store.into_iter().chain(version).chain(consent));
     Report::new(findings)
 }
 

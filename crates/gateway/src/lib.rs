@@ -23,7 +23,7 @@ mod versions;
 use std::{sync::Arc, time::Duration};
 
 use cluster::{Node, config::GatewayConfig, ledger::Ledger};
-use control::traffic::Meter;
+use control::traffic::{Meter, Traffic};
 use control::{
     ledger::{
         directory::Directory,
@@ -31,7 +31,7 @@ use control::{
     },
     operator::Operator,
 };
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::edge::request;
@@ -42,6 +42,7 @@ use self::{
     log::Log,
     metrics::Metrics,
     presence::Members,
+    scorer::Scorer,
     versions::Versions,
 };
 
@@ -99,10 +100,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         metrics: metrics.clone(),
     };
     let mut meter = Meter::new(metrics.totals(&node.charter));
-    let news = || News::Gateway {
-        ready: node.readiness().is_success(),
-        traffic: meter.rates(metrics.totals(&node.charter)),
-    };
+    let news = || news(&node, &versions, meter.rates(metrics.totals(&node.charter)));
     tokio::select! {
         () = listener.serve(api, node.stopping.clone()) => {}
         never = versions.keep() => match never {},
@@ -117,4 +115,15 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     }
     tokio::join!(versions.leave(), log.close(shipping, &ledger));
     Ok(())
+}
+
+/// For the heartbeat. It takes an application's first steps, so that it needs no traffic to know of refusals.
+async fn news(node: &Node, versions: &Versions, traffic: Traffic) -> News {
+    let refusal = match timeout(limits::HEARTBEAT_PIN_TIMEOUT, Scorer::pin(versions)).await {
+        Ok(Ok(scorer)) => scorer.why_refusing(),
+        _ => Some("a gateway has yet to load the version, or to confirm it".into()),
+    };
+    let ready = node.readiness().is_success();
+    let unready = || (!ready).then(|| "a gateway is not ready, and its log says why".into());
+    News::Gateway { ready, traffic, refusal: refusal.or_else(unready) }
 }

@@ -189,6 +189,8 @@ pub const OVERVIEW_REFRESH: Duration = Duration::from_secs(1);
 pub const OVERVIEW_MAX_AGE: Duration = Duration::from_millis(1500);
 /// Whatever has not answered by then is left out of an overview, so that nothing can hang the page.
 pub const OVERVIEW_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A heartbeat waits this long for a version to answer from, and then says that applications are refused.
+pub const HEARTBEAT_PIN_TIMEOUT: Duration = Duration::from_millis(400);
 /// A node that has given no sign of life for this long is shown as down.
 pub const NODE_DOWN_AFTER: Duration = Duration::from_secs(3);
 pub const REPORT_TIMEOUT: Duration = Duration::from_secs(10);

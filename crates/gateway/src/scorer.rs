@@ -63,6 +63,25 @@ impl Scorer {
         &self.snapshot.bundle.charter
     }
 
+    /// Why every customer would be refused, if so.
+    pub fn why_refusing(&self) -> Option<String> {
+        let bundle = &self.snapshot.bundle;
+        // Only who is missing decides whether there is a ruling, so any row will do.
+        let (inputs, fields) = (self.snapshot.inputs(Row(0)), FieldValues::new(&bundle.charter, |_| None));
+        let case = Case {
+            embeddings: &inputs.embeddings(),
+            alerts: inputs.alerts,
+            fields: fields.of(&bundle.charter),
+            missing: self.missing,
+            recently_present: false,
+        };
+        let refuses = self.is_withheld || bundle.recipe.apply(&bundle.heads, &case, false).is_none();
+        let missing =
+            if self.missing.is_empty() { MemberSet::only(bundle.charter.bank()) } else { self.missing };
+        refuses
+            .then(|| format!("too few members, with {} missing", bundle.charter.names(missing).join(" and ")))
+    }
+
     pub fn score(&self, customer: CustomerId, application: FieldValues, explain: bool) -> Answer {
         let Self { ref snapshot, missing, ref partly, recently_present, is_withheld } = *self;
         let (bundle, version, bank) = (&snapshot.bundle, Some(snapshot.clone()), self.charter().bank());

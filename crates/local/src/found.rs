@@ -253,6 +253,7 @@ impl<'a> Founding<'a> {
                         store,
                         store_quota_gb,
                         max_roster_mb,
+                        consent: Some(Consent::FULL),
                         enlist,
                     }),
                     learning,

@@ -11,6 +11,7 @@
 //! ```
 
 mod amend;
+mod consent;
 mod found;
 mod pid_file;
 mod ports;

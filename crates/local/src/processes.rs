@@ -99,6 +99,7 @@ impl LocalCluster {
         };
         let down: Vec<_> = self.nodes.iter().filter(is_down_there).cloned().collect();
         ensure!(!down.is_empty(), "no node of this cluster is down on {host}");
+        down.iter().try_for_each(LocalNode::consent_unless_stated)?;
         self.start_together(&down, lifetime).await
     }
 

@@ -1,7 +1,7 @@
 //! Why a trainer cannot do what the coordinator has asked.
 
 use charter::Version;
-use cluster::{explain, quote, store::StoreError, wire};
+use cluster::{config::Consent, explain, quote, store::StoreError, wire};
 use commit::{ChainError, training::Breach};
 use data::{DataError, Problem};
 use model::WeightsError;
@@ -40,6 +40,13 @@ pub enum TrainerError {
     TableLost,
     #[error("it has begun to grade, and this run's table has its raw columns; start a new run")]
     NowGraded,
+    #[error("its table has raw columns, and it has not consented to their use. It must {}", Consent::CHOICES)]
+    NoConsent,
+    #[error(
+        "its consent allows {limit} trainings of its towers in 365 days, and those are spent. `tribunal refresh --refit` \
+         needs none. For new towers, it must raise `consent.trainings_a_year` in its trainers' configuration, or grade"
+    )]
+    TrainingsSpent { limit: u32 },
     #[error("{0}; restore it, or train afresh")]
     Irreplaceable(StoreError),
     #[error("{0}, so it may be an old copy; see \"An old ledger\" in docs/recovery.md")]

@@ -86,6 +86,7 @@ impl Evidence<'_> {
             policy: self.charter.policy.flagged,
             lending: applicants.lending(),
             members: everyone.iter().map(|member| self.member(member, verdicts, served.as_ref())).collect(),
+            no_record: share(self.alerts.iter().map(|alerts| alerts.no_record)),
             served,
         }
     }

@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AtCutoff, Baseline, Calibration, Lending, Ranking, UnderPolicy};
 
+/// With more customers than this referred for `no_record`, the operator is warned.
+const MANY_WITHOUT_RECORD: f64 = 0.05;
+
 /// Shares are of all held-out customers. Whatever needs an outcome is over those with a label.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Figures {
@@ -30,6 +33,8 @@ pub struct Figures {
     /// In rising order of cut-off.
     pub lending: Vec<Lending>,
     pub members: Vec<MemberFigures>,
+    /// The share with the alert `no_record`, whom every policy refers. Earlier releases did not measure it.
+    pub no_record: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,6 +67,16 @@ impl Figures {
                  of the bank's own columns has {alone:.3}."
             )
         })
+    }
+
+    /// Says so if `no_record` is behind many referrals.
+    pub fn thin_files(&self) -> Option<String> {
+        let share = self.no_record.filter(|&share| share > MANY_WITHOUT_RECORD)?;
+        Some(format!(
+            "{:.1}% of the held-out customers are referred for `no_record`, under any policy and cut-off, because too few \
+             members hold a record of them",
+            100.0 * share
+        ))
     }
 
     pub fn auc(&self) -> Option<f64> {

@@ -170,6 +170,7 @@ mod tests {
             policy: charter::FlaggedPolicy::Refer,
             lending: Vec::new(),
             members: Vec::new(),
+            no_record: None,
         }
     }
 

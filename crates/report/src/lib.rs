@@ -87,15 +87,17 @@ impl Report {
 
     /// What the operator should hear of, though no gate forbids it.
     pub fn warning(&self) -> Option<String> {
-        let at = self.figures.as_ref()?.at_cutoff;
-        (at.approvals < FEW_APPROVALS).then(|| {
+        let figures = self.figures.as_ref()?;
+        let at = figures.at_cutoff;
+        let few_approvals = (at.approvals < FEW_APPROVALS).then(|| {
             format!(
                 "the cut-off of {} approves only {:.1}% of the held-out customers; `tribunal report` shows what \
                  other cut-offs would do",
                 at.cutoff,
                 100.0 * at.approvals
             )
-        })
+        });
+        few_approvals.into_iter().chain(figures.thin_files()).reduce(|some, more| format!("{some}; {more}"))
     }
 
     pub fn headline(&self) -> Headline {

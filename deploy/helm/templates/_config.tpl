@@ -18,6 +18,9 @@ store = {{ include "tribunal.store" $values.store }}
 {{- if has .role (list "trainer" "coordinator") }}
 data = "/srv/tribunal/data"
 {{- end }}
+{{- if and (eq .role "trainer") $values.consent }}
+consent = { raw_columns = {{ $values.consent.rawColumns | default false }}, trainings_a_year = {{ dig "trainingsAYear" 24 $values.consent | int64 }} }
+{{- end }}
 {{- if has .role (list "trainer" "embedder" "coordinator") }}
 secret = "/etc/tribunal/member/secret.toml"
 {{- end }}

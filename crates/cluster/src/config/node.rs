@@ -8,7 +8,7 @@ use std::{
 use charter::Role;
 use serde::{Deserialize, Serialize};
 
-use super::{HttpsConfig, IdentityConfig, Tokens};
+use super::{Consent, HttpsConfig, IdentityConfig, Tokens};
 use crate::{ledger::LedgerConfig, store::StoreConfig};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +51,8 @@ pub struct TrainerConfig {
     /// The longest roster that the bank may supply, in megabytes. A customer takes about 16 bytes.
     #[serde(default = "TrainerConfig::default_max_roster_mb")]
     pub max_roster_mb: f64,
+    /// Without it, only a graded table is taken. The bank's own trainer needs none.
+    pub consent: Option<Consent>,
     pub enlist: EnlistConfig,
 }
 

@@ -33,7 +33,12 @@ pub struct Heartbeat {
 #[serde(rename_all = "lowercase")]
 pub enum News {
     Coordinator(Attendance),
-    Gateway { ready: bool, traffic: Traffic },
+    Gateway {
+        ready: bool,
+        traffic: Traffic,
+        /// Why it would refuse every application, if it would.
+        refusal: Option<String>,
+    },
 }
 
 /// The trainers that one coordinator has heard from lately.
@@ -68,15 +73,19 @@ impl Heartbeat {
 }
 
 /// The entry stays when the node stops, so that it shows as down until it is back or forgotten.
-pub async fn keep(node: &Node, ledger: &Ledger, mut news: impl FnMut() -> News) -> Infallible {
+pub async fn keep<F: Future<Output = News>>(
+    node: &Node,
+    ledger: &Ledger,
+    mut news: impl FnMut() -> F,
+) -> Infallible {
     sweep(ledger).await.ok();
     let mut beats = interval(BEAT);
     beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         beats.tick().await;
+        let news = news().await;
         let breaches = node.identity.accounts().breaches();
-        let beat =
-            Heartbeat { name: node.name.clone(), at_unix_ms: clock::unix_ms(), news: news(), breaches };
+        let beat = Heartbeat { name: node.name.clone(), at_unix_ms: clock::unix_ms(), news, breaches };
         let key = format!("{HEARTBEATS}{}/{}", beat.role(), beat.name);
         ledger.put(&key, wire::json(&beat), &[]).await.ok();
     }

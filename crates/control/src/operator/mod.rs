@@ -3,6 +3,7 @@
 
 mod census;
 mod orders;
+mod refusals;
 mod restore;
 mod status;
 mod versions;

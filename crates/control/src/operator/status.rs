@@ -25,12 +25,12 @@ use crate::{
 /// A pulse that looks older than this may only show skewed clocks, so we watch this long for a newer one.
 const SUSPECT_PULSE: Duration = Duration::from_millis(700);
 const RESUMING: &str = "resuming after a fault, once every member has loaded and checked its table";
-const WATCH_EVERY: Duration = Duration::from_millis(100);
+pub(super) const WATCH_EVERY: Duration = Duration::from_millis(100);
 /// Gateways and the leader write several times a second. This is how long they have to vouch for the ledger.
 const VOUCHING_PATIENCE: Duration = Duration::from_secs(3);
 const VOUCHING_POLL: Duration = Duration::from_millis(20);
 /// A living node writes its heartbeat twice in this time.
-const HEARTBEAT_PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const HEARTBEAT_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {

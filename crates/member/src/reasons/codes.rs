@@ -42,6 +42,9 @@ pub struct Release {
     /// See [`Notice::returned`](super::Notice::returned).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub returned: Option<Revision>,
+    /// If there are no codes, whether that is because the member had no record. It has told the bank that before.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub no_record: Option<bool>,
     /// The code that counted most against the customer comes first.
     pub codes: Vec<Code>,
 }

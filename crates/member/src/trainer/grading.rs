@@ -1,5 +1,7 @@
-//! Closing a raw table once its member has begun to grade. A run goes on with the table that it has pinned, and it is
-//! the bank that says when a run is over. So the bank could otherwise train on the raw columns for ever.
+//! Refusing a raw table, unless its member has consented and does not grade.
+//!
+//! A run goes on with the table that it has pinned, and it is the bank that says when a run is over. So a table that is
+//! stored already is refused too, or the bank could train on the raw columns for ever.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,15 +16,31 @@ const LOOK_EVERY: Duration = Duration::from_secs(5);
 /// A run that has its table needs no file, so one that hangs holds it up for no longer than this.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-fn is_raw(bins: &Preprocessing) -> bool {
+pub fn is_raw(bins: &Preprocessing) -> bool {
     bins.columns().any(|column| column != GRADE_COLUMN)
 }
 
 impl Session {
     /// Call this before the table that these bins made is put to any use.
     pub async fn refuse_if_graded(&self, bins: &Preprocessing) -> Result<(), TrainerError> {
+        if !self.home.consent.covers(bins.columns()) {
+            return Err(TrainerError::NoConsent);
+        }
         let is_graded = is_raw(bins) && timeout(PATIENCE, self.file_is_graded()).await == Ok(true);
         if is_graded { Err(TrainerError::NowGraded) } else { Ok(()) }
+    }
+
+    /// Spares the member a reading of its whole table, if the names of its columns show that it would be refused.
+    pub async fn refuse_file_without_consent(&self) -> Result<(), TrainerError> {
+        let home = self.home.clone();
+        let is_refused = move || {
+            let Ok(file) = cluster::tables::find(&home.data, home.node.identity.name()) else { return false };
+            !home.consent.covers(file.features(false).into_iter().filter(|it| !home.node.charter.bans(it)))
+        };
+        if !self.home.consent.raw_columns && timeout(PATIENCE, blocking(is_refused)).await == Ok(true) {
+            return Err(TrainerError::NoConsent);
+        }
+        Ok(())
     }
 
     /// Ends the term if the member begins to grade during it. The next term is then refused.

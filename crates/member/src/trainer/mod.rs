@@ -1,6 +1,7 @@
 //! Does one member's share of each run, as the coordinator asks. It remembers nothing between
 //! terms but what is in the member's store, so any of a member's trainers can take over.
 
+mod allowance;
 mod check;
 mod grading;
 mod ingest;
@@ -22,7 +23,7 @@ use charter::{Role, Row, RunId, Secret, Term, Version};
 use cluster::{
     LastRun, Node, blocking,
     cache::Cache,
-    config::{self, TrainerConfig},
+    config::{self, Consent, TrainerConfig},
     folders::Retirement,
     net, on_own_thread,
     store::Store,
@@ -64,6 +65,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
     let store = Store::open(&config.store)?.with_quota(quota_bytes, bank);
     let home = Home {
         data: config.data,
+        consent: Consent::in_force(config.consent, &node.charter, node.identity.name()),
         secret: config::read_secret(&config.secret)?,
         cache: node.cache_of(store)?,
         quota_bytes,
@@ -120,6 +122,7 @@ async fn keep_tidy(archive: Archive, mut told: watch::Receiver<Option<Kept>>) {
 struct Home {
     node: Arc<Node>,
     data: PathBuf,
+    consent: Consent,
     secret: Secret,
     cache: Cache,
     /// The store's quota, which bounds the copies on this disk too.
@@ -275,6 +278,9 @@ impl trainer_server::Trainer for Trainer {
         };
         let session = self.session(request.term)?;
         self.home.reader.note_floor(request.floor);
+        if order.pinned.is_none() {
+            session.in_turn(session.refuse_file_without_consent()).await?;
+        }
         let (ingested, warnings) = session.in_turn(session.ingest(order)).await?;
         let material = session.material()?;
         let counted = material.clone();
@@ -323,18 +329,20 @@ impl trainer_server::Trainer for Trainer {
 
     async fn freeze(&self, request: Request<wire::FreezeRequest>) -> Reply<wire::FreezeReply> {
         let session = self.session(request.get_ref().term)?;
-        let towers = match &request.get_ref().from {
+        let (towers, allowance) = match &request.get_ref().from {
             Some(wire::freeze_request::From::Checkpoint(last)) => {
-                session.in_turn(session.learner(Some(last.parse()?))).await?.towers()
+                (session.in_turn(session.learner(Some(last.parse()?))).await?.towers(), session.allowance()?)
             }
             Some(wire::freeze_request::From::Towers(earlier)) => {
-                session.earlier_towers(earlier.parse()?).await?
+                (session.earlier_towers(earlier.parse()?).await?, None)
             }
             None => return Err(Status::invalid_argument("name the weights to freeze")),
         };
-        Ok(Response::new(wire::FreezeReply {
-            towers: wire::bytes(session.in_turn(session.freeze(towers)).await?),
-        }))
+        let towers = session.in_turn(session.freeze(towers)).await?;
+        if let Some(allowance) = allowance {
+            session.in_turn(allowance.end(towers).err_into()).await?;
+        }
+        Ok(Response::new(wire::FreezeReply { towers: wire::bytes(towers) }))
     }
 
     async fn embed(&self, request: Request<wire::EmbedRequest>) -> Reply<Self::EmbedStream> {
@@ -351,6 +359,7 @@ impl trainer_server::Trainer for Trainer {
         let room = self.room_for_a_long_reply(&session).await?;
         let (embeddings, salt_key) = session.in_turn(session.seal(&contents)).await?;
         let records = session.in_turn(session.records()).await?;
+        let blank = session.blank()?;
         let mut pieces = (wire::chunks(embeddings), wire::chunks(records));
         let replies = std::iter::from_fn(move || match (pieces.0.next(), pieces.1.next()) {
             (None, None) => None,
@@ -358,6 +367,7 @@ impl trainer_server::Trainer for Trainer {
                 embeddings: embeddings.unwrap_or_default(),
                 salt_key: salt_key.expose().to_vec().into(),
                 records: records.unwrap_or_default(),
+                blank: blank.clone(),
             })),
         });
         Ok(long_reply(replies, room))

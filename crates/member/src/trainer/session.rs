@@ -9,7 +9,7 @@ use cluster::{
     store::Store,
 };
 use commit::Ingested;
-use data::{Labelled, Preprocessing, Profile, Roster, Table};
+use data::{Labelled, MISSING, Preprocessing, Profile, Roster, Table};
 use model::{Layout, Plan, Schedule, TowerTraining, Towers, alerts::Records};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -190,6 +190,14 @@ impl Session {
             material.vouch(Records::from_fn(roster.len(), |row| table.has_record(Row(row as u32))))
         });
         Ok(records.await?.into_bytes().into())
+    }
+
+    /// The frozen embedding of a customer of whom this member holds no record.
+    pub fn blank(&self) -> Result<Bytes, TrainerError> {
+        let (material, (_, towers)) = (self.material()?, self.frozen()?);
+        let nulls = vec![MISSING; material.preprocessing.columns().len()];
+        let decode = material.preprocessing.decoder();
+        Ok(towers.embed(1, |_, inputs| decode(&nulls, inputs)).into())
     }
 
     /// The frozen embeddings of these rows of the history, or else of the refit's rows.

@@ -29,6 +29,9 @@ pub async fn train(
     let course = Course::new(session.run, session.term, &plan);
     // An honest coordinator opens one stream in a term. Each further one would take as much memory again.
     let only_stream = session.training.clone().try_lock_owned().map_err(|_| TrainerError::AlreadyTraining)?;
+    if let Some(allowance) = session.allowance()? {
+        session.in_turn(allowance.begin()).await?;
+    }
     let (learner, schedule) =
         session.in_turn(async { Ok((session.learner(from).await?, session.schedule().await?)) }).await?;
     let towers =

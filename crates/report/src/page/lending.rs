@@ -40,6 +40,13 @@ pub fn section(figures: &Figures, at: &Lending, economics: Economics) -> Result<
                 }
             }
         }
+        @if let Some(no_record) = figures.no_record.filter(|&share| share > 0.0) {
+            p {
+                "The alert " code { "no_record" } " refers " b { (percent(no_record)) } " of these customers, which is "
+                (percent(no_record / at.under(figures.policy).refer)) " of the referrals under the charter's policy. Too few \
+                members hold a record of them. If you expected fewer, check that all members write their IDs alike."
+            }
+        }
         p.note {
             b { "Profit" } " is for each 100 that applicants ask for, if all ask for the same amount. A repaid loan earns "
             (percent(economics.margin)) " and a default loses " (percent(economics.loss)) ". A referred application earns \

@@ -6,6 +6,7 @@ use anyhow::Context;
 use charter::{CustomerId, Version};
 use clap::Args;
 use client::Answer;
+use control::blanks::Blanks;
 use decisions::{Day, Gap, Loss, Search, Stream};
 use gateway::auditor::Auditor;
 use serde_json::{Deserializer, Map, Value};
@@ -30,10 +31,14 @@ pub struct Logged {
 }
 
 impl Logged {
-    /// The answer, with its explanation, and the position that each member's updates had reached. It needs only the
+    /// The answer, with its explanation, the position that each member's updates had reached, and the members that are
+    /// known to have held a record. It needs only the
     /// bank's store, and fails unless it is as logged. It first waits for what the gateways have answered, and warns of
     /// each gap that could hide a later decision.
-    pub async fn recompute(&self, cluster: &Target) -> anyhow::Result<(Answer, BTreeMap<String, u64>)> {
+    pub async fn recompute(
+        &self,
+        cluster: &Target,
+    ) -> anyhow::Result<(Answer, BTreeMap<String, u64>, BTreeSet<String>)> {
         let Self { application_id, logged: customer, token, day } = self;
         anyhow::ensure!(
             application_id.is_some() || customer.is_some(),
@@ -100,8 +105,14 @@ impl Logged {
         let (charter, heads) = control::models::load(&store, version).await?;
         let positions: Vec<u64> = serde_json::from_value(record["positions"].clone())?;
         let positions = charter.member_names().into_iter().zip(positions).collect();
+        let contributions = hex::decode(record["contributions"].as_str().unwrap_or_default())?;
+        let holders = Blanks::load(&store, version).await?.holders(&charter, &contributions);
         let answer = Auditor::new(charter, &heads)?.recompute_logged(version, record);
-        Ok((serde_json::from_value(answer.context("the record is not what its version gives")?)?, positions))
+        Ok((
+            serde_json::from_value(answer.context("the record is not what its version gives")?)?,
+            positions,
+            holders,
+        ))
     }
 }
 

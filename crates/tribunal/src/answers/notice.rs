@@ -1,7 +1,7 @@
 //! `tribunal notice`: each member releases its reason codes, and the bank ranks them in one list.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt,
     io::{self, Write},
     path::{Path, PathBuf},
@@ -90,13 +90,15 @@ impl Releasing {
             notices.into_iter().map(|notice| (notice.effects, (notice.stood, notice.returned))).collect()
         };
         for (customer_id, (effects, (stood, returned))) in self.customers.into_iter().zip(effects) {
+            let codes = codebook.rank(&effects)?;
             let release = Release {
                 member: member.clone(),
                 customer_id,
                 version,
                 stood,
                 returned,
-                codes: codebook.rank(&effects)?,
+                no_record: codes.is_empty().then_some(effects.is_empty()),
+                codes,
             };
             writeln!(io::stdout(), "{}", serde_json::to_string(&release)?)?;
         }
@@ -119,11 +121,14 @@ struct Reason {
     /// None unless the member released one.
     code: Option<String>,
     text: String,
+    /// The member has said that it had no record, so there is no code to wait for.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    no_record: bool,
 }
 
 impl Writing {
     async fn run(self) -> anyhow::Result<()> {
-        let (answer, positions) = self.decision.recompute(&self.target.cluster).await?;
+        let (answer, positions, holders) = self.decision.recompute(&self.target.cluster).await?;
         let mut releases = Vec::<Release>::new();
         for file in &self.releases {
             let release = release_for(&answer, file)?;
@@ -144,7 +149,7 @@ impl Writing {
             releases.push(release);
         }
         self.require_same_place(&answer, &releases, &positions).await?;
-        let reasons = rank(&answer, &releases).into_iter().take(self.most).collect();
+        let reasons = rank(&answer, &releases, &holders).into_iter().take(self.most).collect();
         let Answer { customer_id, version, action, .. } = answer;
         let notice = Notice { customer_id, version, action, reasons };
         self.target.print(&notice, &notice)
@@ -194,18 +199,31 @@ fn release_for(answer: &Answer, file: &Path) -> anyhow::Result<Release> {
 }
 
 /// Members give an order and no sizes. So a member's nth code weighs an nth of that member's driver, as
-/// in D'Hondt's method, and no member can promote its own codes by what it releases.
-fn rank(answer: &Answer, releases: &[Release]) -> Vec<Reason> {
+/// in D'Hondt's method, and no member can promote its own codes by what it releases. `holders` are the members that
+/// the bank knows to have held a record.
+fn rank(answer: &Answer, releases: &[Release], holders: &BTreeSet<String>) -> Vec<Reason> {
     let mut weighed = Vec::new();
     for driver in answer.field_drivers.iter().flatten() {
         let text = format!("The {} that was asked for", driver.field);
-        weighed.push((driver.log_odds, Reason { member: None, code: None, text }));
+        weighed.push((driver.log_odds, Reason { member: None, code: None, text, no_record: false }));
     }
+    // A missing member's values may be zeros, which stood in for a row that it had yet to send.
+    let is_holder = |member: &String| holders.contains(member) && !answer.missing.contains(member);
     for driver in answer.drivers.iter().flatten() {
-        let reason = |code, text| Reason { member: Some(driver.member.clone()), code, text };
-        let codes = releases.iter().find(|it| it.member == driver.member).map_or(&[][..], |it| &it.codes);
+        let reason =
+            |code, text| Reason { member: Some(driver.member.clone()), code, text, no_record: false };
+        let release = releases.iter().find(|it| it.member == driver.member);
+        let codes = release.map_or(&[][..], |it| &it.codes);
         if codes.is_empty() {
-            weighed.push((driver.log_odds, reason(None, format!("Information from {}", driver.member))));
+            let member = &driver.member;
+            let reason = match (is_holder(member), release.and_then(|it| it.no_record)) {
+                (true, _) | (false, Some(false)) => reason(None, format!("Information from {member}")),
+                (false, Some(true)) => {
+                    Reason { no_record: true, ..reason(None, format!("No record at {member}")) }
+                }
+                (false, None) => reason(None, format!("The record at {member}, or the lack of one")),
+            };
+            weighed.push((driver.log_odds, reason));
         }
         for (nth, Code { code, text }) in (1..).zip(codes) {
             weighed.push((driver.log_odds / f64::from(nth), reason(Some(words(code)), words(text))));
@@ -233,8 +251,10 @@ impl fmt::Display for Notice {
         for (nth, reason) in (1..).zip(&self.reasons) {
             match (&reason.member, &reason.code) {
                 (Some(member), Some(code)) => writeln!(f, "{nth}. {} ({member}, {code})", reason.text)?,
-                (Some(_), None) => writeln!(f, "{nth}. {} (it has released no code)", reason.text)?,
-                (None, _) => writeln!(f, "{nth}. {}", reason.text)?,
+                (Some(_), None) if !reason.no_record => {
+                    writeln!(f, "{nth}. {} (it has released no code)", reason.text)?
+                }
+                _ => writeln!(f, "{nth}. {}", reason.text)?,
             }
         }
         if self.reasons.is_empty() {

@@ -48,7 +48,9 @@ impl Report {
         };
         let page = || report.page(Assumptions { cutoff: self.cutoff, margin: self.margin, loss: self.loss });
         let shortfall = report.figures.as_ref().and_then(|figures| Some(figures.shortfall()? + "\n"));
-        let title = format!("{}The report on {which}", shortfall.unwrap_or_default());
+        let thin_files = report.figures.as_ref().and_then(|figures| Some(figures.thin_files()? + ".\n"));
+        let title =
+            format!("{}The report on {which}", String::from_iter(shortfall.into_iter().chain(thin_files)));
         self.target.print_with_page(&report, (self.out, "report.html"), page, &title)
     }
 }

@@ -159,9 +159,13 @@ async fn status(target: &Reporting) -> anyhow::Result<()> {
         true => "No gateway confirms which version is served. Start one, or read its log.",
         false => "No version is served yet.",
     };
-    let served = status.version.map_or(unserved.into(), |version| match status.revision.0 {
-        0 => format!("Serving version {version}."),
-        revision => format!("Serving version {version} at revision {revision}."),
+    let refusing = if status.version.is_some() { operator.why_refusing().await? } else { None };
+    let served = status.version.map_or(unserved.into(), |version| match (&refusing, status.revision.0) {
+        (Some(reason), _) => format!(
+            "Version {version} is published, but every application is refused: {reason}. `tribunal doctor` says more."
+        ),
+        (None, 0) => format!("Serving version {version}."),
+        (None, revision) => format!("Serving version {version} at revision {revision}."),
     });
     let training = &status.training;
     let run = match training.run {
@@ -201,5 +205,7 @@ async fn status(target: &Reporting) -> anyhow::Result<()> {
         format!("{spender} has exceeded its quota of {resource} at {node}: {count} times, last {seconds_ago} s ago.")
     }));
     lines.retain(|line| !line.trim().is_empty());
-    target.print(&status, lines.join("\n"))
+    let mut json = serde_json::to_value(&status)?;
+    json["refusing"] = refusing.into();
+    target.print(&json, lines.join("\n"))
 }

@@ -23,7 +23,7 @@ such as income, must stay an ordinary column of the bank's. Nothing but your rev
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Draft a charter from the members' cards
+    /// Draft a charter from the members' cards. It has gates, and requires a history unless you --set require_history=false
     Draft {
         /// Each member's card.toml
         #[arg(required = true, value_name = "CARD")]
@@ -34,6 +34,10 @@ pub enum Command {
         /// Seeds the order of rows and the heads' first weights [default: random]
         #[arg(long)]
         seed: Option<u64>,
+        // On a small table chance alone fails the gates. Otherwise leave them on. See `journal/safe-defaults.md`.
+        /// Leave out the usual gates, so that a candidate is published however much worse it is than the served version
+        #[arg(long)]
+        no_gates: bool,
         #[command(flatten)]
         draft: Drafting,
     },
@@ -80,16 +84,25 @@ pub struct Drafting {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Draft { cards, label_holder, seed, draft } => {
+            Self::Draft { cards, label_holder, seed, no_gates, draft } => {
                 let mut members = read_cards(&cards)?;
                 members.sort_by(|a, b| a.name.cmp(&b.name));
                 let seed = seed.map_or_else(|| local::random().map(u32::from_le_bytes).map(u64::from), Ok)?;
-                draft.write(&Charter::new(members, &label_holder, seed).amended(&draft.set)?)
+                let mut charter = Charter::draft(members, &label_holder, seed);
+                charter.gates.take_if(|_| no_gates);
+                draft.write(&charter.amended(&draft.set)?)
             }
             Self::Amend { charter, card, expel, admit, draft } => {
                 let (cards, admit) = (read_cards(&card)?, read_cards(admit.as_slice())?.pop());
                 let amendment = Amendment { terms: draft.set.clone(), cards, expel, admit };
-                draft.write(&CharterFile::read(&charter)?.draft.successor(&amendment)?)
+                let former = CharterFile::read(&charter)?.draft;
+                let mut next = former.successor(&amendment)?;
+                // A charter that was signed without its fields' directions must state them once it gains a field.
+                if next.application.iter().any(|field| !former.application.contains(field)) {
+                    next.risk_may_fall_with.get_or_insert_default();
+                    next.validate()?;
+                }
+                draft.write(&next)
             }
             Self::Review { charter, against } => review(&charter, against.as_deref()),
             Self::Sign { charter, folder } => {

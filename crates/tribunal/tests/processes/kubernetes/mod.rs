@@ -17,7 +17,7 @@ const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 /// What the tutorial's steps 2 to 4 leave.
 const SIGN: &str = r#"
     for member; do tribunal keys new --member $member --keys $member/keys; done
-    tribunal charter draft */keys/card.toml --label-holder bank --set serving.presence_ms=2000 --out charter.toml
+    tribunal charter draft */keys/card.toml --label-holder bank --set serving.presence_ms=2000 --set require_history=false --out charter.toml
     for member; do tribunal charter sign charter.toml --keys $member/keys; done
     for member; do cp charter.* $member/; done
     echo "tokens = [{ name = 'operator', token = 'sixteen-characters' }]" > bank/tokens.toml"#;
@@ -49,6 +49,7 @@ fn values_of(member: &str) -> Value {
         "image": {"repository": "registry.example/tribunal"},
         "coordinators": ["tribunal-coordinator-0.bank.svc.cluster.local:7003", "tribunal-coordinator-1.bank.svc.cluster.local:7003"],
         "data": claim("exports"),
+        "consent": {"rawColumns": member != "bank"},
         "store": {"volume": claim("store")},
         "updates": {"secret": if member == "insurer" { "" } else { "tribunal-updates" }},
         "trainer": {"replicas": 1, "threads": 1},

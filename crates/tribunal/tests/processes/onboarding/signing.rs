@@ -134,3 +134,34 @@ fn private_files_are_for_their_owner_and_never_overwritten() {
         assert_eq!(fs::metadata(desk.0.path().join(file)).unwrap().permissions().mode() & 0o777, 0o600);
     }
 }
+
+#[test]
+fn a_draft_has_gates_requires_a_history_and_needs_a_direction_for_each_field() {
+    let desk = Desk::new();
+    let review = desk.ok("charter review charter.toml");
+    assert!(
+        review.contains("gates.max_auc_drop = 0.02") && review.contains("require_history = true"),
+        "{review}"
+    );
+    let cards = "bank/card.toml insurer/card.toml telecom/card.toml";
+    let draft = |flags: &str| desk.run(&format!("charter draft {cards} --label-holder bank {flags}"));
+    success(draft("--no-gates --set require_history=false --out waived.toml"));
+    let review = desk.ok("charter review waived.toml");
+    assert!(!review.contains("gates") && review.contains("require_history = false"), "{review}");
+
+    let fields = "--set application=['amount','term'] --set risk_rises_with=['amount'] --out fields.toml";
+    assert_fails_naming(draft(fields), &["one direction for `term`", "risk_may_fall_with"]);
+    assert_fails_naming(
+        draft(&format!("{fields} --set risk_may_fall_with=['amount','term']")),
+        &["`amount`"],
+    );
+    success(draft(&format!("{fields} --set risk_may_fall_with=['term']")));
+
+    // A charter from before directions were asked for stays valid, and can be amended until it gains a field.
+    desk.write("old.toml", desk.read("fields.toml").replace("risk_may_fall_with", "#"));
+    desk.sign("old.toml", &["bank", "insurer", "telecom"]);
+    assert_eq!(desk.refusal("old.toml"), None);
+    desk.ok("charter amend old.toml --set cutoff=0.2 --out next.toml");
+    let gains = "charter amend old.toml --set application=['amount','term','rate'] --out more.toml";
+    assert_fails_naming(desk.run(gains), &["one direction"]);
+}

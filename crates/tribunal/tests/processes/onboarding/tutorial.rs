@@ -109,13 +109,14 @@ async fn five_organisations_follow_the_tutorial_to_a_first_answer() {
 
     let (bank, mut printed) = (machines[0].host.clone(), String::new());
     for block in TUTORIAL.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0) {
-        let takers = match block.lines().next().unwrap() {
-            "# The bank" => &mut machines[..1],
-            "# Payroll" => &mut machines[2..3],
-            "# Every member" => &mut machines[..],
+        let takers: &[&str] = match block.lines().next().unwrap() {
+            "# The bank" => &["bank"],
+            "# Payroll" => &["payroll"],
+            "# Each member that trusts the bank" => &["insurer", "retailer", "telecom"],
+            "# Every member" => &MEMBERS,
             other => panic!("{other:?} does not say who takes the step"),
         };
-        for machine in takers {
+        for machine in machines.iter_mut().filter(|it| takers.contains(&it.member)) {
             printed = machine.run(block, &bank, &post).await;
         }
     }

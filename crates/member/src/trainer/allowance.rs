@@ -1,0 +1,193 @@
+//! Counting the trainings of a member's towers against the yearly limit in its consent.
+//!
+//! The count is in the member's store, so that all of its trainers share it. It bounds only what an honest bank learns,
+//! since one that cheats can read a column in a single training.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::{Duration, SystemTime},
+};
+
+use charter::Digest;
+use cluster::{
+    config::Trainings,
+    store::{Store, StoreError, unless_lost},
+    wire,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{grading::is_raw, session::Session};
+use crate::error::TrainerError;
+
+/// A series of [`Note`]s, numbered by the Unix time in seconds. Like the bank's knowledge, they outlive every run.
+const NOTES: &str = "sealed/trainings";
+
+/// A training has one from before its first step, and one from after its last.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Note {
+    inputs: Digest,
+    charter: Digest,
+    /// It was the first under an amendment, to which this member has agreed by signing.
+    is_free: bool,
+    /// A member cannot see the labels, so only the result shows whether a retry was identical.
+    towers: Option<Digest>,
+}
+
+/// One training's claim on the limit.
+pub struct Allowance {
+    store: Store,
+    limit: u32,
+    now: Duration,
+    /// Of all that the member knows the training to depend on.
+    inputs: Digest,
+    charter: Digest,
+    is_amended: bool,
+}
+
+impl Session {
+    /// `None` if this term's training is not limited. A grade shows no more for being trained on again.
+    pub fn allowance(&self) -> Result<Option<Allowance>, TrainerError> {
+        let (material, charter) = (self.material()?, self.charter());
+        let Trainings::AtMost(limit) = self.home.consent.trainings_a_year else { return Ok(None) };
+        let inputs = (
+            charter.digest(),
+            material.ingested.table,
+            Digest::of(&material.labelled.to_bytes()),
+            material.epochs,
+        );
+        Ok(is_raw(&material.preprocessing).then(|| Allowance {
+            store: self.store().clone(),
+            limit,
+            now: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+            inputs: Digest::of_json(&inputs),
+            charter: charter.digest(),
+            is_amended: !charter.amends.is_empty(),
+        }))
+    }
+}
+
+impl Allowance {
+    /// Counts a training that is about to begin or resume, or refuses it.
+    pub async fn begin(&self) -> Result<(), TrainerError> {
+        let notes = self.notes().await?;
+        let year = self.year(&notes);
+        // Inputs that have led to different towers are no longer taken for a retry's.
+        if year.results.get(&self.inputs).is_some_and(|towers| towers.len() <= 1) {
+            return Ok(());
+        }
+        let is_free = self.is_amended && notes.iter().all(|(_, note)| note.charter != self.charter);
+        if !is_free && year.spent() >= self.limit as usize {
+            return Err(TrainerError::TrainingsSpent { limit: self.limit });
+        }
+        Ok(self.keep(Note { is_free, ..self.note() }).await?)
+    }
+
+    /// Notes the towers that a training has ended with. A retry that ends with new ones then counts after all.
+    pub async fn end(&self, towers: Digest) -> Result<(), StoreError> {
+        let year = self.year(&self.notes().await?);
+        if year.results.get(&self.inputs).is_some_and(|known| known.contains(&towers)) {
+            return Ok(());
+        }
+        self.keep(Note { towers: Some(towers), ..self.note() }).await
+    }
+
+    fn note(&self) -> Note {
+        Note { inputs: self.inputs, charter: self.charter, ..Note::default() }
+    }
+
+    async fn keep(&self, note: Note) -> Result<(), StoreError> {
+        self.store.series(NOTES).save(self.now.as_secs(), wire::json(&note)).await.map(drop)
+    }
+
+    /// Each with its time. A damaged one stands for a training of its own.
+    async fn notes(&self) -> Result<Vec<(Duration, Note)>, StoreError> {
+        let (series, mut notes) = (self.store.series(NOTES), Vec::new());
+        for (seconds, digest) in series.list().await? {
+            let json = unless_lost(series.load(seconds, digest).await)?;
+            let note = json.and_then(|json| wire::document(&json).ok());
+            notes.push((
+                Duration::from_secs(seconds),
+                note.unwrap_or(Note { inputs: digest, ..Note::default() }),
+            ));
+        }
+        Ok(notes)
+    }
+
+    /// A note from the future counts too, so that a clock which goes back frees nothing.
+    fn year(&self, notes: &[(Duration, Note)]) -> Year {
+        let mut year = Year::default();
+        for (_, note) in notes.iter().filter(|(time, _)| self.now.saturating_sub(*time) < Trainings::YEAR) {
+            year.results.entry(note.inputs).or_default().extend(note.towers);
+            year.free.extend(note.is_free.then_some(note.charter));
+        }
+        year
+    }
+}
+
+/// The trainings of the last 365 days.
+#[derive(Default)]
+struct Year {
+    /// By their inputs, the towers that they have ended with.
+    results: BTreeMap<Digest, BTreeSet<Digest>>,
+    /// The amendments that have paid for one.
+    free: BTreeSet<Digest>,
+}
+
+impl Year {
+    /// A training that never ended has sent embeddings too, so it counts.
+    fn spent(&self) -> usize {
+        self.results.values().map(|towers| towers.len().max(1)).sum::<usize>() - self.free.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cluster::store::StoreConfig;
+
+    use super::*;
+
+    /// Whether each of these trainings is allowed, at two a year. Each has its day, the number of amendments so far,
+    /// its data, and the towers that it ends with, if it ends.
+    async fn allowed<const N: usize>(trainings: [(u32, u8, &str, Option<&str>); N]) -> [bool; N] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut allowed = [false; N];
+        for ((day, amendments, data, towers), is_allowed) in trainings.into_iter().zip(&mut allowed) {
+            let allowance = Allowance {
+                store: Store::open(&StoreConfig::folder(folder.path())).unwrap(),
+                limit: 2,
+                now: Duration::from_hours(24) * day,
+                inputs: Digest::of_json(&(amendments, data)),
+                charter: Digest::of(&[amendments]),
+                is_amended: amendments > 0,
+            };
+            *is_allowed = allowance.begin().await.is_ok();
+            if let Some(towers) = towers.filter(|_| *is_allowed) {
+                allowance.end(Digest::of(towers.as_bytes())).await.unwrap();
+            }
+        }
+        allowed
+    }
+
+    #[tokio::test]
+    async fn a_training_counts_for_a_year_even_if_it_never_ends_or_the_clock_goes_back() {
+        let trainings = [(9, "a"), (20, "b"), (21, "c"), (1, "c"), (373, "c"), (374, "c"), (375, "d")];
+        let allowed = allowed(trainings.map(|(day, data)| (day, 0, data, None))).await;
+        assert_eq!(allowed, [true, true, false, false, false, true, false]);
+    }
+
+    #[tokio::test]
+    async fn a_retry_is_free_only_while_it_ends_with_the_same_towers() {
+        let train = |(data, towers)| (1, 0, data, Some(towers));
+        let same = [("a", "1"), ("a", "1"), ("a", "1"), ("b", "2"), ("a", "1"), ("c", "3")];
+        assert_eq!(allowed(same.map(train)).await, [true, true, true, true, true, false]);
+        let other_labels = [("a", "1"), ("a", "2"), ("a", "3"), ("b", "4")];
+        assert_eq!(allowed(other_labels.map(train)).await, [true, true, false, false]);
+    }
+
+    #[tokio::test]
+    async fn each_amendment_pays_for_one_training() {
+        let trainings = [(0, "a"), (1, "a"), (1, "b"), (1, "c"), (2, "c"), (2, "c"), (2, "d"), (1, "d")];
+        let allowed = allowed(trainings.map(|(amendments, data)| (1, amendments, data, None))).await;
+        assert_eq!(allowed, [true, true, true, false, true, true, false, false]);
+    }
+}
