@@ -3,8 +3,8 @@ use std::{fmt, str::FromStr, sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CharterError, Digest, Gates, MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, Policy, PublicKey, Schedule,
-    ServingTerms,
+    Anchor, CharterError, Digest, Gates, MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, Policy, PublicKey,
+    Schedule, ServingTerms, TopLayer,
     error::{require, require_plain, require_within},
 };
 
@@ -54,6 +54,12 @@ pub struct Charter {
     /// which more is never safer. See `journal/monotone-heads.md`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub risk_rises_with: Vec<String>,
+    /// The other application fields, of which a larger value may win an approval. If it is present, as in every draft,
+    /// each field must be in one of the two lists.
+    pub risk_may_fall_with: Option<Vec<String>>,
+    /// Whether a run halts rather than learn from today's rows, which may already show the defaults. A draft has it on.
+    /// A charter that does not mention it, such as a trial's, has it off. See `journal/safe-defaults.md`.
+    pub require_history: Option<bool>,
     /// No member's towers may read a column with one of these names, in upper or lower case.
     ///
     /// That keeps a column out of the model whatever a member exports, which has no gain to measure. There are none by
@@ -61,6 +67,10 @@ pub struct Charter {
     /// training. It has no journal entry but `journal/bugs/D13-a-ban-stops-updates.md`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub banned_columns: Vec<String>,
+    #[serde(default, skip_serializing_if = "TopLayer::is_default")]
+    pub top_layer: TopLayer,
+    /// Only the anchored layer reads it.
+    pub anchor: Option<Anchor>,
     #[serde(default)]
     pub policy: Policy,
     #[serde(default)]
@@ -78,8 +88,8 @@ pub struct Charter {
     /// Without them, every candidate is published.
     ///
     /// The sample's gates rejected every candidate in which 30% of customers had been given a defaulter's rows, and
-    /// none of 236 honest nights. They are off by default, since no limit suits every table, and they let a member veto
-    /// a version unnamed. Set them before nights run unwatched. See `journal/gates.md`.
+    /// none of 236 honest nights. A draft has some. A trial has none, since on its small tables chance alone fails them.
+    /// Set them before its nights run unwatched. See `journal/gates.md`.
     pub gates: Option<Gates>,
     pub members: Vec<Member>,
     #[serde(skip)]
@@ -209,7 +219,11 @@ impl Charter {
             held_out: default_held_out(),
             application: Vec::new(),
             risk_rises_with: Vec::new(),
+            risk_may_fall_with: None,
+            require_history: None,
             banned_columns: Vec::new(),
+            top_layer: TopLayer::default(),
+            anchor: None,
             policy: Policy::default(),
             privacy: Privacy::default(),
             learning: Learning::default(),
@@ -218,6 +232,16 @@ impl Charter {
             gates: None,
             members,
             source: Source::default(),
+        }
+    }
+
+    /// The same with the safeguards that a real consortium should have, unless its members waive them.
+    pub fn draft(members: Vec<Member>, label_holder: &str, seed: u64) -> Self {
+        Self {
+            risk_may_fall_with: Some(Vec::new()),
+            require_history: Some(true),
+            gates: Some(Gates::usual()),
+            ..Self::new(members, label_holder, seed)
         }
     }
 
@@ -308,7 +332,11 @@ impl Charter {
         require_within("held_out", self.held_out, 0.0..=0.5)?;
         self.schedule.iter().try_for_each(Schedule::validate)?;
         self.gates.iter().try_for_each(|gates| gates.validate(self.held_out))?;
-        crate::application::validate(&self.application, &self.risk_rises_with)?;
+        crate::application::validate(
+            &self.application,
+            &self.risk_rises_with,
+            self.risk_may_fall_with.as_deref(),
+        )?;
         for needed in self.application.iter().map(String::as_str).chain(["customer_id", "default"]) {
             require(
                 !self.bans(needed),
@@ -316,6 +344,8 @@ impl Charter {
                 format!("cannot list `{needed}`, which the bank needs"),
             )?;
         }
+        self.anchor.iter().try_for_each(Anchor::validate)?;
+        require_within("policy.min_records", self.policy.min_records, 1..=count)?;
         self.policy.validate()?;
         self.serving.validate()?;
         self.learning.validate()
@@ -413,6 +443,15 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn only_a_charter_that_chooses_the_anchored_layer_mentions_it_and_it_spells_out_the_constants() {
+        assert!(!["anchor", "top_layer", "min_records"].iter().any(|word| sample().to_toml().contains(word)));
+        let text = sample().amended(&["top_layer = 'anchored'".into()]).unwrap().to_toml();
+        assert!(
+            text.contains("[anchor]\nweight = 0.8\nmax_fall = 0.3\nmax_rise = 0.4\nmax_offer_rise = 1.5\n")
+        );
+    }
+
+    #[test]
     fn errors_name_the_field() {
         let edits = [
             ("cutoff = 0.12", "cutoff = 0.12\ncutof = 0.2", "cutof"),
@@ -433,6 +472,12 @@ pub(crate) mod tests {
             ("max_surcharge = 0.6", "max_surcharge = nan", "policy.max_surcharge"),
             ("reduced_limit = 0.25", "reduced_limit = 25", "policy.reduced_limit"),
             ("absence_grace_seconds = 0", "absence_grace_seconds = 86400", "policy.absence_grace_seconds"),
+            ("held_out = 0.05", "top_layer = 'ladder'", "`panels` or `anchored`"),
+            ("held_out = 0.05", "anchor.weight = nan", "anchor.weight"),
+            ("held_out = 0.05", "anchor.max_fall = -0.3", "anchor.max_fall"),
+            ("held_out = 0.05", "anchor.max_rise = 2", "anchor.max_offer_rise"),
+            ("max_discount = 0.2", "min_records = 0", "policy.min_records"),
+            ("max_discount = 0.2", "min_records = 4", "`policy.min_records` must be from 1 to 3"),
             ("tower_hidden = 32", "tower_hidden = 0", "learning.tower_hidden"),
             ("label_holder = \"bank\"", "label_holder = \"baker\"", "label_holder"),
             ("name = \"insurer\"", "name = \"bank\"", "members"),

@@ -23,6 +23,7 @@ mod signatures;
 mod signed_cursor;
 mod signing;
 mod slopes;
+mod top_layer;
 
 pub use amendment::Amendment;
 pub use application::{MAX_FIELD_NAME_BYTES, MAX_FIELDS};
@@ -49,3 +50,4 @@ pub use signatures::{Signatures, SignedCharter};
 pub use signed_cursor::{CursorSet, SignedCursor};
 pub use signing::{PublicKey, Signature};
 pub use slopes::{Addition, ExplainedRows, FormerPositions, Slopes};
+pub use top_layer::{Anchor, TopLayer};

@@ -7,11 +7,12 @@ use arrow_array::{
     UInt64Array,
     builder::{
         ArrayBuilder, BinaryBuilder, BooleanBuilder, Float64Builder, ListBuilder, MapBuilder, StringBuilder,
-        StructBuilder, UInt64Builder,
+        StructBuilder, UInt8Builder, UInt64Builder,
     },
     cast::AsArray,
+    new_null_array,
 };
-use arrow_schema::{ArrowError, DataType, Field, Schema};
+use arrow_schema::{ArrowError, DataType, Field, FieldRef, SchemaRef};
 use arrow_select::filter::filter_record_batch;
 use charter::{MemberSet, Revision, Version};
 use cluster::config::OPERATOR_TOKEN;
@@ -77,6 +78,11 @@ pub struct Decision<'a> {
     /// Always set. Before release 5, `positions` said how far each member's log had been applied.
     #[serde(default)]
     pub positions_name_rows: bool,
+    /// Only a prediction of the anchored layer has this, and the members that hold no record, which may limit it.
+    #[serde(default)]
+    pub holds_against: Option<u8>,
+    #[serde(default)]
+    pub unknown_to: MemberSet,
 }
 
 /// Consecutive decisions of one stream, with the time of each.
@@ -158,6 +164,12 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
         flags.append_value(!decision.positions_name_rows)
     });
 
+    let holds =
+        column(decisions, UInt8Builder::new(), |holds, decision| holds.append_option(decision.holds_against));
+    let unknown_to = column(decisions, ListBuilder::new(StringBuilder::new()), |lists, decision| {
+        lists.append_option(decision.holds_against.map(|_| names(decision, decision.unknown_to)))
+    });
+
     let (required, nullable) = (false, true);
     RecordBatch::try_from_iter_with_nullable([
         ("time", Arc::new(times) as ArrayRef, required),
@@ -184,19 +196,23 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
         ("positions", positions, required),
         (CONTRIBUTIONS, contributions, required),
         (POSITIONS_ARE_CURSORS, are_cursors, required),
+        ("holds_against", holds, nullable),
+        ("unknown_to", unknown_to, nullable),
     ])
 }
 
-/// Gives a table from before release 5 the column that says what its positions mean.
-pub fn brought_up_to_date(table: RecordBatch) -> Result<RecordBatch, ArrowError> {
-    if table.column_by_name(POSITIONS_ARE_CURSORS).is_some() {
-        return Ok(table);
-    }
-    let (schema, mut columns, rows) = table.into_parts();
-    let mut fields = schema.fields().to_vec();
-    fields.push(Field::new(POSITIONS_ARE_CURSORS, DataType::Boolean, false).into());
-    columns.push(Arc::new(BooleanArray::from(vec![true; rows])));
-    RecordBatch::try_new(Schema::new(fields).into(), columns)
+pub fn schema() -> anyhow::Result<SchemaRef> {
+    Ok(table(&Stream::new("", <_>::default())?.0, &Origin::default(), &Rows::default())?.schema())
+}
+
+/// Gives a table that an earlier release wrote the columns that have been added since.
+pub fn brought_up_to_date(table: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, ArrowError> {
+    let column = |field: &FieldRef| match table.column_by_name(field.name()) {
+        Some(column) => column.clone(),
+        None if field.name() == POSITIONS_ARE_CURSORS => Arc::new(BooleanArray::from(vec![true; table.num_rows()])),
+        None => new_null_array(field.data_type(), table.num_rows()),
+    };
+    RecordBatch::try_new(schema.clone(), schema.fields().iter().map(column).collect())
 }
 
 /// The rows that are applications. An operator's look-ups and tests are in the log too, but count in no figures.
@@ -207,8 +223,11 @@ pub fn applications(table: &RecordBatch) -> Result<RecordBatch, ArrowError> {
 }
 
 /// As much of a decision as reviews read back.
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Logged<'a> {
     pub unix_us: i64,
+    pub stream: &'a str,
+    pub sequence: u64,
     pub token: &'a str,
     pub application_id: Option<&'a str>,
     pub customer_id: &'a str,
@@ -218,16 +237,23 @@ pub struct Logged<'a> {
     pub risk: Option<f64>,
 }
 
+/// The columns that [`read`] needs.
+pub const READ: [&str; 9] =
+    ["time", "stream", "sequence", "token", APPLICATION_ID, CUSTOMER_ID, "version", "action", "risk"];
+
 /// `None` if a column is absent.
 pub fn read(table: &RecordBatch) -> Option<impl Iterator<Item = Logged<'_>>> {
     let words = |name| table.column_by_name(name)?.as_string_opt::<i32>();
     let (applications, customers, actions) = (words(APPLICATION_ID)?, words(CUSTOMER_ID)?, words("action")?);
-    let tokens = words("token")?;
+    let (tokens, streams) = (words("token")?, words("stream")?);
+    let sequences: &UInt64Array = table.column_by_name("sequence")?.as_primitive_opt()?;
     let times: &TimestampMicrosecondArray = table.column_by_name("time")?.as_primitive_opt()?;
     let versions: &UInt64Array = table.column_by_name("version")?.as_primitive_opt()?;
     let risks: &Float64Array = table.column_by_name("risk")?.as_primitive_opt()?;
     Some((0..table.num_rows()).map(move |row| Logged {
         unix_us: times.value(row),
+        stream: streams.value(row),
+        sequence: sequences.value(row),
         token: tokens.value(row),
         application_id: applications.is_valid(row).then(|| applications.value(row)),
         customer_id: customers.value(row),

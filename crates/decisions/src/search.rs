@@ -23,6 +23,7 @@ use crate::{
     gaps::{Chain, Coverage, Gap, Loss},
     index,
     joined::Shelf,
+    repeats::Repeats,
     stream::{Origin, Stream},
 };
 
@@ -93,9 +94,7 @@ impl Search {
 
     /// Writes one Parquet file, which states its gaps in its metadata. Also returns how many rows it has.
     pub async fn export(&self, store: &Store, out: impl Write + Send) -> Result<(u64, Coverage)> {
-        let empty =
-            columns::table(&Stream::new("", <_>::default())?.0, &Origin::default(), &Rows::default())?;
-        let mut writer = ArrowWriter::try_new(out, empty.schema(), Some(columns::properties()))?;
+        let mut writer = ArrowWriter::try_new(out, columns::schema()?, Some(columns::properties()))?;
         let coverage = self.each(store, |table| Ok(writer.write(&table)?)).await?;
         writer.append_key_value_metadata(KeyValue::new(COVERAGE.into(), serde_json::to_string(&coverage)?));
         Ok((writer.close()?.file_metadata().num_rows() as u64, coverage))
@@ -170,17 +169,21 @@ impl Search {
         Ok(is_known && stream.is_signed())
     }
 
-    /// Gives `take` each answer to a real application, which leaves out what operators have asked.
+    /// Gives `take` one answer for each real application, in no order: its last, if it was [repeated](crate::repeats).
+    /// That leaves out what operators have asked.
     pub async fn for_each_application(
         &self,
         store: &Store,
         mut take: impl FnMut(Logged<'_>) -> Result<()>,
     ) -> Result<Coverage> {
-        let take = |table| {
+        let mut repeats = Repeats::new();
+        let sort = |table| {
             let table = columns::applications(&table)?;
-            columns::read(&table).context("a file of the log lacks a column")?.try_for_each(&mut take)
+            let mut answers = columns::read(&table).context("a file of the log lacks a column")?;
+            answers.try_for_each(|it| if it.application_id.is_some() { repeats.add(&it) } else { take(it) })
         };
-        self.each(store, take).await
+        let coverage = self.each(store, sort).await?;
+        repeats.for_each_last(take).map(|()| coverage)
     }
 
     async fn each(&self, store: &Store, take: impl FnMut(RecordBatch) -> Result<()>) -> Result<Coverage> {
@@ -294,9 +297,10 @@ impl Search {
             let mut is_forged = file.is_forged();
             let (previous, reader) = file.open().ok()?;
             (reader.metadata().file_metadata().num_rows() as u64 == rows).then_some(())?;
-            let mut tables = Vec::new();
+            let schema = columns::schema().ok()?;
+let mut tables = Vec::new();
             for table in reader.build().ok()? {
-                let table = columns::brought_up_to_date(table.ok()?).ok()?;
+                let table = columns::brought_up_to_date(&table.ok()?, &schema).ok()?;
                 // Anyone can add a stream, but its rows must not pass for those of another.
                 is_forged |= keep_equal(table.clone(), &own).ok()?.num_rows() < table.num_rows();
                 tables.push(wanted.iter().try_fold(table, keep_equal).ok()?);

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    ops::Range,
     sync::{
         Arc, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -76,12 +77,13 @@ pub struct Inputs {
     /// customer. The alert `no_record` is no excuse, since their silence may be its only cause.
     pub awaited: MemberSet,
     pub positions: Positions,
-    width: usize,
+    /// Where each member's embedding lies in `contributions`.
+    places: ArrayVec<Range<usize>, MAX_MEMBERS>,
 }
 
 impl Inputs {
     pub fn embeddings(&self) -> ArrayVec<&[u8], MAX_MEMBERS> {
-        self.contributions.chunks(self.width).collect()
+        self.places.iter().map(|place| &self.contributions[place.clone()]).collect()
     }
 }
 
@@ -116,23 +118,24 @@ impl Snapshot {
 
     /// There are zeros from each member that has withheld the row, or has yet to answer for an added customer.
     pub fn inputs(&self, row: Row) -> Inputs {
-        let (members, width) = (&self.bundle.members, self.bundle.embedding_bytes());
-        let mut contributions = vec![0; members.len() * width];
+        let (members, places) = (&self.bundle.members, self.bundle.places());
+        let mut contributions = vec![0; places[members.len() - 1].end];
         let mut alerts = self.sealed_alerts(row).unwrap_or(Alerts { no_record: true, ..Alerts::default() });
         let is_sealed = (row.0 as usize) < self.bundle.roster.len();
         let mut positions = ArrayVec::from_iter(members.iter().map(|_| None));
         let mut is_changed = [false; MAX_MEMBERS];
         self.changes.cells.read(row, self.revision, |column, _, value| match column {
             ERASED => {}
-            ALERTS => alerts = alerts_in(value),
+            ALERTS => alerts = Alerts::from_bytes(value),
             member => {
-                let (at, change) = (usize::from(member), self.change_in(row, value));
-                contributions[at * width..][..width].copy_from_slice(change.embedding);
+                let (at, change) = (usize::from(member), self.change_in((row, member), value));
+                contributions[places[at].clone()].copy_from_slice(change.embedding);
                 (positions[at], is_changed[at]) = (change.position, !change.restores_the_seal());
             }
         });
         let mut awaited = MemberSet::EMPTY;
-        for (at, contribution) in contributions.chunks_mut(width).enumerate() {
+        for (at, place) in places.iter().enumerate() {
+let contribution = &mut contributions[place.clone()];
             if is_sealed && !is_changed[at] {
                 contribution.copy_from_slice(members[at].value(row));
                 positions[at] = TABLE;
@@ -142,13 +145,13 @@ impl Snapshot {
                 awaited = awaited.with(MemberId(at as u8));
             }
         }
-        Inputs { contributions, alerts, awaited, positions, width }
+        Inputs { contributions, alerts, awaited, positions, places }
     }
 
     /// A cell does not say whether the member has a record, which only the alerts need.
-    fn change_in<'a>(&self, row: Row, value: &'a [u8]) -> Change<'a> {
+    fn change_in<'a>(&self, (row, member): (Row, u8), value: &'a [u8]) -> Change<'a> {
         let position = Some(u64::from_le_bytes(value.as_chunks().0[0])).filter(|&it| it != NO_ROW);
-        let embedding = &value[POSITION_BYTES..][..self.bundle.embedding_bytes()];
+        let embedding = &value[POSITION_BYTES..][..self.bundle.layout.embedding_bytes(MemberId(member))];
         Change { row, embedding, has_record: false, position }
     }
 
@@ -156,7 +159,7 @@ impl Snapshot {
     pub(crate) fn source(&self, subject: Subject, row: Row) -> Option<Revision> {
         let Subject::Embeddings(MemberId(member)) = subject else { return self.last_change(subject, row) };
         let source =
-            |revision, value: &[u8]| (!self.change_in(row, value).restores_the_seal()).then_some(revision);
+            |revision, value: &[u8]| (!self.change_in((row, member), value).restores_the_seal()).then_some(revision);
         self.newest((row, member), source).flatten()
     }
 
@@ -165,7 +168,8 @@ impl Snapshot {
     }
 
     fn sealed_alerts(&self, row: Row) -> Option<Alerts> {
-        ((row.0 as usize) < self.bundle.roster.len()).then(|| alerts_in(self.bundle.alerts.value(row)))
+        ((row.0 as usize) < self.bundle.roster.len())
+            .then(|| Alerts::from_bytes(self.bundle.alerts.value(row)))
     }
 
     fn row_of_key(&self, key: CustomerKey) -> Option<Row> {
@@ -195,17 +199,13 @@ impl Changed {
     }
 }
 
-fn alerts_in(value: &[u8]) -> Alerts {
-    Alerts::from_bytes(value.as_chunks().0[0])
-}
-
 impl Snapshot {
     /// The version as it was sealed.
     pub fn sealed(bundle: Arc<Bundle>) -> Self {
         let (rows, contents) = (bundle.roster.len(), &bundle.publication.manifest.contents);
         let changes = Changed {
             numbering: NUMBERINGS.fetch_add(1, Relaxed),
-            cells: Cells::new(rows, (POSITION_BYTES + bundle.embedding_bytes()).max(Alerts::BYTES)),
+            cells: Cells::new(rows, (POSITION_BYTES + bundle.embedding_bytes()).max(bundle.layout.alert_bytes())),
             added: (0..ADDED_SHARDS).map(|_| RwLock::default()).collect(),
             fingerprints: RwLock::default(),
         };
@@ -286,9 +286,11 @@ impl Writer {
         }
         // Most changes leave a customer's alerts as they were, and those take no room.
         for Change { row, embedding: value, .. } in alerts.iter().flat_map(|alerts| alerts.iter()) {
-            let before = next.newest((row, ALERTS), |_, value| alerts_in(value)).or(next.sealed_alerts(row));
-            if before != Some(alerts_in(value)) {
-                write((row, ALERTS), &value[..Alerts::BYTES]);
+            let value = &value[..bundle.layout.alert_bytes()];
+            let before =
+                next.newest((row, ALERTS), |_, value| Alerts::from_bytes(value)).or(next.sealed_alerts(row));
+            if before != Some(Alerts::from_bytes(value)) {
+                write((row, ALERTS), value);
             }
         }
         self.earlier.push_back(Arc::downgrade(&self.newest));

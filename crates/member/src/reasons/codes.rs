@@ -40,6 +40,9 @@ pub struct Release {
     pub customer_id: CustomerId,
     pub version: Version,
     pub row: Cited,
+    /// If there are no codes, whether that is because the member had no record. It has told the bank that before.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub no_record: Option<bool>,
     /// The code that counted most against the customer comes first.
     pub codes: Vec<Code>,
 }

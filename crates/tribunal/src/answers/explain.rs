@@ -30,7 +30,7 @@ impl Explain {
         let fields = self.terms.fields();
         let Some(customer) = self.customer else {
             anyhow::ensure!(fields.is_none(), "a logged decision has its own terms; leave out --field");
-            let (answer, _) = self.logged.recompute(&self.target.cluster).await?;
+            let (answer, ..) = self.logged.recompute(&self.target.cluster).await?;
             return self.target.print(&answer, InWords(&answer));
         };
         let application = Application { application: fields.as_ref(), ..Application::new(customer, true) };
@@ -80,6 +80,9 @@ impl fmt::Display for InWords<'_> {
             writeln!(f, "{name:names$}  {log_odds:+8.2}  {odds:>6}  {left:>BAR_WIDTH$}|{right}")?;
         }
         writeln!(f)?;
+        if let Some(members) = self.0.holds_against {
+            writeln!(f, "holds against: {members} of the members other than the bank")?;
+        }
         for (what, members) in [("could flip it", could_flip), ("missing", missing)] {
             if !members.is_empty() {
                 writeln!(f, "{what}: {}", members.join(", "))?;

@@ -6,6 +6,7 @@ use anyhow::Context;
 use charter::{Charter, CustomerId, FormerPositions, Version};
 use clap::Args;
 use client::Answer;
+use control::blanks::Blanks;
 use decisions::{Day, Gap, Loss, Search, Stream};
 use gateway::auditor::Auditor;
 use member::reasons::Cited;
@@ -31,10 +32,10 @@ pub struct Logged {
 }
 
 impl Logged {
-    /// The answer, with its explanation, and the row that each member was scored on. It needs only the
-    /// bank's store, and fails unless it is as logged. It first waits for what the gateways have answered, and warns of
-    /// each gap that could hide a later decision.
-    pub async fn recompute(&self, cluster: &Target) -> anyhow::Result<(Answer, BTreeMap<String, Cited>)> {
+    /// The answer, with its explanation, the row that each member was scored on, and the members that are known to have
+    /// held a record. It needs only the bank's store, and fails unless it is as logged. It first waits for what the
+    /// gateways have answered, and warns of each gap that could hide a later decision.
+    pub async fn recompute(&self, cluster: &Target) -> anyhow::Result<(Answer, BTreeMap<String, Cited>, BTreeSet<String>)> {
         let Self { application_id, logged: customer, token, day } = self;
         anyhow::ensure!(
             application_id.is_some() || customer.is_some(),
@@ -100,8 +101,14 @@ impl Logged {
         let version = Version(record["version"].as_u64().unwrap_or_default());
         let (charter, heads) = control::models::load(&store, version).await?;
         let rows = scored_rows(record, &charter)?;
+        let contributions = hex::decode(record["contributions"].as_str().unwrap_or_default())?;
+        let holders = Blanks::load(&store, version).await?.holders(&charter, &contributions);
         let answer = Auditor::new(charter, &heads)?.recompute_logged(version, record);
-        Ok((serde_json::from_value(answer.context("the record is not what its version gives")?)?, rows))
+        Ok((
+            serde_json::from_value(answer.context("the record is not what its version gives")?)?,
+            rows,
+            holders,
+        ))
     }
 }
 

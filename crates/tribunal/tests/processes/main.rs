@@ -1,12 +1,15 @@
 //! Whole consortia on real processes, driven as a user would drive them.
 
+mod anchored;
 mod answers;
 mod application_fields;
 mod attacks;
+mod backups;
 mod bad_input;
 mod bank_alone;
 mod broken_data;
 mod commands;
+mod consent;
 mod console;
 mod customer_ids;
 mod decision_log;
@@ -36,4 +39,5 @@ mod spliced_receipts;
 mod support;
 mod tables;
 mod training;
+mod true_records;
 mod written_files;
