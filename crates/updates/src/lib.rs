@@ -44,3 +44,6 @@ pub use self::{
     surroundings::{Clock, Disk, Objects, Surroundings},
     view::LogView,
 };
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,221 @@
+//! One member's embedders, on a store, disks and a clock that the tests control.
+
+mod commits;
+mod cursors;
+mod joining;
+mod restores;
+mod thinning;
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    ops::Range,
+    path::Path,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use charter::{CustomerKey, Digest, Erasure, ErasureBounds, LogCursor, Secret};
+use data::{Description, Preprocessing, RowBinner, Rows, Source};
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
+
+use crate::{
+    pretend::{PretendClock, PretendDisk, PretendStore},
+    rule::{Contains, History, Hold, Value},
+    *,
+};
+
+const DAY: Duration = Duration::from_hours(24);
+const MEMBER: &str = "payroll";
+
+type Backup = BTreeMap<String, Bytes>;
+
+#[derive(Default)]
+struct TestStore {
+    objects: PretendStore,
+    calls: Mutex<Vec<String>>,
+    /// After so many more puts and deletes, all of them fail.
+    writes_left: Mutex<Option<usize>>,
+    /// The puts that failed, which may yet land.
+    late: Mutex<Backup>,
+    /// What the next listings of the log show in place of the truth. Such a store is a folder.
+    listings: Mutex<Option<Vec<Vec<String>>>>,
+}
+
+impl TestStore {
+    fn write(&self) -> Result<()> {
+        match &mut *self.writes_left.lock() {
+            Some(0) => bail!("the store is away"),
+            Some(left) => *left -= 1,
+            None => {}
+        }
+        Ok(())
+    }
+}
+
+impl Objects for TestStore {
+    fn put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<()>> {
+        self.calls.lock().push("put".into());
+        async move {
+            self.write().inspect_err(|_| _ = self.late.lock().insert(name.into(), bytes.clone()))?;
+            self.objects.put(name, bytes).await
+        }
+        .boxed()
+    }
+
+    fn get<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<Option<Bytes>>> {
+        self.calls.lock().push(format!("get {name}"));
+        self.objects.get(name)
+    }
+
+    fn get_part<'a>(&'a self, name: &'a str, range: Range<u64>) -> BoxFuture<'a, Result<Option<Bytes>>> {
+        self.calls.lock().push(format!("part {name}"));
+        self.objects.get_part(name, range)
+    }
+
+    fn list<'a>(&'a self, folder: &'a str) -> BoxFuture<'a, Result<Vec<String>>> {
+        self.calls.lock().push(format!("list {folder}"));
+        match self.listings.lock().as_mut().filter(|_| folder == shelf::LOG).and_then(Vec::pop) {
+            Some(names) => async { Ok(names) }.boxed(),
+            None => self.objects.list(folder),
+        }
+    }
+
+    fn delete<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<()>> {
+        async move {
+            self.write()?;
+            self.objects.delete(name).await
+        }
+        .boxed()
+    }
+
+    fn lists_in_order(&self) -> bool {
+        self.listings.lock().is_none()
+    }
+}
+
+#[derive(Default)]
+struct Member {
+    store: Arc<TestStore>,
+    clock: Arc<PretendClock>,
+    is_bank: bool,
+}
+
+impl Member {
+    async fn on(&self, disk: &Arc<PretendDisk>) -> UpdateLog {
+        let log = self.open(disk).await;
+        log.look().await.unwrap();
+        log
+    }
+
+    async fn open(&self, disk: &Arc<PretendDisk>) -> UpdateLog {
+        let surroundings = Surroundings { store: self.store.clone(), disk: disk.clone(), clock: self.clock.clone() };
+        let settings = Settings { bank_key: None, is_bank: self.is_bank, journal_kept_for: 7 * DAY };
+        UpdateLog::open(surroundings, settings).await
+    }
+
+    /// On a new disk.
+    async fn embedder(&self) -> UpdateLog {
+        self.on(&Arc::default()).await
+    }
+
+    async fn view(&self) -> LogView {
+        LogView::read_from(self.store.clone(), &LogCursor::EMPTY).await.unwrap()
+    }
+
+    /// The customer's rows in the store, dead ones too.
+    async fn stored(&self, customer: &str) -> Vec<LoggedRow> {
+        let view = self.view().await.with_dead_rows(&HashSet::from([key(customer)]), 0).await.unwrap();
+        view.index().history(&key(customer))
+    }
+
+    fn backup(&self) -> Backup {
+        self.store.objects.0.lock().clone()
+    }
+
+    fn restore(&self, backup: &Backup) {
+        self.store.objects.0.lock().clone_from(backup);
+    }
+
+    fn copy_in(&self, backup: &Backup) {
+        self.store.objects.0.lock().extend(backup.clone());
+    }
+
+    fn names(&self, folder: &str) -> Vec<String> {
+        self.backup().into_keys().filter(|name| name.starts_with(folder)).collect()
+    }
+
+    fn wait(&self, time: Duration) {
+        *self.clock.uptime.lock() += time;
+    }
+
+    /// Returns the put, which has not landed.
+    async fn hold_up(&self, log: &UpdateLog, submission: Submission) -> Backup {
+        *self.store.writes_left.lock() = Some(0);
+        log.append(&[submission]).await.unwrap_err();
+        *self.store.writes_left.lock() = None;
+        std::mem::take(&mut self.store.late.lock())
+    }
+}
+
+fn key(customer: &str) -> CustomerKey {
+    CustomerKey::of(customer)
+}
+
+/// Rows are written as `customer,debt`, with spaces between them.
+fn pieces(rows: &str) -> Vec<Rows> {
+    static BINNER: LazyLock<RowBinner> = LazyLock::new(|| {
+        let file = tempfile::Builder::new().suffix(".csv").tempfile().unwrap();
+        std::fs::write(&file, "customer_id,debt\nann,1\nbob,2\n").unwrap();
+        RowBinner::new(Preprocessing::fit(&Source::at(file.path()).unwrap(), false).unwrap())
+    });
+    let csv = format!("customer_id,debt\n{}\n", rows.replace(' ', "\n"));
+    let source = Description::default().open_rows(Path::new("rows"), csv.into()).unwrap();
+    source.whole_rows(false, &BINNER, PART_ROWS).unwrap()
+}
+
+/// The same rows have the same ID.
+fn rows(rows: &str) -> Submission {
+    Submission::of_rows(Digest::of(rows.as_bytes()), Digest::of(rows.as_bytes()), &pieces(rows))
+}
+
+fn many(count: usize) -> Submission {
+    rows(&Vec::from_iter((0..count).map(|it| format!("c{it},{it}"))).join(" "))
+}
+
+fn erasure(id: &str, customer: &str) -> Submission {
+    Submission::of_erasures(Digest::of(id.as_bytes()), Digest::default(), vec![key(customer)], sign)
+}
+
+fn sign(name: Digest, customers: Vec<CustomerKey>, ends: u64) -> Erasure {
+    let bounds = [(MEMBER.into(), ErasureBounds { ends, after: None })].into();
+    Erasure::sign(name, customers, bounds, &Secret::new([0; 32]))
+}
+
+async fn send(log: &UpdateLog, submission: Submission) -> u64 {
+    match log.append(&[submission]).await.unwrap()[..] {
+        [Appended::At(position)] => position,
+        ref refusal => panic!("{refusal:?}"),
+    }
+}
+
+fn cursor(log: &UpdateLog) -> LogCursor {
+    log.index().cursor().clone()
+}
+
+/// The position of the row that is served if no table has the customer. Its cells must be there.
+async fn served(log: &UpdateLog, customer: &str) -> Option<u64> {
+    log.look().await.unwrap();
+    let row = {
+        let index = log.index();
+        let rows = index.history(&key(customer));
+        let history = History::new(&key(customer), &rows, &*index, index.register(), MEMBER);
+        let Value::Row(&row) = history.value(&Contains::NOTHING, Hold::Nothing) else { return None };
+        row
+    };
+    let fetched = log.rows(&[row]).await.unwrap();
+    assert!(fetched.iter().flat_map(|it| it.rows.customers()).map(|it| it.key()).eq([key(customer)]));
+    Some(row.position)
+}

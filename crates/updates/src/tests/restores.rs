@@ -1,0 +1,195 @@
+//! Stores that go back, and what the journals and the operator do about it.
+
+use super::*;
+
+async fn gap_after_showing(log: &UpdateLog, heard: &LogCursor) -> Option<Loss> {
+    log.show(heard);
+    log.look().await.unwrap();
+    log.index().gap()
+}
+
+#[tokio::test]
+async fn a_journal_puts_back_what_was_lost_under_the_same_names_positions_and_ids() {
+    for (restarts, count) in [(false, 3), (true, 3), (true, 300)] {
+        let (member, disk) = (Member::default(), Arc::default());
+        let (writer, mut log) = (member.embedder().await, member.on(&disk).await);
+        send(&writer, rows("bob,1")).await;
+        let (backup, mut positions) = (member.backup(), Vec::new());
+        for at in 0..count {
+            positions.push(send(&writer, rows(&format!("ann,{at}"))).await);
+        }
+        log.look().await.unwrap();
+        let whole = member.backup();
+        member.restore(&backup);
+        if restarts {
+            log = member.on(&disk).await;
+        }
+        assert_eq!(gap_after_showing(&log, &cursor(&writer)).await, None);
+        assert!(count > 256 || whole.iter().all(|(name, bytes)| member.backup()[name] == bytes));
+
+        let fresh = member.embedder().await;
+        assert_eq!(send(&fresh, rows("ann,0").made_after(0)).await, positions[0]);
+        assert_eq!(served(&fresh, "ann").await, positions.last().copied());
+        assert!(positions.iter().all(|&it| fresh.index().recovered().unwrap().contains(it)));
+    }
+}
+
+#[tokio::test]
+async fn a_batch_that_a_ping_names_first_is_no_loss() {
+    let member = Member::default();
+    let (log, peer) = (member.embedder().await, member.embedder().await);
+    send(&peer, rows("ann,1")).await;
+    log.show(&cursor(&peer));
+    assert_eq!(log.index().gap(), None);
+    assert_eq!(gap_after_showing(&log, &cursor(&peer)).await, None);
+}
+
+/// U77.
+#[tokio::test]
+async fn a_write_that_is_held_up_across_a_restore_hides_no_loss() {
+    let member = Member::default();
+    let (log, peer) = (member.embedder().await, member.embedder().await);
+    let held_up = member.hold_up(&log, rows("bob,1")).await;
+    let erased = send(&peer, erasure("erasure", "ann")).await;
+    member.restore(&held_up);
+    for log in [log, member.embedder().await] {
+        assert_eq!(gap_after_showing(&log, &cursor(&peer)).await, Some(Loss { first: erased, last: erased }));
+    }
+}
+
+/// U113 and U128. The embedder has had no word from the bank, or only an old one.
+#[tokio::test]
+async fn no_note_submission_or_repair_hides_a_loss_that_the_embedder_has_yet_to_hear_of() {
+    let (member, disk) = (Member::default(), Arc::default());
+    let peer = member.embedder().await;
+    send(&peer, rows("bob,1")).await;
+    member.on(&disk).await;
+    send(&peer, rows("cat,1")).await;
+    let old_word = cursor(&peer);
+    let erased = send(&peer, erasure("erasure", "ann")).await;
+    member.restore(&Backup::new());
+
+    let log = member.on(&disk).await;
+    let known = gap_after_showing(&log, &old_word).await.unwrap();
+    assert!(!known.contains(erased));
+    for at in 0..5 {
+        send(&log, erasure(&at.to_string(), "dan")).await;
+    }
+    assert!(log.write_off(Loss { first: 0, last: u64::MAX }, false).await.unwrap() > erased);
+    assert_eq!(gap_after_showing(&log, &old_word).await, None);
+    assert_eq!(gap_after_showing(&log, &cursor(&peer)).await, Some(Loss { first: known.last + 1, last: erased }));
+    log.write_off(known, false).await.unwrap();
+    assert!(log.index().gap().is_some(), "a repair excuses only the positions that it names");
+}
+
+#[tokio::test]
+async fn a_retry_that_was_taken_while_the_journal_was_away_undoes_nothing_once_that_is_back() {
+    let (member, disk) = (Member::default(), Arc::default());
+    let log = member.on(&disk).await;
+    let appended = log.append(&[rows("ann,1"), rows("ann,2")]).await.unwrap();
+    member.restore(&Backup::new());
+    *member.clock.unix_us.lock() = EPOCH_UNIX_US + 1000;
+    let peer = member.embedder().await;
+    send(&peer, rows("ann,1")).await;
+    let collected = cursor(&peer).union(&cursor(&log));
+
+    member.on(&disk).await;
+    assert_eq!(served(&peer, "ann").await.map(Appended::At), Some(appended[1]));
+    assert!(peer.index().outside(&collected).flat_map(|step| step.customers()).eq([key("ann")]));
+    assert_eq!(peer.waited(&collected), Some(Duration::MAX));
+}
+
+#[tokio::test]
+async fn what_may_have_a_lost_id_is_refused_until_the_lost_batch_turns_up() {
+    let member = Member::default();
+    let peer = member.embedder().await;
+    let lost = send(&peer, rows("ann,1")).await;
+    let whole = member.backup();
+    member.restore(&Backup::new());
+    let log = member.embedder().await;
+    let gap = gap_after_showing(&log, &cursor(&peer)).await.unwrap();
+    for at in 0..2 {
+        let refused = log.append(&[rows("ann,1").made_after(lost - 1)]).await.unwrap();
+        assert_eq!(refused, [Appended::MayBeLost { through: lost }]);
+        assert!(send(&log, rows(&format!("bob,{at}")).made_after(lost)).await > lost);
+        log.write_off(gap, true).await.unwrap();
+    }
+    assert!(log.index().write_offs().iter().map(|it| (it.loss, it.in_table)).eq([(gap, true)]));
+
+    let collected = cursor(&log);
+    member.copy_in(&whole);
+    assert_eq!(send(&log, rows("ann,1").made_after(0)).await, lost);
+    assert!(log.index().outside(&collected).flat_map(|step| step.customers()).eq([key("ann")]));
+    assert_eq!(log.index().write_offs(), []);
+
+    member.store.objects.0.lock().retain(|name, _| !whole.contains_key(name));
+    assert_eq!(member.view().await.index().gap(), Some(gap), "its second loss was never given up");
+}
+
+#[tokio::test]
+async fn an_erasure_that_was_read_outlives_its_batch() {
+    let (member, disk) = (Member::default(), Arc::<PretendDisk>::default());
+    let log = member.on(&disk).await;
+    send(&log, rows("ann,1 bob,1")).await;
+    let (backup, older) = (member.backup(), served(&log, "bob").await);
+    log.append(&[erasure("erasure", "ann"), rows("bob,2")]).await.unwrap();
+    disk.files.lock().clear();
+    member.restore(&backup);
+    assert_eq!(served(&log, "bob").await, older);
+    let fresh = member.embedder().await;
+    assert!(served(&fresh, "ann").await.is_none() && fresh.index().gap().is_some());
+}
+
+#[tokio::test]
+async fn an_embedder_writes_no_batch_of_its_own_to_a_store_that_may_not_be_mounted() {
+    let (member, disk) = (Member::default(), Arc::default());
+    let log = member.on(&disk).await;
+    let position = send(&log, rows("ann,1")).await;
+    member.restore(&Backup::new());
+    let astray = member.open(&disk).await;
+    astray.guard_with(|| async { false }.boxed());
+    assert_eq!((served(&astray, "ann").await, cursor(&astray)), (Some(position), cursor(&log)));
+    assert!(astray.index().recovered().is_some());
+
+    // It was the member's store after all, and the note outlasts the process that owed it.
+    let restarted = member.on(&disk).await;
+    assert!(restarted.index().outside(&cursor(&log)).flat_map(|step| step.customers()).eq([key("ann")]));
+    assert_eq!(member.names(shelf::OWED), [""; 0]);
+}
+
+#[tokio::test]
+async fn a_journal_keeps_a_batch_for_a_week_of_uptime_and_its_name_for_good() {
+    for (days, is_lost) in [(6, false), (9, true)] {
+        let (member, disk) = (Member::default(), Arc::<PretendDisk>::default());
+        send(&member.on(&disk).await, rows("ann,1")).await;
+        *member.clock.unix_us.lock() = u64::MAX;
+        for _ in 0..days * 4 {
+            *member.clock.uptime.lock() = Duration::ZERO;
+            let log = member.on(&disk).await;
+            member.wait(DAY / 4);
+            log.tend().await.unwrap();
+        }
+        assert!(disk.files.lock().len() <= 3);
+        member.restore(&Backup::new());
+        let log = member.on(&disk).await;
+        assert_eq!([served(&log, "ann").await.is_none(), log.index().gap().is_some()], [is_lost; 2]);
+    }
+}
+
+#[tokio::test]
+async fn a_journal_that_is_damaged_or_torn_gives_what_is_left_and_shows_the_loss() {
+    let (member, disk) = (Member::default(), Arc::<PretendDisk>::default());
+    let (log, mut positions) = (member.on(&disk).await, Vec::new());
+    for customer in ["ann,1", "bob,1", "cat,1"] {
+        positions.push(send(&log, rows(customer)).await);
+    }
+    for file in disk.files.lock().values_mut() {
+        let middle = file.len() / 2;
+        file[middle] ^= 1;
+        file.extend([0xff; 20]);
+    }
+    member.restore(&Backup::new());
+    let log = member.on(&disk).await;
+    assert_eq!(log.index().gap(), Some(Loss { first: positions[0] + 1, last: positions[1] }));
+    assert_eq!(served(&log, "cat").await, Some(positions[2]));
+}
