@@ -1,6 +1,6 @@
 //! Put-if-absent against an S3 server that looks for a name and only later writes it, as SeaweedFS does in a fault.
 
-use std::{collections::BTreeMap, fs, sync::Arc};
+use std::{collections::BTreeMap, fs, sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -9,12 +9,12 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use charter::{CustomerId, Digest};
+use charter::{CustomerKey, Digest, Erasure, Secret};
 use cluster::store::{Store, StoreConfig};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::{sync::Notify, task::JoinHandle};
-use updates::{Log, Submission, position::Extent};
+use updates::{LogView, Settings, Submission, Surroundings, UpdateLog};
 
 const NAME: &str = "log/7";
 
@@ -23,6 +23,7 @@ struct Server {
     objects: Mutex<BTreeMap<String, Bytes>>,
     /// After so many more puts, one stalls between its look and its write.
     stall_after: Mutex<Option<usize>>,
+    stalled_put: Mutex<Option<(String, Bytes)>>,
     /// Objects whose folder was never made. They are in no listing until a new name is put beside them.
     unlisted: Mutex<Vec<String>>,
     stalled: Notify,
@@ -51,6 +52,7 @@ async fn answer(
             let before = server.stall_after.lock().take();
             *server.stall_after.lock() = before.and_then(|puts| puts.checked_sub(1));
             if before == Some(0) {
+                *server.stalled_put.lock() = Some((name.clone(), body.clone()));
                 server.stalled.notify_one();
                 server.woken.notified().await;
             }
@@ -155,77 +157,28 @@ async fn a_damaged_vote_is_named_and_never_published() {
     assert_eq!(store.get(NAME).await.unwrap(), None);
 }
 
+/// The log of updates needs no agreement, since each of its names has one writer.
 #[tokio::test]
-async fn a_dead_writers_put_is_finished_without_waiting_for_another_writer() {
-    let ((server, store), mut seen) = (start(), Vec::new());
-    stall(&server, &store, 2).await.abort();
-    // At first sight its writer may be alive.
-    for is_next in [true, false] {
-        store.settle_votes("log", &mut seen, |_| is_next).await.unwrap();
-        assert_eq!(store.get(NAME).await.unwrap(), None);
-    }
-    store.settle_votes("log", &mut seen, |name| name == NAME).await.unwrap();
-    assert_eq!(store.get(NAME).await.unwrap().unwrap(), "first");
-    assert_eq!(store.list("").await.unwrap(), [NAME]);
-}
-
-#[tokio::test]
-async fn a_dead_losers_vote_does_not_take_the_place_of_an_object_that_is_lost_later() {
-    let ((server, store), mut seen) = (start(), Vec::new());
-    stall(&server, &store, 2).await.abort();
-    // The vote lands only after another writer has won, and has tidied up.
-    let late = std::mem::take(&mut *server.objects.lock());
-    assert!(store.put_if_absent(NAME, "second".into()).await.unwrap());
-    server.objects.lock().extend(late);
-    for _ in 0..2 {
-        store.settle_votes("log", &mut seen, |_| false).await.unwrap();
-    }
-    store.delete(NAME).await.unwrap();
-    assert!(store.put_if_absent(NAME, "a mark of the loss".into()).await.unwrap());
-}
-
-/// An embedder votes for an erasure as the first entry of its log, and dies.
-async fn abandon_an_append(server: &Server, store: &Store) {
-    let log = Log::open(store.clone()).await.unwrap();
-    let erasure =
-        [Submission::of_erasures(Digest::of(b"id"), Digest::default(), &[CustomerId::from(1).key()])];
-    *server.stall_after.lock() = Some(2);
+async fn a_batch_that_lands_after_its_writer_has_given_up_overwrites_none_and_is_no_loss() {
+    let ((server, store), disk) = (start(), TempDir::new().unwrap());
+    let settings = Settings { bank_key: None, is_bank: true, journal_kept_for: Duration::from_hours(24) };
+    let log = UpdateLog::open(Surroundings::real(store.clone(), disk.path()), settings).await;
+    let [first, second] = ["ann", "bob"].map(|customer| {
+        let sign = |name, customers, _| Erasure::sign(name, customers, [].into(), &Secret::new([0; 32]));
+        let id = Digest::of(customer.as_bytes());
+        [Submission::of_erasures(id, id, vec![CustomerKey::of(customer)], sign)]
+    });
+    *server.stall_after.lock() = Some(0);
     tokio::select! {
-        _ = log.append(&erasure, 0) => unreachable!(),
+        _ = log.append(&first) => unreachable!(),
         () = server.stalled.notified() => {}
     }
-}
-
-#[tokio::test]
-async fn a_run_finishes_a_dead_embedders_append_before_it_reads_the_table() {
-    let (server, store) = start();
-    abandon_an_append(&server, &store).await;
-    for (served, head) in [(1, 0), (0, 1)] {
-        Extent::settled(&store, served).await.unwrap();
-        assert_eq!(Log::open(store.clone()).await.unwrap().head(), head);
-    }
-}
-
-/// Another writer went on to win the position, which was served, and no journal has its entry.
-#[tokio::test]
-async fn a_losers_vote_in_a_backup_hides_no_loss() {
-    let (server, store) = start();
-    abandon_an_append(&server, &store).await;
-    let (log, mut seen) = (Log::open(store).await.unwrap(), Vec::new());
-    for served in [None, None, Some(1)] {
-        log.finish_abandoned(&mut seen, served).await.unwrap();
-    }
-    log.append(&[], 1).await.unwrap();
-    assert!(log.open_loss().is_some(), "the loss is unmarked");
-}
-
-#[tokio::test]
-async fn an_embedder_finishes_its_dead_peers_append() {
-    let (server, store) = start();
-    abandon_an_append(&server, &store).await;
-    let (log, mut seen) = (Log::open(store.clone()).await.unwrap(), Vec::new());
-    for _ in 0..2 {
-        log.finish_abandoned(&mut seen, Some(0)).await.unwrap();
-    }
-    assert_eq!(updates::erased(&store).await.unwrap().len(), 1);
+    log.append(&second).await.unwrap();
+    let acknowledged = server.objects.lock().clone();
+    server.objects.lock().extend(server.stalled_put.lock().take());
+    assert!(acknowledged.iter().all(|(name, bytes)| server.objects.lock()[name] == bytes));
+    let floor = log.index().cursor().clone();
+    let view = LogView::read(&store, &floor).await.unwrap();
+    let index = view.index();
+    assert_eq!((index.register().customers().len(), index.gap()), (2, None));
 }

@@ -44,64 +44,11 @@ expected_to_fail! {
     r23_a_retired_embedder_stays_in_the_copy,
     #[ignore = "it rests on fixed waits"]
     r51_a_retired_embedder_stays_among_its_peers,
-    #[ignore = "it rests on fixed waits"]
-    u113_an_append_during_an_open_loss_hides_a_later_one,
-    #[ignore = "it needs root and nft"]
-    u128_a_cut_off_gateway_renews_an_old_word,
 }
 
-/// This bug is fixed. Its script stays, since no smaller test shows it on real processes.
-#[tokio::test]
-#[ignore = "it needs 6 GB of memory"]
-async fn n25_two_embedders_together_take_too_many_new_customers() {
-    check("n25_two_embedders_together_take_too_many_new_customers").await;
-}
-
-/// This bug is fixed too, and `updates` has a smaller test of it.
-#[tokio::test]
-#[ignore = "it rests on fixed waits"]
-async fn u72_a_restart_forgets_an_unmarked_recovery() {
-    check("u72_a_restart_forgets_an_unmarked_recovery").await;
-}
-
-/// This bug is fixed too, and `updates` has smaller tests of it.
-#[tokio::test]
-#[ignore = "it rests on fixed waits"]
-async fn u74_swept_entries_come_back_without_their_rows() {
-    check("u74_swept_entries_come_back_without_their_rows").await;
-}
-
-/// This bug is fixed too. Here the leader's packets are dropped, where the process test refuses its connections.
+/// This bug is fixed. Here the leader's packets are dropped, where the process test refuses its connections.
 #[tokio::test]
 #[ignore = "it needs root and nft"]
 async fn v48_an_idle_leader_that_is_cut_off_stays() {
     check("v48_an_idle_leader_that_is_cut_off_stays").await;
-}
-
-/// This bug is fixed too.
-#[tokio::test]
-#[ignore = "it rests on fixed waits"]
-async fn u46_two_late_journals_leave_a_customer_erased() {
-    check("u46_two_late_journals_leave_a_customer_erased").await;
-}
-
-/// This bug is fixed too, and `intake::journals` has a smaller test of it.
-#[tokio::test]
-#[ignore = "it rests on fixed waits"]
-async fn u73_a_second_late_journal_drops_erasures() {
-    check("u73_a_second_late_journal_drops_erasures").await;
-}
-
-/// This bug is fixed too, and `updates` has a smaller test of it.
-#[tokio::test]
-#[ignore = "it needs root and nft"]
-async fn u125_an_old_word_hides_a_lost_erasure() {
-    check("u125_an_old_word_hides_a_lost_erasure").await;
-}
-
-/// This bug is fixed too.
-#[tokio::test]
-#[ignore = "it rests on fixed waits"]
-async fn u126_a_repair_asks_the_embedder_that_was_not_told() {
-    check("u126_a_repair_asks_the_embedder_that_was_not_told").await;
 }

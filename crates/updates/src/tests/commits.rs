@@ -7,14 +7,18 @@ async fn a_later_submission_gets_a_higher_position_at_any_embedder_whatever_the_
     let member = Member::default();
     let logs = [member.embedder().await, member.embedder().await];
     let mut positions = Vec::new();
-    for (at, clock) in [EPOCH_UNIX_US + 1000, 0, EPOCH_UNIX_US + 9000, 5, u64::MAX, u64::MAX, 0].into_iter().enumerate() {
+    for (at, clock) in
+        [EPOCH_UNIX_US + 1000, 0, EPOCH_UNIX_US + 9000, 5, u64::MAX, u64::MAX, 0].into_iter().enumerate()
+    {
         *member.clock.unix_us.lock() = clock;
         positions.push(send(&logs[at % 2], rows(&format!("ann,{at}"))).await);
     }
     assert!(positions.is_sorted_by(|a, b| a < b && a % 16 != b % 16), "{positions:?}");
     assert!(positions[2] > 9000 && positions[6] < LogCursor::POSITION_LIMIT);
     assert_eq!(served(&logs[1], "ann").await, Some(positions[6]));
-    assert!(positions.iter().all(|&it| logs[0].index().has_given_out(it)) && !logs[0].index().has_given_out(7));
+    assert!(
+        positions.iter().all(|&it| logs[0].index().has_given_out(it)) && !logs[0].index().has_given_out(7)
+    );
 }
 
 #[tokio::test]

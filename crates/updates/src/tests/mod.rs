@@ -111,7 +111,8 @@ impl Member {
     }
 
     async fn open(&self, disk: &Arc<PretendDisk>) -> UpdateLog {
-        let surroundings = Surroundings { store: self.store.clone(), disk: disk.clone(), clock: self.clock.clone() };
+        let surroundings =
+            Surroundings { store: self.store.clone(), disk: disk.clone(), clock: self.clock.clone() };
         let settings = Settings { bank_key: None, is_bank: self.is_bank, journal_kept_for: 7 * DAY };
         UpdateLog::open(surroundings, settings).await
     }

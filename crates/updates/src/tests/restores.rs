@@ -77,7 +77,10 @@ async fn no_note_submission_or_repair_hides_a_loss_that_the_embedder_has_yet_to_
     }
     assert!(log.write_off(Loss { first: 0, last: u64::MAX }, false).await.unwrap() > erased);
     assert_eq!(gap_after_showing(&log, &old_word).await, None);
-    assert_eq!(gap_after_showing(&log, &cursor(&peer)).await, Some(Loss { first: known.last + 1, last: erased }));
+    assert_eq!(
+        gap_after_showing(&log, &cursor(&peer)).await,
+        Some(Loss { first: known.last + 1, last: erased })
+    );
     log.write_off(known, false).await.unwrap();
     assert!(log.index().gap().is_some(), "a repair excuses only the positions that it names");
 }

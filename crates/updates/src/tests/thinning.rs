@@ -1,7 +1,7 @@
 //! What leaves the index and the store, and when.
 
 use charter::{CustomerId, Life, Version};
-use data::Roster;
+use data::{CustomerList, Roster};
 
 use super::*;
 use crate::version_table::{KeptRow, RosterLives, VersionTable};
@@ -13,9 +13,10 @@ impl Member {
         let lives = customers.map(|it| (it.key(), log.index().register().life(&it.key())));
         VersionTable {
             contains: Contains::up_to(contains),
-            roster: Roster::for_inspection(&customers.into_iter().collect()).unwrap(),
+            roster: Roster::for_inspection(&CustomerList::sorted(customers)).unwrap(),
             lives: RosterLives::Listed(lives.into_iter().collect()),
             kept: Default::default(),
+            strangers: Default::default(),
             is_banks: self.is_bank,
         }
     }
@@ -29,7 +30,9 @@ impl Member {
         let mut positions = Vec::new();
         for pack in self.backup().values().filter_map(|bytes| pack::Pack::from_bytes(bytes).ok()) {
             for (content, cells) in pack.batches.values().flat_map(|it| it.head.contents().zip(&it.cells)) {
-                if batch::decompress(cells).is_ok_and(|rows| rows.customers().any(|it| it.as_str() == customer)) {
+                if batch::decompress(cells)
+                    .is_ok_and(|rows| rows.customers().any(|it| it.as_str() == customer))
+                {
                     positions.push(content.receipt().unwrap().position);
                 }
             }
@@ -197,7 +200,9 @@ async fn a_row_waits_thirty_days_of_uptime_for_its_customer() {
         member.expire_below(day);
         for log in &logs {
             let kept = [(key("outranks"), KeptRow { life: Life::EMPTY, cells: Some(vec![1]) })].into();
-            log.tidy(needs(&logs[0], day, [VersionTable { kept, ..member.table(&logs[0], 0) }])).await.unwrap();
+            log.tidy(needs(&logs[0], day, [VersionTable { kept, ..member.table(&logs[0], 0) }]))
+                .await
+                .unwrap();
         }
         member.wait(DAY);
     }
@@ -222,7 +227,10 @@ async fn an_id_that_has_expired_names_a_new_submission() {
     let first = send(&log, rows("ann,1")).await;
     let second = send(&log, rows("ann,2 bob,2")).await;
     for _ in 0..3 {
-        assert_eq!([send(&log, rows("ann,1")).await, send(&log, erasure("erasure", "bob")).await], [first, erased]);
+        assert_eq!(
+            [send(&log, rows("ann,1")).await, send(&log, erasure("erasure", "bob")).await],
+            [first, erased]
+        );
         log.tidy(needs(&log, 1, [member.table(&log, 0)])).await.unwrap();
         member.wait(DAY / 2);
     }

@@ -7,9 +7,9 @@ use super::*;
 /// Three quarters of the additions and erasures that a version can take.
 const ROOM: usize = 3 << 20;
 
-async fn with_narrow_tables() -> Consortium {
+async fn with_narrow_tables(replicas: usize) -> Consortium {
     let consortium = Consortium::up_with(world(), |settings| {
-        settings.replicas = 1;
+        settings.replicas = replicas;
         fs::remove_dir_all(&settings.data).and_then(|()| fs::create_dir(&settings.data)).unwrap();
         // Tables of one column keep millions of rows cheap.
         for member in ["bank", "payroll", "telecom"] {
@@ -34,7 +34,7 @@ fn rows(new: std::ops::Range<usize>) -> Bytes {
 
 #[tokio::test]
 async fn new_customers_are_refused_before_they_leave_no_room_for_erasures() {
-    let consortium = with_narrow_tables().await;
+    let consortium = with_narrow_tables(1).await;
     let intake = consortium.intake("bank");
     intake.update("few", rows(0..10)).await.unwrap();
 
@@ -48,7 +48,7 @@ async fn new_customers_are_refused_before_they_leave_no_room_for_erasures() {
 
 #[tokio::test]
 async fn room_that_another_embedder_has_claimed_is_not_given_out_again() {
-    let consortium = with_narrow_tables().await;
+    let consortium = with_narrow_tables(1).await;
     let (intake, store) = (consortium.intake("bank"), consortium.store_of("bank"));
     let claim = format!("updates/claims/1-{}-another", ROOM - 1000);
     store.put(&claim, Bytes::new()).await.unwrap();
@@ -64,4 +64,18 @@ async fn room_that_another_embedder_has_claimed_is_not_given_out_again() {
     };
     tokio::join!(intake.update("many", many), release).0.unwrap();
     eventually("its own claim goes", async || store.list("updates/claims").await.unwrap().is_empty()).await;
+}
+
+/// N25.
+#[tokio::test]
+async fn two_embedders_together_take_no_more_new_customers_than_there_is_room_for() {
+    let consortium = with_narrow_tables(2).await;
+    let intakes = [consortium.intake("bank"), consortium.second_intake("bank")];
+    let half = ROOM / 2 + 1;
+    let (one, other) = tokio::join!(
+        intakes[0].update("one", rows(0..half)),
+        intakes[1].update("other", rows(half..2 * half))
+    );
+    assert!(one.is_ok() != other.is_ok(), "{one:?} {other:?}");
+    intakes[0].erase("erasure", &["c2".parse().unwrap()]).await.unwrap();
 }

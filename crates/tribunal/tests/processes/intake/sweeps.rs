@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use charter::LogCursor;
 use cluster::store::{Store, StoreConfig};
-use updates::Log;
+use updates::LogView;
 
 use super::*;
 
@@ -12,9 +13,10 @@ impl Consortium {
         Store::open(&StoreConfig::folder(&self.cluster.store(member))).unwrap()
     }
 
+    /// A dead row does not count, although it stays in the store until its version expires.
     pub(super) async fn has_in_its_log(&self, member: &str, customer: CustomerId) -> bool {
-        let log = Log::open(self.store_of(member)).await.unwrap();
-        log.customers().await.row(&customer.key()).is_some()
+        let log = LogView::read(&self.store_of(member), &LogCursor::EMPTY).await.unwrap();
+        !log.index().history(&customer.key()).is_empty()
     }
 
     /// Writes the member's table again, with the donor's row for the first customer of each pair.
@@ -68,11 +70,11 @@ async fn the_row_of_a_customer_who_was_erased_and_added_again_stays_while_a_kept
     let mut others = consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it));
     let [returning, ordinary] = std::array::from_fn(|_| others.next().unwrap());
     success(consortium.command(&["erase", returning.as_str()]).await);
-    consortium.update_with("bank", returning, returning).await;
+    let returned = consortium.send_row("bank", returning, returning).await;
     consortium.update_with("payroll", returning, risky).await;
     consortium.update_with("payroll", ordinary, risky).await;
     consortium.export("payroll", &[(returning, risky), (ordinary, risky)]);
-    consortium.state_position("payroll", 2);
+    consortium.state_all_updates("payroll").await;
     consortium.state_position("bank", 0);
     for _ in 0..3 {
         consortium.refresh_and_sweep(others.next().unwrap()).await;
@@ -80,7 +82,7 @@ async fn the_row_of_a_customer_who_was_erased_and_added_again_stays_while_a_kept
     assert!(!consortium.has_in_its_log("payroll", ordinary).await, "every kept version's table has this row");
 
     // The next version does not replay the erasure, but the one before it does again.
-    consortium.state_position("bank", 2);
+    consortium.state_position("bank", returned);
     consortium.refresh_and_sweep(others.next().unwrap()).await;
     assert!(consortium.has_in_its_log("payroll", returning).await);
     success(consortium.command(&["rollback"]).await);
@@ -107,4 +109,29 @@ async fn a_leap_of_the_date_drops_no_waiting_row_and_forgets_no_submission() {
     consortium.kill("payroll-embedder").await;
     consortium.start("payroll-embedder");
     assert_eq!(intake.update("older", older).await.unwrap().position, position);
+}
+
+#[tokio::test]
+async fn an_erased_customers_row_leaves_the_store_once_no_decision_can_need_it() {
+    let consortium = Consortium::under(world(), &["keep_versions = 1", "explain_days = 0"]).await;
+    consortium.train().await;
+    let [erased, other, donor] = consortium.customers().as_chunks().0[0];
+    let file = consortium.lend("payroll", &[(erased, donor), (other, donor)]);
+    success(consortium.command(&["update", "--member", "payroll", text(&file)]).await);
+    success(consortium.command(&["erase", erased.as_str()]).await);
+    let store = consortium.store_of("payroll");
+    let is_stored = async || {
+        let log = LogView::of_customers(&store, &[erased.key()].into(), 0).await.unwrap();
+        !log.index().history(&erased.key()).is_empty()
+    };
+    success(consortium.command(&["refresh"]).await);
+    let is_listed = async || !store.list("updates/dead").await.unwrap().is_empty() || !is_stored().await;
+    eventually("the row is found dead", is_listed).await;
+    for _ in 0..2 {
+        success(consortium.command(&["refresh"]).await);
+    }
+    eventually("the row is thinned", async || !is_stored().await).await;
+    success(consortium.command(&["refresh"]).await);
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&other.key()], held[&donor.key()]);
 }

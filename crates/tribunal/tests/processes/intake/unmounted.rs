@@ -23,7 +23,7 @@ impl Consortium {
         eventually("it knows the version", async || intake.position().await.is_ok()).await;
     }
 
-    fn second_intake(&self, member: &str) -> Intake {
+    pub(super) fn second_intake(&self, member: &str) -> Intake {
         let mut intakes: HashMap<String, ServersConfig> =
             config::read(&self.cluster.dir.join("updates.toml")).unwrap();
         let ServersConfig { mut urls, tokens, .. } = intakes.remove(member).unwrap();
@@ -42,9 +42,9 @@ async fn an_embedder_on_an_empty_folder_gives_out_no_position() {
     second.served(head).await.unwrap();
     consortium.restart_on("bank", &consortium.cluster.dir.join("unmounted")).await;
 
-    // This call, like the embedder's own upkeep, would mark what the journal has put back.
+    // This call, like the embedder's own upkeep, would note what the journal has put back.
     second.losses().await.unwrap();
-    assert_eq!(second.position().await.unwrap(), head, "a mark has taken a position");
+    assert_eq!(second.position().await.unwrap(), head, "a note has taken a position");
     // The client keeps trying for a minute.
     let taken = tokio::time::timeout(LEASE, second.erase("erasure", &[erased])).await;
     assert!(taken.is_err(), "it runs a log of its own");
@@ -63,10 +63,9 @@ async fn an_embedder_on_an_empty_folder_does_not_vouch_that_no_update_is_waiting
     consortium.train().await;
     let [changed, other] = consortium.customers().as_chunks().0[0];
     consortium.restart_on("payroll", &consortium.cluster.dir.join("unmounted")).await;
-    // Once it has marked one position as lost, it marks no more.
     consortium.update_with("payroll", other, other).await;
     let second = consortium.second_intake("payroll");
-    eventually("it has marked a loss", async || second.lost().await.unwrap().is_some()).await;
+    eventually("it reports a loss", async || second.lost().await.unwrap().is_some()).await;
     consortium.kill("coordinator").await;
     let rows = consortium.lent("payroll", &[(changed, other)]);
     consortium.intake("payroll").update("waiting", rows).await.unwrap();
