@@ -4,10 +4,10 @@
 pub mod blanks;
 pub mod charters;
 pub mod conduct;
+pub mod last_served;
 pub mod ledger;
 pub mod models;
 pub mod operator;
-pub mod last_served;
 pub mod reports;
 pub mod traffic;
 

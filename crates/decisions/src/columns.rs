@@ -209,7 +209,9 @@ pub fn schema() -> anyhow::Result<SchemaRef> {
 pub fn brought_up_to_date(table: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, ArrowError> {
     let column = |field: &FieldRef| match table.column_by_name(field.name()) {
         Some(column) => column.clone(),
-        None if field.name() == POSITIONS_ARE_CURSORS => Arc::new(BooleanArray::from(vec![true; table.num_rows()])),
+        None if field.name() == POSITIONS_ARE_CURSORS => {
+            Arc::new(BooleanArray::from(vec![true; table.num_rows()]))
+        }
         None => new_null_array(field.data_type(), table.num_rows()),
     };
     RecordBatch::try_new(schema.clone(), schema.fields().iter().map(column).collect())

@@ -298,7 +298,7 @@ impl Search {
             let (previous, reader) = file.open().ok()?;
             (reader.metadata().file_metadata().num_rows() as u64 == rows).then_some(())?;
             let schema = columns::schema().ok()?;
-let mut tables = Vec::new();
+            let mut tables = Vec::new();
             for table in reader.build().ok()? {
                 let table = columns::brought_up_to_date(&table.ok()?, &schema).ok()?;
                 // Anyone can add a stream, but its rows must not pass for those of another.

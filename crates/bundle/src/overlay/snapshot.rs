@@ -135,7 +135,7 @@ impl Snapshot {
         });
         let mut awaited = MemberSet::EMPTY;
         for (at, place) in places.iter().enumerate() {
-let contribution = &mut contributions[place.clone()];
+            let contribution = &mut contributions[place.clone()];
             if is_sealed && !is_changed[at] {
                 contribution.copy_from_slice(members[at].value(row));
                 positions[at] = TABLE;
@@ -158,8 +158,9 @@ let contribution = &mut contributions[place.clone()];
     /// The revision whose entry has this row's embedding or alerts, unless they are the sealed ones.
     pub(crate) fn source(&self, subject: Subject, row: Row) -> Option<Revision> {
         let Subject::Embeddings(MemberId(member)) = subject else { return self.last_change(subject, row) };
-        let source =
-            |revision, value: &[u8]| (!self.change_in((row, member), value).restores_the_seal()).then_some(revision);
+        let source = |revision, value: &[u8]| {
+            (!self.change_in((row, member), value).restores_the_seal()).then_some(revision)
+        };
         self.newest((row, member), source).flatten()
     }
 
@@ -205,7 +206,10 @@ impl Snapshot {
         let (rows, contents) = (bundle.roster.len(), &bundle.publication.manifest.contents);
         let changes = Changed {
             numbering: NUMBERINGS.fetch_add(1, Relaxed),
-            cells: Cells::new(rows, (POSITION_BYTES + bundle.embedding_bytes()).max(bundle.layout.alert_bytes())),
+            cells: Cells::new(
+                rows,
+                (POSITION_BYTES + bundle.embedding_bytes()).max(bundle.layout.alert_bytes()),
+            ),
             added: (0..ADDED_SHARDS).map(|_| RwLock::default()).collect(),
             fingerprints: RwLock::default(),
         };

@@ -91,7 +91,10 @@ impl Home {
     }
 
     pub async fn tend_log(self: Arc<Self>) {
-        tokio::join!(repeat(TEND_EVERY, "compact the log of updates yet", || self.log.tend()), self.keep_log_tidy());
+        tokio::join!(
+            repeat(TEND_EVERY, "compact the log of updates yet", || self.log.tend()),
+            self.keep_log_tidy()
+        );
     }
 
     /// Loads versions before the coordinator asks about them, since a large roster takes many seconds to fetch.

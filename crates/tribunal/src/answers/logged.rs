@@ -35,7 +35,10 @@ impl Logged {
     /// The answer, with its explanation, the row that each member was scored on, and the members that are known to have
     /// held a record. It needs only the bank's store, and fails unless it is as logged. It first waits for what the
     /// gateways have answered, and warns of each gap that could hide a later decision.
-    pub async fn recompute(&self, cluster: &Target) -> anyhow::Result<(Answer, BTreeMap<String, Cited>, BTreeSet<String>)> {
+    pub async fn recompute(
+        &self,
+        cluster: &Target,
+    ) -> anyhow::Result<(Answer, BTreeMap<String, Cited>, BTreeSet<String>)> {
         let Self { application_id, logged: customer, token, day } = self;
         anyhow::ensure!(
             application_id.is_some() || customer.is_some(),

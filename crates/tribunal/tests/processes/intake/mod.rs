@@ -83,7 +83,9 @@ impl Consortium {
     fn embedder_of(&self, member: &str) -> EmbedderClient<net::Channel> {
         let identity = self.nodes("coordinator")[0].identity().unwrap();
         let embedder = self.nodes(&format!("{member}-embedder")).remove(0);
-        EmbedderClient::new(net::channel(&identity, &embedder.address, embedder.identity().unwrap().peer()).unwrap())
+        EmbedderClient::new(
+            net::channel(&identity, &embedder.address, embedder.identity().unwrap().peer()).unwrap(),
+        )
     }
 
     /// Each gateway's answer.
