@@ -38,7 +38,8 @@ async fn main() -> Result<()> {
     std::fs::write(folder.join("table.csv"), csv(0..1000)?)?;
     let binner = RowBinner::new(Preprocessing::fit(&Source::at(&folder.join("table.csv"))?, false)?);
     let open = |disk: &str| {
-        let settings = Settings { bank_key: None, is_bank: false, journal_kept_for: Duration::from_hours(24) };
+        let settings =
+            Settings { bank_key: None, is_bank: false, journal_kept_for: Duration::from_hours(24) };
         UpdateLog::open(Surroundings::real(store.clone(), &folder.join(disk)), settings)
     };
     let (log, peer) = (open("writer").await, open("peer").await);
@@ -54,7 +55,8 @@ async fn main() -> Result<()> {
         for _ in 0..commits {
             let mut group = Vec::new();
             for _ in 0..submissions {
-                let source = Description::default().open_rows(Path::new("rows"), csv(sent..sent + rows)?.into())?;
+                let source =
+                    Description::default().open_rows(Path::new("rows"), csv(sent..sent + rows)?.into())?;
                 let id = Digest::of_json(&sent);
                 group.push(Submission::of_rows(id, id, &source.whole_rows(false, &binner, PART_ROWS)?));
                 sent += rows;

@@ -10,11 +10,12 @@ use charter::BatchId;
 use data::Rows;
 
 use crate::{
-    LoggedRow,
+    BatchSet, LoggedRow,
     batch::{Batch, decompress},
     pack::Encoded,
     reader::Reader,
     shelf::{self, Read},
+    stock::Stored,
     surroundings::work,
 };
 
@@ -71,9 +72,14 @@ impl Cache {
 
 impl Reader {
     pub async fn object(&self, name: &str) -> Result<Read<Arc<Encoded>>> {
-        if let Some(object) = self.cache.lock().objects.get(name) {
-            return Ok(Read::Found(object.clone()));
+        let cached = self.cache.lock().objects.get(name).cloned();
+        match cached.filter(|_| !self.stock.lock().damaged.contains(name)) {
+            Some(object) => Ok(Read::Found(object)),
+            None => self.read_afresh(name).await,
         }
+    }
+
+    pub async fn read_afresh(&self, name: &str) -> Result<Read<Arc<Encoded>>> {
         let read = shelf::read(&*self.store, name).await?;
         match &read {
             Read::Found(_) => _ = self.stock.lock().damaged.remove(name),
@@ -81,6 +87,18 @@ impl Reader {
             Read::Gone => {}
         }
         Ok(read)
+    }
+
+    /// The loose batches and the packs that have what is wanted.
+    pub fn holders(&self, has_it: impl Fn(&BatchSet) -> bool) -> Vec<(String, Stored)> {
+        let among = |objects: &BTreeMap<String, Stored>| {
+            let holders = objects.iter().filter(|(_, stored)| has_it(&stored.label.batches));
+            Vec::from_iter(holders.map(|(name, stored)| (name.clone(), stored.clone())))
+        };
+        let stock = self.stock.lock();
+        let (loose, packs) = (among(&stock.loose), stock.packs.clone());
+        drop(stock);
+        [loose, among(&packs)].concat()
     }
 
     /// `None` if no object that the last look found has it any more.
@@ -92,13 +110,7 @@ impl Reader {
                 return Ok(Some(object.clone()));
             }
         }
-        let names = {
-            let stock = self.stock.lock();
-            let holders =
-                stock.loose.iter().chain(&stock.packs).filter(|(_, it)| it.label.batches.contains(batch));
-            Vec::from_iter(holders.map(|(name, _)| name.clone()))
-        };
-        for name in names {
+        for (name, _) in self.holders(|batches| batches.contains(batch)) {
             if let Read::Found(object) = self.object(&name).await? {
                 self.cache.lock().insert(&name, object.clone());
                 return Ok(Some(object));

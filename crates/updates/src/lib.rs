@@ -24,6 +24,7 @@ pub mod pretend;
 mod reader;
 pub mod rule;
 mod shelf;
+mod stock;
 mod submission;
 mod surroundings;
 pub mod tables;

@@ -57,7 +57,9 @@ pub(crate) struct Draft<'a> {
     parts: Vec<(Content, Bytes)>,
     /// The body and position of each submission in this batch.
     taken: HashMap<Digest, (Digest, u64)>,
+    /// This batch's. Registering millions takes seconds, so it waits until a row needs it.
     erasures: Register,
+    unregistered: Vec<Arc<Erasure>>,
     ids_lost_through: u64,
 }
 
@@ -67,7 +69,7 @@ impl<'a> Draft<'a> {
         let believed = believed.map(|position| position.min(HIGHEST_BELIEVED));
         let above = believed.into_iter().fold(start.given.max(index.held().position()), u64::max);
         let first = (above.max(index.forgotten()) / LANES + 1) * LANES + lane(index, &start);
-        let (parts, taken, erasures) = Default::default();
+        let (parts, taken, erasures, unregistered) = Default::default();
         Self {
             index,
             start,
@@ -76,6 +78,7 @@ impl<'a> Draft<'a> {
             parts,
             taken,
             erasures,
+            unregistered,
             ids_lost_through: index.ids_lost_through(),
         }
     }
@@ -112,7 +115,7 @@ impl<'a> Draft<'a> {
                 for (at, customers) in customers.chunks(Erasure::MAX_CUSTOMERS).enumerate() {
                     let name = Digest::of_json(&(id, body, expired_use, at));
                     let erasure = Arc::new(sign(name, customers.to_vec(), position));
-                    self.erasures.insert(erasure.clone());
+                    self.unregistered.push(erasure.clone());
                     self.add(Content::Erasure { receipt: Some(receipt), erasure });
                 }
             }
@@ -122,6 +125,7 @@ impl<'a> Draft<'a> {
     }
 
     fn add_rows(&mut self, receipt: Receipt, rows: &[RowHead], cells: Bytes, repair: Option<Repair>) {
+        self.unregistered.drain(..).for_each(|erasure| _ = self.erasures.insert(erasure));
         // A repaired row knew only of the erasures that this log had stored before it can have been sent.
         let sent_from = repair.map(|it| match it.is_undated {
             true => self.index.gap().map_or(0, |gap| gap.first),

@@ -17,6 +17,7 @@ use crate::{
     index::{Recall, Saved},
     pack::{Encoded, Heads, Label, decode},
     shelf::{self, ATTEMPTS, CALLS, KEEPS_CHANGING, Read},
+    stock::{Stock, Stored, batches_of},
     surroundings::work,
 };
 
@@ -32,34 +33,6 @@ pub(crate) struct Reader {
     pub cache: Mutex<Cache>,
 }
 
-/// What the store held at the last look.
-#[derive(Default)]
-pub(crate) struct Stock {
-    pub loose: BTreeMap<String, Stored>,
-    /// As of the last look that listed them. Most looks take the summaries' word.
-    pub packs: BTreeMap<String, Stored>,
-    pub summaries: Vec<String>,
-    /// What those name.
-    pub summarised: BatchSet,
-    /// What the packs hold.
-    pub packed: BatchSet,
-    /// Each is read in full before it counts again.
-    pub damaged: BTreeSet<String>,
-    pub has_looked: bool,
-}
-
-#[derive(Clone)]
-pub(crate) struct Stored {
-    pub label: Label,
-    pub bytes: usize,
-}
-
-impl Stored {
-    pub fn of(object: &Encoded) -> Self {
-        Self { label: object.pack.label.clone(), bytes: object.bytes.len() }
-    }
-}
-
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Depth {
     /// Lists the packs only if it must, so that it costs the same however long the log is.
@@ -67,14 +40,22 @@ pub(crate) enum Depth {
     Thorough,
 }
 
-impl Stock {
-    /// A damaged object counts as absent, so that a journal puts it back.
-    pub fn note_damage(&mut self, name: &str) {
-        self.loose.remove(name);
-        self.packs.remove(name);
-        if self.damaged.insert(name.into()) {
-            tracing::warn!("{name} is damaged in the member's store");
-        }
+/// The objects that one reading has listed, and then not found.
+#[derive(Default)]
+struct Gone {
+    names: BTreeSet<String>,
+    is_news: bool,
+}
+
+impl Gone {
+    fn note(&mut self, name: &str) {
+        self.is_news |= self.names.insert(name.into());
+    }
+
+    /// An object has probably been replaced. But one that is listed a second time is simply lost, as when an S3 server
+    /// keeps a name and loses its bytes.
+    fn calls_for_another_listing(&mut self) -> bool {
+        std::mem::take(&mut self.is_news)
     }
 }
 
@@ -99,11 +80,11 @@ impl Reader {
         if !self.stock.lock().has_looked {
             self.load_saved_index().await?;
         }
-        let mut rounds = 0;
+        let (mut rounds, mut gone) = (0, Gone::default());
         for _ in 0..ATTEMPTS {
             // Only what was known of before the listing began can be missing from it.
             let named = BatchSet::of(self.index.read().cursor());
-            let Some(absent) = self.read_news(&named, depth, last_look).await? else { continue };
+            let Some(absent) = self.read_news(&named, depth, last_look, &mut gone).await? else { continue };
             self.note_absent(absent, journal).await?;
             rounds += 1;
             let index = self.index.read();
@@ -135,10 +116,11 @@ impl Reader {
         named: &BatchSet,
         depth: Depth,
         last: Option<Duration>,
+        gone: &mut Gone,
     ) -> Result<Option<BatchSet>> {
         let listing = shelf::list_log(&*self.store).await?;
-        let Some(summarised) = self.read_summaries(&listing.summaries).await? else { return Ok(None) };
-        let Some(loose) = self.read_loose(&listing.batches, last).await? else { return Ok(None) };
+        let Some(summarised) = self.read_summaries(&listing.summaries, gone).await? else { return Ok(None) };
+        let Some(loose) = self.read_loose(&listing.batches, last, gone).await? else { return Ok(None) };
         let (mut packed, is_plain) = {
             let (index, stock) = (self.index.read(), self.stock.lock());
             let joined = summarised.without(&stock.summarised);
@@ -147,13 +129,13 @@ impl Reader {
             let is_plain = stock.has_looked
                 && summarised.covers(&stock.summarised)
                 && index.held().covers(&joined)
-                && (absent.is_empty() || absent == *index.absent() && listing.summaries == stock.summaries)
+                && index.absent().covers(&absent)
                 && !joined.overlaps(index.absent())
                 && !listing.summaries.iter().any(|name| stock.damaged.contains(name));
             (packed, is_plain)
         };
         if depth == Depth::Thorough || !is_plain {
-            let Some(found) = self.read_packs(last).await? else { return Ok(None) };
+            let Some(found) = self.read_packs(last, gone).await? else { return Ok(None) };
             packed = found;
         }
         let absent = named.without(&packed).without(&loose);
@@ -166,7 +148,7 @@ impl Reader {
         Ok(Some(absent))
     }
 
-    async fn read_summaries(&self, names: &[String]) -> Result<Option<BatchSet>> {
+    async fn read_summaries(&self, names: &[String], gone: &mut Gone) -> Result<Option<BatchSet>> {
         {
             let stock = self.stock.lock();
             if stock.summaries == names && !names.iter().any(|name| stock.damaged.contains(name)) {
@@ -175,7 +157,10 @@ impl Reader {
         }
         let mut summarised = BatchSet::default();
         for name in names {
-            let Some(bytes) = self.store.get(name).await? else { return Ok(None) };
+            let bytes = self.store.get(name).await?.ok_or_else(|| gone.note(name)).unwrap_or_default();
+            if gone.calls_for_another_listing() {
+                return Ok(None);
+            }
             match decode(&bytes) {
                 Ok(batches) => {
                     summarised.add(&batches);
@@ -187,7 +172,12 @@ impl Reader {
         Ok(Some(summarised))
     }
 
-    async fn read_loose(&self, names: &[String], last_look: Option<Duration>) -> Result<Option<BatchSet>> {
+    async fn read_loose(
+        &self,
+        names: &[String],
+        last_look: Option<Duration>,
+        gone: &mut Gone,
+    ) -> Result<Option<BatchSet>> {
         let unread = {
             let mut stock = self.stock.lock();
             stock.loose.retain(|name, _| names.binary_search(name).is_ok());
@@ -195,16 +185,30 @@ impl Reader {
         };
         for names in unread.chunks(CALLS) {
             let reads = futures::future::try_join_all(names.iter().map(|name| self.object(name))).await?;
-            if reads.iter().any(|read| matches!(read, Read::Gone)) {
-                return Ok(None);
-            }
-            let found = names.iter().zip(reads).filter_map(|(&name, read)| match read {
-                Read::Found(object) => Some((name.clone(), object)),
-                _ => None,
-            });
+            let found = names
+                .iter()
+                .zip(reads)
+                .filter_map(|(&name, read)| Some((name.clone(), self.found(name, read, gone)?)));
             self.add_loose(found.collect(), last_look).await?;
         }
-        Ok(Some(self.stock.lock().loose.values().map(|it| &it.label.batches).collect()))
+        Ok((!gone.calls_for_another_listing()).then(|| batches_of(&self.stock.lock().loose)))
+    }
+
+    fn found<T>(&self, name: &str, read: Read<T>, gone: &mut Gone) -> Option<T> {
+        match read {
+            Read::Found(found) => return Some(found),
+            Read::Gone => gone.note(name),
+            Read::Damaged => self.stock.lock().note_damage(name),
+        }
+        None
+    }
+
+    /// Lists the packs, alongside any look. It returns whether they hold just what the looks have taken them to.
+    pub async fn check_packs(&self, last_look: Option<Duration>) -> Result<bool> {
+        let packed = self.stock.lock().packed.clone();
+        let absent = self.index.read().absent().clone();
+        let found = self.read_packs(last_look, &mut Gone::default()).await?;
+        Ok(found.is_some_and(|found| found.covers(&packed) && !found.overlaps(&absent)))
     }
 
     pub async fn add_loose(
@@ -220,39 +224,27 @@ impl Reader {
         Ok(())
     }
 
-    async fn read_packs(&self, last_look: Option<Duration>) -> Result<Option<BatchSet>> {
+    async fn read_packs(&self, last_look: Option<Duration>, gone: &mut Gone) -> Result<Option<BatchSet>> {
         let names = shelf::list_packs(&*self.store).await?;
         let labels = Vec::from_iter(names.iter().map(|name| self.label(name)));
         let labels: Vec<_> = stream::iter(labels).buffered(CALLS).try_collect().await?;
         let (held, mut packs) = (self.index.read().held().clone(), BTreeMap::new());
         for (name, read) in names.into_iter().zip(labels) {
-            let stored = match read {
-                Read::Found(stored) => stored,
-                Read::Gone => return Ok(None),
-                Read::Damaged => {
-                    self.stock.lock().note_damage(&name);
-                    continue;
-                }
-            };
+            let Some(stored) = self.found(&name, read, gone) else { continue };
             let is_newly_thinned = stored.label.is_thinned && {
                 let stock = self.stock.lock();
                 stock.has_looked && !stock.packs.contains_key(&name)
             };
             if is_newly_thinned || !held.covers(&stored.label.batches) {
-                match shelf::read_heads(&*self.store, &name).await? {
-                    Read::Found(heads) => self.add(vec![heads], last_look).await?,
-                    Read::Gone => return Ok(None),
-                    Read::Damaged => {
-                        self.stock.lock().note_damage(&name);
-                        continue;
-                    }
-                }
+                let read = shelf::read_heads(&*self.store, &name).await?;
+                let Some(heads) = self.found(&name, read, gone) else { continue };
+                self.add(vec![heads], last_look).await?;
             }
             packs.insert(name, stored);
         }
-        let packed = packs.values().map(|it| &it.label.batches).collect();
-        self.stock.lock().packs = packs;
-        Ok(Some(packed))
+        let packed = batches_of(&packs);
+        self.stock.lock().packs = packs.into();
+        Ok((!gone.calls_for_another_listing()).then_some(packed))
     }
 
     async fn label(&self, name: &str) -> Result<Read<Stored>> {
@@ -308,7 +300,8 @@ impl Reader {
 
     /// Visits every stored batch at or above a position, and perhaps others. Some may come twice.
     pub async fn visit_heads(&self, from: u64, mut visit: impl FnMut(&Head)) -> Result<()> {
-        'attempt: for _ in 0..ATTEMPTS {
+        let mut gone = Gone::default();
+        for _ in 0..ATTEMPTS {
             // In this order, since a loose batch is deleted only once a pack has it.
             let mut names = shelf::list_log(&*self.store).await?.batches;
             names.extend(shelf::list_packs(&*self.store).await?);
@@ -316,14 +309,13 @@ impl Reader {
             for names in names.chunks(CALLS) {
                 let reads = names.iter().map(|name| shelf::read_heads(&*self.store, name));
                 for (name, read) in names.iter().zip(futures::future::try_join_all(reads).await?) {
-                    match read {
-                        Read::Found(heads) => heads.heads.iter().for_each(|head| visit(head)),
-                        Read::Gone => continue 'attempt,
-                        Read::Damaged => self.stock.lock().note_damage(name),
-                    }
+                    let found = self.found(name, read, &mut gone);
+                    found.iter().flat_map(|it| &it.heads).for_each(|head| visit(head));
                 }
             }
-            return Ok(());
+            if !gone.calls_for_another_listing() {
+                return Ok(());
+            }
         }
         bail!(KEEPS_CHANGING)
     }

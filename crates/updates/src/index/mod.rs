@@ -268,8 +268,11 @@ impl Index {
         }
     }
 
-    /// The slow half of [`Self::add`], for one part. It shows nothing yet, so readers may come in between.
+    /// The slow half of [`Self::add`], for one part. Readers may come in between, since it shows no row yet.
     pub(crate) fn prepare(&mut self, batch: BatchId, content: &Content) {
+        if let Content::Erasure { erasure, .. } = content {
+            self.register.insert(erasure.clone());
+        }
         if !self.held.contains(batch) {
             for row in content.rows().iter().filter(|row| !row.is_retired) {
                 let place = self.place(batch, &row.customer, row.offset);
@@ -315,7 +318,6 @@ impl Index {
                 *highest = std::cmp::max_by_key(*highest, copy, |it| (it.position, it.batch));
             }
             if let Content::Erasure { erasure, .. } = &part.content {
-                self.register.insert(erasure.clone());
                 let stored = self.erasures_stored.entry(erasure.name).or_insert(head.position);
                 *stored = head.position.min(*stored);
             }

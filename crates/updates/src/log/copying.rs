@@ -11,7 +11,6 @@ use crate::{
     batch_set::{Point, Span},
     journal::{JOURNAL_BYTES, Journal},
     pack::Encoded,
-    reader::Depth,
     shelf::Read,
     waits::Waits,
 };
@@ -32,7 +31,7 @@ impl UpdateLog {
         for batch in batches {
             if !self.at_hand.lock().contains(batch) {
                 if self.reader.object_with(batch).await?.is_none() {
-                    self.follow(Depth::Thorough).await?;
+                    self.check().await?;
                 }
                 objects
                     .push(self.reader.object_with(batch).await?.context("the store has just lost a batch")?);
@@ -62,12 +61,7 @@ impl UpdateLog {
         if lacking.is_empty() || journal.is_failing {
             return Ok(());
         }
-        let mut holders = {
-            let stock = self.reader.stock.lock();
-            let all =
-                stock.loose.iter().chain(&stock.packs).filter(|(_, it)| lacking.overlaps(&it.label.batches));
-            Vec::from_iter(all.map(|(name, stored)| (name.clone(), stored.clone())))
-        };
+        let mut holders = self.reader.holders(|batches| lacking.overlaps(batches));
         holders.sort_by_cached_key(|(_, stored)| stored.label.batches.position());
         let too_old = match self.found_at_start.get().is_none_or(|found| found.overlaps(&lacking)) {
             true => Waits::load(&*self.reader.store).await?.older_than(journal.kept_for),

@@ -3,7 +3,7 @@
 //! Any embedder may do this at any time. Nothing is deleted until an object that has all of it is stored, so two that
 //! work at once, or one that crashes, leave only packs that overlap. The next merge makes those one.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use futures::future::try_join_all;
@@ -12,8 +12,9 @@ use super::UpdateLog;
 use crate::{
     BatchSet,
     pack::{Encoded, Pack},
-    reader::{Depth, Stock, Stored},
+    reader::Depth,
     shelf::{self, CALLS, Read},
+    stock::{Stock, Stored, batches_of},
 };
 
 /// Loose batches are joined once there are this many, since every look lists them.
@@ -22,7 +23,6 @@ pub(super) const LOOSE_BATCHES: usize = 256;
 const PACK_BYTES: usize = 8 << 20;
 /// Packs of like size are merged once there are this many, so that a row is rewritten only a few times.
 const PACKS_PER_MERGE: usize = 8;
-const CHECK_PACKS_EVERY: Duration = Duration::from_secs(10);
 
 impl UpdateLog {
     /// The work that no submission waits for. Call it every few seconds.
@@ -34,16 +34,9 @@ impl UpdateLog {
             journal.tend().await.ok();
             self.at_hand.lock().clone_from(journal.batches());
         }
-        let is_whole = self.index().is_whole();
-        let is_listed = {
-            let stock = self.reader.stock.lock();
-            stock.has_looked && batches_of(&stock.packs).covers(&stock.packed)
-        };
-        let is_checked = self.clock.uptime() < *self.packs_checked.lock() + CHECK_PACKS_EVERY;
-        if !(is_whole && is_listed && is_checked) {
-            self.follow(Depth::Thorough).await?;
-        }
-        if is_join_due(&self.reader.stock.lock()) {
+        self.check_if_due().await?;
+        let packed = batches_of(&self.packs());
+        if is_join_due(&self.reader.stock.lock(), &packed) {
             self.join().await?;
         }
         // Thinning may take minutes, and joining must go on meanwhile.
@@ -72,19 +65,19 @@ impl UpdateLog {
             self.delete(&summaries).await?;
             self.delete(&joined).await?;
         }
-        self.follow(Depth::Thorough).await
+        self.check().await
     }
 
     /// Returns whether there were packs to merge.
     pub(super) async fn merge(&self) -> Result<bool> {
-        let names = to_merge(&self.reader.stock.lock().packs);
+        let names = to_merge(&self.packs());
         if names.is_empty() {
             return Ok(false);
         }
         if let Some(pack) = self.read_together(&names).await? {
             self.replace(names, pack).await?;
         }
-        self.follow(Depth::Thorough).await.map(|()| true)
+        self.check().await.map(|()| true)
     }
 
     pub(super) async fn replace(&self, mut names: Vec<String>, pack: Pack) -> Result<String> {
@@ -113,16 +106,12 @@ impl UpdateLog {
     }
 }
 
-fn batches_of(objects: &BTreeMap<String, Stored>) -> BatchSet {
-    objects.values().map(|stored| &stored.label.batches).collect()
-}
-
 /// A loose copy of a packed batch comes from a late put or a backup, and may have rows that the pack has thinned.
-fn is_join_due(stock: &Stock) -> bool {
+fn is_join_due(stock: &Stock, packed: &BatchSet) -> bool {
     stock.loose.len() >= LOOSE_BATCHES
         || stock.loose.values().map(|stored| stored.bytes).sum::<usize>() >= PACKS_PER_MERGE * PACK_BYTES
         || stock.summaries.len() > 1
-        || stock.packed.overlaps(&batches_of(&stock.loose))
+        || packed.overlaps(&batches_of(&stock.loose))
 }
 
 fn by_size<'a>(objects: impl Iterator<Item = (&'a String, &'a Stored)>) -> Vec<Vec<String>> {

@@ -3,6 +3,7 @@
 //! It starts no task and sets no timer, so its owner decides when anything happens. Any call may be dropped at any
 //! point, which is no worse than a crash.
 
+mod checking;
 mod copying;
 mod joining;
 mod mending;
@@ -10,7 +11,7 @@ mod thinning;
 mod tidying;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::SeqCst},
@@ -59,8 +60,7 @@ pub struct UpdateLog {
     at_hand: Mutex<BatchSet>,
     /// What the first look found, which may be too old for the journal.
     found_at_start: OnceLock<BatchSet>,
-    /// The uptime at the last thorough look.
-    packs_checked: Mutex<Duration>,
+    checks: Mutex<checking::Checks>,
     looks_begun: AtomicU64,
     /// The uptime at which the last look began that succeeded.
     followed: Mutex<Option<Duration>>,
@@ -94,7 +94,7 @@ impl UpdateLog {
         Self {
             tidying: AsyncMutex::default(),
             repacking: AsyncMutex::default(),
-            packs_checked: Mutex::default(),
+            checks: Mutex::default(),
             writer: AsyncMutex::default(),
             looking: AsyncMutex::default(),
             reader: Reader::new(store, Index::new(register, settings.is_bank)),
@@ -145,7 +145,7 @@ impl UpdateLog {
         self.followed.lock().map(|began| self.clock.uptime().saturating_sub(began))
     }
 
-    /// It fires when the index gains or loses a batch.
+    /// It fires whenever the index may have gained or lost a batch.
     pub fn changes(&self) -> watch::Receiver<()> {
         self.changes.subscribe()
     }
@@ -182,9 +182,6 @@ impl UpdateLog {
         looked?;
         self.found_at_start.get_or_init(|| self.index().held().clone());
         *self.followed.lock() = Some(began);
-        if depth == Depth::Thorough {
-            *self.packs_checked.lock() = began;
-        }
         *last_good = number;
         Ok(())
     }
@@ -197,6 +194,7 @@ impl UpdateLog {
         let unix_us = self.clock.unix_us();
         self.follow(Depth::Quick).await?;
         self.mend(&mut writer).await?;
+        let mut acknowledged = BTreeSet::new();
         let mut outcomes = Vec::with_capacity(submissions.len());
         for group in submissions.chunk_by(|a, b| a.repair.is_some() == b.repair.is_some()) {
             let is_repair = group[0].repair.is_some();
@@ -204,21 +202,24 @@ impl UpdateLog {
             let start = self.start(&writer, unix_us, repairs_from.is_some());
             let (index, group) = (self.reader.index.clone(), group.to_vec());
             let rows: usize = group.iter().map(Submission::rows).sum();
-            let (batch, appended) = work(rows * size_of::<RowHead>(), move || {
+            let (batch, appended, repeated) = work(rows * size_of::<RowHead>(), move || {
                 let index = index.read();
                 let mut draft = Draft::new(&index, start);
                 let appended = Vec::from_iter(group.iter().map(|submission| draft.take(submission)));
-                ((!draft.is_empty()).then(|| draft.finish(repairs_from)), appended)
+                // A retry's first attempt may be a peer's, or may have failed at the journal.
+                let repeated =
+                    Vec::from_iter(group.iter().filter_map(|it| Some(index.submission(it.id)?.batch)));
+                ((!draft.is_empty()).then(|| draft.finish(repairs_from)), appended, repeated)
             })
             .await;
+            acknowledged.extend(repeated);
             if let Some(batch) = batch {
+                acknowledged.insert(batch.head.id);
                 self.put(&mut writer, batch).await?;
             }
             outcomes.extend(appended);
         }
-        // A retry's first attempt may be a peer's, or may have failed at the journal.
-        let taken = submissions.iter().filter_map(|it| self.index().last_use(it.id)).map(|known| known.batch);
-        self.copy_news_and(taken.collect()).await?;
+        self.copy_news_and(acknowledged).await?;
         Ok(outcomes)
     }
 
@@ -259,7 +260,7 @@ impl UpdateLog {
             if let Some(fetched) = self.reader.rows(asked).await? {
                 return Ok(fetched);
             }
-            self.follow(Depth::Thorough).await?;
+            self.check().await?;
             if !self.index().is_whole() {
                 self.mend(&mut *self.writer.lock().await).await?;
             }

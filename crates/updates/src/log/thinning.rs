@@ -19,7 +19,6 @@ use crate::{
     BatchSet, Index,
     batch::{Content, Head, Keep, RowHead},
     pack::{Pack, decode, encode},
-    reader::Depth,
     shelf::{self, DEAD, KEEPS_CHANGING, Read},
     surroundings::work,
 };
@@ -119,7 +118,8 @@ impl UpdateLog {
             self.rewrite(name, &due, &needed, &mut customers).await?;
         }
         self.delete(&Vec::from_iter(lists.range(..expired_below).map(|(&it, _)| list_name(it)))).await?;
-        self.follow(Depth::Thorough).await
+        self.check().await?;
+        self.delete_damaged().await
     }
 
     /// A row that has come to life again is struck off its list, so that its time starts afresh when it next dies.
@@ -145,11 +145,8 @@ impl UpdateLog {
             self.join().await?;
         }
         while !due.0.is_empty() && self.merge().await? {}
-        let names = {
-            let stock = self.reader.stock.lock();
-            let packs = stock.packs.iter().filter(|(_, stored)| due.touches(&stored.label.batches));
-            Vec::from_iter(packs.map(|(name, _)| name.clone()))
-        };
+        let holders = self.reader.holders(|batches| due.touches(batches)).into_iter().map(|(name, _)| name);
+        let names = Vec::from_iter(holders.filter(|name| name.starts_with(shelf::PACKS)));
         let mut customers = HashMap::<_, Due>::new();
         for name in &names {
             let Read::Found(pack) = shelf::read_heads(&*self.reader.store, name).await? else {

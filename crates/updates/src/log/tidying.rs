@@ -11,7 +11,6 @@ use crate::{
     batch::{Keep, RowHead},
     dead::dead_rows,
     pack::encode,
-    reader::Depth,
     shelf,
     surroundings::work,
     waits::{IDS_KEPT, Stopwatch, Waits},
@@ -68,7 +67,7 @@ impl UpdateLog {
     pub async fn tidy(&self, mut needs: Needs) -> Result<()> {
         let mut tidying = self.tidying.lock().await;
         self.show(&needs.served);
-        self.follow(Depth::Thorough).await?;
+        self.check().await?;
         if needs.tables.is_empty() || !self.index().is_whole() {
             return Ok(());
         }

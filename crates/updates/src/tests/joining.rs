@@ -103,3 +103,27 @@ async fn a_pack_that_is_lost_or_damaged_is_put_back_or_reported() {
         assert_eq!(served(&member.embedder().await, "c2").await, Some(positions[2]));
     }
 }
+
+#[tokio::test]
+async fn a_running_embedder_mends_a_batch_that_has_rotted_since_it_was_read() {
+    let (member, mut positions) = (Member::default(), Vec::new());
+    let log = member.embedder().await;
+    send_more(&log, &mut positions, 40).await;
+    let (whole, name) = (member.backup(), member.names(shelf::LOG).pop().unwrap());
+    member.copy_in(&[(name.clone(), "rot".into())].into());
+    for _ in 0..3 {
+        member.wait(DAY / 100);
+        log.tend().await.and(log.look().await).unwrap();
+    }
+    assert_eq!(member.backup()[&name], whole[&name]);
+}
+
+#[tokio::test]
+async fn a_batch_that_is_listed_and_never_there_is_a_loss_and_stops_no_look() {
+    let (member, mut positions) = (Member::default(), Vec::new());
+    send_more(&member.embedder().await, &mut positions, 2).await;
+    let names = member.names(shelf::LOG);
+    member.store.objects.0.lock().remove(&names[0]);
+    *member.store.listings.lock() = Some(vec![names; 100]);
+    assert_eq!(member.embedder().await.index().gap(), Some(Loss { first: positions[0], last: positions[0] }));
+}

@@ -1,0 +1,92 @@
+//! The checks that a look leaves to the background: that the packs are there, and that nothing has rotted.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use anyhow::Result;
+
+use super::UpdateLog;
+use crate::{
+    BatchSet,
+    reader::Depth,
+    shelf::{self, Read},
+    stock::{Stored, batches_of},
+};
+
+const CHECK_EVERY: Duration = Duration::from_secs(10);
+/// On average each check reads this much of the log again, which comes to about 2 GB a day.
+const REREAD_BYTES: usize = 256 << 10;
+/// A small object counts as this large.
+const LEAST_BYTES: usize = 16 << 10;
+
+#[derive(Clone, Default)]
+pub(super) struct Checks {
+    /// The uptime at the last.
+    last: Duration,
+    /// The name of the last object that was read again.
+    reread: String,
+    /// What has been read beyond the allowance.
+    debt: usize,
+}
+
+impl UpdateLog {
+    pub(super) fn packs(&self) -> Arc<BTreeMap<String, Stored>> {
+        self.reader.stock.lock().packs.clone()
+    }
+
+    /// A look that also lists the packs. Submissions wait for that only if something is amiss.
+    pub(super) async fn check(&self) -> Result<()> {
+        self.follow(Depth::Quick).await?;
+        let last_look = *self.followed.lock();
+        let is_as_thought = self.reader.check_packs(last_look).await?;
+        self.changes.send_replace(());
+        if is_as_thought { Ok(()) } else { self.follow(Depth::Thorough).await }
+    }
+
+    pub(super) async fn check_if_due(&self) -> Result<()> {
+        let is_due = self.checks.lock().last + CHECK_EVERY <= self.clock.uptime();
+        if is_due {
+            self.reread_some().await?;
+        }
+        let packed = self.reader.stock.lock().packed.clone();
+        if is_due || !self.index().is_whole() || !batches_of(&self.packs()).covers(&packed) {
+            self.check().await?;
+        }
+        Ok(())
+    }
+
+    /// An embedder may never need a batch again that it has read. A run would then be the first to find it damaged,
+    /// perhaps after the journals had let it go.
+    async fn reread_some(&self) -> Result<()> {
+        let Checks { mut reread, debt, .. } = self.checks.lock().clone();
+        let mut debt = debt.saturating_sub(REREAD_BYTES);
+        let mut objects = self.reader.holders(|_| true);
+        let next = objects.partition_point(|(name, _)| *name <= reread);
+        objects.rotate_left(next);
+        for (name, stored) in objects {
+            if debt >= REREAD_BYTES {
+                break;
+            }
+            self.reader.read_afresh(&name).await?;
+            debt += stored.bytes.max(LEAST_BYTES);
+            reread = name;
+        }
+        *self.checks.lock() = Checks { last: self.clock.uptime(), reread, debt };
+        Ok(())
+    }
+
+    /// Thinning cannot reach the rows in a damaged object, so that goes once others have all its batches.
+    pub(super) async fn delete_damaged(&self) -> Result<()> {
+        let damaged = self.reader.stock.lock().damaged.clone();
+        let sound =
+            BatchSet::from_iter(self.reader.holders(|_| true).iter().map(|(_, it)| &it.label.batches));
+        for name in damaged {
+            if let Read::Found((label, _)) = shelf::read_label(&*self.reader.store, &name).await?
+                && sound.covers(&label.batches)
+                && let Read::Damaged = self.reader.read_afresh(&name).await?
+            {
+                self.reader.store.delete(&name).await?;
+            }
+        }
+        Ok(())
+    }
+}

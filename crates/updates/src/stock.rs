@@ -1,0 +1,56 @@
+//! Which objects a reader has found in the store.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use crate::{
+    BatchSet,
+    pack::{Encoded, Label},
+};
+
+#[derive(Default)]
+pub(crate) struct Stock {
+    pub loose: BTreeMap<String, Stored>,
+    /// As they were last listed. Most looks take the summaries' word. They are shared, since going through them costs
+    /// in proportion to the log, which must not be done under the lock.
+    pub packs: Arc<BTreeMap<String, Stored>>,
+    pub summaries: Vec<String>,
+    /// What those name.
+    pub summarised: BatchSet,
+    /// What the packs hold.
+    pub packed: BatchSet,
+    /// Each is read in full before it counts again.
+    pub damaged: BTreeSet<String>,
+    pub has_looked: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct Stored {
+    pub label: Label,
+    pub bytes: usize,
+}
+
+impl Stored {
+    pub fn of(object: &Encoded) -> Self {
+        Self { label: object.pack.label.clone(), bytes: object.bytes.len() }
+    }
+}
+
+pub(crate) fn batches_of(objects: &BTreeMap<String, Stored>) -> BatchSet {
+    objects.values().map(|stored| &stored.label.batches).collect()
+}
+
+impl Stock {
+    /// A damaged object counts as absent, so that a journal puts it back.
+    pub fn note_damage(&mut self, name: &str) {
+        self.loose.remove(name);
+        if self.packs.contains_key(name) {
+            Arc::make_mut(&mut self.packs).remove(name);
+        }
+        if self.damaged.insert(name.into()) {
+            tracing::warn!("{name} is damaged in the member's store");
+        }
+    }
+}
