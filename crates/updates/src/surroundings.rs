@@ -43,6 +43,10 @@ pub trait Objects: Send + Sync {
     fn delete<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<()>>;
     /// Whether a listing visits the names in order, as a bucket's does. A folder's is sorted only afterwards.
     fn lists_in_order(&self) -> bool;
+    /// Whether a backup or a restore is under way, during which nothing can be deleted.
+    fn is_held(&self) -> BoxFuture<'_, Result<bool>> {
+        async { Ok(false) }.boxed()
+    }
 }
 
 /// The numbered files of an embedder's journal.
@@ -86,6 +90,10 @@ impl Objects for Store {
 
     fn lists_in_order(&self) -> bool {
         self.is_bucket()
+    }
+
+    fn is_held(&self) -> BoxFuture<'_, Result<bool>> {
+        self.is_held().err_into().boxed()
     }
 }
 

@@ -78,7 +78,7 @@ impl Store {
         Ok(())
     }
 
-    pub(super) async fn is_held(&self) -> Result<bool, StoreError> {
+    pub async fn is_held(&self) -> Result<bool, StoreError> {
         let began = Instant::now();
         {
             let seen = self.holds.0.lock();

@@ -44,8 +44,11 @@ impl UpdateLog {
         self.merge().await.map(drop)
     }
 
-    /// Puts every loose batch into a pack, however few there are.
+    /// Puts every loose batch into a pack, however few there are, unless the store is held.
     pub async fn join(&self) -> Result<()> {
+        if self.reader.store.is_held().await? {
+            return Ok(());
+        }
         self.follow(Depth::Quick).await?;
         let (groups, summaries, mut packed) = {
             let stock = self.reader.stock.lock();
@@ -71,7 +74,7 @@ impl UpdateLog {
     /// Returns whether there were packs to merge.
     pub(super) async fn merge(&self) -> Result<bool> {
         let names = to_merge(&self.packs());
-        if names.is_empty() {
+        if names.is_empty() || self.reader.store.is_held().await? {
             return Ok(false);
         }
         if let Some(pack) = self.read_together(&names).await? {

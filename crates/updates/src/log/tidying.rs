@@ -58,9 +58,10 @@ impl UpdateLog {
             return Ok(false);
         }
         let (tidying, now) = (self.tidying.lock().await, self.occasion(active).await?);
-        Ok(now.calls_for_thinning(if may_thin { tidying.thinned } else { tidying.tidied })
+        let is_due = now.calls_for_thinning(if may_thin { tidying.thinned } else { tidying.tidied })
             || tidying.tidied.is_none_or(|last| last.erasures != now.erasures)
-            || self.index().size() > 2 * tidying.size + LEAST_GROWTH)
+            || self.index().size() > 2 * tidying.size + LEAST_GROWTH;
+        Ok(is_due && !self.reader.store.is_held().await?)
     }
 
     /// Bounds the index and saves it, and thins the rows whose time has come. It does nothing during a gap.

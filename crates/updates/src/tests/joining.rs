@@ -127,3 +127,16 @@ async fn a_batch_that_is_listed_and_never_there_is_a_loss_and_stops_no_look() {
     *member.store.listings.lock() = Some(vec![names; 100]);
     assert_eq!(member.embedder().await.index().gap(), Some(Loss { first: positions[0], last: positions[0] }));
 }
+
+/// Nothing could be deleted, so each call would write the same rows again.
+#[tokio::test]
+async fn joining_waits_while_a_backup_holds_the_store() {
+    let member = Member::default();
+    let log = member.embedder().await;
+    send_more(&log, &mut Vec::new(), 256).await;
+    for (is_held, objects) in [(true, 256), (false, 2)] {
+        *member.store.is_held.lock() = is_held;
+        log.tend().await.unwrap();
+        assert_eq!(member.backup().len(), objects);
+    }
+}

@@ -36,6 +36,7 @@ type Backup = BTreeMap<String, Bytes>;
 struct TestStore {
     objects: PretendStore,
     calls: Mutex<Vec<String>>,
+    is_held: Mutex<bool>,
     /// After so many more puts and deletes, all of them fail.
     writes_left: Mutex<Option<usize>>,
     /// The puts that failed, which may yet land.
@@ -89,6 +90,10 @@ impl Objects for TestStore {
             self.objects.delete(name).await
         }
         .boxed()
+    }
+
+    fn is_held(&self) -> BoxFuture<'_, Result<bool>> {
+        async { Ok(*self.is_held.lock()) }.boxed()
     }
 
     fn lists_in_order(&self) -> bool {
