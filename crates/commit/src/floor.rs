@@ -293,7 +293,11 @@ impl Floors {
 
     /// Whether a snapshot with this cursor has all of the member's updates that the gateway must answer with.
     pub fn is_reached_by(&self, member: &str, cursor: &LogCursor) -> bool {
-        self.own.of(member).iter().all(|it| cursor.covers(it) || !self.keys.counts(member, it))
+        // Every request asks this, and the two are nearly always equal, which is quicker to see.
+        self.own
+            .of(member)
+            .iter()
+            .all(|it| it.cursor() == cursor || cursor.covers(it) || !self.keys.counts(member, it))
     }
 
     /// The member's cursors in the latest declaration up to this revision.
