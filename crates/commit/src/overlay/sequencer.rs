@@ -116,6 +116,8 @@ pub struct Sequencer<C> {
     restart_target: Option<(Revision, u64)>,
     /// The next version, once a switch to it has been allowed.
     in_step: Option<Version>,
+    /// The bank's latest reply brought nothing for the active version.
+    is_bank_at_a_stand: bool,
     awaited_for_switch: UnchangedTimer<Version>,
     awaited_for_announcement: UnchangedTimer<(Revision, bool)>,
 }
@@ -135,6 +137,7 @@ impl<C> Sequencer<C> {
             roster_target: None,
             restart_target: None,
             in_step: None,
+            is_bank_at_a_stand: false,
             awaited_for_switch: UnchangedTimer::default(),
             awaited_for_announcement: UnchangedTimer::default(),
         }
@@ -188,6 +191,11 @@ impl<C> Sequencer<C> {
     /// A reply is taken whole, or not at all.
     pub fn on_reply(&mut self, member: &str, mut offers: Vec<Offer<C>>) -> Result<(), Misconduct> {
         let (summary, wanted) = (&self.head.summary, &self.wanted);
+        if let Some(active) = wanted.active.as_ref().filter(|it| it.place(member) == Some(it.bank)) {
+            self.is_bank_at_a_stand = offers
+                .iter()
+                .all(|offer| offer.question.version != active.version || offer.changes.is_none());
+        }
         let has_old_floor = !summary.floor(member).iter().all(|it| wanted.keys.counts(member, it));
         offers.retain(|offer| {
             let is_news = |origin| {
@@ -339,8 +347,8 @@ impl<C> Sequencer<C> {
             loses_the_bank |= after.contains(origin.bank) && !before.contains(origin.bank);
         }
         // A bank whose store has lost the active version never catches up in it, and no switch is allowed until the
-        // next version is announced. Gateways then refuse until the switch.
-        let next = self.wanted.next.as_ref();
+        // next version is announced. Gateways then refuse until the switch. One that was only interrupted is waited for.
+        let next = self.wanted.next.as_ref().filter(|_| self.is_bank_at_a_stand);
         loses_the_bank &= next.is_none_or(|next| self.head.summary.behind(next).contains(next.bank));
         let waited = self.awaited_for_announcement.observe((self.announced.revision, loses_the_bank), now);
         (!loses_one || !loses_the_bank && waited >= PATIENCE).then(|| self.head.clone())
