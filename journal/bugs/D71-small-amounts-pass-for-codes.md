@@ -1,11 +1,11 @@
 # D71. Small amounts with stray dates take no larger amount
 
-Found by an independent tester. The fix of [D68](D68-dates-as-bare-numbers-in-csv.md) caused it. **It is open.**
+Found by an independent tester. The fix of [D68](D68-dates-as-bare-numbers-in-csv.md) caused it.
 
 **How it showed.** A CSV column had amounts under 10,000, and a spreadsheet had made dates of 2% of them. An update with 12000 was refused, as if the column held dates. No answer was wrong.
 
 **Cause.** Numbers under 10,000 count as codes, so the column looks like one of dates in which most cells say "never".
 
-**What to try.** If dates are a minority, check the column only when its other numbers have few distinct values. That has not been built. D68's fix stays, since that bug gave wrong answers.
+**Fix.** If dates are a minority, the column is guarded as one of dates only when its other numbers have at most eight distinct values, as codes do. Bins that were fitted earlier keep their guard until the next `train`.
 
-**Test.** `misreadings::d71_small_amounts_with_stray_dates_take_a_larger_amount`, in `data`, is expected to fail.
+**Test.** `misreadings::small_amounts_with_stray_dates_take_a_larger_amount`, in `data`.

@@ -10,7 +10,6 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | bug | what is left |
 |---|---|
 | U128 | Behind the fix of U125, a gateway that is cut off together with an embedder renews its old word, so a recovery can still hide a lost erasure. |
-| D71 | Since the fix of D68, small amounts with stray dates take no larger amount. |
 | N47 | Lost entries, or a version that is no longer kept, end a `replay` if the leader's disk lacks the peaks too, although a standby's has them. |
 | U77 | Behind the fix of U47, a write that is held up across a restore can still take the position of a lost entry that no journal has, and hide that loss. |
 | U113 | While a loss is open and no gateway or coordinator is up, a new erasure or a repair with `--give-up` can take the position of a later lost entry, and hide that loss. |
@@ -406,7 +405,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [D67](D67-the-example-gave-other-risks.md). `reproduce.py` gave other risks than the gateways for some kinds of column.
 - [D68](D68-dates-as-bare-numbers-in-csv.md). Dates that a CSV file wrote as bare numbers were read as seconds.
 - [D69](D69-a-stale-description-misread-updates.md). An embedder read updates by an old copy of the table's description.
-- [D71](D71-small-amounts-pass-for-codes.md). Small amounts with stray dates take no larger amount. It is open.
+- [D71](D71-small-amounts-pass-for-codes.md). Small amounts with stray dates took no larger amount.
 - [D70](D70-rows-named-success.md). A file of rows that was named `success.tsv` was still passed over.
 
 ## etcd and S3

@@ -289,8 +289,20 @@ impl Charter {
         self.names(self.everyone())
     }
 
+    /// Whether a column is banned, under any spelling of its name.
     pub fn bans(&self, column: &str) -> bool {
-        self.banned_columns.iter().any(|banned| banned.to_lowercase() == column.trim().to_lowercase())
+        let is_listed =
+            self.banned_columns.iter().any(|it| crate::column_key(it) == crate::column_key(column));
+        is_listed && !self.needed_columns().any(|needed| needed == column)
+    }
+
+    /// Whether a column of the bank's holds an application field, under any spelling of its name.
+    pub fn has_field(&self, column: &str) -> bool {
+        self.application.iter().any(|field| crate::column_key(field) == crate::column_key(column))
+    }
+
+    fn needed_columns(&self) -> impl Iterator<Item = &str> {
+        self.application.iter().map(String::as_str).chain(["customer_id", "default"])
     }
 
     /// A version that has been served for longer has missed a night, and the operators are alerted.
@@ -337,9 +349,9 @@ impl Charter {
             &self.risk_rises_with,
             self.risk_may_fall_with.as_deref(),
         )?;
-        for needed in self.application.iter().map(String::as_str).chain(["customer_id", "default"]) {
+        for needed in self.needed_columns() {
             require(
-                !self.bans(needed),
+                !self.banned_columns.iter().any(|banned| banned.to_lowercase() == needed.to_lowercase()),
                 "banned_columns",
                 format!("cannot list `{needed}`, which the bank needs"),
             )?;

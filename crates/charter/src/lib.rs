@@ -16,6 +16,7 @@ mod lives;
 mod log_cursor;
 mod manifest;
 mod members;
+mod names;
 mod nightly;
 mod policy;
 mod serving;
@@ -43,6 +44,7 @@ pub use manifest::{
     Blinded, Candidate, CarriedOver, Contents, Manifest, Publication, Seal, SignedVersion, Unsigned,
 };
 pub use members::{MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, Panel};
+pub use names::{column_key, plain_letters};
 pub use nightly::{Gates, Night, Schedule, TimeOfDay};
 pub use policy::{FlaggedPolicy, Policy};
 pub use serving::{LONGEST_LEASE, ServingTerms};

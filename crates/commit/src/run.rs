@@ -90,6 +90,9 @@ pub struct Run {
     pub inputs: Option<Inputs>,
     /// By member.
     pub ingested: Vec<Option<Ingested>>,
+    /// How many of the roster's customers each member has a record of.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub records: BTreeMap<String, u64>,
     /// The last few commits, oldest first.
     pub commits: Vec<Commit>,
     /// By member: the digest of each reply, as it was first received.
@@ -217,6 +220,7 @@ impl Run {
             nonce: Digest::default(),
             inputs: None,
             ingested: vec![None; members],
+            records: BTreeMap::new(),
             commits: Vec::new(),
             replies: vec![BTreeMap::new(); members],
             examined_through: None,
@@ -263,6 +267,13 @@ impl Run {
         if self.candidate.as_ref() != Some(&candidate) {
             (self.candidate, self.report, self.version) = (Some(candidate), report, None);
         }
+    }
+
+    /// The share of the roster that each member has a record of.
+    pub fn matched(&self) -> BTreeMap<String, f64> {
+        let roster = self.inputs.as_ref().map_or(1, |inputs| inputs.customers.max(1));
+        let share = |records: u64| records.min(roster) as f64 / roster as f64;
+        self.records.iter().map(|(member, &records)| (member.clone(), share(records))).collect()
     }
 
     /// Notes a warning about a member's data, unless it is empty or an earlier term has noted it.

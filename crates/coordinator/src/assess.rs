@@ -192,6 +192,7 @@ impl Attempt<'_> {
             model_digest: candidate.model_digest(),
             label_privacy: self.leader.record().label_privacy(),
             columns: self.columns.lock().await.clone(),
+            matched: self.pinned(|run| run.matched()),
             checks,
             history,
             figures,

@@ -92,7 +92,7 @@ pub enum RunError {
     Breach { step: Step, breach: Breach },
     #[error(
         "{0} has data on none of the roster's customers; its `customer_id` must hold the label holder's IDs, \
-         with the same case, spaces and leading zeros"
+         with the same case, spaces and leading zeros, or its TOML file needs an `id_form`"
     )]
     NoRecords(&'static str),
     #[error("it now names other data than this run has pinned")]

@@ -33,7 +33,7 @@ impl Attempt<'_> {
     pub async fn examine(
         &self,
         contents: &Contents,
-        (roster, heads): (&Roster, &Heads),
+        (roster, customers, heads): (&Roster, &data::CustomerList, &Heads),
         assessment: &Assessment,
         history: impl Future<Output = Result<History, RunError>>,
     ) -> Result<(Manifest, History, SampledEmbeddings), RunError> {
@@ -60,6 +60,9 @@ impl Attempt<'_> {
                 return Err(RunError::MalformedRecords);
             }
             if let Some(warning) = member_checks::sameness(&embeddings, embeddings.len() / rows, &records) {
+                self.warn(member, warning).await;
+            }
+            if let Some(warning) = member_checks::unmatched_kind(customers, &records) {
                 self.warn(member, warning).await;
             }
             let (salt_key, contents) = (Secret::new(wire::digest(&salt_key)?.0), contents.clone());

@@ -5,13 +5,16 @@ use std::collections::HashMap;
 
 use charter::{MemberId, RunId};
 use cluster::{folders, wire};
-use data::{DataError, Fall};
+use data::{CustomerList, DataError, Fall};
 use model::alerts::Records;
 
 use super::{attempt::Attempt, error::RunError};
 
 /// A roster's first rows are a fair sample of it.
 const MAX_EXAMINED_ROWS: usize = 65_536;
+
+/// If chance should have given a member this many customers of some kind, it never gives none.
+const MIN_EXPECTED: usize = 20;
 
 /// Which of a member's tables a count is of. Each has a roster of its own.
 #[derive(Clone, Copy)]
@@ -73,4 +76,34 @@ pub fn sameness(embeddings: &[u8], width: usize, records: &Records) -> Option<&'
         "it sends the same values for everyone, or nearly, so the model learns nothing from it. \
          Its data may be constant or unrelated to default, or the labels may be too few or too noisy",
     )
+}
+
+/// Says so if a member holds nobody whose ID is of some kind, as when its export has dropped leading zeros. Its share
+/// of the roster alone would look like that of a member with fewer customers.
+pub fn unmatched_kind(customers: &CustomerList, records: &Records) -> Option<String> {
+    let examined = Vec::from_iter(customers.iter().take(MAX_EXAMINED_ROWS));
+    let longest = examined.iter().map(|id| id.as_str().len()).max()?;
+    type Test<'a> = &'a dyn Fn(&str) -> bool;
+    let kinds: [(_, Test); 5] = [
+        ("begins with a zero", &|id| id.starts_with('0')),
+        ("has a capital letter", &|id| id.contains(char::is_uppercase)),
+        ("has a small letter", &|id| id.contains(char::is_lowercase)),
+        ("has a space or punctuation", &|id| !id.chars().all(char::is_alphanumeric)),
+        ("is shorter than the longest", &|id| id.len() < longest),
+    ];
+    kinds.into_iter().find_map(|(kind, is_of_kind)| {
+        let mut counts = [[0; 2]; 2];
+        for (row, id) in examined.iter().enumerate() {
+            counts[usize::from(is_of_kind(id.as_str()))][usize::from(records.holds(row))] += 1;
+        }
+        let [[others_lacking, others_held], [lacking, held]] = counts;
+        let expected = lacking * others_held / usize::max(others_lacking + others_held, 1);
+        (held == 0 && expected >= MIN_EXPECTED).then(|| {
+            format!(
+                "it has no record of anyone whose ID {kind}, who are {:.1}% of the roster. If it writes those IDs \
+                 otherwise, give its table an `id_form`",
+                100.0 * lacking as f64 / examined.len() as f64
+            )
+        })
+    })
 }

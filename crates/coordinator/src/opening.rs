@@ -151,6 +151,7 @@ impl Attempt<'_> {
         }
         let pin = move |record: &mut Record| {
             record.run_mut().ingested[at] = Some(ingested);
+            record.run_mut().records.insert(name.clone(), records);
             record.run_mut().warn(&name, &cluster::quote(warning));
             record.run_mut().warn(&name, &coverage.join("; "));
         };

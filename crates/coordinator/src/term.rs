@@ -379,7 +379,12 @@ impl Attempt<'_> {
         let assessment = self.assessment(pinned).await?;
         // At full size each of these is about a gigabyte, which can be on its way while the members seal.
         let ((manifest, history, sampled), ..) = tokio::try_join!(
-            self.examine(&contents, (&pinned.roster, &heads), &assessment, self.alert_history(pinned)),
+            self.examine(
+                &contents,
+                (&pinned.roster, &pinned.customers, &heads),
+                &assessment,
+                self.alert_history(pinned)
+            ),
             store.save(&folder, pinned.customers.to_bytes()).err_into(),
             store.save(&folder, pinned.roster.to_bytes()).err_into(),
         )?;

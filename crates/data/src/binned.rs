@@ -1,11 +1,15 @@
 //! A file as it streams past, for tools that work on a member's own machine and need no roster.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use arrow_array::ArrayRef;
 use charter::CustomerKey;
 
 use crate::{
-    DataError, Doubt, LABEL_COLUMN, Preprocessing, Problem, Source, ingest::transpose, preprocessing::Binner,
-    source::Batch,
+    DataError, Doubt, LABEL_COLUMN, Preprocessing, Problem, Source,
+    ingest::transpose,
+    preprocessing::Binner,
+    source::{Batch, id_form::without_fraction},
 };
 
 /// A file with fewer rows may be a selection that happens to hold only rare codes.
@@ -40,8 +44,17 @@ impl Source {
         self.bin_each(preprocessing, MIN_ROWS_OF_NUMBERS, visit)
     }
 
-    /// `min_rows` is for [`Binner::finish`], and is 0 for a file that is known to be a whole table.
-    pub(crate) fn bin_each(
+    /// The same for a file that is known to be a whole table, however few its rows.
+    pub fn for_each_of_table(
+        &self,
+        preprocessing: &Preprocessing,
+        visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
+    ) -> Result<Vec<Doubt>, DataError> {
+        self.bin_each(preprocessing, 0, visit)
+    }
+
+    /// `min_rows` is for [`Binner::finish`].
+    fn bin_each(
         &self,
         preprocessing: &Preprocessing,
         min_rows: u64,
@@ -52,7 +65,7 @@ impl Source {
             let columns = binner.bin(&batch).map_err(|problem| self.error(problem))?;
             visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), batch })
         })?;
-        binner.finish(min_rows).map_err(|problem| self.error(problem))
+        binner.finish(&self.id_column(), min_rows).map_err(|problem| self.error(problem))
     }
 
     /// A random sample of the file's customers, in the order of their keys: those whose keys are lowest.
@@ -61,13 +74,17 @@ impl Source {
         Ok(sample.into_iter().map(|(key, ())| key).collect())
     }
 
-    /// The same customers in the file's order, each with its row there, counted from 0.
-    pub(crate) fn sample_rows(&self, most: usize) -> Result<Vec<(CustomerKey, u64)>, DataError> {
-        let rows =
-            |batch: &Batch| Ok((0..batch.ids.keys.len()).map(|at| Some(batch.row_number(at) - 1)).collect());
+    /// The same customers in the file's order, each with its row there, counted from 0, and whether any ID is like `42.0`.
+    pub(crate) fn sample_rows(&self, most: usize) -> Result<(Vec<(CustomerKey, u64)>, bool), DataError> {
+        let has_fractions = AtomicBool::new(false);
+        let rows = |batch: &Batch| {
+            has_fractions
+                .fetch_or(batch.ids.text.iter().flatten().any(|id| without_fraction(id).is_some()), Relaxed);
+            Ok((0..batch.ids.keys.len()).map(|at| Some(batch.row_number(at) - 1)).collect())
+        };
         let mut sample = self.lowest(&[], most, rows)?;
         sample.sort_unstable_by_key(|&(_, row)| row);
-        Ok(sample)
+        Ok((sample, has_fractions.into_inner()))
     }
 
     /// The same for the customers who have a label, with their labels.

@@ -9,6 +9,9 @@ use std::{
 
 use charter::InvalidId;
 
+pub(crate) const NOTATION_ADVICE: &str = "write them all alike, and say how in the table's TOML file, with \
+    `csv = { decimal = \",\" }` or \".\", or `csv = { dates = \"day-first\" }` or \"month-first\". In Parquet, give the column a type";
+
 #[derive(Debug, thiserror::Error)]
 pub enum DataError {
     #[error("{}: {problem}", path.display())]
@@ -109,7 +112,8 @@ pub enum Problem {
     #[error("column `{column}` is corrupt at or after row {row}; export the file again")]
     CorruptColumn { column: String, row: u64 },
     #[error(
-        "row {row} has {found} cells but the header has {expected}; quote any cell that holds the delimiter"
+        "row {row} has {found} cells but the header has {expected}; quote any cell that holds the delimiter, \
+         and remove any line that is no customer's row"
     )]
     Ragged { row: u64, found: usize, expected: usize },
     #[error("row {row} never ends; close its quotes")]
@@ -127,9 +131,45 @@ pub enum Problem {
     TooMany { what: &'static str, limit: usize },
     #[error(
         "has no `{0}` column; add one, or name the column of IDs in the table's TOML file, with `id = \"...\"` \
-         (a CSV file needs a header)"
+         (a CSV file needs a header, in which an unnamed column is `id = \"\"`)"
     )]
     NoIds(String),
+    #[error("has its IDs only as pandas' index, and not as a column; call `reset_index()` before writing it")]
+    IdsInIndex,
+    #[error("seems to have rows above its header; move the header to the top")]
+    RowsAboveHeader,
+    #[error(
+        "{place} is not UTF-8; save the file as \"CSV UTF-8\", or name its encoding in the table's TOML file, with a \
+         line such as `csv = {{ encoding = \"windows-1252\" }}`",
+        place = if *.row == 0 { "its header".into() } else { format!("row {}", .row) }
+    )]
+    NotUtf8 { row: u64 },
+    #[error("is UTF-8, but the table's TOML file names another encoding; remove `csv.encoding`")]
+    IsUtf8,
+    #[error("row {row} seems to hold totals, and not a customer; remove it")]
+    Totals { row: u64 },
+    #[error(
+        "column `{column}`, row {row}: the ID is written like 1.23457E+11, so a spreadsheet has dropped some of its \
+         digits; export the IDs again, as text"
+    )]
+    RoundedId { column: String, row: u64 },
+    #[error("column `{column}`, row {row}: cannot tell whether the row is deleted; write true or false")]
+    BadDeletion { column: String, row: u64 },
+    #[error(
+        "column `{column}`, row {row}: cannot tell which decimal mark a number such as 1.250 has, or which comes \
+         first in a date such as 01/02/2026; {NOTATION_ADVICE}"
+    )]
+    Ambiguous { column: String, row: u64 },
+    #[error(
+        "column `{column}`, row {row}: the decimal mark, or the order of day and month, is not that of the table or \
+         of the rows before; {NOTATION_ADVICE}"
+    )]
+    OtherNotation { column: String, row: u64 },
+    #[error(
+        "column `{column}`, row {row}: the model was trained on numbers {trained_on} a % sign here, and 25% could be \
+         25 or 0.25; write them as the table did, or train afresh"
+    )]
+    OtherScale { column: String, row: u64, trained_on: &'static str },
     #[error(
         "has no `{0}` column; a file of labels or outcomes needs one, holding 0, 1 or null, unless the \
          table's TOML file names another with `label = {{ column = \"...\" }}`"
@@ -204,6 +244,13 @@ impl Problem {
             | Self::BadId { row, .. }
             | Self::DuplicateId { row, .. }
             | Self::BadLabel { row }
+            | Self::NotUtf8 { row: row @ 1.. }
+            | Self::Totals { row }
+            | Self::RoundedId { row, .. }
+            | Self::BadDeletion { row, .. }
+            | Self::Ambiguous { row, .. }
+            | Self::OtherNotation { row, .. }
+            | Self::OtherScale { row, .. }
             | Self::UnlistedLabel { row, .. }
             | Self::KindChanged { row, .. } => vec![row],
             _ => Vec::new(),

@@ -10,7 +10,7 @@ use charter::CustomerKey;
 use rayon::prelude::*;
 
 use crate::{
-    DataError, Doubt, MISSING, Preprocessing, Problem, Profile, Roster, SHARD_ROWS, Source,
+    DataError, Doubt, MISSING, Preprocessing, Problem, Profile, Roster, SHARD_ROWS, Source, doubt::Concern,
     preprocessing::Search, profile::Counts, source::ROWS_PER_TASK, spill::Spill, table::SHARD,
 };
 
@@ -36,7 +36,7 @@ impl SortedFile {
         let width = preprocessing.columns().len();
         let mut spill = Spill::new(scratch, width).map_err(DataError::disk(scratch))?;
         let (mut counts, mut rows) = (Counts::new(width), 0);
-        let doubts = source.bin_each(preprocessing, 0, |binned| {
+        let mut doubts = source.for_each_of_table(preprocessing, |binned| {
             carry_on(cancelled)?;
             let (keys, cells) = (binned.keys(), &binned.cells);
             rows += keys.len();
@@ -46,6 +46,8 @@ impl SortedFile {
             let (spilled, ()) = rayon::join(|| spill.put(keys, cells), || counts.add(keys, cells));
             spilled.map_err(DataError::disk(scratch))
         })?;
+        let unread = preprocessing.unread(&source.features(true));
+        doubts.extend(Doubt::merge(unread.into_iter().map(|name| Concern::NewColumn.about(name))));
         let twice = |[first, row]: [u32; 2]| Problem::DuplicateRow {
             column: source.id_column(),
             row: u64::from(row) + 1,

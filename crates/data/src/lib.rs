@@ -8,6 +8,7 @@
 
 mod binned;
 mod customer_list;
+mod doubt;
 mod error;
 mod ingest;
 mod labelled;
@@ -27,19 +28,20 @@ mod tensor;
 
 pub use binned::Binned;
 pub use customer_list::{CustomerList, CustomerListBuilder};
+pub use doubt::Doubt;
 pub use error::{DataError, Problem};
 pub use ingest::SortedFile;
 pub use labelled::Labelled;
 pub use loan_terms::{FieldProfile, LoanTerms};
 pub use packing::Packing;
-pub use preprocessing::{BinMeans, MISSING, Preprocessing, RowBinner, has_record};
+pub use preprocessing::{BinMeans, Kind, MISSING, Preprocessing, RowBinner, has_record};
 pub use profile::{Change, Fall, Profile};
 pub use record::Record;
 pub use roster::Roster;
 pub use rows::Rows;
 pub use source::{
-    Comparison, Description, Doubt, Entry, Kind, MAX_COLUMNS, S3Access, Source, Storage, Survey,
-    digest_of_both, history_in, members_in,
+    Comparison, Description, Entry, MAX_COLUMNS, Overlap, S3Access, Source, Storage, Survey, digest_of_both,
+    history_in, members_in,
 };
 pub use table::{Shard, Table};
 pub use tensor::Tensor;

@@ -6,7 +6,10 @@ use rayon::slice::ParallelSliceMut;
 use safetensors::Dtype;
 use serde::{Deserialize, Serialize};
 
-use crate::{DataError, Fall, Problem, Roster, Source, Tensor, source::Misfit};
+use crate::{
+    DataError, Fall, Problem, Roster, Source, Tensor,
+    source::{Misfit, Notation},
+};
 
 const LOAN_TERMS: Tensor = Tensor { name: "loan_terms", dtype: Dtype::F32 };
 const QUANTILES: usize = 256;
@@ -27,16 +30,22 @@ impl LoanTerms {
         source.require_fields(fields)?;
         let names: Vec<_> = fields.iter().map(String::as_str).collect();
         let mut values = vec![f32::NAN.to_le_bytes(); roster.len() * fields.len()];
+        let mut notations = vec![Notation::default(); fields.len()];
         source.scan(&names, |batch| {
             let rows = batch.rows_in(roster);
             for (field, cells) in batch.columns.iter().enumerate() {
-                let numbers = cells.numbers().map_err(|Misfit(at)| {
+                let numbers = cells.parse(notations[field]).map_err(|Misfit(at)| {
                     source.error(Problem::FieldNotNumber {
                         column: names[field].into(),
                         row: batch.row_number(at),
                     })
                 })?;
-                for (row, number) in rows.iter().zip(numbers) {
+                if let Some(&at) = numbers.ambiguous.first() {
+                    let (column, row) = (names[field].into(), batch.row_number(at));
+                    return Err(source.error(Problem::Ambiguous { column, row }));
+                }
+                notations[field] = numbers.notation;
+                for (row, number) in rows.iter().zip(numbers.values) {
                     if let Some(row) = row.filter(|_| (number as f32).is_finite()) {
                         values[row.0 as usize * fields.len() + field] = (number as f32).to_le_bytes();
                     }

@@ -134,7 +134,9 @@ impl Profile {
                 return Some(Change::ColumnGone(column));
             };
             let unrecognised = Fall::of_part((old.recognised, old.present), (new.recognised, new.present));
-            if old.kind != new.kind && ![old.kind, new.kind].contains(&Kind::Nothing) {
+            // Bins from before release 5.0.0 took many dates and amounts for categories, so the file need not have changed.
+            let is_read_better = old.kind == Kind::Categories && bins[0].has_whole_ids.is_none();
+            if old.kind != new.kind && ![old.kind, new.kind].contains(&Kind::Nothing) && !is_read_better {
                 Some(Change::OtherKind { column, before: old.kind, now: new.kind })
             } else if let Some(fall) = Fall::of_part((old.present, before), (new.present, now)) {
                 Some(Change::FewerValues(column, fall))

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use charter::CustomerId;
 
-use crate::{DataError, Preprocessing, RowBinner, Rows, Source, preprocessing::Binner};
+use crate::{DataError, Preprocessing, RowBinner, Rows, Source, preprocessing::Binner, source::Cells};
 
 /// One customer's row of a member's file, in the order of [`Preprocessing::columns`].
 pub struct Record {
@@ -17,10 +17,10 @@ pub struct Record {
 impl Record {
     /// The first of an update's rows.
     pub fn of(rows: &Rows, binner: &RowBinner) -> Self {
-        let value = |name| rows.column(name).map(|cells| cells.value(0)).unwrap_or_default();
+        let value = |cells: Option<Cells>| cells.map(|cells| cells.value(0)).unwrap_or_default();
         Self {
             cells: binner.bin(&rows.slice(0, 1)),
-            values: binner.preprocessing.columns().map(value).collect(),
+            values: rows.columns(binner.preprocessing.columns()).into_iter().map(value).collect(),
         }
     }
 

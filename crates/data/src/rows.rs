@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow_array::{ArrayRef, BooleanArray, RecordBatch, cast::AsArray};
+use arrow_array::{ArrayRef, BooleanArray, NullArray, RecordBatch, cast::AsArray};
 use arrow_ipc::{
     MetadataVersion,
     reader::StreamReader,
@@ -14,17 +14,21 @@ use charter::CustomerId;
 
 use crate::{
     DataError, ID_COLUMN, Problem, RowBinner, Source,
-    source::{Cells, DecimalMark},
+    source::{Cells, DecimalMark, Notation, find_columns},
 };
 
-/// The key, among a column's metadata, that says that its cells came from CSV, and with which decimal mark.
+/// The key, among a column's metadata, that says that its cells are text, and gives their [`Notation`] as JSON.
+const NOTATION: &str = "notation";
+/// Takes its place where the decimal mark is all that there is to say, which keeps a small update small.
 const DECIMAL_MARK: &str = "decimal";
+/// The column that says which rows a change feed had marked as deleted, if it could have. No CSV file can have the name.
+const WITHDRAWN: &str = "\0withdrawn";
 /// The key, among the rows' metadata, that says that no bare number in them was acknowledged as a duration.
 const NO_BARE_SECONDS: &str = "units";
 /// A small Parquet file can hold a vast table.
 const MAX_MEGABYTES: usize = 1024;
 
-/// The features, sorted by name, and then the IDs. They are stored as an Arrow stream.
+/// The features, and then the IDs. They are stored as an Arrow stream.
 #[derive(Clone, Debug)]
 pub struct Rows(RecordBatch);
 
@@ -37,24 +41,23 @@ impl Source {
         binner: &RowBinner,
         piece_rows: usize,
     ) -> Result<Vec<Rows>, DataError> {
-        let names = self.features(is_label_holder);
+        let mut names = self.features(is_label_holder);
+        // Bins from before release 5.0.0 may have taken it for a feature.
+        names.extend(self.deletion_mark());
+        let source =
+            if binner.preprocessing.has_whole_ids == Some(true) { &self.with_whole_ids() } else { self };
+        let mut notations = vec![None; binner.preprocessing.columns().len()];
         // A batch of wide rows ends early, so each piece is gathered from as many batches as it takes to fill it.
         let (mut pieces, mut room, mut bytes) = (Vec::<Vec<RecordBatch>>::new(), 0, 0);
-        self.scan_distinct(&names, |batch| {
-            let column = |(name, cells): (&&str, &Cells)| match cells {
-                Cells::Typed(cells) => (Field::new(*name, cells.data_type().clone(), true), cells.clone()),
-                Cells::Text(text, _) | Cells::Folder(text) => {
-                    let mark = if cells.mark() == DecimalMark::Comma { "," } else { "." };
-                    let field = Field::new(*name, arrow_schema::DataType::Binary, true);
-                    (field.with_metadata([(DECIMAL_MARK, mark)]), Arc::new(text.clone()) as ArrayRef)
-                }
-            };
+        source.scan_distinct(&names, |batch| {
+            let withdrawn = batch.deleted.clone().map(|it| Cells::Typed(Arc::new(BooleanArray::from(it))));
             let customers = Cells::Typed(Arc::new(batch.ids.text.clone()));
-            let (fields, columns): (Vec<_>, _) =
-                names.iter().zip(&batch.columns).chain([(&ID_COLUMN, &customers)]).map(column).unzip();
+            let ours = withdrawn.iter().map(|cells| (WITHDRAWN, cells)).chain([(ID_COLUMN, &customers)]);
+            let all = names.iter().copied().zip(&batch.columns).chain(ours);
+            let (fields, columns): (Vec<_>, _) = all.map(|(name, cells)| stored(name, cells)).unzip();
             let schema = Schema::new(fields).with_metadata([(NO_BARE_SECONDS, "typed")]);
             let rows = Rows(RecordBatch::try_new(schema.into(), columns).map_err(|_| Problem::Corrupt)?);
-            binner.check(&rows, batch.row_number(0))?;
+            binner.check(&rows, batch.row_number(0), &mut notations)?;
             bytes += rows.0.get_array_memory_size() + rows.len() * size_of::<charter::CustomerKey>();
             if bytes > MAX_MEGABYTES << 20 {
                 return Err(Problem::TooMany { what: "megabytes of cells", limit: MAX_MEGABYTES });
@@ -71,12 +74,51 @@ impl Source {
             }
             Ok(())
         })?;
-        let join = |parts: Vec<RecordBatch>| concat_batches(parts[0].schema_ref(), &parts).map(Rows);
+        let join = |parts: Vec<RecordBatch>| {
+            concat_batches(parts[0].schema_ref(), &parts).and_then(|it| Rows(it).settled(binner, &notations))
+        };
         pieces.into_iter().map(join).collect::<Result<_, _>>().map_err(|_| self.error(Problem::Corrupt))
     }
 }
 
+fn stored(name: &str, cells: &Cells) -> (Field, ArrayRef) {
+    match cells {
+        Cells::Typed(cells) => (Field::new(name, cells.data_type().clone(), true), cells.clone()),
+        Cells::Text(text, _) | Cells::Folder(text) => {
+            let note = match cells.notation() {
+                Notation { mark: Some(DecimalMark::Point), order: None, .. } => (DECIMAL_MARK, ".".into()),
+                Notation { mark: Some(DecimalMark::Comma), order: None, .. } => (DECIMAL_MARK, ",".into()),
+                other => (NOTATION, serde_json::to_string(&other).expect("a notation is plain data")),
+            };
+            let field = Field::new(name, arrow_schema::DataType::Binary, true);
+            (field.with_metadata([note]), Arc::new(text.clone()))
+        }
+    }
+}
+
 impl Rows {
+    /// Writes down how each of the binner's columns was read, so that a later version, whose table may write its dates
+    /// the other way round, reads the same values.
+    fn settled(self, binner: &RowBinner, notations: &[Option<Notation>]) -> Result<Self, ArrowError> {
+        let (mut fields, mut columns) = (self.0.schema_ref().fields().to_vec(), self.0.columns().to_vec());
+        let places = find_columns(&Vec::from_iter(binner.preprocessing.columns()), &self.names());
+        for (at, notation) in places.into_iter().zip(notations).filter_map(|(at, &it)| at.zip(it)) {
+            if let Some(text) = Cells::Typed(columns[at].clone()).text() {
+                let (field, cells) = stored(fields[at].name(), &Cells::Text(text, notation));
+                (fields[at], columns[at]) = (field.into(), cells);
+            }
+        }
+        let schema = Schema::new(fields).with_metadata(self.0.schema_ref().metadata().clone());
+        RecordBatch::try_new(schema.into(), columns).map(Self)
+    }
+
+    /// For each row, whether a change feed had marked it as deleted. Such a row is all null, which withdraws the
+    /// member's record. At the label holder it must not add a customer, as any other row would.
+    pub fn withdrawn(&self) -> Vec<bool> {
+        let marks = self.0.column_by_name(WITHDRAWN).and_then(|marks| marks.as_boolean_opt());
+        marks.map_or_else(|| vec![false; self.len()], |marks| marks.values().iter().collect())
+    }
+
     #[expect(clippy::len_without_is_empty, reason = "there is always a row")]
     pub fn len(&self) -> usize {
         self.0.num_rows()
@@ -92,15 +134,33 @@ impl Rows {
         self.0.schema_ref().metadata().get(NO_BARE_SECONDS).is_none()
     }
 
-    pub(crate) fn column(&self, name: &str) -> Option<Cells> {
-        let fields = &self.0.schema_ref().fields()[..self.0.num_columns() - 1];
-        let at = fields.binary_search_by(|field| field.name().as_str().cmp(name)).ok()?;
-        let cells = self.0.column(at);
-        Some(match fields[at].metadata().get(DECIMAL_MARK) {
-            Some(mark) if mark == "," => Cells::Text(cells.as_binary_opt()?.clone(), DecimalMark::Comma),
-            Some(_) => Cells::Text(cells.as_binary_opt()?.clone(), DecimalMark::Point),
-            None => Cells::Typed(cells.clone()),
-        })
+    /// Of every column but the IDs.
+    pub(crate) fn names(&self) -> Vec<&str> {
+        self.0.schema_ref().fields()[..self.0.num_columns() - 1]
+            .iter()
+            .map(|field| field.name().as_str())
+            .collect()
+    }
+
+    /// The cells of those of these columns that the rows have. Deletions need none.
+    pub(crate) fn columns<'a>(&self, names: impl Iterator<Item = &'a str>) -> Vec<Option<Cells>> {
+        let are_withdrawn = !self.withdrawn().contains(&false);
+        let nulls = || are_withdrawn.then(|| Cells::Typed(Arc::new(NullArray::new(self.len()))));
+        let places = find_columns(&Vec::from_iter(names), &self.names());
+        places.into_iter().map(|at| at.map_or_else(nulls, |at| self.column(at))).collect()
+    }
+
+    fn column(&self, at: usize) -> Option<Cells> {
+        let (cells, metadata) = (self.0.column(at), self.0.schema_ref().field(at).metadata());
+        let notation = match (metadata.get(NOTATION), metadata.get(DECIMAL_MARK)) {
+            (Some(json), _) => serde_json::from_str(json).ok()?,
+            (None, Some(mark)) if mark == "," => {
+                Notation { mark: Some(DecimalMark::Comma), ..Notation::POINT }
+            }
+            (None, Some(_)) => Notation::POINT,
+            (None, None) => return Some(Cells::Typed(cells.clone())),
+        };
+        Some(Cells::Text(cells.as_binary_opt()?.clone(), notation))
     }
 
     #[must_use]

@@ -5,8 +5,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use charter::Charter;
-use data::{DataError, Doubt, HISTORY, Kind, Roster, Survey, history_in};
+use charter::{Charter, column_key};
+use data::{DataError, Doubt, HISTORY, Kind, Overlap, Roster, Survey, history_in};
 use futures::future::join_all;
 use tokio::time::{error::Elapsed, timeout};
 
@@ -60,9 +60,12 @@ fn fit(charter: &Charter, member: &str, folder: &Path, is_used: bool) -> Option<
         );
     }
     let (current, is_bank) = (cluster::tables::find(folder, member).ok()?, member == charter.label_holder);
-    let is_field = |column: &str| is_bank && charter.application.iter().any(|field| field == column);
-    let (present, mut lacking) = (current.features(is_bank), history.features(is_bank));
-    lacking.retain(|column| !(present.contains(column) || is_field(column) || charter.bans(column)));
+    let is_field = |column: &str| is_bank && charter.has_field(column);
+    let present: Vec<_> = current.features(is_bank).into_iter().map(column_key).collect();
+    let mut lacking = history.features(is_bank);
+    lacking.retain(|column| {
+        !(present.contains(&column_key(column)) || is_field(column) || charter.bans(column))
+    });
     let detail = format!("its history has columns that its current table lacks: {}", lacking.join(", "));
     (!lacking.is_empty()).then(|| subject.failed(detail, "give both tables the same columns"))
 }
@@ -83,8 +86,10 @@ async fn read(charter: &Charter, folders: Vec<(String, PathBuf)>, is_for_trainin
             let source = source.without(|column| banned.iter().any(|it| it == column));
             let mut survey = source.survey(has_labels, Instant::now() + READING)?;
             survey.columns.extend(banned.into_iter().map(|column| (column, "banned by the charter".into())));
-            for field in fields {
-                survey.columns.entry(field).or_default().insert_str(0, "an application field: ");
+            for (_, reading) in
+                survey.columns.iter_mut().filter(|(name, _)| has_labels && charter.has_field(name))
+            {
+                reading.insert_str(0, "an application field: ");
             }
             Ok(survey)
         };
@@ -153,18 +158,33 @@ fn describe(columns: &[Kind]) -> String {
 
 fn judge(member: &str, survey: &Survey, roster: Option<&Survey>) -> Finding {
     let (subject, rows) = (Check::Data.of(member), survey.customers.len());
-    let shape = format!("{rows} rows; columns: {}", describe(&survey.features));
-    if !survey.is_whole {
+    let mut shape = format!("{rows} rows; columns: {}", describe(&survey.features));
+    if survey.checked_rows < rows {
+        shape += &format!("; there was time to check the cells of only the first {}", survey.checked_rows);
+    }
+    if !survey.has_every_id {
         return subject.ok(format!("there was time only for the first {shape}"));
     }
-    let knows_nobody = roster.is_some_and(|roster| roster.is_whole && !roster.overlaps(survey));
-    match survey.labelled {
-        Some(0) => subject.failed("no customer has a label", "fill in the label where the outcome is known"),
-        Some(labelled) => subject.ok(format!("{shape}; {labelled} labels")),
-        None if knows_nobody => subject.failed(
-            "it holds none of the roster's customers",
-            "use the label holder's IDs, written as it writes them, with any leading zeros",
-        ),
-        None => subject.ok(shape),
+    let overlap =
+        roster.filter(|it| it.has_every_id && !std::ptr::eq(*it, survey)).map(|it| survey.overlap(it));
+    let advice = "write the IDs as the label holder does, or add a line such as \
+        `id_form = { remove = \"- \", lowercase = true, digits = 9 }` to the table's TOML file";
+    match (survey.labelled, overlap) {
+        (Some(0), _) => {
+            subject.failed("no customer has a label", "fill in the label where the outcome is known")
+        }
+        (Some(labelled), _) => subject.ok(format!("{shape}; {labelled} labels")),
+        (None, None) => subject.ok(shape),
+        (None, Some(Overlap { matched: 0.0, .. })) => {
+            subject.failed("it holds none of the roster's customers", advice)
+        }
+        (None, Some(Overlap { matched, nearly })) => {
+            let detail = format!("{shape}; it holds {:.1}% of the roster", 100.0 * matched);
+            if nearly == 0.0 {
+                return subject.ok(detail);
+            }
+            let more = "more whose IDs differ only in leading zeros, capitals or punctuation";
+            subject.warning(format!("{detail}, and misses {:.1}% {more}", 100.0 * nearly), advice)
+        }
     }
 }

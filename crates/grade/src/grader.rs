@@ -1,11 +1,11 @@
-use std::{io::Write, sync::Arc};
+use std::io::Write;
 
 use anyhow::{Context, Result, bail};
-use arrow_array::{ArrayRef, Int8Array, RecordBatch};
-use data::{Binned, DataError, Fall, GRADE_COLUMN, ID_COLUMN, MISSING, Preprocessing, Source, has_record};
+use data::{Doubt, Fall, MISSING, Preprocessing, Source, has_record};
 use model::LoneTower;
-use parquet::{arrow::ArrowWriter, basic::Compression, file::properties::WriterProperties};
 use serde::{Deserialize, Serialize};
+
+use crate::graded::Graded;
 
 const HIGHEST_GRADE: f32 = 7.0;
 /// Fewer rows than this may be an update, whose customers need be no fair sample of the table.
@@ -21,6 +21,14 @@ pub struct Grader {
     pub(crate) bands: Bands,
     /// Of the table that it was fitted to. The trainer sees only grades, so it cannot notice an empty column.
     pub(crate) fullness: Fullness,
+}
+
+/// What grading a file showed.
+#[derive(Debug)]
+pub struct Applied {
+    pub rows: usize,
+    /// No node sees the raw columns, so nobody else can raise these.
+    pub doubts: Vec<Doubt>,
 }
 
 /// How many rows have a record, and how many of those have a value in each column.
@@ -142,25 +150,14 @@ impl Grader {
         Self { fullness: Fullness::default(), ..self }
     }
 
-    /// Writes `customer_id` and `grade` for each of the table's rows, as Parquet. Returns how many there were.
-    pub fn apply(&self, table: &Source, out: impl Write + Send) -> Result<usize> {
-        let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
-        let (mut out, mut writer, mut rows) = (Some(out), None, 0);
-        let mut fullness = Fullness::default();
-        let mut write = |binned: Binned| -> Result<()> {
+    /// Writes `customer_id` and `grade` for each of the table's rows, as Parquet, sorted by ID.
+    pub fn apply(&self, table: &Source, out: impl Write + Send) -> Result<Applied> {
+        let (mut fullness, mut graded) = (Fullness::default(), Graded::default());
+        let doubts = table.for_each_binned(&self.preprocessing, |binned| {
             fullness.add(&binned.cells, &self.preprocessing);
-            let grades: ArrayRef = Arc::new(Int8Array::from(self.grades(&binned.cells)));
-            let columns = [(ID_COLUMN, binned.ids(), false), (GRADE_COLUMN, grades, true)];
-            let batch = RecordBatch::try_from_iter_with_nullable(columns)?;
-            // Only the first batch shows whether the IDs are integers.
-            if let Some(out) = out.take() {
-                writer = Some(ArrowWriter::try_new(out, batch.schema(), Some(properties.clone()))?);
-            }
-            rows += batch.num_rows();
-            Ok(writer.iter_mut().try_for_each(|writer| writer.write(&batch))?)
-        };
-        let emit = |binned| write(binned).map_err(|error| DataError::Emit(std::io::Error::other(error)));
-        table.for_each_binned(&self.preprocessing, emit)?;
+            graded.extend(binned.ids(), self.grades(&binned.cells));
+            Ok(())
+        })?;
         if let Some((at, how)) = fullness.collapse_since(&self.fullness)
             && let Some(column) = self.preprocessing.columns().nth(at)
         {
@@ -169,8 +166,7 @@ impl Grader {
                  table or, if the change is meant, add `--accept-data-change`"
             );
         }
-        writer.map(ArrowWriter::close).transpose()?;
-        Ok(rows)
+        Ok(Applied { rows: graded.write(out)?, doubts })
     }
 
     pub(crate) fn width(&self) -> usize {

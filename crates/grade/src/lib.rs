@@ -5,13 +5,14 @@
 //! the graded file. Whatever the bank then does, it learns no more of a row than its grade.
 //!
 //! That argument holds only if the raw table is out of the bank's reach. So this crate has no network code,
-//! and depends on none. Its memory does not grow with the table: it learns from a sample, and streams the rest.
+//! and depends on none. It learns from a sample, and streams the rest, keeping only each row's ID and grade.
 
 mod fit;
+mod graded;
 mod grader;
 mod reasons;
 mod sample;
 
 pub use fit::{Findings, Settings, fit};
-pub use grader::Grader;
+pub use grader::{Applied, Grader};
 pub use reasons::Notice;

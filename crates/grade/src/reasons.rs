@@ -3,7 +3,7 @@
 //! The cluster can only say how much a member's grade counted against a customer. This says which columns
 //! made that grade high.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use charter::CustomerId;
 use data::{
     Record, Source, has_record,
@@ -37,8 +37,11 @@ impl Grader {
             scores.iter().sum::<f32>() / scores.len() as f32
         };
         let notice = |customer: &CustomerId| {
-            let record =
-                records.get(customer).with_context(|| format!("the table has no customer {customer}"))?;
+            // A member need not know every applicant.
+            let Some(record) = records.get(customer) else {
+                let (reasons, effects) = Default::default();
+                return Ok(Notice { customer_id: customer.to_string(), grade: None, reasons, effects });
+            };
             let effects = self.preprocessing.effects((&record.cells, Some(record)), &peers, mean_score);
             let (grade, reasons) = (self.grades(&record.cells)[0], principal(&effects, |it| it.log_odds));
             Ok(Notice { customer_id: customer.to_string(), grade, reasons, effects })

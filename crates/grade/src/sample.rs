@@ -19,7 +19,7 @@ pub fn cells(
 ) -> Result<(Vec<u8>, Vec<Doubt>), DataError> {
     let width = preprocessing.columns().len();
     let mut cells = vec![data::MISSING; customers.len() * width];
-    let doubts = table.for_each_binned(preprocessing, |binned| {
+    let doubts = table.for_each_of_table(preprocessing, |binned| {
         let rows = binned.keys().iter().zip(binned.cells.chunks(width));
         for (key, row) in rows.filter(|&(key, _)| Some(key) <= customers.last()) {
             if let Ok(at) = customers.binary_search(key) {

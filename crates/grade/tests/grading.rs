@@ -73,19 +73,19 @@ impl Member {
         grade::fit(self.table(), &self.labels(label), &settings).unwrap()
     }
 
-    /// As the graded file has them.
+    /// From the graded file, in the order of the people.
     fn grades(&self, grader: &Grader) -> Vec<String> {
         self.grades_of(grader, &self.table())
     }
 
     fn grades_of(&self, grader: &Grader, table: &Source) -> Vec<String> {
-        let (path, mut grades): (PathBuf, _) = (self.folder.path().join("graded.parquet"), Vec::new());
+        let (path, mut grades): (PathBuf, _) = (self.folder.path().join("graded.parquet"), BTreeMap::new());
         let stored = Grader::from_json(&grader.to_json().unwrap()).unwrap();
         stored.apply(table, fs::File::create(&path).unwrap()).unwrap();
         let graded = Source::at(&path).unwrap();
         assert_eq!(graded.features(false), ["grade"]);
-        graded.for_each_row(&["grade"], |_, cell| grades.push(cell(0))).unwrap();
-        grades
+        graded.for_each_row(&["grade"], |customer, cell| grades.extend([(customer, cell(0))])).unwrap();
+        (0..grades.len() as u64).map(|id| grades[&CustomerId::from(id).key()].clone()).collect()
     }
 
     fn true_auc(&self, grades: &[String]) -> f64 {
@@ -221,7 +221,7 @@ fn reasons_name_the_raw_column_that_made_a_grade_high() {
     let find = |is: fn(&Person) -> bool| member.people.iter().position(is).unwrap();
     let (late, poor) =
         (find(|it| it.late > 2.0 && it.income > 0.0), find(|it| it.late < 0.0 && it.income < -2.0));
-    let customers = [late, poor, ROWS].map(|id| CustomerId::from(id as u64));
+    let customers = [late, poor, ROWS, ROWS + 1].map(|id| CustomerId::from(id as u64));
     let notices = grader.notices(&member.table(), &customers).unwrap();
     let first = |nth: usize| (notices[nth].reasons[0].column.as_str(), notices[nth].reasons[0].value.parse());
     assert_eq!(
@@ -229,7 +229,24 @@ fn reasons_name_the_raw_column_that_made_a_grade_high() {
         [("late", Ok(member.people[late].late)), ("income", Ok(member.people[poor].income))]
     );
     assert_eq!(notices[0].grade.unwrap().to_string(), member.grades(&grader)[late]);
-    assert!(notices[2].grade.is_none() && notices[2].reasons.is_empty());
+    for without_record in [&notices[2], &notices[3]] {
+        assert!(without_record.grade.is_none() && without_record.reasons.is_empty());
+    }
+}
+
+#[test]
+fn a_graded_file_shows_nothing_of_its_tables_order() {
+    let member = Member::new();
+    let (grader, _) = member.fit(|it| it.defaults, PLAIN);
+    let backwards = member.file("backwards.csv", "late,income,height,region", member.lines().rev());
+    let path = member.folder.path().join("graded.parquet");
+    let [one, other] = [member.table(), backwards].map(|table| {
+        grader.apply(&table, fs::File::create(&path).unwrap()).unwrap();
+        fs::read(&path).unwrap()
+    });
+    let mut ids = Vec::new();
+    Source::at(&path).unwrap().for_each_row(&["grade"], |customer, _| ids.push(customer)).unwrap();
+    assert!(one == other && (0..=ROWS as u64).map(|id| CustomerId::from(id).key()).eq(ids));
 }
 
 #[test]
@@ -246,8 +263,8 @@ fn a_column_that_has_lost_its_values_is_refused_unless_the_rows_are_few_or_it_is
     };
     let error = grader.apply(&emptied(5000), Vec::new()).unwrap_err();
     assert!(error.to_string().contains("`late` has lost"), "{error}");
-    assert_eq!(grader.apply(&emptied(500), Vec::new()).unwrap(), 500);
-    assert_eq!(grader.accepting_change().apply(&emptied(5000), Vec::new()).unwrap(), 5000);
+    assert_eq!(grader.apply(&emptied(500), Vec::new()).unwrap().rows, 500);
+    assert_eq!(grader.accepting_change().apply(&emptied(5000), Vec::new()).unwrap().rows, 5000);
 }
 
 #[test]

@@ -61,6 +61,9 @@ pub struct Report {
     pub checks: Vec<Check>,
     /// The columns that each member says its towers read.
     pub columns: BTreeMap<String, Vec<String>>,
+    /// The share of the roster that each member has a record of.
+    #[serde(default)]
+    pub matched: BTreeMap<String, f64>,
 }
 
 /// One line in a list of reports.

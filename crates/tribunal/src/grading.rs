@@ -12,7 +12,7 @@ use charter::{Charter, CustomerId, Epsilon};
 use clap::{Args, Subcommand};
 use cluster::files::Readers;
 use data::{Description, Source, reasons::Reason};
-use grade::{Findings, Grader, Notice, Settings};
+use grade::{Applied, Findings, Grader, Notice, Settings};
 
 use crate::common::{keep_inputs, print, read_input, share, write_whole};
 
@@ -171,13 +171,19 @@ impl Apply {
         if self.out.as_os_str() == "-" {
             // Nothing is written unless every row is sound.
             let mut graded = Vec::new();
-            grader.apply(&table, &mut graded)?;
+            warn(&grader.apply(&table, &mut graded)?);
             return Ok(io::stdout().write_all(&graded)?);
         }
-        let rows = write_whole(&self.out, Readers::Anyone, async |file| grader.apply(&table, file)).await?;
-        eprintln!("wrote the grades of {rows} customers to {}", self.out.display());
+        let applied =
+            write_whole(&self.out, Readers::Anyone, async |file| grader.apply(&table, file)).await?;
+        warn(&applied);
+        eprintln!("wrote the grades of {} customers to {}", applied.rows, self.out.display());
         Ok(())
     }
+}
+
+fn warn(applied: &Applied) {
+    applied.doubts.iter().for_each(|doubt| eprintln!("warning: {doubt}; {}", doubt.advice()));
 }
 
 impl Reasons {

@@ -39,6 +39,8 @@ pub struct Published {
     pub seconds: f64,
     pub model_digest: Digest,
     pub stage_seconds: BTreeMap<Stage, f64>,
+    /// The share of the roster that each member has a record of. A rollback reads no table, and has none.
+    pub matched: BTreeMap<String, f64>,
     pub warning: Option<String>,
 }
 
@@ -272,6 +274,7 @@ fn published(run: &Run) -> anyhow::Result<Published> {
         seconds: (stage_seconds.values().sum::<f64>() * 1000.0).round() / 1000.0,
         model_digest: candidate.model_digest(),
         stage_seconds,
+        matched: run.matched(),
         warning: run.warning(),
     })
 }

@@ -1,63 +1,86 @@
+//! Binning a whole file, or the rows of updates.
+
 use std::sync::OnceLock;
 
 use rayon::prelude::*;
 
-use super::{Bins, Column, MISSING, Preprocessing, categories::OTHER, numbers::NumberIndex};
+use super::{
+    Column, MISSING, Preprocessing,
+    column::Refusal,
+    numbers::NumberIndex,
+    tally::{IdTally, Tally},
+};
 use crate::{
-    Doubt, Problem, Rows,
+    Doubt, ID_COLUMN, Problem, Rows,
+    doubt::Concern,
     ingest::transpose,
-    source::{Batch, Cells, Misfit, Mixture},
+    source::{Batch, Cells, Notation, may_mark_deletions},
 };
 
 /// Bins one file's batches, and refuses a column that is no longer of the kind it was fitted on.
-pub(crate) struct Binner<'a>(Vec<(&'a Column, OnceLock<NumberIndex>, Evidence, Mixture)>);
+pub(crate) struct Binner<'a> {
+    columns: Vec<ColumnBinner<'a>>,
+    ids: IdTally,
+}
 
-/// What a column of categories has held so far. In CSV a number may just be a category's name, so only the
-/// whole file can show that the column has turned into numbers.
-#[derive(Clone, Copy, PartialEq)]
-enum Evidence {
-    Nothing,
-    OnlyNewNumbers { first_row: u64, last_row: u64 },
-    Categories,
+struct ColumnBinner<'a> {
+    column: &'a Column,
+    index: OnceLock<NumberIndex>,
+    /// What the earlier batches have shown.
+    notation: Option<Notation>,
+    tally: Tally,
 }
 
 impl<'a> Binner<'a> {
     pub fn new(preprocessing: &'a Preprocessing) -> Self {
-        let start = |column| (column, OnceLock::new(), Evidence::Nothing, Mixture::default());
-        Self(preprocessing.columns.iter().map(start).collect())
+        let start =
+            |column| ColumnBinner { column, index: OnceLock::new(), notation: None, tally: Tally::default() };
+        Self { columns: preprocessing.columns.iter().map(start).collect(), ids: IdTally::default() }
     }
 
     /// The bytes of each column of a batch that was read by [`Preprocessing::columns`].
     pub fn bin(&mut self, batch: &Batch) -> Result<Vec<Vec<u8>>, Problem> {
-        let columns =
-            self.0.par_iter_mut().zip(&batch.columns).map(|((column, index, evidence, mixture), cells)| {
-                let misfit = |Misfit(at)| kind_changed(column, batch.row_number(at));
-                let bytes = column.bin(cells, index, false).map_err(misfit)?;
-                // A table may have strays that the bins' sample missed, so one date vouches for its batch.
-                if column.stray_numbers.is_some() && cells.first_time().is_none() {
-                    column
-                        .refuse_numbers_for_dates(cells)
-                        .map_err(|Misfit(at)| no_date(column, batch.row_number(at)))?;
-                }
-                if let Bins::Categories(_) = column.bins {
-                    evidence.weigh(batch, cells, &bytes);
-                    mixture.add(cells, batch.row_number(0));
-                }
-                Ok(bytes)
-            });
+        let first_row = batch.row_number(0);
+        let columns = self.columns.par_iter_mut().zip(&batch.columns).map(|(binner, cells)| {
+            binner.bin(cells, first_row).map_err(|refusal| binner.column.problem(refusal, first_row))
+        });
+        let note_ids = || batch.ids.text.iter().flatten().for_each(|id| self.ids.add(id));
         // Collected twice, so that the error is the first column's whichever thread finishes first.
-        columns.collect::<Vec<_>>().into_iter().collect()
+        rayon::join(|| columns.collect::<Vec<_>>(), note_ids).0.into_iter().collect()
     }
 
-    /// A file of under `min_rows` is never held to have turned into numbers.
-    pub fn finish(self, min_rows: u64) -> Result<Vec<Doubt>, Problem> {
-        let verdict = |(column, _, evidence, mixture): (&Column, _, Evidence, Mixture)| match evidence {
-            Evidence::OnlyNewNumbers { first_row, last_row } => {
-                (last_row >= min_rows).then(|| Err(kind_changed(column, first_row)))
+    /// A file of under `min_rows` may be a selection, which says little of its table's columns.
+    pub fn finish(self, id_column: &str, min_rows: u64) -> Result<Vec<Doubt>, Problem> {
+        let mut doubts: Vec<_> = self.ids.concerns().map(|concern| concern.about(id_column)).collect();
+        let is_table = self.ids.rows >= min_rows;
+        for ColumnBinner { column, tally, .. } in self.columns {
+            if let Some(row) = tally.turned_into_numbers(column).filter(|_| is_table) {
+                return Err(column.problem(Refusal::Kind(0), row));
             }
-            Evidence::Nothing | Evidence::Categories => mixture.doubt(&column.name).map(Ok),
-        };
-        self.0.into_iter().filter_map(verdict).collect()
+            let concern = if is_table { tally.concern(column) } else { tally.novelty(column) };
+            doubts.extend(concern.map(|concern| concern.about(&column.name)));
+        }
+        Ok(Doubt::merge(doubts))
+    }
+}
+
+impl ColumnBinner<'_> {
+    fn bin(&mut self, cells: &Cells, first_row: u64) -> Result<Vec<u8>, Refusal> {
+        let (bytes, numbers) = self.column.read(cells, &self.index, false, self.notation)?;
+        if let Some(numbers) = &numbers {
+            self.notation = Some(numbers.notation);
+            // A table may have strays that the bins' sample missed, and no training would mend that. So one date
+            // vouches for its batch, and a % sign or two may come and go.
+            if numbers.first_time().is_none() {
+                self.column.refuse_numbers_for_dates(numbers)?;
+            }
+            let rescaled = self.column.on_another_scale(cells, numbers);
+            if rescaled.len() > cells.len() / 1000 {
+                return Err(Refusal::Scale(rescaled[0]));
+            }
+        }
+        self.tally.add(self.column, cells, (&bytes, numbers.as_ref()), first_row);
+        Ok(bytes)
     }
 }
 
@@ -75,7 +98,7 @@ impl RowBinner {
     /// Row after row, with a byte for each of [`Preprocessing::columns`]. Rows may be older than the
     /// preprocessing, so a column that is absent, or of another kind, counts as null.
     pub fn bin(&self, rows: &Rows) -> Vec<u8> {
-        let columns = self.columns(rows, 1).map(|bytes| bytes.unwrap_or_else(|_| vec![MISSING; rows.len()]));
+        let columns = self.bins(rows).map(|bytes| bytes.unwrap_or_else(|| vec![MISSING; rows.len()]));
         transpose(&columns.collect::<Vec<_>>(), rows.len())
     }
 
@@ -83,54 +106,76 @@ impl RowBinner {
     /// Only a column that is there, and cannot be read as a whole, is read cell by cell.
     pub fn bin_each(&self, rows: &Rows) -> (Vec<u8>, Vec<Option<&str>>) {
         let (mut columns, mut unreadable) = (Vec::new(), vec![None; rows.len()]);
-        for (column, index) in self.preprocessing.columns.iter().zip(&self.indexes) {
+        for (column, index, cells) in self.columns(rows) {
             let bin = |cells: &Cells| column.bin(cells, index, rows.may_have_bare_seconds()).ok();
             let misfit = |at: usize| unreadable[at] = unreadable[at].or(Some(column.name.as_str()));
-            columns.push(whole_or_each(rows.column(&column.name).as_ref(), rows.len(), bin, misfit));
+            columns.push(whole_or_each(cells.as_ref(), rows.len(), bin, misfit));
         }
         (transpose(&columns, rows.len()), unreadable)
     }
 
     /// The columns that [`Self::bin`] would have to leave out.
     pub fn unreadable(&self, rows: &Rows) -> Vec<&str> {
-        let columns = self.preprocessing.columns().zip(self.columns(rows, 1));
-        columns.filter_map(|(name, bytes)| bytes.is_err().then_some(name)).collect()
+        let columns = self.preprocessing.columns().zip(self.bins(rows));
+        columns.filter_map(|(name, bytes)| bytes.is_none().then_some(name)).collect()
     }
 
     /// For rows that are not yet in the log. Fails if a column is absent, of another kind, or in an unknown unit.
-    pub(crate) fn check(&self, rows: &Rows, first_row: u64) -> Result<(), Problem> {
-        self.columns(rows, first_row).try_for_each(|bytes| bytes.map(drop))?;
-        self.preprocessing.columns.iter().filter(|column| column.stray_numbers.is_some()).try_for_each(
-            |column| {
-                let checked =
-                    rows.column(&column.name).map_or(Ok(()), |it| column.refuse_numbers_for_dates(&it));
-                checked.map_err(|Misfit(at)| no_date(column, first_row + at as u64))
-            },
-        )
+    /// `notations` has, for each column, what the file's earlier rows have shown, and learns from these.
+    pub(crate) fn check(
+        &self,
+        rows: &Rows,
+        first_row: u64,
+        notations: &mut [Option<Notation>],
+    ) -> Result<(), Problem> {
+        for ((column, index, cells), notation) in self.columns(rows).zip(notations) {
+            let cells = cells.ok_or_else(|| Problem::NotWhole(column.name.clone()))?;
+            let mut check = || {
+                let (_, Some(numbers)) = column.read(&cells, index, false, *notation)? else { return Ok(()) };
+                *notation = Some(numbers.notation);
+                column.refuse_numbers_for_dates(&numbers)?;
+                column
+                    .on_another_scale(&cells, &numbers)
+                    .first()
+                    .map_or(Ok(()), |&at| Err(Refusal::Scale(at)))
+            };
+            check().map_err(|refusal| column.problem(refusal, first_row))?;
+        }
+        Ok(())
     }
 
-    fn columns(&self, rows: &Rows, first_row: u64) -> impl Iterator<Item = Result<Vec<u8>, Problem>> {
-        self.preprocessing.columns.iter().zip(&self.indexes).map(move |(column, index)| {
-            let cells = rows.column(&column.name).ok_or_else(|| Problem::NotWhole(column.name.clone()))?;
-            column
-                .bin(&cells, index, rows.may_have_bare_seconds())
-                .map_err(|Misfit(at)| kind_changed(column, first_row + at as u64))
-        })
+    /// What the sender of an update should hear about its rows, which [`crate::Source::whole_rows`] has taken.
+    pub fn doubts(&self, pieces: &[Rows]) -> Vec<Doubt> {
+        let (mut tallies, mut ids) = (vec![Tally::default(); self.indexes.len()], IdTally::default());
+        for rows in pieces {
+            for ((column, index, cells), tally) in self.columns(rows).zip(&mut tallies) {
+                if let Some(cells) = cells.filter(|_| !column.is_scored())
+                    && let Ok((bytes, numbers)) = column.read(&cells, index, false, None)
+                {
+                    tally.add(column, &cells, (&bytes, numbers.as_ref()), ids.rows + 1);
+                }
+            }
+            rows.customers().for_each(|customer| ids.add(customer.as_str()));
+        }
+        let columns = self.preprocessing.columns.iter().zip(tallies);
+        let novel = columns.filter_map(|(column, tally)| Some(tally.novelty(column)?.about(&column.name)));
+        let unread = self.preprocessing.unread(&pieces.first().map(Rows::names).unwrap_or_default());
+        let marks = unread.into_iter().filter(|name| may_mark_deletions(name));
+        let marks = marks.map(|name| Concern::UnreadMark.about(name));
+        Doubt::merge(ids.concerns().map(|concern| concern.about(ID_COLUMN)).chain(novel).chain(marks))
     }
-}
 
-impl Evidence {
-    fn weigh(&mut self, batch: &Batch, cells: &Cells, bytes: &[u8]) {
-        let is_known = |byte: &u8| ![MISSING, OTHER].contains(byte);
-        if *self == Self::Categories || bytes.iter().any(is_known) || cells.numbers().is_err() {
-            *self = Self::Categories;
-        } else if let (Self::Nothing, Some(position)) = (*self, bytes.iter().position(|&byte| byte == OTHER))
-        {
-            *self = Self::OnlyNewNumbers { first_row: batch.row_number(position), last_row: 0 };
-        }
-        if let Self::OnlyNewNumbers { last_row, .. } = self {
-            *last_row = batch.row_number(bytes.len()) - 1;
-        }
+    /// The bytes of each column that can be read.
+    fn bins(&self, rows: &Rows) -> impl Iterator<Item = Option<Vec<u8>>> {
+        self.columns(rows)
+            .map(|(column, index, cells)| column.bin(&cells?, index, rows.may_have_bare_seconds()).ok())
+    }
+
+    fn columns(&self, rows: &Rows) -> impl Iterator<Item = (&Column, &OnceLock<NumberIndex>, Option<Cells>)> {
+        let columns = self.preprocessing.columns.iter().zip(&self.indexes);
+        columns
+            .zip(rows.columns(self.preprocessing.columns()))
+            .map(|((column, index), cells)| (column, index, cells))
     }
 }
 
@@ -149,22 +194,6 @@ fn whole_or_each(
         })
     };
     cells.and_then(&bin).unwrap_or_else(|| (0..len).map(alone).collect())
-}
-
-fn no_date(column: &Column, row: u64) -> Problem {
-    Problem::KindChanged { column: column.name.clone(), row, trained_on: "dates or times" }
-}
-
-fn kind_changed(column: &Column, row: u64) -> Problem {
-    let trained_on = match column.bins {
-        Bins::Numbers(_) if column.has_durations => {
-            "durations, with the unit that Parquet from Arrow gives them,"
-        }
-        Bins::Numbers(_) if column.has_times => "dates or times",
-        Bins::Numbers(_) => "numbers",
-        Bins::Categories(_) | Bins::Nothing => "strings",
-    };
-    Problem::KindChanged { column: column.name.clone(), row, trained_on }
 }
 
 #[cfg(test)]

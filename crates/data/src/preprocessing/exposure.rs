@@ -29,7 +29,7 @@ impl Preprocessing {
                 batch.ids.keys.iter().map(|key| customers.binary_search(key).is_ok()).collect();
             (&mut means, &self.columns, &batch.columns).into_par_iter().for_each(|(means, column, cells)| {
                 let Bins::Numbers(bins) = &column.bins else { return };
-                let Ok(numbers) = cells.numbers() else { return };
+                let Ok(numbers) = cells.numbers(column.notation_for(cells)) else { return };
                 for ((cell, number), &is_chosen) in
                     bins.index().bin(&numbers).into_iter().zip(numbers).zip(&is_chosen)
                 {

@@ -2,6 +2,7 @@
 
 mod binner;
 mod categories;
+mod column;
 mod exposure;
 mod layout;
 mod lookalikes;
@@ -9,29 +10,27 @@ mod movement;
 mod numbers;
 mod picked;
 mod sample;
+mod spelling;
+mod tally;
 
-use std::{cmp::Reverse, sync::OnceLock};
+use std::{cmp::Reverse, fmt};
 
 use charter::{Digest, Input, Secret};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use self::numbers::NumberBins;
 pub(crate) use self::{
     binner::Binner,
-    categories::{CategoryBins, MAX_FREQUENT, OTHER},
+    categories::{CategoryBins, OTHER},
+    column::Column,
     layout::Layout,
     lookalikes::Search,
     movement::Cohort,
+    sample::{ColumnSample, SAMPLE_ROWS, Sample},
 };
 pub use self::{binner::RowBinner, exposure::BinMeans};
-use self::{
-    numbers::{NumberBins, NumberIndex},
-    sample::{ColumnSample, Sample},
-};
-use crate::{
-    DataError, Kind, Source,
-    source::{Cells, Misfit},
-};
+use crate::{DataError, Source, source::find_columns};
 
 /// The byte of a null in any column, and so of every column of a customer that the member lacks.
 pub const MISSING: u8 = 0;
@@ -42,6 +41,24 @@ pub fn has_record(cells: &[u8]) -> bool {
 }
 /// What fewer rows than this have in common is not worth an input.
 const COMMON_SHARE: f64 = 0.005;
+/// But so many rows are enough, if their column would otherwise have no input at all.
+const MIN_TO_LEARN: usize = 8;
+
+/// What a column is read as.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    /// Booleans and dates count as numbers.
+    Numbers,
+    Categories,
+    Nothing,
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
 
 /// What a member learned about its own columns. It holds quantiles of raw values, so it never leaves the
 /// member's store.
@@ -54,30 +71,10 @@ pub struct Preprocessing {
     marks_absent: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     salt: Option<Digest>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Column {
-    name: String,
-    bins: Bins,
-    /// Whether one input says that this column is missing.
-    marks_missing: bool,
-    /// Whether the bins were fitted to durations, and so are known to count seconds.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    has_durations: bool,
-    /// Whether they were fitted to dates, times or durations. Release 2.0.0 never said so.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    has_times: bool,
-    /// Whether they are known to have been fitted to numbers that were none of those.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    has_no_times: bool,
-    /// Whether some dates had strayed among those numbers, as text. They are let through, or the table would be refused.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    has_stray_times: bool,
-    /// In a column of dates, the ranges of the only [bare](Cells::bare) numbers that it takes, since its table had them.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    stray_numbers: Option<Vec<[f64; 2]>>,
+    /// Whether no ID of the table was like `42.0`, so that in an update such an ID can only mean `42`.
+    /// Bins from before release 5.0.0 do not say.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) has_whole_ids: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -93,24 +90,18 @@ impl Preprocessing {
     /// Fits on a bounded sample of the file's rows. The label holder's labels are never read.
     pub fn fit(source: &Source, is_label_holder: bool) -> Result<Self, DataError> {
         let names = source.features(is_label_holder);
-        let sample = Sample::draw(source, &names)?;
+        Ok(Self::of(Sample::draw(source, &names)?, &names, is_label_holder))
+    }
+
+    pub(crate) fn of(sample: Sample, names: &[&str], is_label_holder: bool) -> Self {
         let marked = worth_marking_missing(&sample);
         let mut columns: Vec<Column> = (sample.columns.into_par_iter().zip(names).enumerate())
-            .map(|(index, (values, name))| Column {
-                name: name.into(),
-                has_durations: values.has_durations,
-                has_times: values.has_times(),
-                has_no_times: values.numbers.is_some() && !values.has_times(),
-                has_stray_times: values.numbers.is_some() && !values.has_times() && values.has_any_time,
-                stray_numbers: values.stray_numbers(),
-                bins: Bins::fit(values, sample.rows),
-                marks_missing: marked.contains(&index),
-            })
+            .map(|(index, (values, name))| Column::fit(name, values, sample.rows, marked.contains(&index)))
             .collect();
         columns.sort_by_key(|column| !column.is_scored());
         // The roster is the label holder's own file. Any other member may lack some of its customers.
         let marks_absent = !is_label_holder && !columns.is_empty();
-        Ok(Self { columns, marks_absent, salt: None })
+        Self { columns, marks_absent, salt: None, has_whole_ids: Some(sample.has_whole_ids) }
     }
 
     /// The same, with a digest that cannot be found by guessing at the bins.
@@ -138,12 +129,14 @@ impl Preprocessing {
         })
     }
 
-    /// The name and the bins of each column of categories.
-    pub(crate) fn categories(&self) -> impl Iterator<Item = (&str, &CategoryBins)> {
-        self.columns.iter().filter_map(|column| match &column.bins {
-            Bins::Categories(bins) => Some((column.name.as_str(), bins)),
-            Bins::Numbers(_) | Bins::Nothing => None,
-        })
+    /// Those of a file's columns that these bins do not read.
+    pub(crate) fn unread<'a>(&self, names: &[&'a str]) -> Vec<&'a str> {
+        let places = find_columns(names, &Vec::from_iter(self.columns()));
+        names.iter().zip(places).filter_map(|(&name, at)| at.is_none().then_some(name)).collect()
+    }
+
+    pub(crate) fn column(&self, at: usize) -> &Column {
+        &self.columns[at]
     }
 
     /// Gives a function that writes the inputs of one row of cells.
@@ -197,79 +190,27 @@ impl Preprocessing {
     }
 }
 
-impl Column {
-    fn is_scored(&self) -> bool {
-        matches!(&self.bins, Bins::Numbers(bins) if bins.varies())
-    }
-
-    /// Writers that lose a duration's or a time's type leave its ticks, in any unit. Text can spell a time, but no duration.
-    /// Bins that were fitted to bare numbers could be in any unit too.
-    fn would_guess_unit(&self, cells: &Cells, is_from_2_0: bool) -> bool {
-        // Release 2.0.0 acknowledged bare numbers as seconds, so its bins go on reading those that it logged.
-        let took_seconds = is_from_2_0 && self.has_durations && !self.has_times;
-        self.has_durations != cells.are_durations() && !took_seconds
-            || self.has_times && matches!(cells, Cells::Typed(_)) && !cells.are_temporal()
-    }
-
-    /// Text may write a date as 20260131, or as ticks of any unit. So dates take only such numbers as their table had.
-    fn refuse_numbers_for_dates(&self, cells: &Cells) -> Result<(), Misfit> {
-        let Some(strays) = &self.stray_numbers else { return Ok(()) };
-        cells
-            .bare(&cells.numbers()?)
-            .find(|(_, number)| !strays.iter().any(|[low, high]| (low..=high).contains(&number)))
-            .map_or(Ok(()), |(at, _)| Err(Misfit(at)))
-    }
-
-    /// A byte for each cell. `index` is built on first use, and kept for this column's later cells.
-    fn bin(
-        &self,
-        cells: &Cells,
-        index: &OnceLock<NumberIndex>,
-        is_from_2_0: bool,
-    ) -> Result<Vec<u8>, Misfit> {
-        Ok(match &self.bins {
-            Bins::Numbers(bins) => {
-                let numbers = cells.numbers()?;
-                if self.would_guess_unit(cells, is_from_2_0)
-                    && let Some(at) = numbers.iter().position(|number| !number.is_nan())
-                {
-                    return Err(Misfit(at));
-                }
-                if self.has_no_times
-                    && (!self.has_stray_times || cells.are_temporal())
-                    && let Some(at) = cells.first_time()
-                {
-                    return Err(Misfit(at));
-                }
-                index.get_or_init(|| bins.index()).bin(&numbers)
-            }
-            Bins::Categories(bins) => bins.bin(cells)?,
-            Bins::Nothing => vec![MISSING; cells.len()],
-        })
-    }
-}
-
-impl Bins {
-    fn fit(sample: ColumnSample, sampled_rows: usize) -> Self {
-        match sample.numbers {
-            _ if sample.presence().rows == 0 => Self::Nothing,
-            Some(numbers) => Self::Numbers(NumberBins::fit(numbers)),
-            None => Self::Categories(CategoryBins::fit(sample.categories, sampled_rows)),
-        }
-    }
-}
-
 pub(crate) fn is_common(rows: usize, sampled_rows: usize) -> bool {
     rows as f64 >= COMMON_SHARE * sampled_rows as f64
 }
 
-/// The columns whose nulls get an input. Columns that are null together share one, and since every input
-/// costs arithmetic in every tower, a wide table keeps only the most evenly split.
+/// The columns whose nulls get an input, beside the flags that [`Column::fit`] marks. Columns that are null together
+/// share one, and since every input costs arithmetic in every tower, a wide table keeps only the most evenly split.
 fn worth_marking_missing(sample: &Sample) -> Vec<usize> {
     let rarer_side = |present: usize| present.min(sample.rows - present);
     let mut columns: Vec<_> = sample.columns.iter().map(ColumnSample::presence).enumerate().collect();
     columns.retain(|(_, presence)| is_common(rarer_side(presence.rows), sample.rows));
     columns.sort_by_key(|&(_, presence)| (Reverse(rarer_side(presence.rows)), presence));
     columns.dedup_by_key(|(_, presence)| *presence);
-    columns.into_iter().map(|(index, _)| index).take((sample.columns.len() / 8).max(32)).collect()
+    columns.truncate((sample.columns.len() / 8).max(32));
+    // A number that few have, such as a date of bankruptcy, says most by being there, and a null decodes to its mean.
+    for (index, column) in sample.columns.iter().enumerate().filter(|(_, it)| it.numbers.is_some()) {
+        let presence = column.presence();
+        if (MIN_TO_LEARN..sample.rows / 2).contains(&presence.rows)
+            && columns.iter().all(|it| it.1 != presence)
+        {
+            columns.push((index, presence));
+        }
+    }
+    columns.into_iter().map(|(index, _)| index).collect()
 }

@@ -37,7 +37,8 @@ impl Preprocessing {
             source.pick(&names, &rows, |read, positions| {
                 (&mut binned, columns, &indexes, read).into_par_iter().for_each(
                     |(binned, column, index, read)| {
-                        let bytes = column.bin(read, index, false).unwrap_or(vec![MISSING; read.len()]);
+                        let bytes =
+                            column.bin(read, index, false).unwrap_or_else(|_| vec![MISSING; read.len()]);
                         binned.extend(positions.iter().map(|&at| bytes[at]));
                     },
                 );

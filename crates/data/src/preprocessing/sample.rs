@@ -1,46 +1,69 @@
 //! The rows that preprocessing is fitted on: those of the file whose IDs hash lowest. So the sample does
 //! not depend on the order of the file, on any label, or on the roster, which the bank chooses.
 
+use charter::CustomerKey;
 use rayon::prelude::*;
 
+use super::{
+    categories::{MAX_FREQUENT, Names},
+    spelling::{self, Category},
+};
 use crate::{
     DataError, Source,
-    source::{Category, Cells},
+    source::{Cells, Notation, Value},
 };
 
-const SAMPLE_ROWS: usize = 32_768;
-
-pub(super) struct Sample {
-    pub rows: usize,
-    pub columns: Vec<ColumnSample>,
-}
-
+pub(crate) const SAMPLE_ROWS: usize = 32_768;
 /// More distinct bare numbers than this are no codes, and only their range is kept.
 const MAX_STRAYS: usize = 8;
 
-/// The sampled cells that are not null. They are kept both ways, since a CSV column can look like numbers
+pub(crate) struct Sample {
+    pub rows: usize,
+    pub columns: Vec<ColumnSample>,
+    /// Whether none of the file's IDs is like `42.0`.
+    pub(super) has_whole_ids: bool,
+}
+
+/// The sampled cells that are not null. They are kept both ways, since a column of text can look like numbers
 /// until its last row.
-#[derive(Clone)]
-pub(super) struct ColumnSample {
+#[derive(Clone, Default)]
+pub(crate) struct ColumnSample {
     /// `None` once any cell that was read, sampled or not, has proved not to be a number.
     pub numbers: Option<Vec<f64>>,
-    pub categories: Vec<Category>,
-    pub has_durations: bool,
+    pub(super) names: Names,
+    /// What the cells that were read have shown.
+    notation: Notation,
+    is_mark_stated: bool,
+    /// The sampled cells that had two meanings when they were read, each with its customer's hash.
+    undecided: Vec<(u64, String)>,
+    /// One such number and one such date, sampled or not.
+    undecided_examples: [Option<String>; 2],
+    /// How many of the sampled cells have a % sign.
+    percentages: usize,
+    /// How many are like `01.2026`.
+    dotted_months: usize,
+    is_typed_as_strings: bool,
+    /// Whether a sampled cell is like `07`, or like `7.5`.
+    has_leading_zero: bool,
+    has_punctuation: bool,
+    pub(super) has_durations: bool,
     has_typed_times: bool,
     /// Whether any cell that was read is a date or a time, and how many of the sampled ones are.
-    pub has_any_time: bool,
+    pub(super) has_any_time: bool,
     times: usize,
-    /// The distinct [bare](Cells::bare) numbers that were read, up to one more than can be strays.
+    /// The distinct sampled numbers that are no times, up to one more than can be strays.
+    plain_numbers: Vec<f64>,
+    /// The same for all the [bare](crate::source::Numbers::bare) numbers that were read.
     bare_numbers: Vec<f64>,
     /// The least and the greatest of them all.
     bare_range: [f64; 2],
     numbers_present: Presence,
-    categories_present: Presence,
+    names_present: Presence,
 }
 
 /// Which of the sampled customers have a value. Columns that are null together have equal presences.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Presence {
+pub(crate) struct Presence {
     pub rows: usize,
     sum_of_hashes: u64,
 }
@@ -52,37 +75,52 @@ struct Pick {
 }
 
 impl Sample {
+    pub fn new(columns: usize) -> Self {
+        let empty = ColumnSample {
+            numbers: Some(Vec::new()),
+            bare_range: [f64::MAX, f64::MIN],
+            ..Default::default()
+        };
+        Self { rows: 0, columns: vec![empty; columns], has_whole_ids: true }
+    }
+
     pub fn draw(source: &Source, names: &[&str]) -> Result<Self, DataError> {
-        let (keys, rows): (Vec<_>, Vec<_>) = source.sample_rows(SAMPLE_ROWS)?.into_iter().unzip();
-        let (mut columns, mut keys) = (vec![ColumnSample::new(); names.len()], keys.into_iter());
-        source.pick(names, &rows, |cells, positions| {
-            let picks =
-                positions.iter().zip(&mut keys).map(|(&position, key)| Pick { position, hash: key.prefix() });
-            let picks: Vec<_> = picks.collect();
-            columns.par_iter_mut().zip(cells).for_each(|(column, cells)| column.add(cells, &picks));
-        })?;
-        Ok(Self { rows: rows.len(), columns })
+        let (chosen, has_fractions) = source.sample_rows(SAMPLE_ROWS)?;
+        let (keys, rows): (Vec<_>, Vec<_>) = chosen.into_iter().unzip();
+        let mut sample = Self { has_whole_ids: !has_fractions, ..Self::new(names.len()) };
+        source.pick(names, &rows, |cells, positions| sample.add(cells, positions, &keys))?;
+        let mut sample = sample.finish();
+        // Parquet's other rows were skipped, and among strings any of them can show that the column does not hold numbers.
+        let columns = sample.columns.iter_mut().zip(names.iter().copied());
+        let (mut strings, names): (Vec<_>, Vec<_>) =
+            columns.filter(|(column, _)| column.is_typed_as_strings && column.numbers.is_some()).unzip();
+        if !names.is_empty() {
+            source.scan(&names, |batch| {
+                strings.par_iter_mut().zip(&batch.columns).for_each(|(column, cells)| column.add(cells, &[]));
+                Ok(())
+            })?;
+        }
+        Ok(sample.finish())
+    }
+
+    /// Takes the rows at some positions of a batch. `keys` are those of the whole sample, in the file's order.
+    pub fn add(&mut self, cells: &[Cells], positions: &[usize], keys: &[CustomerKey]) {
+        let picks = positions.iter().zip(&keys[self.rows..]);
+        let picks: Vec<_> = picks.map(|(&position, key)| Pick { position, hash: key.prefix() }).collect();
+        self.rows += picks.len();
+        self.columns.par_iter_mut().zip(cells).for_each(|(column, cells)| column.add(cells, &picks));
+    }
+
+    /// Decides which columns hold numbers, now that all the evidence is in.
+    pub fn finish(mut self) -> Self {
+        self.columns.par_iter_mut().for_each(ColumnSample::decide);
+        self
     }
 }
 
 impl ColumnSample {
-    fn new() -> Self {
-        Self {
-            numbers: Some(Vec::new()),
-            categories: Vec::new(),
-            has_durations: false,
-            has_typed_times: false,
-            has_any_time: false,
-            times: 0,
-            bare_numbers: Vec::new(),
-            bare_range: [f64::MAX, f64::MIN],
-            numbers_present: Presence::default(),
-            categories_present: Presence::default(),
-        }
-    }
-
     pub fn presence(&self) -> Presence {
-        if self.numbers.is_some() { self.numbers_present } else { self.categories_present }
+        if self.numbers.is_some() { self.numbers_present } else { self.names_present }
     }
 
     /// Text may have a stray date among its amounts, so there it goes by most of the cells.
@@ -91,55 +129,135 @@ impl ColumnSample {
         self.numbers.as_ref().is_some_and(|numbers| self.has_typed_times || is_mostly_times(numbers))
     }
 
+    /// What only the cells have shown. Whatever a description states, it states for later files too.
+    pub(super) fn shown_notation(&self) -> Notation {
+        match self.notation {
+            Notation { mark: Some(_), .. } if !self.is_mark_stated => self.notation,
+            Notation { order, .. } => Notation { order, ..Notation::default() },
+        }
+    }
+
+    /// Whether its numbers have a % sign. `None` if only some do.
+    pub(super) fn are_percentages(&self) -> Option<bool> {
+        let all = self.numbers.as_ref()?.len();
+        [0, all].contains(&self.percentages).then_some(self.percentages > 0)
+    }
+
     /// The ranges of the bare numbers in a column that otherwise holds dates, however many rows have them. `None` for any other.
-    pub fn stray_numbers(&self) -> Option<Vec<[f64; 2]>> {
+    pub(super) fn stray_numbers(&self) -> Option<Vec<[f64; 2]>> {
         if self.bare_numbers.len() > MAX_STRAYS {
             return self.has_times().then(|| vec![self.bare_range]);
         }
         let numbers = self.numbers.as_ref().filter(|_| !self.has_durations)?;
-        let has_dates = self.has_times() || self.times > 1 && super::is_common(self.times, numbers.len());
+        // Dates may be a minority beside a few codes for "never". Beside many different numbers, they are the strays.
+        let is_among_codes = self.plain_numbers.len() <= MAX_STRAYS;
+        let has_dates = self.has_times()
+            || is_among_codes && self.times > 1 && super::is_common(self.times, numbers.len());
         let mut strays = self.bare_numbers.clone();
         strays.sort_by(f64::total_cmp);
         has_dates.then(|| strays.into_iter().map(|it| [it; 2]).collect())
     }
 
     fn add(&mut self, cells: &Cells, picks: &[Pick]) {
-        let positions = || picks.iter().map(|pick| pick.position);
         // A writer gives a column of nulls whatever type it likes.
         if matches!(cells, Cells::Typed(typed) if typed.null_count() < typed.len()) {
             self.has_durations |= cells.are_durations();
             self.has_typed_times |= cells.are_temporal();
+            self.is_typed_as_strings |= cells.text().is_some();
         }
-        self.has_any_time = self.has_any_time || cells.first_time().is_some();
-        if self.has_any_time {
-            self.times += positions().filter(|&at| cells.is_time(at)).count();
-        }
-        self.numbers = self.numbers.take().and_then(|mut kept| {
-            let numbers = cells.numbers().ok()?;
-            for (_, number) in cells.bare(&numbers) {
-                self.bare_range = [self.bare_range[0].min(number), self.bare_range[1].max(number)];
-                if self.bare_numbers.len() <= MAX_STRAYS && !self.bare_numbers.contains(&number) {
-                    self.bare_numbers.push(number);
-                }
+        self.numbers = self.numbers.take().and_then(|kept| self.add_numbers(cells, picks, kept));
+        let (mut hashes, mut buffer) = (picks.iter().map(|pick| pick.hash), Vec::new());
+        cells.for_each_name(picks.iter().map(|pick| pick.position), |name| {
+            let (Some(hash), Some(name)) = (hashes.next(), name) else { return };
+            self.names_present.add(hash);
+            self.names.push([spelling::plain(name, &mut buffer), name].map(Category::named));
+            if self.numbers.is_some() {
+                self.percentages += usize::from(name.contains(&b'%'));
+                self.dotted_months +=
+                    usize::from(matches!(name, [b'0' | b'1', _, b'.', b'1' | b'2', b'9' | b'0', _, _]));
+                self.has_leading_zero |= matches!(name, [b'0', b'0'..=b'9', ..]);
+                self.has_punctuation = self.has_punctuation
+                    || !name.trim_ascii().iter().all(|&it| it.is_ascii_alphanumeric() || it == b'-');
             }
-            let picked = positions().map(|at| Some(numbers[at]).filter(|number| !number.is_nan()));
-            self.numbers_present.keep(picks, picked, &mut kept);
-            Some(kept)
         });
-        if let Ok(picked) = cells.categories(positions()) {
-            self.categories_present.keep(picks, picked, &mut self.categories);
+    }
+
+    fn add_numbers(&mut self, cells: &Cells, picks: &[Pick], mut kept: Vec<f64>) -> Option<Vec<f64>> {
+        let numbers = cells.parse(self.notation).ok()?;
+        self.notation = numbers.notation;
+        self.is_mark_stated = cells.notation().mark.is_some();
+        self.has_any_time = self.has_any_time || numbers.first_time().is_some();
+        for (_, number) in numbers.bare() {
+            self.bare_range = [self.bare_range[0].min(number), self.bare_range[1].max(number)];
+            note_distinct(&mut self.bare_numbers, number);
         }
+        if let Some(example) = numbers.ambiguous.first().map(|&at| cells.value(at)) {
+            let is_date = { Notation::POINT }.read(example.as_bytes()) == Value::Ambiguous;
+            self.undecided_examples[usize::from(is_date)] = Some(example);
+        }
+        for &Pick { position, hash } in picks {
+            let number = numbers.values[position];
+            if !number.is_nan() {
+                self.keep(hash, number, numbers.is_time(position), &mut kept);
+            } else if numbers.ambiguous.binary_search(&position).is_ok() {
+                self.undecided.push((hash, cells.value(position)));
+            }
+        }
+        Some(kept)
+    }
+
+    fn keep(&mut self, hash: u64, number: f64, is_time: bool, kept: &mut Vec<f64>) {
+        self.numbers_present.add(hash);
+        kept.push(number);
+        if is_time { self.times += 1 } else { note_distinct(&mut self.plain_numbers, number) }
+    }
+
+    fn decide(&mut self) {
+        let Some(mut kept) = self.numbers.take() else { return };
+        let mut notation = self.notation;
+        let [has_two_numbers, has_two_dates] = std::mem::take(&mut self.undecided_examples)
+            .map(|example| example.is_some_and(|it| notation.read(it.as_bytes()) == Value::Ambiguous));
+        // These stay categories, and draw a warning. CSV's numbers do not, since a line in the description mends
+        // them. They are fitted with either mark, and binning the file then refuses the first of them by its row.
+        if has_two_dates || has_two_numbers && self.is_typed_as_strings {
+            return;
+        }
+        notation.mark = notation.mark.or(Notation::POINT.mark);
+        for (hash, cell) in std::mem::take(&mut self.undecided) {
+            match notation.read(cell.as_bytes()) {
+                Value::Number(number) => self.keep(hash, number, false, &mut kept),
+                Value::Time(seconds) => self.keep(hash, seconds, true, &mut kept),
+                Value::Null | Value::Ambiguous | Value::Word => {}
+            }
+        }
+        // As fractions, months would be in the wrong order. And with no number among them, "none" and "unknown" are names.
+        let are_months = self.has_leading_zero && self.dotted_months == kept.len() && self.times == 0;
+        let are_words = kept.is_empty() && !self.names.is_empty();
+        self.numbers = (!are_months && !are_words && !self.are_codes()).then_some(kept);
+    }
+
+    /// Digits that their owner has typed as strings are codes if they have leading zeros, or are few and recur.
+    fn are_codes(&self) -> bool {
+        let are_few = || {
+            let distinct = std::collections::HashSet::<_>::from_iter(&self.names).len();
+            distinct <= MAX_FREQUENT && 2 * distinct <= self.names.len()
+        };
+        self.is_typed_as_strings
+            && self.times == 0
+            && !self.has_punctuation
+            && (self.has_leading_zero || are_few())
+    }
+}
+
+fn note_distinct(distinct: &mut Vec<f64>, number: f64) {
+    if distinct.len() <= MAX_STRAYS && !distinct.contains(&number) {
+        distinct.push(number);
     }
 }
 
 impl Presence {
-    fn keep<T>(&mut self, picks: &[Pick], cells: impl IntoIterator<Item = Option<T>>, kept: &mut Vec<T>) {
-        for (pick, cell) in picks.iter().zip(cells) {
-            if let Some(value) = cell {
-                self.rows += 1;
-                self.sum_of_hashes = self.sum_of_hashes.wrapping_add(pick.hash);
-                kept.push(value);
-            }
-        }
+    fn add(&mut self, hash: u64) {
+        self.rows += 1;
+        self.sum_of_hashes = self.sum_of_hashes.wrapping_add(hash);
     }
 }

@@ -1,64 +1,94 @@
 //! What a column's cells mean: labels, numbers or categories.
 
-use std::sync::LazyLock;
-
 use arrow_array::{
     Array, ArrayRef, BinaryArray,
     cast::AsArray,
-    timezone::Tz,
     types::{ArrowPrimitiveType, Float32Type, Float64Type, Int32Type, Int64Type},
 };
-use arrow_cast::{cast, display::array_value_to_string, parse::string_to_datetime};
+use arrow_cast::{cast, display::array_value_to_string};
 use arrow_schema::{DataType, TimeUnit};
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// How CSV writers spell null.
-const NULLS: [&[u8]; 9] = [b"", b"NA", b"N/A", b"#N/A", b"NULL", b"null", b"NaN", b"nan", b"\\N"];
+use super::{
+    dates::seconds,
+    notation::{Notation, Value, unless_null},
+};
+
 /// How writers of Parquet spell null in a folder's name, if not as Hive does.
 const NULL_FOLDERS: [&[u8]; 6] = [b"", b"NULL", b"null", b"NaN", b"nan", b"\\N"];
-/// These too stand for a null among numbers, in upper or lower case. Among categories they are names
-/// like any other, since "none" may well mean something else than an empty cell does.
-const NO_NUMBER: [&str; 16] = [
-    "na", "n/a", "n.a.", "#n/a", "#na", "<na>", "nat", "null", "(null)", "none", "nil", "missing", "unknown",
-    "?", "-", ".",
-];
-
-/// The hash of a string, so that a category costs eight bytes however long its name is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Category(pub(super) u64);
-
-impl Category {
-    pub fn named(name: &[u8]) -> Self {
-        Self(xxh3_64(name))
-    }
-
-    /// As CSV is read: without padding, and `None` for a spelling of null.
-    pub fn tidied(name: &[u8]) -> Option<Self> {
-        unless_null(name).map(Self::named)
-    }
-}
 
 /// The position within its batch of the first cell that is not of the kind asked for.
 pub(crate) struct Misfit(pub usize);
 
 /// One column of a batch.
 pub(crate) enum Cells {
-    /// From Parquet, where the column's type says whether it holds numbers.
+    /// From Parquet, where the column has a type.
     Typed(ArrayRef),
     /// From CSV, where only the cells can say.
-    Text(BinaryArray, DecimalMark),
+    Text(BinaryArray, Notation),
     /// From a folder's name in a Parquet table. It has no type, but as a category it is taken as it is written.
     Folder(BinaryArray),
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
-pub(crate) enum DecimalMark {
-    #[default]
-    #[serde(rename = ".")]
-    Point,
-    #[serde(rename = ",")]
-    Comma,
+/// A column of a batch, as numbers.
+pub(crate) struct Numbers {
+    /// Nulls are NaN, booleans are 0 and 1, and times are seconds, whatever unit the file uses.
+    pub values: Vec<f64>,
+    /// Which are dates, times or durations. It is empty if none is.
+    times: Vec<bool>,
+    /// The positions of the cells that still have two meanings. Their values are NaN.
+    pub ambiguous: Vec<usize>,
+    /// What was known before, with what these cells have shown.
+    pub notation: Notation,
+}
+
+impl Numbers {
+    pub fn is_time(&self, at: usize) -> bool {
+        self.times.get(at) == Some(&true)
+    }
+
+    pub fn first_time(&self) -> Option<usize> {
+        self.times.iter().position(|&is_time| is_time)
+    }
+
+    /// Those that could be dates which were written as bare numbers, with their positions.
+    /// A small number, or one of nines alone, is a code such as "never".
+    pub fn bare(&self) -> impl Iterator<Item = (usize, f64)> {
+        let is_code =
+            |size: f64| size < 10_000.0 || (5..16).any(|digits| size == 10_u64.pow(digits) as f64 - 1.0);
+        let is_bare = move |&(at, number): &(usize, f64)| {
+            number.is_finite() && !is_code(number.abs()) && !self.is_time(at)
+        };
+        self.values.iter().copied().enumerate().filter(is_bare)
+    }
+
+    fn parse(cells: &BinaryArray, notation: Notation) -> Result<Self, Misfit> {
+        let values = vec![f64::NAN; cells.len()];
+        let mut numbers = Self { values, times: Vec::new(), ambiguous: Vec::new(), notation };
+        for (at, cell) in cells.iter().enumerate() {
+            numbers.set(at, cell.unwrap_or_default())?;
+        }
+        // A later cell may have settled them.
+        for at in std::mem::take(&mut numbers.ambiguous) {
+            numbers.set(at, cells.value(at))?;
+        }
+        Ok(numbers)
+    }
+
+    #[inline]
+    fn set(&mut self, at: usize, cell: &[u8]) -> Result<(), Misfit> {
+        match self.notation.read(cell) {
+            Value::Null => {}
+            Value::Number(number) => self.values[at] = number,
+            Value::Time(seconds) => {
+                self.times.resize(self.values.len(), false);
+                (self.values[at], self.times[at]) = (seconds, true);
+            }
+            Value::Ambiguous => self.ambiguous.push(at),
+            Value::Word => return Err(Misfit(at)),
+        }
+        Ok(())
+    }
 }
 
 impl Cells {
@@ -77,7 +107,7 @@ impl Cells {
     pub fn slice(&self, start: usize, len: usize) -> Self {
         match self {
             Self::Typed(cells) => Self::Typed(cells.slice(start, len)),
-            Self::Text(cells, mark) => Self::Text(cells.slice(start, len), *mark),
+            Self::Text(cells, notation) => Self::Text(cells.slice(start, len), *notation),
             Self::Folder(cells) => Self::Folder(cells.slice(start, len)),
         }
     }
@@ -99,75 +129,54 @@ impl Cells {
         matches!(self, Self::Typed(cells) if cells.data_type().is_temporal())
     }
 
-    /// Whether a cell that reads as a number is a date, a time or a duration.
-    pub fn is_time(&self, at: usize) -> bool {
+    /// What their file says of how they are written.
+    pub fn notation(&self) -> Notation {
         match self {
-            Self::Text(cells, _) | Self::Folder(cells) => {
-                matches!(cells.value(at).trim_ascii(), [b'0'..=b'9', _, _, _, b'-', _, _, b'-', ..])
-            }
-            Self::Typed(cells) => self.are_temporal() && cells.is_valid(at),
+            Self::Text(_, notation) => *notation,
+            Self::Folder(_) => Notation::POINT,
+            Self::Typed(_) => Notation::default(),
         }
     }
 
-    pub fn first_time(&self) -> Option<usize> {
-        let may_have = !matches!(self, Self::Typed(_)) || self.are_temporal();
-        may_have.then(|| (0..self.len()).find(|&at| self.is_time(at)))?
-    }
-
-    /// Those of its [`Self::numbers`] that could be dates which were written as bare numbers, with their positions.
-    /// A small number, or one of nines alone, is a code such as "never".
-    pub fn bare(&self, numbers: &[f64]) -> impl Iterator<Item = (usize, f64)> {
-        let is_code =
-            |size: f64| size < 10_000.0 || (5..16).any(|digits| size == 10_u64.pow(digits) as f64 - 1.0);
-        let is_bare = move |&(at, number): &(usize, f64)| {
-            number.is_finite() && !is_code(number.abs()) && !self.is_time(at)
+    /// `known` is what other cells of the column have shown.
+    pub fn parse(&self, known: Notation) -> Result<Numbers, Misfit> {
+        let values = match (self.text(), self) {
+            (Some(text), _) => return Numbers::parse(&text, self.notation().or(known)),
+            (None, Self::Typed(cells)) => cast_numbers(cells),
+            (None, _) => None,
         };
-        numbers.iter().copied().enumerate().filter(is_bare)
+        let values = values.ok_or(Misfit(0))?;
+        let times =
+            if self.are_temporal() { values.iter().map(|it| !it.is_nan()).collect() } else { Vec::new() };
+        Ok(Numbers { values, times, ambiguous: Vec::new(), notation: known })
     }
 
-    pub fn mark(&self) -> DecimalMark {
-        if let Self::Text(_, mark) = self { *mark } else { DecimalMark::Point }
+    /// Their [values](Numbers::values), if each has just one.
+    pub fn numbers(&self, known: Notation) -> Result<Vec<f64>, Misfit> {
+        let Numbers { values, ambiguous, .. } = self.parse(known)?;
+        ambiguous.first().map_or(Ok(values), |&at| Err(Misfit(at)))
     }
 
-    /// Nulls are NaN, booleans are 0 and 1, and times are seconds, whatever unit the file uses.
-    pub fn numbers(&self) -> Result<Vec<f64>, Misfit> {
-        match self {
-            Self::Text(cells, _) | Self::Folder(cells) => parse_numbers(cells, self.mark()),
-            Self::Typed(cells) => match strings(cells) {
-                None => cast_numbers(cells).ok_or(Misfit(0)),
-                Some(strings) => match strings.iter().position(|cell| !cell.unwrap_or_default().is_empty()) {
-                    None => Ok(vec![f64::NAN; cells.len()]),
-                    Some(position) => Err(Misfit(position)),
-                },
-            },
-        }
-    }
-
-    /// The categories at some positions. An empty string counts as null.
-    pub fn categories(&self, at: impl Iterator<Item = usize>) -> Result<Vec<Option<Category>>, Misfit> {
-        match self {
-            Self::Text(cells, _) => Ok(at.map(|at| Category::tidied(cells.value(at))).collect()),
-            Self::Folder(cells) => {
-                Ok(at.map(|at| (!self.is_null(at)).then(|| Category::named(cells.value(at)))).collect())
-            }
-            Self::Typed(cells) => match strings(cells) {
-                Some(cells) => {
-                    let name =
-                        |at| cells.is_valid(at).then(|| cells.value(at)).filter(|name| !name.is_empty());
-                    Ok(at.map(|at| name(at).map(Category::named)).collect())
-                }
-                None => match self.numbers()?.iter().position(|number| !number.is_nan()) {
-                    None => Ok(at.map(|_| None).collect()),
-                    Some(position) => Err(Misfit(position)),
-                },
-            },
+    /// The names of the categories at some positions. CSV cannot tell padding or `NA` from a name, and Parquet can.
+    pub fn for_each_name(
+        &self,
+        positions: impl Iterator<Item = usize>,
+        mut visit: impl FnMut(Option<&[u8]>),
+    ) {
+        let Some(text) = self.text() else { return };
+        for at in positions {
+            visit(match self {
+                Self::Text(..) => unless_null(text.value(at)),
+                Self::Folder(_) => (!self.is_null(at)).then(|| text.value(at)),
+                Self::Typed(_) => text.is_valid(at).then(|| text.value(at)).filter(|name| !name.is_empty()),
+            });
         }
     }
 
     /// Keys that put numbers in order, and bring equal categories together, and nulls too.
     pub(super) fn sort_keys(&self) -> Vec<u64> {
         let ordered = |number: f64| if number < 0.0 { !number.to_bits() } else { number.to_bits() | 1 << 63 };
-        match self.numbers() {
+        match self.numbers(Notation::default()) {
             Ok(numbers) => numbers.into_iter().map(ordered).collect(),
             Err(_) => self.text().iter().flatten().map(|cell| xxh3_64(cell.unwrap_or_default())).collect(),
         }
@@ -190,7 +199,7 @@ impl Cells {
     }
 
     pub fn labels(&self) -> Result<Vec<Option<bool>>, Misfit> {
-        let numbers = self.text().map_or_else(|| self.numbers(), |text| parse_numbers(&text, self.mark()))?;
+        let numbers = self.numbers(Notation::default())?;
         let label = |(position, number): (usize, f64)| match number {
             0.0 => Ok(Some(false)),
             1.0 => Ok(Some(true)),
@@ -243,11 +252,6 @@ fn cast_numbers(cells: &ArrayRef) -> Option<Vec<f64>> {
     }
 }
 
-/// A time must come to the very same number in every unit and as text, and today's nanoseconds do not fit an `f64`.
-fn seconds(micros: i64, nanos: u32) -> f64 {
-    micros as f64 / 1e6 + f64::from(nanos) / 1e9
-}
-
 fn widen<T: ArrowPrimitiveType>(cells: &ArrayRef, convert: impl Fn(T::Native) -> f64) -> Option<Vec<f64>> {
     let mut numbers: Vec<f64> =
         cells.as_primitive_opt::<T>()?.values().iter().map(|&it| convert(it)).collect();
@@ -255,70 +259,4 @@ fn widen<T: ArrowPrimitiveType>(cells: &ArrayRef, convert: impl Fn(T::Native) ->
         (!nulls.inner()).set_indices().for_each(|position| numbers[position] = f64::NAN);
     }
     Some(numbers)
-}
-
-impl DecimalMark {
-    pub(super) fn other(self) -> Self {
-        if self == Self::Point { Self::Comma } else { Self::Point }
-    }
-
-    /// Also reads thousands, as in `1,234.5` or `1.234,5`, but only in groups of three. So a number with the
-    /// wrong decimal mark is seldom a number at all, and its column draws a warning.
-    pub(super) fn parse(self, text: &str) -> Option<f64> {
-        let (mark, other) = if self == Self::Point { ('.', ',') } else { (',', '.') };
-        if (self == Self::Point || !text.contains(other))
-            && let Ok(number) = text.parse()
-        {
-            return Some(number);
-        }
-        // A spreadsheet writes a number as it shows it.
-        let (sign, text) = match text.split_at_checked(1) {
-            Some((sign @ ("-" | "+"), rest)) if rest.starts_with(['$', '€', '£']) => (sign, rest),
-            _ => ("", text),
-        };
-        let text = text.trim_matches(['$', '€', '£', '%', ' ', '\u{a0}']);
-        let (whole, fraction) = text.split_once(mark).unwrap_or((text, ""));
-        let (separators, digits) =
-            ([other, ' ', '\u{a0}', '\u{202f}', '\''], whole.trim_start_matches(['-', '+']));
-        let mut groups = digits.split(separators);
-        let leads =
-            groups.next().is_some_and(|first| (1..=3).contains(&first.len()) && !first.starts_with('0'));
-        let is_grouped = leads && groups.all(|group| group.len() == 3);
-        (is_grouped || !digits.contains(separators))
-            .then(|| format!("{sign}{}.{fraction}", whole.replace(separators, "")).parse().ok())?
-    }
-}
-
-fn unless_null(cell: &[u8]) -> Option<&[u8]> {
-    Some(cell.trim_ascii()).filter(|cell| !NULLS.contains(cell))
-}
-
-/// `None` for a cell that stands for a null among numbers.
-pub(super) fn is_number(cell: &[u8], mark: DecimalMark) -> Option<bool> {
-    match parse_number(unless_null(cell)?, mark) {
-        Some(number) if number.is_nan() => None,
-        number => Some(number.is_some()),
-    }
-}
-
-fn parse_numbers(cells: &BinaryArray, mark: DecimalMark) -> Result<Vec<f64>, Misfit> {
-    let number = |cell: Option<&[u8]>| {
-        cell.and_then(unless_null).map_or(Some(f64::NAN), |cell| parse_number(cell, mark))
-    };
-    cells.iter().enumerate().map(|(position, cell)| number(cell).ok_or(Misfit(position))).collect()
-}
-
-pub(super) fn parse_number(cell: &[u8], mark: DecimalMark) -> Option<f64> {
-    static UTC: LazyLock<Option<Tz>> = LazyLock::new(|| "+00:00".parse().ok());
-    match str::from_utf8(cell).ok()? {
-        "true" | "True" | "TRUE" => Some(1.0),
-        "false" | "False" | "FALSE" => Some(0.0),
-        text => mark.parse(text).or_else(|| {
-            if NO_NUMBER.iter().any(|spelling| spelling.eq_ignore_ascii_case(text)) {
-                return Some(f64::NAN);
-            }
-            let time = string_to_datetime(UTC.as_ref()?, text).ok()?;
-            Some(seconds(time.timestamp_micros(), time.timestamp_subsec_nanos() % 1000))
-        }),
-    }
 }

@@ -10,8 +10,8 @@ use charter::CustomerKey;
 use rayon::prelude::*;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{Cells, Source, cells::parse_number};
-use crate::{DataError, Preprocessing, Rows, preprocessing::CategoryBins};
+use super::{Cells, Source, Value, find_columns};
+use crate::{DataError, Preprocessing, Rows, preprocessing::Column as Fitted};
 
 /// Every whole number below this fits an `f32`.
 const EXACT_IN_F32: f64 = (1 << f32::MANTISSA_DIGITS) as f64;
@@ -29,8 +29,8 @@ pub struct Comparison {
 
 struct Column {
     name: String,
-    /// These say whether a name such as `NA` is a category or a null.
-    categories: Option<CategoryBins>,
+    /// It says whether `NA` is a category or a null, and which number `1.250` is.
+    fitted: Option<Fitted>,
 }
 
 struct Update {
@@ -40,18 +40,20 @@ struct Update {
 
 impl Comparison {
     pub fn new(table: &Source, preprocessing: &Preprocessing, is_label_holder: bool) -> Self {
-        let categories: HashMap<_, _> = preprocessing.categories().collect();
-        let column =
-            |name: &str| Column { name: name.into(), categories: categories.get(name).copied().cloned() };
-        let columns = table.features(is_label_holder).into_iter().map(column).collect();
+        let (names, fitted) = (table.features(is_label_holder), Vec::from_iter(preprocessing.columns()));
+        let column = |(&name, at): (&&str, Option<usize>)| Column {
+            name: name.into(),
+            fitted: at.map(|at| preprocessing.column(at).clone()),
+        };
+        let columns = names.iter().zip(find_columns(&names, &fitted)).map(column).collect();
         Self { is_label_holder, columns, shapes: Vec::new(), latest: HashMap::new() }
     }
 
     /// These rows replace any earlier ones of their customers.
     pub fn update(&mut self, rows: &Rows) {
         let (mut hashes, mut has) = (vec![NULL; rows.len()], Vec::new());
-        for column in &self.columns {
-            let cells = rows.column(&column.name);
+        for (column, cells) in self.columns.iter().zip(rows.columns(self.columns.iter().map(|it| &*it.name)))
+        {
             has.push(cells.is_some());
             let found = cells.map(|cells| column.hashes(&cells, &Vec::from_iter(0..rows.len())));
             hashes.iter_mut().zip(found.unwrap_or_default()).for_each(|(row, cell)| *row ^= cell);
@@ -117,7 +119,7 @@ impl Column {
             _ if number.abs() < EXACT_IN_F32 => hash(&(f64::from(number as f32) + 0.0).to_le_bytes()),
             _ => hash(&number.to_le_bytes()),
         };
-        if let Some(bins) = &self.categories
+        if let Some(bins) = self.fitted.as_ref().and_then(Fitted::categories)
             && let Some(names) = cells.text()
         {
             let category = |&at: &usize| names.is_valid(at).then(|| bins.read(names.value(at)))?;
@@ -127,10 +129,15 @@ impl Column {
                 .map(|it| it.map_or(NULL, |it| hash(&it.0.to_le_bytes())))
                 .collect();
         }
-        if let Ok(numbers) = cells.numbers() {
+        let known = self.fitted.as_ref().map(|it| it.notation_for(cells)).unwrap_or_default();
+        if let Ok(numbers) = cells.numbers(known) {
             return places.iter().map(|&at| of_number(numbers[at])).collect();
         }
-        let of_text = |text: &[u8]| parse_number(text, cells.mark()).map_or_else(|| hash(text), of_number);
+        let of_text = |text: &[u8]| match cells.notation().or(known).read(text) {
+            Value::Null => NULL,
+            Value::Number(number) | Value::Time(number) => of_number(number),
+            Value::Ambiguous | Value::Word => hash(text),
+        };
         let of_cell =
             |&at: &usize| if cells.is_null(at) { NULL } else { of_text(cells.value(at).as_bytes()) };
         places.iter().map(of_cell).collect()

@@ -8,44 +8,48 @@ use rayon::prelude::*;
 
 use super::{
     BATCH_ROWS, Cells, Reader,
-    cells::DecimalMark,
-    storage::{Cursor, Window},
+    header::{self, CsvLayout},
+    id_form::{has_digit, is_name, says_total},
+    storage::Window,
 };
 use crate::Problem;
 
 const BATCH_BYTES: usize = 4 << 20;
-const MAX_ROW_BYTES: u64 = 16 << 20;
+pub(super) const MAX_ROW_BYTES: u64 = 16 << 20;
 /// A line of our own, read after the file's. The csv crate lets an unclosed quote swallow every later row
 /// in silence; it then swallows this one too, which is how we can tell.
 const LAST_LINE: &[u8] = b"\n\0end";
 
-type Lines = csv::Reader<Take<Quotes<Chain<Cursor, &'static [u8]>>>>;
+type Lines = csv::Reader<Take<Quotes<Chain<Box<dyn Read + Send>, &'static [u8]>>>>;
 
 pub(super) struct CsvReader {
     lines: Lines,
     header: ByteRecord,
-    delimiter: u8,
-    mark: DecimalMark,
+    layout: CsvLayout,
     columns: Vec<usize>,
     swallowing: Swallowing,
+    totals: Totals,
     records: Vec<ByteRecord>,
     finished: bool,
 }
 
 impl CsvReader {
-    pub fn open(file: &Window, delimiter: u8, mark: DecimalMark, columns: &[usize]) -> Result<Self, Problem> {
+    pub fn open(file: &Window, layout: CsvLayout, columns: &[usize]) -> Result<Self, Problem> {
+        let (mut text, delimiter) = (header::text(file, layout.encoding), layout.delimiter);
+        io::copy(&mut text.by_ref().take(layout.start), &mut io::sink())?;
         let mut lines = csv::ReaderBuilder::new()
             .delimiter(delimiter)
             .has_headers(false)
             .flexible(true)
             .buffer_capacity(1 << 18)
-            .from_reader(Quotes::new(file.cursor(0).chain(LAST_LINE), delimiter).take(MAX_ROW_BYTES));
+            .from_reader(Quotes::new(text.chain(LAST_LINE), delimiter).take(MAX_ROW_BYTES));
         let mut header = ByteRecord::new();
-        // Excel takes a first line such as `sep=;` for a note to itself.
-        while header.is_empty() || (header[0].starts_with(b"sep=") && header.as_slice().len() <= 5) {
-            if !next_record(&mut lines, &mut header, 0)? {
-                return Err(Problem::Empty);
-            }
+        if !next_record(&mut lines, &mut header, 0)? {
+            return Err(Problem::Empty);
+        }
+        // UTF-16 with no byte-order mark passes for UTF-8 that is half NULs.
+        if header.iter().any(|name| str::from_utf8(name).is_err() || name.contains(&0)) {
+            return Err(Problem::NotUtf8 { row: 0 });
         }
         // Such a name may hold whole rows, and names are shown to the bank.
         if header.iter().any(|name| name.trim_ascii().iter().any(|byte| b"\r\n".contains(byte))) {
@@ -54,10 +58,10 @@ impl CsvReader {
         Ok(Self {
             lines,
             header,
-            delimiter,
-            mark,
+            layout,
             columns: columns.to_vec(),
             swallowing: Swallowing::default(),
+            totals: Totals::default(),
             records: Vec::new(),
             finished: false,
         })
@@ -73,6 +77,19 @@ impl CsvReader {
     }
 }
 
+impl CsvLayout {
+    /// Columns that nobody reads may be in any encoding.
+    fn cells(&self, records: &[ByteRecord], column: usize, first_row: u64) -> Result<Cells, Problem> {
+        let cells = BinaryArray::from_iter_values(records.iter().map(|record| &record[column]));
+        if !cells.value_data().is_ascii()
+            && let Some(at) = records.iter().position(|record| str::from_utf8(&record[column]).is_err())
+        {
+            return Err(Problem::NotUtf8 { row: first_row + at as u64 });
+        }
+        Ok(Cells::Text(cells, self.notation))
+    }
+}
+
 impl Reader for CsvReader {
     fn read(&mut self, first_row: u64) -> Result<Option<Vec<Cells>>, Problem> {
         let (mut rows, mut bytes) = (0, 0);
@@ -83,28 +100,62 @@ impl Reader for CsvReader {
             let (record, row) = (&mut self.records[rows], first_row + rows as u64);
             if !next_record(&mut self.lines, record, row)? {
                 self.finished = true;
-            } else if record.len() > 1 && record.as_slice().is_empty() {
-                // A spreadsheet writes rows that were once used as bare delimiters.
+            } else if is_blank(record)
+                || repeats(record, &self.header)
+                || self.totals.are_in(record, self.swallowing.id_column, row)?
+            {
+                // It is no customer's row.
             } else if record.len() != self.header.len() {
                 return Err(Problem::Ragged { row, found: record.len(), expected: self.header.len() });
             } else {
-                self.swallowing.check(record, self.delimiter, row)?;
+                self.swallowing.check(record, self.layout.delimiter, row)?;
                 rows += 1;
                 bytes += record.as_slice().len() + record.len();
             }
         }
-        let records = &self.records[..rows];
-        let cells = |&column: &usize| {
-            Cells::Text(
-                BinaryArray::from_iter_values(records.iter().map(|record| &record[column])),
-                self.mark,
-            )
-        };
         // The header was read afresh for this pass, and is only narrower if the file has changed.
         if self.columns.iter().any(|&column| column >= self.header.len()) {
             return Err(Problem::Changed);
         }
-        Ok((rows > 0).then(|| self.columns.par_iter().map(cells).collect()))
+        let (records, layout) = (&self.records[..rows], self.layout);
+        let columns = self.columns.par_iter().map(|&column| layout.cells(records, column, first_row));
+        // Collected twice, so that the error is the first column's whichever thread finishes first.
+        (rows > 0).then(|| columns.collect::<Vec<_>>().into_iter().collect()).transpose()
+    }
+}
+
+/// A spreadsheet writes rows that were once used as bare delimiters, SQL consoles rule a line under the header,
+/// and DOS ends a file with Ctrl-Z.
+fn is_blank(record: &ByteRecord) -> bool {
+    record.as_slice().iter().all(|byte| byte.is_ascii_whitespace() || b"\0\x1a".contains(byte))
+        || record.as_slice().len() > 2 * record.len() && record.as_slice().iter().all(|&byte| byte == b'-')
+}
+
+/// Files that were joined end to end have a header each, and perhaps a byte-order mark.
+fn repeats(record: &ByteRecord, header: &ByteRecord) -> bool {
+    let text = record.as_slice();
+    text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text) == header.as_slice()
+}
+
+/// Tells a row of totals from a customer. If the file has bare words for IDs, then `total` may be one of them.
+#[derive(Default)]
+struct Totals {
+    first_row: Option<u64>,
+    has_names_for_ids: bool,
+}
+
+impl Totals {
+    fn are_in(&mut self, record: &ByteRecord, id_column: Option<usize>, row: u64) -> Result<bool, Problem> {
+        let Some(id_column) = id_column.filter(|_| !self.has_names_for_ids) else { return Ok(false) };
+        let id = record.get(id_column).unwrap_or_default().trim_ascii();
+        if if id.is_empty() { record.iter().any(says_total) } else { says_total(id) } {
+            self.first_row.get_or_insert(row);
+            return Ok(true);
+        }
+        self.has_names_for_ids = is_name(id);
+        self.first_row
+            .filter(|_| self.has_names_for_ids)
+            .map_or(Ok(false), |row| Err(Problem::Totals { row }))
     }
 }
 
@@ -141,7 +192,7 @@ fn swallowed_rows(record: &ByteRecord, delimiter: u8) -> impl Iterator<Item = Ve
 /// Whether it is more like a line of an address than like an ID.
 fn is_words(id: &[u8]) -> bool {
     let id = id.trim_ascii();
-    id.contains(&b' ') || !id.is_empty() && !id.iter().any(u8::is_ascii_digit)
+    id.contains(&b' ') || !id.is_empty() && !has_digit(id)
 }
 
 /// Tells a cell of several lines from several rows. An address can have the shape of rows, so such a cell is read if

@@ -10,11 +10,16 @@ use std::{
 use arrow_array::BooleanArray;
 use bytes::Bytes;
 use charter::Digest;
+use encoding_rs::{Encoding, UTF_8};
 use serde::Deserialize;
 
 use super::{
     Cells, Misfit, Source,
-    cells::DecimalMark,
+    dates::DateOrder,
+    deletions::marks_deletions,
+    id_form::IdForm,
+    notation::DecimalMark,
+    parts::Format,
     storage::{self, Storage},
 };
 use crate::{DataError, ID_COLUMN, LABEL_COLUMN, Problem};
@@ -28,6 +33,8 @@ pub struct Description {
     /// A file, a folder of partitions, or `s3://bucket/prefix`.
     pub source: PathBuf,
     pub id: Option<String>,
+    #[serde(default)]
+    pub(super) id_form: IdForm,
     #[serde(default)]
     pub(super) ignore: Vec<String>,
     #[serde(default)]
@@ -52,8 +59,14 @@ pub(super) enum ContainsUpdates {
 #[serde(default, deny_unknown_fields)]
 pub(super) struct Dialect {
     pub delimiter: Option<char>,
-    pub decimal: DecimalMark,
+    pub decimal: Option<DecimalMark>,
+    pub dates: Option<DateOrder>,
+    encoding: Option<NamedEncoding>,
 }
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(try_from = "String")]
+struct NamedEncoding(&'static Encoding);
 
 /// With no lists, the column holds 0 and 1.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -134,10 +147,12 @@ impl Description {
     }
 
     fn parse(text: &str) -> Result<Self, String> {
-        let description: Self = toml::from_str(text).map_err(|error| {
+        let mut description: Self = toml::from_str(text).map_err(|error| {
             let before = text.get(..error.span().unwrap_or_default().start).unwrap_or_default();
             format!("line {}: {}", before.matches('\n').count() + 1, error.message().trim_end())
         })?;
+        // It is no feature anyway, and to ignore it would take deleted rows for live ones.
+        description.ignore.retain(|column| !marks_deletions(column));
         let source = description.source.to_string_lossy();
         let Label { bad, good, unknown, .. } = &description.label.clone().unwrap_or_default();
         let in_use = [Some(description.id()), description.label.as_ref().map(Label::column)];
@@ -198,16 +213,23 @@ impl Description {
         let open = |like: Self| Source::open(Self { source: name.into(), ..like }, Arc::new(rows.clone()));
         // The table's decimal mark goes with its delimiter, even if only its extension gives that.
         let is_tsv = self.source.extension().is_some_and(|it| it.eq_ignore_ascii_case("tsv"));
-        let csv = Dialect { delimiter: self.csv.delimiter.or(is_tsv.then_some('\t')), ..self.csv };
-        let looks_plain = self.id() == ID_COLUMN && csv.delimiter.is_none_or(|it| it == ',');
-        if looks_plain && csv.decimal == DecimalMark::Comma && has_point_or_thousands(&rows) {
+        let mut csv = Dialect { delimiter: self.csv.delimiter.or(is_tsv.then_some('\t')), ..self.csv };
+        // Plain rows are in UTF-8. Text in another encoding is valid UTF-8 only if it has NULs or escapes, or by a freak.
+        csv.encoding.take_if(|_| str::from_utf8(&rows).is_ok_and(|text| !text.contains(['\0', '\x1b'])));
+        let described = open(Self { csv, ..self.clone() });
+        if let Ok(source) = &described
+            && csv.decimal == Some(DecimalMark::Comma)
+            && matches!(source.part(0)?.format, Format::Csv(layout) if layout.delimiter == b',')
+            && (self.id() == ID_COLUMN || csv.delimiter.is_none())
+            && has_point_or_thousands(&rows)
+        {
             let what = "CSV in which the `.` of a number could be a decimal point or mark its thousands";
             return Err(
                 Problem::Foreign(what, "write its numbers with no `.`, or send it as Parquet").at(name)
             );
         }
-        open(Self { csv, ..self.clone() }).or_else(|error| {
-            let plain = Self { csv: Dialect::default(), ..self.clone() };
+        described.or_else(|error| {
+            let plain = Self { csv: Dialect { delimiter: None, decimal: None, ..csv }, ..self.clone() };
             // Rows that were meant to have the table's ID may have a `customer_id` that is something else.
             let is_plain = |rows: &Source| {
                 let mut others = rows.columns.values().filter(|it| *it != ID_COLUMN);
@@ -222,13 +244,24 @@ impl Description {
     pub(super) fn reading(&self) -> Digest {
         let Label { bad, good, unknown, .. } = self.label.clone().unwrap_or_default();
         let lists = [bad, good, unknown].map(|words| BTreeSet::from_iter(words.into_iter().map(|it| it.0)));
-        let dialect = (self.csv.delimiter.filter(|&it| it != ','), self.csv.decimal == DecimalMark::Comma);
-        Digest::of_json(&(self.id(), self.label_column(), lists, BTreeSet::from_iter(&self.ignore), dialect))
+        let dialect =
+            (self.csv.delimiter.filter(|&it| it != ','), self.csv.decimal == Some(DecimalMark::Comma));
+        let digest = Digest::of_json(&(
+            self.id(),
+            self.label_column(),
+            lists,
+            BTreeSet::from_iter(&self.ignore),
+            dialect,
+        ));
+        // Stores hold these digests, so a description that has none of the following must keep the one above.
+        let more = (self.id_form.clone(), self.csv.encoding().map(Encoding::name), self.csv.dates);
+        if more == Default::default() { digest } else { digest.then(Digest::of_json(&more)) }
     }
 
-    /// A digest of what an update would be misread without: which column has the ID, and the dialect of CSV.
+    /// A digest of what an update would be misread without: where the ID is, its form, and the dialect of CSV.
     pub fn shape(&self) -> Digest {
-        Self { id: self.id.clone(), csv: self.csv, ..Self::default() }.reading()
+        Self { id: self.id.clone(), id_form: self.id_form.clone(), csv: self.csv, ..Self::default() }
+            .reading()
     }
 
     pub(crate) fn id(&self) -> &str {
@@ -241,6 +274,22 @@ impl Description {
 
     pub(super) fn ignores(&self, column: &str) -> bool {
         self.ignore.iter().any(|ignored| ignored == column)
+    }
+}
+
+impl Dialect {
+    /// `None` for UTF-8, which is checked and not decoded, so that a bad byte is refused and not replaced.
+    pub fn encoding(&self) -> Option<&'static Encoding> {
+        self.encoding.map(|named| named.0).filter(|&it| it != UTF_8)
+    }
+}
+
+impl TryFrom<String> for NamedEncoding {
+    type Error = &'static str;
+
+    fn try_from(label: String) -> Result<Self, Self::Error> {
+        let known = Encoding::for_label_no_replacement(label.as_bytes()).map(Self);
+        known.ok_or("`csv.encoding` must be a name such as \"windows-1252\", \"latin1\", \"shift_jis\" or \"utf-16le\"")
     }
 }
 

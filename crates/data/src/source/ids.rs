@@ -2,19 +2,22 @@
 
 use std::sync::Arc;
 
-use arrow_array::{Array, ArrayRef, BinaryArray, StringArray, cast::AsArray};
+use arrow_array::{Array, ArrayRef, BinaryArray, StringArray, builder::StringBuilder, cast::AsArray};
 use arrow_cast::cast;
 use arrow_schema::DataType;
 use charter::{CustomerId, CustomerKey, InvalidId};
 use rayon::prelude::*;
 
-use super::Cells;
+use super::{
+    Cells,
+    id_form::{IdForm, has_lost_digits, is_name, says_total},
+};
 use crate::{CustomerList, CustomerListBuilder, Problem, Roster};
 
 /// Fewer rows than this are not worth another thread's while.
 pub(crate) const ROWS_PER_TASK: usize = 1_024;
 
-/// A batch's IDs. Each is taken exactly as it is written, with any spaces or leading zeros.
+/// A batch's IDs. Each is taken exactly as it is written, with any spaces or leading zeros, unless an [`IdForm`] says otherwise.
 pub(crate) struct Ids {
     pub text: StringArray,
     /// The column itself, if the file holds integers there.
@@ -23,20 +26,41 @@ pub(crate) struct Ids {
 }
 
 impl Ids {
-    pub(super) fn read(column: &str, cells: &Cells, first_row: u64) -> Result<Self, Problem> {
+    pub(super) fn read(column: &str, cells: &Cells, form: &IdForm, first_row: u64) -> Result<Self, Problem> {
         let bad =
             |at: usize, cause| Problem::BadId { column: column.into(), row: first_row + at as u64, cause };
         let bytes = as_text(column, cells)?;
-        let text = StringArray::try_from_binary(bytes.clone()).map_err(|_| {
+        let mut text = StringArray::try_from_binary(bytes.clone()).map_err(|_| {
             let at = bytes.iter().position(|cell| str::from_utf8(cell.unwrap_or_default()).is_err());
             bad(at.unwrap_or_default(), InvalidId::NotText)
         })?;
+        let ids = || text.iter().map(Option::unwrap_or_default);
+        if let Some(at) = ids().position(has_lost_digits) {
+            return Err(Problem::RoundedId { column: column.into(), row: first_row + at as u64 });
+        }
+        // The reader of CSV has left such rows out already.
+        if matches!(cells, Cells::Typed(typed) if !typed.data_type().is_integer())
+            && !ids().any(|id| is_name(id.as_bytes()) && !says_total(id.as_bytes()))
+            && let Some(at) = ids().skip(1).position(|id| says_total(id.as_bytes()))
+        {
+            return Err(Problem::Totals { row: first_row + 1 + at as u64 });
+        }
+        let mut is_rewritten = false;
+        if *form != IdForm::default() {
+            let (mut formed, mut id) = (StringBuilder::new(), String::new());
+            for written in ids() {
+                form.apply(written, &mut id);
+                is_rewritten |= id != written;
+                formed.append_value(&id);
+            }
+            text = formed.finish();
+        }
         for (at, cell) in text.iter().enumerate() {
             CustomerId::check(cell.unwrap_or_default()).map_err(|cause| bad(at, cause))?;
         }
         let positions = (0..text.len()).into_par_iter().with_min_len(ROWS_PER_TASK);
         let integers = match cells {
-            Cells::Typed(typed) if typed.data_type().is_integer() => Some(typed.clone()),
+            Cells::Typed(typed) if typed.data_type().is_integer() && !is_rewritten => Some(typed.clone()),
             _ => None,
         };
         Ok(Self { keys: positions.map(|at| CustomerKey::of(text.value(at))).collect(), text, integers })
@@ -50,6 +74,18 @@ impl Ids {
     pub fn customer(&self, position: usize) -> CustomerId {
         self.text.value(position).parse().expect("every cell was checked")
     }
+}
+
+/// Parquet keeps a UUID as 16 bytes. Everyone else knows it by its usual text, in lower case.
+pub(super) fn uuids_as_text(cells: &Cells) -> Cells {
+    let written = |uuid: &[u8]| {
+        let groups =
+            [0..4, 4..6, 6..8, 8..10, 10..16].map(|at| hex::encode(uuid.get(at).unwrap_or_default()));
+        groups.join("-")
+    };
+    Cells::Typed(Arc::new(StringArray::from_iter(Vec::from_iter(
+        cells.text().iter().flatten().map(|it| it.map(written)),
+    ))))
 }
 
 /// Integers are written in decimal. Floats are refused, because they may already have lost digits.

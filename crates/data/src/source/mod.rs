@@ -3,9 +3,15 @@
 mod cells;
 mod comparison;
 mod csv;
+mod dates;
+mod deletions;
 mod description;
-mod doubts;
+mod header;
+pub(crate) mod id_form;
 mod ids;
+mod label_copies;
+mod names;
+mod notation;
 mod parquet;
 mod parts;
 mod storage;
@@ -25,23 +31,25 @@ use charter::{CustomerKey, Digest, Row};
 use rayon::prelude::*;
 
 pub(crate) use self::{
-    cells::{Category, Cells, DecimalMark, Misfit},
-    doubts::Mixture,
+    cells::{Cells, Misfit, Numbers},
+    deletions::may_mark_deletions,
     ids::{FileIds, ROWS_PER_TASK},
+    names::find_columns,
+    notation::{DecimalMark, NO_NUMBER, Notation, Value, unless_null},
 };
 pub use self::{
     comparison::Comparison,
     description::{Description, S3Access, members_in},
-    doubts::{Doubt, Kind},
     storage::{Entry, Storage},
-    survey::Survey,
+    survey::{Overlap, Survey},
 };
 use self::{
+    deletions::marks_deletions,
     description::ContainsUpdates,
     ids::Ids,
     parts::{Format, Part, Schema},
 };
-use crate::{CustomerList, DataError, HISTORY, ID_COLUMN, LABEL_COLUMN, Problem, Roster};
+use crate::{CustomerList, DataError, HISTORY, ID_COLUMN, Kind, LABEL_COLUMN, Problem, Roster};
 
 pub const MAX_COLUMNS: usize = 4_096;
 const BATCH_ROWS: usize = 16_384;
@@ -60,6 +68,7 @@ pub fn history_in(folder: &Path) -> Option<PathBuf> {
 }
 
 /// One member's table, as it was when opened. Every read gives that version or an error.
+#[derive(Clone)]
 pub struct Source {
     description: Description,
     storage: Arc<dyn Storage>,
@@ -83,6 +92,8 @@ pub(crate) struct Batch {
     first_row: u64,
     pub ids: Ids,
     pub columns: Vec<Cells>,
+    /// Which rows a change feed has marked as deleted, if the table has such marks. Their cells are null.
+    pub deleted: Option<Vec<bool>>,
 }
 
 impl Batch {
@@ -232,8 +243,10 @@ impl Source {
 
     /// Fails unless there is a column for each of the charter's application fields.
     pub fn require_fields(&self, fields: &[String]) -> Result<(), DataError> {
-        let lacking = fields.iter().find(|&field| !self.columns.contains_key(field));
-        lacking.map_or(Ok(()), |field| Err(self.error(Problem::NoField(field.clone()))))
+        let wanted = Vec::from_iter(fields.iter().map(String::as_str));
+        let found = find_columns(&wanted, &Vec::from_iter(self.columns.keys().map(String::as_str)));
+        let lacking = found.iter().position(Option::is_none);
+        lacking.map_or(Ok(()), |at| Err(self.error(Problem::NoField(fields[at].clone()))))
     }
 
     /// The same file, as if it did not have some of its columns.
@@ -241,6 +254,18 @@ impl Source {
     pub fn without(mut self, is_left_out: impl Fn(&str) -> bool) -> Self {
         self.columns.retain(|name, _| !is_left_out(name));
         self
+    }
+
+    /// The same file, in which the ID `42.0` is `42`.
+    pub(crate) fn with_whole_ids(&self) -> Self {
+        let mut source = self.clone();
+        source.description.id_form.drops_fraction = true;
+        source
+    }
+
+    /// The column in which a change feed marks the rows that it has deleted.
+    pub(crate) fn deletion_mark(&self) -> Option<&str> {
+        self.columns.keys().map(String::as_str).find(|name| marks_deletions(name))
     }
 
     /// The label holder's customers in a roster's order, and their labels.
@@ -293,7 +318,8 @@ impl Source {
     /// The names of the feature columns, sorted.
     pub fn features(&self, is_label_holder: bool) -> Vec<&str> {
         let has_label = is_label_holder || self.description.label.is_some();
-        let reserved = |name: &str| name == ID_COLUMN || (has_label && name == LABEL_COLUMN);
+        let reserved =
+            |name: &str| name == ID_COLUMN || (has_label && name == LABEL_COLUMN) || marks_deletions(name);
         self.columns.keys().map(String::as_str).filter(|name| !reserved(name)).collect()
     }
 
@@ -305,7 +331,8 @@ impl Source {
         mut visit: impl FnMut(Batch) -> Result<(), DataError> + Send,
     ) -> Result<(), DataError> {
         let mut scan = || {
-            let (names, mut next_row) = (self.names_in_files(&[names, &[ID_COLUMN]].concat())?, 1);
+            let (mut names, mut next_row) = (self.names_in_files(names)?, 1);
+            names.extend(self.deletion_mark().into_iter().chain([self.description.id()]));
             for file in self.filled() {
                 let (part, first_row) = (self.part(file)?, next_row);
                 let blame = |problem| self.error_in(file, part.file.blame(problem));
@@ -324,7 +351,7 @@ impl Source {
         self.unless_changed(scan())
     }
 
-    /// `names` are the files' own, and the last is that of the IDs.
+    /// `names` are the files' own, and end with any mark of deletions, and then that of the IDs.
     fn next_batch(
         &self,
         part: &Part,
@@ -335,8 +362,19 @@ impl Source {
         let Some(stored) = reader.read(first_row)? else { return Ok(None) };
         let rows = stored.first().map_or(0, Cells::len);
         let mut columns = part.complete(names, stored, rows)?;
-        let mut ids = Ids::read(self.description.id(), &columns.pop().ok_or(Problem::Changed)?, first_row)?;
+        let ids = columns.pop().ok_or(Problem::Changed)?;
+        let ids = if part.has_uuids() { ids::uuids_as_text(&ids) } else { ids };
+        let mut ids = Ids::read(self.description.id(), &ids, &self.description.id_form, first_row)?;
         ids.integers.take_if(|_| self.mixes_ids);
+        let mut deleted = None;
+        if let Some(column) = self.deletion_mark() {
+            let unclear =
+                |Misfit(at)| Problem::BadDeletion { column: column.into(), row: first_row + at as u64 };
+            let marks = deleted.insert(columns.pop().ok_or(Problem::Changed)?.deletions().map_err(unclear)?);
+            if marks.contains(&true) {
+                columns.par_iter_mut().for_each(|cells| cells.blank(marks));
+            }
+        }
         let column = self.description.label_column();
         if let Some(label) = &self.description.label
             && let Some((cells, _)) = columns.iter_mut().zip(names).find(|(_, name)| **name == column)
@@ -345,12 +383,12 @@ impl Source {
                 |Misfit(at)| Problem::UnlistedLabel { column: column.into(), row: first_row + at as u64 };
             *cells = label.translate(cells).map_err(unlisted)?;
         }
-        Ok(Some(Batch { first_row, ids, columns }))
+        Ok(Some(Batch { first_row, ids, columns, deleted }))
     }
 
     /// Visits some rows alone, given in rising order and counted from 0. Each call gets columns, and the
     /// positions in them of the next few rows. The cells between are not even decoded, unless the file is
-    /// CSV, where any of them can show that a column does not hold numbers.
+    /// CSV, where any of them can show that a column does not hold numbers, or it marks some rows as deleted.
     pub(crate) fn pick(
         &self,
         names: &[&str],
@@ -362,7 +400,7 @@ impl Source {
             let part = self.unless_changed(self.part(file))?;
             let mut visit_all = |columns: &[Cells], rows: usize| visit(columns, &Vec::from_iter(0..rows));
             match &part.format {
-                Format::Parquet(footer) => {
+                Format::Parquet(footer) if self.deletion_mark().is_none() => {
                     let within = take_within(&mut rows, first, footer.rows() as usize);
                     first += footer.rows();
                     if !within.is_empty() {
@@ -381,7 +419,7 @@ impl Source {
                     }
                 }
                 Format::World(recipe) => recipe.pick(&part.stored(&in_files), rows, visit_all),
-                Format::Csv(..) => {
+                Format::Csv(_) | Format::Parquet(_) => {
                     return self.scan(names, |batch| {
                         visit(
                             &batch.columns,
@@ -406,10 +444,10 @@ impl Source {
 
     fn names_in_files(&self, names: &[&str]) -> Result<Vec<&str>, DataError> {
         let gone = |name: &str| self.error(Problem::ColumnGone(name.into()));
-        names
-            .iter()
-            .map(|&name| self.columns.get(name).map(String::as_str).ok_or_else(|| gone(name)))
-            .collect()
+        let (ours, theirs): (Vec<_>, Vec<_>) =
+            self.columns.iter().map(|(a, b)| (a.as_str(), b.as_str())).unzip();
+        let found = find_columns(names, &ours).into_iter().zip(names);
+        found.map(|(at, name)| at.map(|at| theirs[at]).ok_or_else(|| gone(name))).collect()
     }
 
     /// Rows are numbered through all of a folder's files, so this says in which of them they are.

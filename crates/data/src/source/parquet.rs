@@ -15,7 +15,7 @@ use parquet::arrow::{
     },
     parquet_to_arrow_schema,
 };
-use parquet::basic::Type;
+use parquet::basic::{LogicalType, Type};
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use rayon::prelude::*;
 
@@ -47,6 +47,19 @@ impl Footer {
 
     pub fn type_of(&self, column: usize) -> &DataType {
         self.0.schema().field(column).data_type()
+    }
+
+    pub fn has_uuids(&self, column: usize) -> bool {
+        let stored = &self.0.parquet_schema().root_schema().get_fields()[column];
+        stored.get_basic_info().logical_type_ref() == Some(&LogicalType::Uuid)
+    }
+
+    /// Whether pandas has kept this column as its index, of which it may store no more than the two ends.
+    pub fn has_index(&self, name: &str) -> bool {
+        let mut notes = self.0.metadata().file_metadata().key_value_metadata().into_iter().flatten();
+        let note = notes.find(|note| note.key == "pandas").and_then(|note| note.value.as_ref());
+        let note: serde_json::Value = note.and_then(|it| serde_json::from_str(it).ok()).unwrap_or_default();
+        note["index_columns"][0]["name"] == name
     }
 
     /// A writer gives a column of nulls whatever type it likes, so that counts as holding nothing.

@@ -11,11 +11,13 @@ use std::{
 use arrow_array::BinaryArray;
 use arrow_schema::DataType;
 use percent_encoding::percent_decode_str;
+use unicode_normalization::UnicodeNormalization;
 
 use super::{
-    Cells, Description, Kind, MAX_COLUMNS, Reader,
-    cells::DecimalMark,
+    Cells, Description, Kind, MAX_COLUMNS, Notation, Reader,
     csv::CsvReader,
+    find_columns,
+    header::CsvLayout,
     parquet::Footer,
     storage::{Entry, Storage, Window},
     world::Recipe,
@@ -59,6 +61,7 @@ pub(super) fn list(storage: &dyn Storage) -> Result<Vec<Entry>, Problem> {
             file.len > 0
                 && file.name.contains(|c: char| c.is_ascii_digit())
                 && !is_named(&file.name, &ROWLESS_NAMES)
+                && !is_redshifts_manifest(&file.name)
         }
     };
     // Among CSV files, one that is named like a companion may as well hold rows.
@@ -88,9 +91,15 @@ fn is_named(name: &str, stems: &[&str]) -> bool {
     stems.contains(&stem(name).as_str())
 }
 
+/// Redshift adds the word to whatever prefix the files have.
+fn is_redshifts_manifest(name: &str) -> bool {
+    name.ends_with("manifest")
+}
+
 fn is_companion(name: &str) -> bool {
     let is_prose = extension(name).is_none_or(|it| it == "txt");
     is_named(name, &ROWLESS_NAMES)
+        || is_redshifts_manifest(name)
         || is_prose && is_named(name, &["license"])
         || extension(name).is_some_and(|it| match it.as_str() {
             "json" => COMPANION_JSON.iter().any(|word| stem(name).contains(word)),
@@ -123,7 +132,7 @@ pub(super) struct Part {
 
 pub(super) enum Format {
     Parquet(Footer),
-    Csv(u8, DecimalMark),
+    Csv(CsvLayout),
     World(Box<Recipe>),
 }
 
@@ -136,16 +145,19 @@ impl Part {
         let pairs = entry.name.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
         let pairs =
             pairs.map(|(column, text)| (value(column).decode_utf8_lossy().into(), value(text).collect()));
-        let partition = pairs.filter(|(column, _)| !names.contains(column)).collect();
+        let (columns, values): (Vec<String>, Vec<_>) =
+            pairs.filter(|(column, _)| !names.contains(column)).unzip();
+        let stored = names.len();
+        let mut names = as_described(table, names.iter().chain(&columns));
+        let partition = names.split_off(stored).into_iter().zip(values).collect();
         let id_column = names.iter().position(|name| name == table.id());
         let part = Self { file, format, names, id_column, partition };
         // This check comes first: in a CSV file with no header the names are cells, and must not be quoted.
         if !part.names().any(|name| name == table.id()) {
-            let holds = |delimiter| part.names().any(|name| name.contains(delimiter));
-            let other = [';', '\t', '|', ',']
-                .into_iter()
-                .find(|&it| matches!(part.format, Format::Csv(..)) && holds(it));
-            return Err(other.map_or(Problem::NoIds(table.id().into()), Problem::OtherDelimiter));
+            return Err(match &part.format {
+                Format::Parquet(footer) if footer.has_index(table.id()) => Problem::IdsInIndex,
+                _ => Problem::NoIds(table.id().into()),
+            });
         }
         if part.names().count() > MAX_COLUMNS + table.ignore.len() {
             return Err(Problem::TooMany { what: "columns", limit: MAX_COLUMNS });
@@ -155,7 +167,13 @@ impl Part {
 
     fn names(&self) -> impl Iterator<Item = &str> {
         let names = self.names.iter().chain(self.partition.iter().map(|(column, _)| column));
-        names.map(String::as_str).filter(|name| !INDEX_COLUMNS.contains(name))
+        let counts =
+            |&(at, name): &(usize, &str)| Some(at) == self.id_column || !INDEX_COLUMNS.contains(&name);
+        names.map(String::as_str).enumerate().filter(counts).map(|(_, name)| name)
+    }
+
+    pub fn has_uuids(&self) -> bool {
+        matches!((&self.format, self.id_column), (Format::Parquet(footer), Some(ids)) if footer.has_uuids(ids))
     }
 
     /// What a column holds, as far as the file says without being read.
@@ -195,8 +213,8 @@ impl Part {
         }
         Ok(match &self.format {
             Format::Parquet(footer) => Box::new(footer.reader(&self.file, &columns)?),
-            &Format::Csv(delimiter, mark) => {
-                Box::new(CsvReader::open(&self.file, delimiter, mark, &columns)?.with_ids_in(self.id_column))
+            &Format::Csv(layout) => {
+                Box::new(CsvReader::open(&self.file, layout, &columns)?.with_ids_in(self.id_column))
             }
             Format::World(recipe) => Box::new(recipe.reader(columns)),
         })
@@ -210,13 +228,26 @@ impl Part {
                 let cells = BinaryArray::from_iter_values(iter::repeat_n(value, rows));
                 Ok(match self.format {
                     Format::Parquet(_) => Cells::Folder(cells),
-                    _ => Cells::Text(cells, DecimalMark::Point),
+                    _ => Cells::Text(cells, Notation::POINT),
                 })
             }
             None => stored.next().ok_or(Problem::Changed),
         };
         names.iter().map(column).collect()
     }
+}
+
+/// A file's names with their accents composed, and spelt as the description spells those that it names.
+fn as_described<'a>(table: &Description, names: impl Iterator<Item = &'a String>) -> Vec<String> {
+    let mut names: Vec<String> = names.map(|name| name.nfc().collect()).collect();
+    let described =
+        [table.id(), table.label_column()].into_iter().chain(table.ignore.iter().map(String::as_str));
+    let described = Vec::from_iter(BTreeSet::from_iter(described));
+    let found = find_columns(&described, &Vec::from_iter(names.iter().map(String::as_str)));
+    for (at, name) in found.into_iter().zip(described) {
+        at.into_iter().for_each(|at| names[at] = name.into());
+    }
+    names
 }
 
 /// The columns that a table's files agree on, in whatever order each has them.
@@ -262,15 +293,14 @@ fn header(table: &Description, path: &Path, file: &Window) -> Result<(Vec<String
         [b'P', b'K', 3, 4] | [0xd0, 0xcf, 0x11, 0xe0] => {
             Err(Problem::Foreign("a workbook or a zip file", "save the table as \"CSV UTF-8\""))
         }
-        [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => Err(Problem::Foreign("UTF-16", "save it as \"CSV UTF-8\"")),
         _ if extension == "world" => {
             let recipe = Recipe::read(file, &path.file_stem().unwrap_or_default().to_string_lossy())?;
             Ok((recipe.names(), Format::World(recipe.into())))
         }
+        [b'{', b'"', ..] | [b'[', b'{', ..] => Err(Problem::Foreign("JSON", "export it as CSV or Parquet")),
         _ => {
-            let usual = if extension == "tsv" { '\t' } else { ',' };
-            let (delimiter, mark) = (table.csv.delimiter.unwrap_or(usual) as u8, table.csv.decimal);
-            Ok((CsvReader::open(file, delimiter, mark, &[])?.names(), Format::Csv(delimiter, mark)))
+            let layout = CsvLayout::find(table, file, if extension == "tsv" { b'\t' } else { b',' })?;
+            Ok((CsvReader::open(file, layout, &[])?.names(), Format::Csv(layout)))
         }
     }
 }

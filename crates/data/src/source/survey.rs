@@ -1,20 +1,20 @@
 //! Reading a table as a run would, to show its owner how each column is understood.
 
-use std::{collections::BTreeMap, time::Instant};
-
-use rayon::prelude::*;
-use xxhash_rust::xxh3::xxh3_64;
-
-use super::{Cells, Doubt, FileIds, Kind, LABEL_COLUMN, Mixture, Source, cells::parse_number};
-use crate::{
-    CustomerList, DataError,
-    preprocessing::{MAX_FREQUENT, is_common},
+use std::{
+    collections::{BTreeMap, HashSet},
+    time::Instant,
 };
 
-/// Columns are described from a random sample of at most this many rows.
-const SAMPLE_ROWS: usize = 2048;
-/// With fewer values than this, no category can be expected to recur.
-const MIN_TO_RECUR: usize = 100;
+use charter::Row;
+
+use super::{Batch, FileIds, Kind, LABEL_COLUMN, Source, id_form::loosely, take_within};
+use crate::{
+    CustomerList, DataError, Doubt, Preprocessing, Problem,
+    preprocessing::{Binner, Column, ColumnSample, SAMPLE_ROWS, Sample},
+};
+
+/// So many of the roster's unmatched customers are sought under other forms of their IDs.
+const MAX_SOUGHT: usize = 1 << 16;
 
 /// What reading a table showed, short of training on it.
 pub struct Survey {
@@ -27,56 +27,90 @@ pub struct Survey {
     pub doubts: Vec<Doubt>,
     /// For the label holder's file.
     pub labelled: Option<usize>,
-    /// Whether there was time to read to the end.
-    pub is_whole: bool,
+    /// Whether there was time to read every ID.
+    pub has_every_id: bool,
+    /// In how many rows there was time to check every cell.
+    pub checked_rows: usize,
+}
+
+/// Shares of a roster's customers.
+pub struct Overlap {
+    /// Those who are in a table.
+    pub matched: f64,
+    /// Those who are not, but would be if capitals, punctuation and leading zeros did not count.
+    pub nearly: f64,
 }
 
 impl Survey {
-    /// Whether any customer is in both files.
-    pub fn overlaps(&self, other: &Self) -> bool {
-        let mut theirs = other.customers.iter().map(|customer| customer.key()).peekable();
-        self.customers.iter().map(|customer| customer.key()).any(|key| {
-            while theirs.next_if(|their| *their < key).is_some() {}
-            theirs.peek() == Some(&key)
-        })
+    pub fn overlap(&self, roster: &Self) -> Overlap {
+        let (mut ours, mut spare) =
+            (self.customers.iter().map(|it| it.key()).zip(0..).peekable(), Vec::new());
+        let (mut lacking, mut sought) = (0, Vec::new());
+        for customer in roster.customers.iter() {
+            let key = customer.key();
+            while let Some((_, row)) = ours.next_if(|(ours, _)| *ours < key) {
+                spare.push(Row(row));
+            }
+            if ours.next_if(|(ours, _)| *ours == key).is_none() {
+                lacking += 1;
+                sought.extend((lacking <= MAX_SOUGHT).then(|| loosely(customer.as_str())));
+            }
+        }
+        let mut unfound: HashSet<_> = sought.iter().collect();
+        let distinct = unfound.len();
+        for row in spare.into_iter().chain(ours.map(|(_, row)| Row(row))).take_while(|_| distinct > 0) {
+            unfound.remove(&loosely(self.customers.customer(row).as_str()));
+        }
+        let lacking = lacking as f64 / roster.customers.len() as f64;
+        Overlap {
+            matched: 1.0 - lacking,
+            nearly: lacking * (distinct - unfound.len()) as f64 / distinct.max(1) as f64,
+        }
     }
 }
 
 impl Source {
-    /// Decodes every column until the end or the `deadline`, and checks the IDs and the labels.
+    /// Takes a run's three passes: over the IDs and the labels, to fit the bins, and to bin every cell. Each ends
+    /// early if it has had its share of the time until the `deadline`.
     pub fn survey(&self, is_label_holder: bool, deadline: Instant) -> Result<Survey, DataError> {
         if is_label_holder {
             self.require_labels()?;
         }
-        let mut names = self.features(is_label_holder);
-        let (mut tallies, mut outcomes) = (vec![Tally::default(); names.len()], [0; 2]);
-        names.extend(is_label_holder.then_some(LABEL_COLUMN));
-        let (mut ids, mut sampled, mut highest) = (FileIds::default(), Vec::new(), u64::MAX);
-        let scanned = self.scan(&names, |batch| {
-            let keys = batch.ids.keys.iter().map(|key| key.prefix());
-            sampled.extend(keys.clone().filter(|&key| key <= highest));
-            while sampled.len() > SAMPLE_ROWS && highest > 0 {
-                highest /= 2;
-                sampled.retain(|&key| key <= highest);
-            }
-            let picks: Vec<_> = keys.enumerate().filter(|&(_, key)| key <= highest).collect();
-            tallies.par_iter_mut().zip(&batch.columns).for_each(|(tally, cells)| {
-                tally.mixture.add(cells, batch.row_number(0));
-                tally.sample.retain(|cell| cell.customer <= highest);
-                tally.sample.extend(picks.iter().filter_map(|&(at, key)| Sampled::of(cells, at, key)));
-            });
+        let share =
+            |passes: u32| Instant::now() + deadline.saturating_duration_since(Instant::now()) / passes;
+        let (mut ids, mut outcomes) = (FileIds::default(), [0; 2]);
+        let label = Vec::from_iter(is_label_holder.then_some(LABEL_COLUMN));
+        let (rows, has_every_id) = self.scan_until(&label, share(2), usize::MAX, |batch| {
             if is_label_holder {
-                let labels = batch.labels(tallies.len()).map_err(|problem| self.error(problem))?;
-                labels.into_iter().flatten().for_each(|label| outcomes[usize::from(label)] += 1);
+                batch.labels(0)?.into_iter().flatten().for_each(|label| outcomes[usize::from(label)] += 1);
             }
-            ids.extend(&batch.ids).map_err(|problem| self.error(problem))?;
-            if Instant::now() < deadline { Ok(()) } else { Err(DataError::Cancelled) }
-        });
-        let is_whole = match scanned {
-            Err(DataError::Cancelled) => false,
-            scanned => scanned.map(|()| true)?,
-        };
-        let (customers, _) = ids.into_sorted(self.description.id()).map_err(|problem| self.error(problem))?;
+            ids.extend(&batch.ids)
+        })?;
+        let (customers, positions) = ids.into_sorted(self.description.id()).map_err(|it| self.error(it))?;
+
+        let chosen = positions.iter().take(SAMPLE_ROWS).zip(0..);
+        let chosen: BTreeMap<_, _> =
+            chosen.map(|(&at, row)| (u64::from(at), customers.key(Row(row)))).collect();
+        let (chosen, keys): (Vec<_>, Vec<_>) = chosen.into_iter().unzip();
+        let names = self.features(is_label_holder);
+        let (mut sample, mut left) = (Sample::new(names.len()), &chosen[..]);
+        let (rows, _) = self.scan_until(&names, share(2), rows, |batch| {
+            sample.add(
+                &batch.columns,
+                &take_within(&mut left, batch.first_row - 1, batch.ids.keys.len()),
+                &keys,
+            );
+            Ok(())
+        })?;
+        let sample = sample.finish();
+        let outlines = sample.columns.iter().map(|column| outline(column, sample.rows));
+        let outlines: BTreeMap<_, _> = names.iter().copied().zip(outlines).collect();
+        let fitted = Preprocessing::of(sample, &names, is_label_holder);
+
+        let (mut binner, names) = (Binner::new(&fitted), Vec::from_iter(fitted.columns()));
+        let (checked_rows, _) =
+            self.scan_until(&names, deadline, rows, |batch| binner.bin(batch).map(drop))?;
+        let doubts = binner.finish(self.description.id(), 0).map_err(|problem| self.error(problem))?;
 
         let [repaid, defaulted] = outcomes;
         let label = match is_label_holder {
@@ -93,90 +127,70 @@ impl Source {
             columns.insert(self.description.label_column().into(), label);
         }
         columns.extend(self.ignored.iter().map(|name| (name.clone(), "ignored".into())));
-        let is_float = |id: &str| (id.ends_with(".0") || id.contains("E+")) && id.parse::<f64>().is_ok();
-        let has_floats = customers.iter().take(SAMPLE_ROWS).any(|customer| is_float(customer.as_str()));
-        let mut doubts = Vec::from_iter(has_floats.then(|| Doubt::FloatIds(self.id_column())));
-        for (tally, &name) in tallies.iter().zip(&names) {
-            columns.insert(name.into(), tally.describe(sampled.len()));
-            doubts.extend(tally.doubt(name, sampled.len()));
+        columns.extend(self.deletion_mark().map(|name| (name.into(), "marks deleted rows".into())));
+        for (at, &name) in names.iter().enumerate() {
+            columns.insert(name.into(), describe(fitted.column(at), &outlines[name]));
         }
-        let features = tallies.iter().map(|tally| tally.mixture.kind()).collect();
-        let labelled = is_label_holder.then_some(repaid + defaulted);
-        Ok(Survey { customers, features, columns, doubts, labelled, is_whole })
+        let (features, labelled) = (fitted.kinds().collect(), is_label_holder.then_some(repaid + defaulted));
+        Ok(Survey { customers, features, columns, doubts, labelled, has_every_id, checked_rows })
     }
-}
 
-#[derive(Clone, Default)]
-struct Tally {
-    mixture: Mixture,
-    sample: Vec<Sampled>,
-}
-
-/// A cell that is not null.
-#[derive(Clone)]
-struct Sampled {
-    customer: u64,
-    category: u64,
-    number: Option<f64>,
-    is_date: bool,
-}
-
-impl Sampled {
-    fn of(cells: &Cells, at: usize, customer: u64) -> Option<Self> {
-        let (text, mark) = ((!cells.is_null(at)).then(|| cells.value(at))?, cells.mark());
-        let number = parse_number(text.as_bytes(), mark);
-        let is_date = match cells {
-            Cells::Typed(typed) => typed.data_type().is_temporal(),
-            Cells::Text(..) | Cells::Folder(_) => {
-                number.is_some() && mark.parse(&text).is_none() && text.starts_with(char::is_numeric)
+    /// Visits at least one batch, and stops at the deadline or after `most` rows. Returns how many rows it visited,
+    /// and whether they were all.
+    fn scan_until(
+        &self,
+        names: &[&str],
+        deadline: Instant,
+        most: usize,
+        mut visit: impl FnMut(&Batch) -> Result<(), Problem> + Send,
+    ) -> Result<(usize, bool), DataError> {
+        let mut rows = 0;
+        let scanned = self.scan(names, |batch| {
+            if rows > 0 && (rows >= most || Instant::now() >= deadline) {
+                return Err(DataError::Cancelled);
             }
-        };
-        Some(Self { customer, category: xxh3_64(text.as_bytes()), number, is_date })
+            rows += batch.ids.keys.len();
+            visit(&batch).map_err(|problem| self.error(problem))
+        });
+        match scanned {
+            Err(DataError::Cancelled) => Ok((rows, false)),
+            scanned => scanned.map(|()| (rows, true)),
+        }
     }
 }
 
-impl Tally {
-    fn describe(&self, rows: usize) -> String {
-        let mut numbers: Vec<_> = self.sample.iter().filter_map(|cell| cell.number).collect();
-        numbers.retain(|number| !number.is_nan());
+/// What a sample says that its bins do not.
+struct Outline {
+    numbers: Option<String>,
+    percent_missing: usize,
+}
+
+fn outline(column: &ColumnSample, rows: usize) -> Outline {
+    let describe = |mut numbers: Vec<f64>| {
         numbers.sort_by(f64::total_cmp);
+        let ends = [numbers.len() / 50, numbers.len() - 1 - numbers.len() / 50].map(|at| numbers[at]);
         // Two digits show a misread decimal mark or a wrong unit, and are not anybody's value.
-        let rough = |at: usize| format!("{:.1e}", numbers[at]).parse().unwrap_or(f64::NAN);
-        let (what, absent) = match self.mixture.kind() {
-            Kind::Nothing => return "empty, so the model learns nothing from it".into(),
-            Kind::Categories => {
-                (format!("categories, {} of them told apart", self.common(rows).min(MAX_FREQUENT)), 0)
-            }
-            Kind::Numbers if numbers.is_empty() => ("numbers".into(), 0),
-            Kind::Numbers if self.sample.iter().any(|cell| cell.is_date) => {
-                ("dates, read as numbers".into(), self.sample.len() - numbers.len())
-            }
-            Kind::Numbers => {
-                let (low, high) = (rough(numbers.len() / 50), rough(numbers.len() - 1 - numbers.len() / 50));
-                let range =
-                    if low == high { format!("about {low}") } else { format!("from {low} to {high}") };
-                (format!("numbers, mostly {range}"), self.sample.len() - numbers.len())
-            }
-        };
-        match rows + absent - self.sample.len() {
-            0 => what,
-            missing => format!("{what}, {}% missing", (100 * missing).div_ceil(rows)),
+        match ends.map(|end| format!("{end:.1e}").parse().unwrap_or(f64::NAN)) {
+            _ if column.has_times() => "dates, read as numbers".into(),
+            [low, high] if low == high => format!("numbers, mostly about {low}"),
+            [low, high] => format!("numbers, mostly from {low} to {high}"),
         }
+    };
+    Outline {
+        numbers: column.numbers.clone().filter(|numbers| !numbers.is_empty()).map(describe),
+        percent_missing: (100 * (rows - column.presence().rows)).div_ceil(rows.max(1)),
     }
+}
 
-    /// How many categories recur often enough for a model to learn from.
-    fn common(&self, rows: usize) -> usize {
-        let mut categories: Vec<_> = self.sample.iter().map(|cell| cell.category).collect();
-        categories.sort_unstable();
-        categories
-            .chunk_by(|a, b| a == b)
-            .filter(|alike| alike.len() > 1 && is_common(alike.len(), rows))
-            .count()
-    }
-
-    fn doubt(&self, column: &str, rows: usize) -> Option<Doubt> {
-        let is_judged = self.mixture.kind() == Kind::Categories && self.sample.len() >= MIN_TO_RECUR;
-        let is_useless = is_judged && self.common(rows) == 0;
-        self.mixture.doubt(column).or_else(|| is_useless.then(|| Doubt::NoCommonValue(column.into())))
+fn describe(column: &Column, outline: &Outline) -> String {
+    let what = match (column.categories(), &outline.numbers) {
+        _ if column.is_flag() => "a flag, which counts by whether it is filled in".into(),
+        (Some(bins), _) => format!("categories, {} of them told apart", bins.told_apart()),
+        (None, Some(numbers)) => numbers.clone(),
+        (None, None) => return "empty, so the model learns nothing from it".into(),
+    };
+    match outline.percent_missing {
+        0 => what,
+        percent => format!("{what}, {percent}% missing"),
     }
 }

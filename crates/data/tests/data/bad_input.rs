@@ -36,7 +36,7 @@ fn a_bad_csv_file_is_refused_by_row_and_column() {
     }
     let long = format!("customer_id,default\n1,0\n{},1", "31337".repeat(26));
     assert_refused(read(&Export::csv(long)), &["`customer_id`, row 2", "at most 128 bytes"]);
-    assert_refused(read(&Export::csv(b"customer_id,default\n\xff,0")), &["`customer_id`, row 1", "UTF-8"]);
+    assert_refused(read(&Export::csv(b"customer_id,default\n\xff,0")), &["row 1", "UTF-8", "encoding = "]);
     let huge = format!("customer_id,default\n1,{}\n2,0", "0".repeat(17 << 20));
     assert_refused(read(&Export::csv(huge)), &["row 1 never ends"]);
 }

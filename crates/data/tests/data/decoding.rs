@@ -147,7 +147,7 @@ fn a_refresh_matches_columns_by_name_and_kind() {
     assert!(emptied.concat().iter().all(|&input| input == 0.0));
 
     assert_refused(refresh(vec![age()]), &["bank.parquet", "`plan` is gone"]);
-    let worded = strings("age", |row| (row == 6).then(|| "31337".into()));
+    let worded = strings("age", |row| (row == 6).then(|| "x31337".into()));
     assert_refused(refresh(vec![worded, plan()]), &["`age`, row 7", "numbers"]);
     assert_refused(refresh(vec![age(), numbers("plan", |_| Some(31337.0))]), &["`plan`, row 1", "strings"]);
     let csv = |rows: &str| Export::csv(format!("customer_id,age,plan\n{rows}")).refresh(&roster, &fitted);

@@ -107,7 +107,7 @@ fn partitions_and_a_spreadsheets_csv_read_as_the_plain_file_does() {
 #[test]
 fn a_bad_description_says_how_to_mend_it() {
     let cases = [
-        ("", "party;y\n1;0", "csv = { delimiter = \";\" }"),
+        ("id = 'party'\ncsv.delimiter = '|'", "party;y\n1;0", "csv = { delimiter = \";\" }"),
         ("", "party,y\n1,0", "id = "),
         ("id = 'party'", "party,y\n1,0", "label = "),
         ("id = 'party'", "party,default\n1,0\n1,1", "column `party`, row 2: duplicate"),

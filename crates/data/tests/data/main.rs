@@ -1,6 +1,7 @@
 mod bad_input;
 mod decoding;
 mod descriptions;
+mod exports;
 mod formats;
 mod misreadings;
 mod movement;

@@ -81,7 +81,10 @@ fn no_file_of_a_folder_is_skipped_in_silence() {
     assert_eq!(["README.txt", "branch=1/part-0.parquet.crc", "_old/part-1.orc"].map(customers), [30; 3]);
     assert_refused(with("branch=31337/part-1.csv.gz").source(), &["branch=*/part-1.csv.gz"]);
     // D56.
-    assert_eq!(["branch=1/README", "branch=1/manifest", "manifest.csv"].map(customers), [30; 3]);
+    assert_eq!(
+        ["branch=1/README", "branch=1/manifest", "manifest.csv", "pay_2026_manifest"].map(customers),
+        [30; 4]
+    );
     // D62.
     assert_eq!(["branch=2/license", "branch=2/success.c000"].map(customers), [40; 2]);
     assert_refused(with("success.csv").source(), &["a mixture"]);
@@ -284,16 +287,15 @@ fn dates_that_text_writes_as_bare_numbers_are_refused() {
     }
 }
 
-/// This is a known issue.
+/// D71.
 #[test]
-#[should_panic(expected = "dates or times")]
-fn d71_small_amounts_with_stray_dates_take_a_larger_amount() {
+fn small_amounts_with_stray_dates_take_a_larger_amount() {
     let cell = |id| if id < 2 { "1970-01-02".into() } else { format!("{id}") };
     let table = Export::csv(format!(
         "customer_id,x\n{}",
         String::from_iter((0..100).map(|id| format!("{id},{}\n", cell(id))))
     ));
-    updated(&table, "customer_id,x\n5,12000\n");
+    assert_eq!(updated(&table, "customer_id,x\n5,12000\n"), table.fit().unwrap().bin_numbers(&[12_000.0]));
 }
 
 /// D58.
@@ -395,7 +397,10 @@ fn an_update_that_lacks_the_tables_id_is_not_read_by_another_column() {
         let open =
             |id| description.open_rows(Path::new("rows"), format!("{id},customer_id,pay\n1,2,3\n").into());
         assert_eq!(open("party").unwrap().features(false), ["pay"]);
-        assert_refused(open(header), &["party"]);
+        match header {
+            "PARTY" => assert!(open(header).unwrap().customers().unwrap().iter().eq([1.into()])),
+            _ => assert_refused(open(header), &["party"]),
+        }
     }
 }
 

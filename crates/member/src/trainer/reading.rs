@@ -73,7 +73,7 @@ impl Drop for CancelOnDrop {
 
 /// Towers skip banned columns and the bank's application fields: those are a past loan's, and requests bring their own.
 fn is_left_out(charter: &Charter, is_label_holder: bool, column: &str) -> bool {
-    (is_label_holder && charter.application.iter().any(|field| field == column)) || charter.bans(column)
+    (is_label_holder && charter.has_field(column)) || charter.bans(column)
 }
 
 impl Home {

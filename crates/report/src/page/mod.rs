@@ -163,6 +163,11 @@ impl Report {
 
     fn columns(&self) -> Markup {
         html! {
+            @if !self.matched.is_empty() {
+                h2 { "Share of the roster" }
+                p.note { "A member that holds fewer customers than it expects may write their IDs otherwise than the bank does." }
+                ul { @for (member, &share) in &self.matched { li { (member) ": " (percent(share)) } } }
+            }
             h2 { "Columns" }
             p.note { "These are the columns that each member says it uses. Nobody else can check that." }
             @for (member, columns) in &self.columns {

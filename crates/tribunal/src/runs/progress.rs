@@ -83,8 +83,11 @@ pub fn summary(published: &Published) -> String {
         (0, _) => format!("{rows} rows resealed"),
         _ => format!("{steps} steps over {rows} rows ({held_out} held out)"),
     };
+    let shares = published.matched.iter().map(|(member, share)| format!("{member} {:.1}%", 100.0 * share));
+    let shares = shares.reduce(|some, more| format!("{some}, {more}"));
+    let matched = shares.map(|it| format!("\nEach member's share of the roster: {it}.")).unwrap_or_default();
     format!(
-        "Serving version {version}, model {model_digest:.12}: {work} in {seconds:.1} s ({}).",
+        "Serving version {version}, model {model_digest:.12}: {work} in {seconds:.1} s ({}).{matched}",
         stages.join(", ")
     )
 }

@@ -87,7 +87,7 @@ async fn a_collapse_stops_the_run_unless_that_one_run_accepts_it() {
         write_sound_files(data);
     }
     // The served towers know nothing of categories with new names.
-    write(data, "telecom", "minutes,plan", CUSTOMERS, |customer| telecom(customer).to_uppercase());
+    write(data, "telecom", "minutes,plan", CUSTOMERS, |customer| telecom(customer) + " plus");
     assert_stops(consortium.command(&["refresh"]).await, &["telecom", "`plan`"]);
     assert_eq!(consortium.status().await.version, Some(Version(1)));
 
@@ -165,6 +165,23 @@ async fn doubtful_columns_draw_warnings_from_doctor_and_from_the_first_run() {
     assert_stops(consortium.command(&["refresh"]).await, &["insurer", "`arrears`", "moved"]);
     let accepted = consortium.command(&["refresh", "--accept-data-change", "insurer"]).await;
     assert_warns(accepted, &["insurer", "`arrears`", "one value"]);
+}
+
+#[tokio::test]
+async fn ids_that_have_lost_their_zeros_are_noticed_and_a_form_mends_them() {
+    let consortium = consortium(&[]).await;
+    let data = &consortium.settings.data;
+    let padded: String = (0..CUSTOMERS).map(|id| format!("{id:04},{}\n", bank(id))).collect();
+    fs::write(data.join("bank.csv"), format!("customer_id,debt,default\n{padded}")).unwrap();
+    fs::write(data.join("insurer.toml"), "source = 'insurer.csv'\nid_form = { digits = 4 }").unwrap();
+    assert_warns(consortium.command(&["doctor"]).await, &["telecom", "66.7% of the roster", "misses 33.3%"]);
+
+    let published: Published = consortium.json(&["train"]).await;
+    assert!(published.matched.values().eq(&[1.0, 1.0, 2.0 / 3.0]), "{:?}", published.matched);
+    let warning = published.warning.unwrap();
+    let warned: Vec<_> = warning.lines().filter(|line| line.contains("begins with a zero")).collect();
+    assert!(matches!(warned[..], [only] if only.starts_with("telecom")), "{warning}");
+    assert_eq!(consortium.json::<report::Report>(&["report"]).await.matched, published.matched);
 }
 
 #[tokio::test]

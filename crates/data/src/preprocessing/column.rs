@@ -1,0 +1,221 @@
+//! One column's bins, and the cells that they refuse because they could only guess at their meaning.
+
+use std::sync::OnceLock;
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Bins, CategoryBins, MIN_TO_LEARN, MISSING, is_common,
+    numbers::{NumberBins, NumberIndex},
+    sample::ColumnSample,
+};
+use crate::{
+    Problem,
+    source::{Cells, Misfit, Notation, Numbers, Value},
+};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Column {
+    pub(super) name: String,
+    pub(super) bins: Bins,
+    /// Whether one input says that this column is missing.
+    pub(super) marks_missing: bool,
+    /// Whether the bins were fitted to durations, and so are known to count seconds.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_durations: bool,
+    /// Whether they were fitted to dates, times or durations. Release 2.0.0 never said so.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_times: bool,
+    /// Whether they are known to have been fitted to numbers that were none of those.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_no_times: bool,
+    /// Whether some dates had strayed among those numbers, as text. They are let through, or the table would be refused.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_stray_times: bool,
+    /// In a column of dates, the ranges of the only [bare](Numbers::bare) numbers that it takes, since its table had them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    stray_numbers: Option<Vec<[f64; 2]>>,
+    /// What its table showed of how it writes numbers and dates. Bins from before release 5.0.0 do not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    notation: Option<Notation>,
+    /// Whether its numbers had a % sign, if they were all alike in that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    percentages: Option<bool>,
+    /// Its one number, if it had no other.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) only: Option<f64>,
+}
+
+/// The position of the first cell that a column cannot take, and why not.
+pub(super) enum Refusal {
+    Kind(usize),
+    Ambiguous(usize),
+    Notation(usize),
+    Scale(usize),
+    BareNumber(usize),
+}
+
+impl Column {
+    pub(super) fn fit(name: &str, sample: ColumnSample, sampled_rows: usize, marks_missing: bool) -> Self {
+        let (present, has_numbers) = (sample.presence().rows, sample.numbers.is_some());
+        let is_plain = has_numbers && !sample.has_times();
+        let only = |numbers: &Vec<f64>| {
+            numbers
+                .first()
+                .map(|it| it + 0.0)
+                .filter(|first| first.is_finite() && numbers.iter().all(|it| it == first))
+        };
+        let mut column = Self {
+            name: name.into(),
+            marks_missing,
+            has_durations: sample.has_durations,
+            has_times: sample.has_times(),
+            has_no_times: is_plain,
+            has_stray_times: is_plain && sample.has_any_time,
+            stray_numbers: sample.stray_numbers(),
+            notation: has_numbers.then(|| sample.shown_notation()),
+            percentages: sample.are_percentages(),
+            only: sample.numbers.as_ref().and_then(only),
+            bins: match sample.numbers {
+                _ if present == 0 => Bins::Nothing,
+                Some(numbers) => Bins::Numbers(NumberBins::fit(numbers)),
+                None => Bins::Categories(CategoryBins::fit(sample.names, sampled_rows)),
+            },
+        };
+        // A flag that is "Y" or empty has no other way to reach the model.
+        let rarer_side = present.min(sampled_rows - present);
+        column.marks_missing |=
+            !column.has_inputs() && (rarer_side >= MIN_TO_LEARN || is_common(rarer_side, sampled_rows));
+        column
+    }
+
+    pub(super) fn is_scored(&self) -> bool {
+        matches!(&self.bins, Bins::Numbers(bins) if bins.varies())
+    }
+
+    /// Whether the model can tell its values apart.
+    pub fn has_inputs(&self) -> bool {
+        self.is_scored() || self.categories().is_some_and(|bins| !bins.one_hot_bytes().is_empty())
+    }
+
+    /// Whether the model knows only if it is null.
+    pub fn is_flag(&self) -> bool {
+        self.marks_missing && !self.has_inputs()
+    }
+
+    pub fn categories(&self) -> Option<&CategoryBins> {
+        if let Bins::Categories(bins) = &self.bins { Some(bins) } else { None }
+    }
+
+    /// What the bins know of how these cells are written.
+    pub fn notation_for(&self, cells: &Cells) -> Notation {
+        // Older bins were fitted with a decimal point in any file that their release could read, and must stay so.
+        let delimiter = cells.notation().delimiter.filter(|it| it.was_expected);
+        self.notation.or(delimiter.map(|_| Notation { delimiter, ..Notation::POINT })).unwrap_or_default()
+    }
+
+    /// A byte for each cell. `index` is built on first use, and kept for this column's later cells.
+    pub(super) fn bin(
+        &self,
+        cells: &Cells,
+        index: &OnceLock<NumberIndex>,
+        is_from_2_0: bool,
+    ) -> Result<Vec<u8>, Refusal> {
+        Ok(self.read(cells, index, is_from_2_0, None)?.0)
+    }
+
+    /// The same, with the numbers that were binned. `shown` is the notation of the file's earlier cells.
+    pub(super) fn read(
+        &self,
+        cells: &Cells,
+        index: &OnceLock<NumberIndex>,
+        is_from_2_0: bool,
+        shown: Option<Notation>,
+    ) -> Result<(Vec<u8>, Option<Numbers>), Refusal> {
+        let bins = match &self.bins {
+            Bins::Numbers(bins) => bins,
+            Bins::Categories(bins) => {
+                return Ok((bins.bin(cells).map_err(|Misfit(at)| Refusal::Kind(at))?, None));
+            }
+            Bins::Nothing => return Ok((vec![MISSING; cells.len()], None)),
+        };
+        let misfit = |Misfit(at)| match Notation::default().read(cells.value(at).as_bytes()) {
+            Value::Word => Refusal::Kind(at),
+            _ => Refusal::Notation(at),
+        };
+        let mut numbers = cells.parse(shown.unwrap_or_else(|| self.notation_for(cells))).map_err(misfit)?;
+        if let Some(&at) = numbers.ambiguous.first() {
+            return Err(Refusal::Ambiguous(at));
+        }
+        if self.would_guess_unit(cells, is_from_2_0)
+            && let Some(at) = numbers.values.iter().position(|number| !number.is_nan())
+        {
+            return Err(Refusal::Kind(at));
+        }
+        if self.has_no_times
+            && (!self.has_stray_times || cells.are_temporal())
+            && let Some(at) = numbers.first_time()
+        {
+            return Err(Refusal::Kind(at));
+        }
+        // In a flag that is 1 or empty, any value counts as a 1, so a 0 must be a null.
+        if self.is_flag() && self.only == Some(1.0) {
+            numbers.values.iter_mut().filter(|it| **it == 0.0).for_each(|it| *it = f64::NAN);
+        }
+        Ok((index.get_or_init(|| bins.index()).bin(&numbers.values), Some(numbers)))
+    }
+
+    /// Writers that lose a duration's or a time's type leave its ticks, in any unit. Text can spell a time, but no duration.
+    /// Bins that were fitted to bare numbers could be in any unit too.
+    fn would_guess_unit(&self, cells: &Cells, is_from_2_0: bool) -> bool {
+        // Release 2.0.0 acknowledged bare numbers as seconds, so its bins go on reading those that it logged.
+        let took_seconds = is_from_2_0 && self.has_durations && !self.has_times;
+        self.has_durations != cells.are_durations() && !took_seconds
+            || self.has_times && !cells.are_temporal() && cells.text().is_none()
+    }
+
+    /// Text may write a date as 20260131, or as ticks of any unit. So dates take only such numbers as their table had.
+    pub(super) fn refuse_numbers_for_dates(&self, numbers: &Numbers) -> Result<(), Refusal> {
+        let Some(strays) = &self.stray_numbers else { return Ok(()) };
+        numbers
+            .bare()
+            .find(|(_, number)| !strays.iter().any(|[low, high]| (low..=high).contains(&number)))
+            .map_or(Ok(()), |(at, _)| Err(Refusal::BareNumber(at)))
+    }
+
+    /// A spreadsheet writes 0.25 as `25%`, which is read as 25. These are the cells that differ from the table's in that.
+    pub(super) fn on_another_scale(&self, cells: &Cells, numbers: &Numbers) -> Vec<usize> {
+        let (Some(expected), text) = (self.percentages, cells.text()) else { return Vec::new() };
+        if !expected && text.as_ref().is_none_or(|text| !text.value_data().contains(&b'%')) {
+            return Vec::new();
+        }
+        let has_sign = |at| text.as_ref().is_some_and(|text| text.value(at).contains(&b'%'));
+        (0..cells.len()).filter(|&at| numbers.values[at].abs() > 0.0 && has_sign(at) != expected).collect()
+    }
+
+    /// `first_row` is the number of the row at position 0.
+    pub(super) fn problem(&self, refusal: Refusal, first_row: u64) -> Problem {
+        let (column, row) = (self.name.clone(), |at| first_row + at as u64);
+        let trained_on = match self.bins {
+            Bins::Numbers(_) if self.has_durations => {
+                "durations, with the unit that Parquet from Arrow gives them,"
+            }
+            Bins::Numbers(_) if self.has_times => "dates or times",
+            Bins::Numbers(_) => "numbers",
+            Bins::Categories(_) | Bins::Nothing => "strings",
+        };
+        match refusal {
+            Refusal::Kind(at) => Problem::KindChanged { column, row: row(at), trained_on },
+            Refusal::BareNumber(at) => {
+                Problem::KindChanged { column, row: row(at), trained_on: "dates or times" }
+            }
+            Refusal::Ambiguous(at) => Problem::Ambiguous { column, row: row(at) },
+            Refusal::Notation(at) => Problem::OtherNotation { column, row: row(at) },
+            Refusal::Scale(at) => {
+                let trained_on = if self.percentages == Some(true) { "with" } else { "without" };
+                Problem::OtherScale { column, row: row(at), trained_on }
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! How IDs are written: the form that a description asks for, and the marks that a spreadsheet leaves on them.
+
+use serde::{Deserialize, Serialize};
+
+/// What the ID's cell holds in a row of totals, by its [`charter::column_key`].
+const TOTALS: [&str; 19] = [
+    "total",
+    "totals",
+    "grandtotal",
+    "subtotal",
+    "sum",
+    "summe",
+    "gesamt",
+    "gesamtsumme",
+    "gesamtergebnis",
+    "totale",
+    "totaal",
+    "totaux",
+    "totalgeneral",
+    "totalgeral",
+    "suma",
+    "razem",
+    "итого",
+    "合計",
+    "合计",
+];
+
+/// Rewrites a table's IDs as the consortium writes them. The steps are taken in the order of the fields.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct IdForm {
+    /// Drops the `.0` of `42.0`. It is for updates whose table is known to have no such IDs.
+    #[serde(skip)]
+    pub drops_fraction: bool,
+    /// Characters to drop.
+    remove: String,
+    lowercase: bool,
+    /// Whether an ID of digits is a number, so that `042` is `42`.
+    integers: bool,
+    /// An ID of fewer digits is padded with zeros.
+    digits: u8,
+}
+
+impl IdForm {
+    pub fn apply(&self, id: &str, formed: &mut String) {
+        let is_numeric = self.drops_fraction || self.integers || self.digits > 0;
+        let id = without_fraction(id.trim()).filter(|_| is_numeric).unwrap_or(id);
+        let kept = id.chars().filter(|&letter| !self.remove.contains(letter));
+        formed.clear();
+        if self.lowercase {
+            formed.extend(kept.flat_map(char::to_lowercase))
+        } else {
+            formed.extend(kept)
+        }
+        if is_digits(formed) {
+            let zeros =
+                if self.integers { formed.len() - formed.trim_start_matches('0').len().max(1) } else { 0 };
+            let padding = usize::from(self.digits).saturating_sub(formed.len() - zeros);
+            formed.replace_range(..zeros, &"0".repeat(padding));
+        }
+    }
+}
+
+/// What is left of an ID in any form, for telling its owner that an [`IdForm`] would match more customers.
+pub(super) fn loosely(id: &str) -> String {
+    let id = without_fraction(id.trim()).unwrap_or(id);
+    charter::plain_letters(id).filter(|letter| letter.is_alphanumeric()).skip_while(|&it| it == '0').collect()
+}
+
+fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// The `42` of `42.0` or `42,00`. Three zeros may be thousands.
+pub(crate) fn without_fraction(id: &str) -> Option<&str> {
+    let rest = id.strip_suffix('0')?;
+    let whole = rest.strip_suffix('0').unwrap_or(rest).strip_suffix(['.', ','])?;
+    is_digits(whole.strip_prefix('-').unwrap_or(whole)).then_some(whole)
+}
+
+/// Whether a spreadsheet has cut it short, as in `4.00012E+11`.
+pub(super) fn has_lost_digits(id: &str) -> bool {
+    let [first, rest @ .., b'E' | b'e', b'+', b'0'..=b'9', b'0'..=b'9'] = id.as_bytes() else { return false };
+    first.is_ascii_digit()
+        && matches!(rest, [] | [b'.' | b',', ..])
+        && rest.iter().skip(1).all(u8::is_ascii_digit)
+}
+
+/// Whether it looks as if a program had formatted it: padded, with a fraction, or in thousands.
+pub(crate) fn looks_formatted(id: &str) -> bool {
+    matches!(id.as_bytes(), [b' ' | b'\'', ..] | [.., b' '])
+        || without_fraction(id).is_some()
+        || matches!(id.as_bytes(), [.., b',', _, _, _]) && id.split(',').all(is_digits)
+}
+
+pub(crate) fn has_digit(id: &[u8]) -> bool {
+    id.iter().any(u8::is_ascii_digit)
+}
+
+/// Whether a cell labels a row of totals.
+pub(super) fn says_total(cell: &[u8]) -> bool {
+    let is_total =
+        |text: &str| TOTALS.contains(&charter::column_key(text.trim_matches([':', '*', ' '])).as_str());
+    cell.len() < 24 && !has_digit(cell) && str::from_utf8(cell).is_ok_and(is_total)
+}
+
+/// Whether an ID is a bare word. Among such IDs, `total` may be a customer.
+pub(super) fn is_name(id: &[u8]) -> bool {
+    !id.is_empty() && id.iter().all(u8::is_ascii_alphabetic) && !id.iter().all(u8::is_ascii_hexdigit)
+}

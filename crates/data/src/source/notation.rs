@@ -1,0 +1,170 @@
+//! What a cell of text means as a number.
+//!
+//! `1.250` and `01/02/2026` each have two meanings. Other cells of the same column, such as `12,5` or `31/01/2026`,
+//! show which its writer meant. A [`Notation`] holds what is known so far, and nothing is ever guessed.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+
+use super::dates::{self, DateOrder};
+
+/// How CSV writers spell null.
+const NULLS: [&[u8]; 9] = [b"", b"NA", b"N/A", b"#N/A", b"NULL", b"null", b"NaN", b"nan", b"\\N"];
+/// These too stand for a null among numbers, in upper or lower case. Among categories they may be names
+/// like any other, since "none" may well mean something else than an empty cell does.
+pub(crate) const NO_NUMBER: [&str; 17] = [
+    "na", "n/a", "n.a.", "#n/a", "#na", "<na>", "nat", "null", "(null)", "none", "nil", "missing", "unknown",
+    "?", "-", ".", "",
+];
+const CURRENCIES: [char; 5] = ['$', '€', '£', '¥', '₹'];
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum DecimalMark {
+    #[serde(rename = ".")]
+    Point,
+    #[serde(rename = ",")]
+    Comma,
+}
+
+/// What is known of how one column writes its numbers and dates.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Notation {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mark: Option<DecimalMark>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub order: Option<DateOrder>,
+    /// `None` in Parquet.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub delimiter: Option<Delimiter>,
+}
+
+/// What separates the cells of a CSV file.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Delimiter {
+    pub byte: u8,
+    /// Whether the description or the file's extension gave it, and not only the header.
+    pub was_expected: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Value {
+    Null,
+    /// A boolean is 0 or 1.
+    Number(f64),
+    /// In seconds since 1970.
+    Time(f64),
+    /// One of two numbers, or of two dates.
+    Ambiguous,
+    Word,
+}
+
+impl Notation {
+    pub const POINT: Self = Self { mark: Some(DecimalMark::Point), order: None, delimiter: None };
+
+    /// Fills the gaps from what another file of the same table showed. One with another delimiter came from
+    /// another program or locale, so its decimal mark says nothing of this one's.
+    pub fn or(self, other: Self) -> Self {
+        let is_alike = self.delimiter.map(|it| it.byte) == other.delimiter.map(|it| it.byte);
+        Self {
+            mark: self.mark.or(other.mark.filter(|_| is_alike)),
+            order: self.order.or(other.order),
+            ..self
+        }
+    }
+
+    /// Reads a cell, and takes note of anything that it settles.
+    #[inline]
+    pub fn read(&mut self, cell: &[u8]) -> Value {
+        let Ok(text) = str::from_utf8(cell.trim_ascii()) else { return Value::Word };
+        if (self.mark == Some(DecimalMark::Point) || !text.contains('.'))
+            && let Ok(number) = text.parse::<f64>()
+        {
+            return if number.is_nan() { Value::Null } else { Value::Number(number) };
+        }
+        if NULLS.contains(&text.as_bytes()) { Value::Null } else { self.read_formatted(&in_ascii(text)) }
+    }
+
+    fn read_formatted(&mut self, text: &str) -> Value {
+        let text = text.trim_matches(|letter: char| letter == ' ' || letter.is_control());
+        if !text.bytes().any(|byte| byte.is_ascii_digit()) {
+            let is = |word: &str| word.eq_ignore_ascii_case(text);
+            return match ["false", "true"].into_iter().position(is) {
+                Some(truth) => Value::Number(truth as f64),
+                None if NO_NUMBER.into_iter().any(is) => Value::Null,
+                None => Value::Word,
+            };
+        }
+        if let Some(seconds) = dates::iso(text) {
+            return Value::Time(seconds);
+        }
+        let number = |mark: DecimalMark| mark.parse(text).map(Value::Number);
+        let date = |order| dates::parse_in(text, order).map(Value::Time);
+        either(&mut self.mark, [DecimalMark::Point, DecimalMark::Comma], number)
+            .or_else(|| either(&mut self.order, [DateOrder::DayFirst, DateOrder::MonthFirst], date))
+            .unwrap_or(Value::Word)
+    }
+}
+
+/// Reads a cell in the known way, or else in both. If only one of those works, that way is known from then on.
+fn either<T: Copy>(known: &mut Option<T>, ways: [T; 2], read: impl Fn(T) -> Option<Value>) -> Option<Value> {
+    if let Some(way) = *known {
+        return read(way);
+    }
+    let (value, way) = match ways.map(read) {
+        [Some(one), Some(other)] => return Some(if one == other { one } else { Value::Ambiguous }),
+        [Some(value), None] => (value, ways[0]),
+        [None, value] => (value?, ways[1]),
+    };
+    *known = Some(way);
+    Some(value)
+}
+
+/// Replaces the signs, spaces and digits of typesetting and of East Asian keyboards.
+fn in_ascii(text: &str) -> Cow<'_, str> {
+    let plain = |letter| match letter {
+        '\u{2212}' | '\u{2013}' | '\u{2014}' => '-',
+        '\u{a0}' | '\u{2009}' | '\u{202f}' | '\u{3000}' => ' ',
+        '\u{2019}' => '\'',
+        '\u{ff01}'..='\u{ff5e}' => char::from((letter as u32 - 0xfee0) as u8),
+        other => other,
+    };
+    if text.is_ascii() { text.into() } else { text.chars().map(plain).collect() }
+}
+
+impl DecimalMark {
+    /// Also reads thousands, as in `1,234.5` or `1.234,5`, but only in groups of three. So a number with the
+    /// wrong decimal mark is seldom a number at all.
+    pub(super) fn parse(self, text: &str) -> Option<f64> {
+        let (mark, other) = if self == Self::Point { ('.', ',') } else { (',', '.') };
+        if !text.contains(other)
+            && let Ok(number) = text.parse()
+        {
+            return Some(number);
+        }
+        // A spreadsheet writes a number as it shows it, and accountants have two more ways to write a minus.
+        let is_trimming = |letter: char| CURRENCIES.contains(&letter) || matches!(letter, '%' | ' ');
+        let text = text.trim_matches(is_trimming);
+        let owed = text.strip_prefix('(').and_then(|it| it.strip_suffix(')')).or(text.strip_suffix('-'));
+        let (sign, text) = match (owed, text.split_at_checked(1)) {
+            (Some(amount), _) => ("-", amount),
+            (_, Some((sign @ ("-" | "+"), rest))) if rest.starts_with(CURRENCIES) => (sign, rest),
+            _ => ("", text),
+        };
+        let text = text.trim_matches(is_trimming);
+        let (whole, fraction) = text.split_once(mark).unwrap_or((text, ""));
+        let (separators, digits) = ([other, ' ', '\''], whole.trim_start_matches(['-', '+']));
+        let mut groups = digits.split(separators);
+        let leads =
+            groups.next().is_some_and(|first| (1..=3).contains(&first.len()) && !first.starts_with('0'));
+        let is_grouped = leads && groups.all(|group| group.len() == 3);
+        (is_grouped || !digits.contains(separators))
+            .then(|| format!("{sign}{}.{fraction}", whole.replace(separators, "")).parse().ok())?
+    }
+}
+
+/// The cell without its padding, unless it is one of CSV's spellings of null.
+pub(crate) fn unless_null(cell: &[u8]) -> Option<&[u8]> {
+    Some(cell.trim_ascii()).filter(|cell| !NULLS.contains(cell))
+}
