@@ -61,6 +61,14 @@ fn rollout_keeps_its_promises_while_the_ledger_is_restored() -> Result<(), Failu
 }
 
 #[test]
+fn updates_in_two_streams_keep_their_promises() -> Result<(), Failure> {
+    let tally = run(simulation(Protocol::Streams, None), 0..SCHEDULES)?;
+    assert_reached(&tally, &["overlays begun again", "switches without a member", "lies named"]);
+    assert!(matches!(catch(Protocol::Streams, Flaw::IgnoredFloor), Broken::UpdateLost { .. }));
+    Ok(())
+}
+
+#[test]
 fn updates_keep_their_promises() -> Result<(), Failure> {
     let tally = run(simulation(Protocol::Updates, None), 0..SCHEDULES)?;
     // Each of these once lost an update, when the next version had run ahead of the active one.

@@ -33,6 +33,8 @@ pub enum Protocol {
     /// Roll-outs, while the ledger is restored from backups of any age.
     Restores,
     Updates,
+    /// The same, with two streams in each log, which versions may take in either order.
+    Streams,
     /// A member reports updates as served, while a gateway is paused or cut off, and the ledger is restored.
     Served,
     /// A member's updates wait for a coordinator, while its embedders lose their store or retire.
@@ -74,7 +76,7 @@ pub fn run(simulation: Simulation, seeds: Range<u64>) -> Result<Tally, Failure> 
 fn run_one(simulation: Simulation, seed: u64) -> Result<Tally, Failure> {
     let schedule = || match simulation.protocol {
         Protocol::Training => training::simulate(simulation, seed),
-        Protocol::Updates => updates::simulate(simulation, seed),
+        Protocol::Updates | Protocol::Streams => updates::simulate(simulation, seed),
         Protocol::Presence => presence::simulate(simulation, seed),
         Protocol::Backlogs => backlogs::simulate(simulation, seed),
         Protocol::Served => served::simulate(simulation, seed),

@@ -302,7 +302,10 @@ impl World {
         let (mut origin, mut unheeded) = self.versions[&record.kept[0]].clone();
         if !is_rollback {
             for (start, member) in origin.cursors.iter_mut().zip(&self.members) {
-                let contained = |stream| self.agenda.rng.random_range(0..=count(&member.head, stream));
+                let contained = |stream| match self.streams.contains(&stream) {
+                    true => self.agenda.rng.random_range(0..=count(&member.head, stream)),
+                    false => 0,
+                };
                 start.log = SignedCursor::unsigned(cursor(contained));
             }
             origin.follows_updates = !origin.cursors[BANK.index()].log.is_empty();

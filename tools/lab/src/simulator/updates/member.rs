@@ -53,7 +53,8 @@ impl Member {
     /// It takes at most `bound` steps. The bank first sends the erasures that the version's roster has not heeded.
     ///
     /// Either stream may come first, as when a batch turns up late. So two versions' cursors may each lack something.
-    pub fn answer(&mut self, question: Question, unheeded: &[BatchId], bound: usize) -> Offer<Changes> {
+    pub fn answer(&mut self, question: Question, unheeded: &[BatchId], bound: u64) -> Offer<Changes> {
+        let bound = bound as usize;
         let (since, is_bank) = (question.since.clone(), question.member == BANK);
         let owed =
             if is_bank { unheeded.get(since.roster_changes as usize..).unwrap_or_default() } else { &[] };

@@ -1,6 +1,6 @@
 //! Members' updates on their way to the gateways, through failovers, restores, losses, switches and rollbacks.
 //!
-//! An update is only a batch in one of its member's two streams. The roll-out protocol is taken as given, so a gateway always
+//! An update is only a batch in one of its member's streams. The roll-out protocol is taken as given, so a gateway always
 //! knows which version is active.
 
 mod coordinator;
@@ -9,7 +9,7 @@ mod storage;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use charter::{BatchId, Cursor, LogCursor, MemberId, MemberSet, Version};
+use charter::{BatchId, Cursor, LogCursor, MemberId, MemberSet, StreamId, Version};
 use commit::{
     Moment,
     overlay::{Head, Offer, Origin, Wanted},
@@ -21,7 +21,9 @@ use self::{
     member::{Changes, Member, STREAMS, count, cursor},
     storage::{Applied, Entry, Ledger, Store},
 };
-use super::{Broken, Flaw, Simulation, Tally, agenda::Agenda, ledger::COORDINATORS, promise::require};
+use super::{
+    Broken, Flaw, Protocol, Simulation, Tally, agenda::Agenda, ledger::COORDINATORS, promise::require,
+};
 
 const LONGEST_STORM_MS: u64 = 40_000;
 /// Everything that was submitted or announced in the storm must be served this long after it.
@@ -75,6 +77,8 @@ struct World {
     agenda: Agenda<Event, Party>,
     flaw: Option<Flaw>,
     climate: Climate,
+    /// Those that are written to.
+    streams: &'static [StreamId],
     members: Vec<Member>,
     liar: MemberSet,
     /// Every version, with the bank's erasures from before its start that its roster has not heeded.
@@ -89,8 +93,9 @@ struct World {
     gateways: Vec<Gateway>,
 }
 
-pub(super) fn simulate(Simulation { flaw, trace, .. }: Simulation, seed: u64) -> Result<Tally, Broken> {
-    let mut world = World::new(Agenda::new(seed, LONGEST_STORM_MS, trace), flaw);
+pub(super) fn simulate(Simulation { protocol, flaw, trace }: Simulation, seed: u64) -> Result<Tally, Broken> {
+    let streams = if protocol == Protocol::Streams { &STREAMS[..] } else { &STREAMS[..1] };
+    let mut world = World::new(Agenda::new(seed, LONGEST_STORM_MS, trace), flaw, streams);
     let party = |event: &Event| match *event {
         Event::Tick(node) | Event::Reply(Stint { node, .. }, ..) | Event::Written(Stint { node, .. }, ..) => {
             Party::Coordinator(node)
@@ -123,7 +128,7 @@ pub(super) fn simulate(Simulation { flaw, trace, .. }: Simulation, seed: u64) ->
 }
 
 impl World {
-    fn new(mut agenda: Agenda<Event, Party>, flaw: Option<Flaw>) -> Self {
+    fn new(mut agenda: Agenda<Event, Party>, flaw: Option<Flaw>, streams: &'static [StreamId]) -> Self {
         let count = agenda.rng.random_range(3..=5);
         // If the store and the ledger both forget a revision, nothing can keep it from being used again.
         let [restore, loss] = if agenda.rng.random_bool(0.6) { [0.1, 0.0] } else { [0.0, 0.03] };
@@ -152,6 +157,7 @@ impl World {
             agenda,
             flaw,
             climate,
+            streams,
             members: (0..count).map(|_| Member::default()).collect(),
             liar: liar.into_iter().collect(),
             versions: [(Version(1), (origin.clone(), Vec::new()))].into(),
@@ -196,7 +202,10 @@ impl World {
         let (gateway, for_ms) = (self.pick(0..GATEWAYS), self.agenda.draw_delay_ms(15_000));
         if self.agenda.strikes(0.8, "updates") {
             let is_erasure = member == BANK.index() && self.agenda.strikes(0.4, "erasures");
-            let stream = STREAMS[self.pick(0..STREAMS.len())];
+            let stream = match self.streams {
+                &[only] => only,
+                all => all[self.pick(0..all.len())],
+            };
             self.members[member].submit(stream, is_erasure);
         }
         if self.agenda.strikes(self.climate.outage, "outages of a member") {
