@@ -14,11 +14,17 @@ use crate::{
 
 /// The start of 2026, from which positions count microseconds.
 pub const EPOCH_UNIX_US: u64 = 1_767_225_600_000_000;
-/// A clock or a word from outside counts for no more than this, which leaves as many positions again.
+/// A clock counts for no more than this, which leaves as many positions again.
 const HIGHEST_BELIEVED: u64 = 1 << 52;
 /// A position's low bits are its process's lane, so that two embedders seldom give out the same one.
 const LANES: u64 = 16;
 const RIVAL_STREAMS: usize = 8;
+
+/// The highest position that a word from outside may name. The log numbers above whatever it has believed, or the end of
+/// a made-up loss would outrank every later row. So the bound must keep ahead of a log that a thief has pushed up to it.
+pub(crate) fn highest_shown(unix_us: u64) -> u64 {
+    HIGHEST_BELIEVED + unix_us.saturating_sub(EPOCH_UNIX_US).clamp(1 << 32, HIGHEST_BELIEVED / 2)
+}
 
 /// The end of a stream that this process is writing.
 #[derive(Clone)]
@@ -65,8 +71,8 @@ pub(crate) struct Draft<'a> {
 
 impl<'a> Draft<'a> {
     pub fn new(index: &'a Index, start: Start) -> Self {
-        let believed = [start.unix_us.saturating_sub(EPOCH_UNIX_US), start.told, index.cursor().position()];
-        let believed = believed.map(|position| position.min(HIGHEST_BELIEVED));
+        let clock = start.unix_us.saturating_sub(EPOCH_UNIX_US).min(HIGHEST_BELIEVED);
+        let believed = [clock, start.told.min(highest_shown(start.unix_us)), index.cursor().position()];
         let above = believed.into_iter().fold(start.given.max(index.held().position()), u64::max);
         let first = (above.max(index.forgotten()) / LANES + 1) * LANES + lane(index, &start);
         let (parts, taken, erasures, unregistered) = Default::default();

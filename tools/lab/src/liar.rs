@@ -31,7 +31,7 @@ pub enum Lie {
     Disowning,
     /// It remembers more of the ledger than there is.
     Ahead,
-    /// Its log of updates is longer than any can be.
+    /// Its log of updates has come further than any clock can take it.
     Endless,
     /// Its store has lost more updates than any log can have.
     Bereft,
@@ -120,7 +120,7 @@ impl Embedder for Service {
             None | Some(Lie::Reticent | Lie::HandingBack(_) | Lie::NeverLevel) => {}
             Some(Lie::Disowning) => reply.stands_by.fill(false),
             Some(Lie::Ahead) => reply.head_json = wire::json(&Link { height: u64::MAX, ..Link::default() }),
-            Some(Lie::Endless) => reply.cursor = claim(1, u64::MAX),
+            Some(Lie::Endless) => reply.cursor = claim(1, (1 << 52) + (1 << 32)),
             Some(Lie::Bereft) => reply.lost = claim(1, u64::MAX),
             Some(Lie::Inventive) => reply.cursor = claim(cluster::clock::unix_us() as u64, 1),
             Some(Lie::Erasing) => {

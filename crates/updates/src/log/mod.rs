@@ -29,7 +29,7 @@ use crate::{
     Appended, BatchSet, Clock, Fetched, Index, LoggedRow, Loss, Submission, Surroundings,
     batch::{Batch, Content, RowHead},
     journal::Journal,
-    numbering::{Draft, Start, StreamEnd},
+    numbering::{Draft, Start, StreamEnd, highest_shown},
     pack::{Encoded, Pack},
     reader::{Depth, Reader},
     shelf::{self, ATTEMPTS, KEEPS_CHANGING},
@@ -125,9 +125,11 @@ impl UpdateLog {
 
     /// Names batches that have been stored. Those that the next look lacks are missing.
     pub fn show(&self, cursor: &LogCursor) {
-        self.number_above(cursor.position());
-        let mut shown = self.shown.lock();
-        cursor.marks().for_each(|(stream, mark)| shown.advance(stream, mark));
+        if cursor.position() <= highest_shown(self.clock.unix_us()) {
+            self.number_above(cursor.position());
+            let mut shown = self.shown.lock();
+            cursor.marks().for_each(|(stream, mark)| shown.advance(stream, mark));
+        }
     }
 
     pub fn number_above(&self, position: u64) {

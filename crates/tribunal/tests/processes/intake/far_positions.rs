@@ -37,9 +37,10 @@ async fn a_far_floor_counts_as_lost_only_if_the_member_signed_it_and_one_repair_
     let node: NodeConfig = config::read(&consortium.nodes("payroll-embedder")[0].config).unwrap();
     let RoleConfig::Embedder(own) = node.role else { unreachable!() };
     let intake = consortium.intake("payroll");
-    for secret in [charter::Secret::new([7; 32]), config::read_secret(&own.secret).unwrap()] {
+    let (stranger, own) = (charter::Secret::new([7; 32]), config::read_secret(&own.secret).unwrap());
+    for (secret, position) in [(&stranger, FLOOR), (&own, u64::MAX), (&own, FLOOR)] {
         assert_eq!(intake.lost().await.unwrap(), None);
-        let floor = CursorSet::from(made_up(&LogCursor::EMPTY, 1, FLOOR, &secret)).to_bytes().into();
+        let floor = CursorSet::from(made_up(&LogCursor::EMPTY, 1, position, secret)).to_bytes().into();
         let wanted =
             wire::ChangesWanted { version: 1, signed: Option::clone(&signed), floor, ..Default::default() };
         let request = wire::ChangesRequest { versions: vec![wanted], ..Default::default() };
@@ -73,8 +74,9 @@ async fn a_false_head_in_a_ping_is_not_blamed_on_the_bank_and_one_repair_mends_i
     let customer = consortium.customers()[0];
     let rows = consortium.lend("payroll", &[(customer, customer)]);
     let repair = ["repair", "lost-updates", "--member", "payroll", "--give-up", text(&rows)];
+    let lost = intake.lost().await.unwrap().unwrap();
     success(consortium.command(&repair).await);
-    consortium.update_with("payroll", customer, customer).await;
+    assert!(consortium.send_row("payroll", customer, customer).await > lost.last, "the repair outranks it");
     assert!(intake.lost().await.unwrap().is_none());
 }
 

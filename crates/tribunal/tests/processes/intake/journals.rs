@@ -378,10 +378,11 @@ async fn a_late_repair_does_not_outrank_the_table_for_a_customer_whom_the_bank_a
     for customer in [late, unlisted] {
         consortium.update_with("bank", customer, safe).await;
     }
-    eventually("every member has answered", async || consortium.is_scored_in_full(unlisted).await).await;
-    let held = consortium.held_from("payroll").await;
-    assert_eq!(held[&unlisted.key()], held[&safe.key()], "the table has no newer row");
-    for customer in [early, late] {
+    // The table contains these rows, and the run could not know that it should keep what the table says of them.
+    let rowless = "rowless".parse().unwrap();
+    consortium.update_with("bank", rowless, safe).await;
+    eventually("every member has answered", async || consortium.is_scored_in_full(rowless).await).await;
+    for customer in [early, late, unlisted] {
         assert!(consortium.ask_each(customer).await.iter().all(|it| it.missing == ["payroll"]), "{customer}");
     }
 
@@ -392,6 +393,7 @@ async fn a_late_repair_does_not_outrank_the_table_for_a_customer_whom_the_bank_a
     .await;
     let held = consortium.held_from("payroll").await;
     assert_eq!([&held[&early.key()], &held[&late.key()]], [&held[&risky.key()]; 2]);
+    assert_eq!(held[&unlisted.key()], held[&rowless.key()], "the table is newer, and has no row");
 }
 
 #[tokio::test]
