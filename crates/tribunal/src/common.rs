@@ -1,9 +1,9 @@
 //! What many commands share: finding a cluster or a node, and printing.
 
 use std::{
-    fs::{self, File, Permissions},
+    fs::{File, Permissions},
     io::{Read, Write},
-    os::unix::fs::{MetadataExt, PermissionsExt},
+    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf, absolute},
 };
 
@@ -96,8 +96,12 @@ pub fn read_input(file: &Path) -> anyhow::Result<Vec<u8>> {
     read.map(|_| bytes).with_context(|| format!("cannot read {}", file.display()))
 }
 
+/// A new file is for its owner alone, since reports come from true labels, and other exports from raw values.
 pub fn write_file(file: &Path, bytes: impl AsRef<[u8]>) -> anyhow::Result<()> {
-    fs::write(file, bytes).with_context(|| format!("cannot write {}", file.display()))
+    let opened =
+        File::options().write(true).create(true).truncate(true).mode(Readers::Owner as u32).open(file);
+    let written = opened.and_then(|mut opened| opened.write_all(bytes.as_ref()));
+    written.with_context(|| format!("cannot write {}", file.display()))
 }
 
 /// Has `write` fill a draft, which replaces `out` only once it is complete and on the disk. The umask narrows `readers`.

@@ -1,7 +1,7 @@
 //! `tribunal export towers`.
 
 use std::{
-    fs::{self, DirBuilder},
+    fs::DirBuilder,
     os::unix::fs::DirBuilderExt,
     path::{PathBuf, absolute},
 };
@@ -11,7 +11,7 @@ use charter::Version;
 use clap::Args;
 use member::Weights;
 
-use crate::common::enter_trainer;
+use crate::common::{enter_trainer, write_file};
 
 #[derive(Args)]
 pub struct Towers {
@@ -31,13 +31,11 @@ impl Towers {
         let out = absolute(&self.out)?;
         let (store, identity) = enter_trainer(&self.config)?;
         let weights = Weights::load(&store, identity.name(), self.version).await?;
-        let write = || {
-            // The preprocessing holds quantiles of raw values.
-            DirBuilder::new().recursive(true).mode(0o700).create(&out)?;
-            fs::write(out.join("towers.safetensors"), &weights.towers)?;
-            fs::write(out.join("preprocessing.json"), &weights.preprocessing)
-        };
-        write().with_context(|| format!("cannot write to {}", self.out.display()))?;
+        // The preprocessing holds quantiles of raw values.
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(&out);
+        made.with_context(|| format!("cannot write to {}", self.out.display()))?;
+        write_file(&out.join("towers.safetensors"), &weights.towers)?;
+        write_file(&out.join("preprocessing.json"), &weights.preprocessing)?;
         eprintln!("wrote version {} to {}", weights.version, self.out.display());
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! What notices, reports and `status` say must be so.
 
-use std::{collections::HashSet, fs};
+use std::{collections::HashSet, fs, os::unix::fs::MetadataExt};
 
 use charter::CustomerId;
 use client::Application;
@@ -69,6 +69,7 @@ async fn the_report_says_how_many_are_referred_for_no_record() {
     assert!(served > 0.2 && (reported - served).abs() < 0.05, "{reported} and {served}");
     let page = consortium.cluster.dir.join("report.html");
     assert!(success(consortium.command(&["report", "--out", text(&page)]).await).contains("`no_record`"));
+    assert_eq!(page.metadata().unwrap().mode() & 0o077, 0, "it comes from true labels");
     assert!(fs::read_to_string(page).unwrap().contains("<code>no_record</code> refers"));
 }
 
