@@ -284,7 +284,10 @@ impl Attempt<'_> {
         let (heads, last) = steps::train(self, pinned, &plan).await?;
         self.reach(Stage::Refit).await;
         let checkpoint = |member: MemberId| wire::Checkpoint::new(last.step, last.towers[member.index()]);
-        let towers = self.freeze(|member| freeze_request::From::Checkpoint(checkpoint(member))).await?;
+        let noisy = pinned.labels.noisy(&plan.refit_positions());
+        let rate = model::rate_behind(&noisy, self.charter().privacy.label_epsilon);
+        let towers =
+            self.freeze(Some(rate), |member| freeze_request::From::Checkpoint(checkpoint(member))).await?;
         let heads = self.refit(heads, pinned, &plan).await?;
         self.seal(pinned, ingested, towers, heads.to_bytes().into()).await
     }
@@ -297,7 +300,7 @@ impl Attempt<'_> {
         Served { contents: served, mut heads }: Served,
     ) -> Result<(Candidate, Report), RunError> {
         let earlier = |member: MemberId| wire::Earlier::new(served.run, served.towers[member.index()]);
-        let towers = self.freeze(|member| freeze_request::From::Towers(earlier(member))).await?;
+        let towers = self.freeze(None, |member| freeze_request::From::Towers(earlier(member))).await?;
         // The alerts allow for towers that have changed, so no member may claim that of its own accord.
         let has_others = |member: &MemberId| towers[member.index()] != served.towers[member.index()];
         if let Some(member) = self.charter().everyone().iter().find(has_others) {
@@ -311,10 +314,14 @@ impl Attempt<'_> {
         self.seal(pinned, ingested, towers, heads.to_bytes().into()).await
     }
 
-    async fn freeze(&self, from: impl Fn(MemberId) -> freeze_request::From) -> Result<Vec<Digest>, RunError> {
+    async fn freeze(
+        &self,
+        default_rate: Option<f64>,
+        from: impl Fn(MemberId) -> freeze_request::From,
+    ) -> Result<Vec<Digest>, RunError> {
         let freeze = self.trainers.each(async |member, mut trainer| {
-            let reply =
-                trainer.freeze(wire::FreezeRequest { term: self.term.0, from: Some(from(member)) }).await?;
+            let (from, default_rate) = (Some(from(member)), default_rate.unwrap_or_default());
+            let reply = trainer.freeze(wire::FreezeRequest { term: self.term.0, from, default_rate }).await?;
             let towers = wire::digest(&reply.get_ref().towers)?;
             self.pin(member, Reply::Towers, towers).await.map(|()| towers)
         });

@@ -2,6 +2,11 @@
 //!
 //! A column's effect is how far the score would fall if the customer had, in that column alone, what their
 //! peers have. It is worked out on cells, so a column is one thing however many inputs it becomes.
+//!
+//! Training gives every column some effect, even one that says nothing of risk. So an effect is a reason only if it
+//! stands clear of that noise. `journal/true-reasons.md` has the measurements behind the constants.
+
+use std::{f32::consts::SQRT_2, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -9,9 +14,18 @@ use crate::{MISSING, Preprocessing, Record, has_record};
 
 /// How many customers to take as the peers.
 pub const PEERS: usize = 256;
+pub const NO_REASON: &str = "No one column counts against this customer by more than noise would.";
 const MOST_REASONS: usize = 4;
 /// Anything less is printed as +0.00, and is no reason to give a customer.
 const NEGLIGIBLE_LOG_ODDS: f32 = 0.005;
+/// Chance in the labels gives a column effects of up to about so many standard errors.
+const STANDARD_ERRORS: f32 = 2.0;
+/// Columns share hidden units, so up to about this share of the strongest one's effects shows in any other.
+const SPILL: f32 = 0.1;
+/// That share stands for both kinds of noise if the standard error is unknown.
+const SPILL_ALONE: f32 = 0.4;
+/// No number is read as lying further from the middle than about so many standard deviations.
+const EXTREME: f32 = 4.0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reason {
@@ -21,27 +35,139 @@ pub struct Reason {
     pub log_odds: f32,
 }
 
+/// How closely a model's effects follow the true ones.
+#[derive(Clone, Copy)]
+pub struct Precision {
+    /// In log-odds, from the labels that it learned from. Releases before 5.0 did not record it.
+    pub standard_error: Option<f32>,
+    /// How much noisier it is than the towers of a member with 40 columns.
+    pub roughness: f32,
+}
+
+/// The customers with whom one is compared, and what they show of each column's strength.
+#[derive(Debug, Default, PartialEq)]
+pub struct Peers {
+    rows: Vec<Vec<u8>>,
+    /// By column, how far each peer's score moves with the next peer's cell.
+    swings: Vec<Vec<f32>>,
+    /// The most that noise explains in one column, in log-odds.
+    noise: f32,
+}
+
+/// Every column's effect on one customer. There are none if the row is all null.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Effects {
+    columns: Vec<Reason>,
+    peers: Arc<Peers>,
+    /// Scores flatten out for the riskiest customers, which shrinks their effects, and the noise too, by this factor.
+    damping: f32,
+}
+
+fn with_cell_of(other: &[u8], at: usize, row: &[u8]) -> Vec<u8> {
+    [&row[..at], &other[at..=at], &row[at + 1..]].concat()
+}
+
+impl Peers {
+    /// `scores` gives the log-odds of each of some rows.
+    pub fn new(
+        rows: Vec<Vec<u8>>,
+        precision: Precision,
+        scores: impl Fn(&[Vec<u8>]) -> Vec<f32>,
+    ) -> Arc<Self> {
+        let own = scores(&rows);
+        let swings = |at| {
+            let pairs = rows.iter().zip(rows.iter().cycle().skip(1));
+            let swapped = scores(&Vec::from_iter(pairs.map(|(row, next)| with_cell_of(next, at, row))));
+            // Two cells differ by √2 times as much as one differs from the mean.
+            own.iter().zip(swapped).map(|(own, swapped)| (own - swapped) / SQRT_2).collect()
+        };
+        let swings = (0..rows.first().map_or(0, Vec::len)).map(swings).collect();
+        Self::with_swings(rows, swings, precision)
+    }
+
+    fn with_swings(rows: Vec<Vec<u8>>, swings: Vec<Vec<f32>>, precision: Precision) -> Arc<Self> {
+        let strongest = swings.iter().map(|it| variance(it).sqrt()).fold(0.0, f32::max);
+        let noise = match precision.standard_error {
+            Some(error) => precision.roughness * (STANDARD_ERRORS * error + SPILL * strongest),
+            None => precision.roughness.sqrt() * SPILL_ALONE * strongest,
+        };
+        Arc::new(Self { rows, swings, noise })
+    }
+
+    /// The standard deviation of what these columns add together.
+    fn strength(&self, columns: &[usize]) -> f32 {
+        let swing = |peer: usize| columns.iter().map(|&at| self.swings[at][peer]).sum();
+        variance(&Vec::from_iter((0..self.rows.len()).map(swing))).sqrt()
+    }
+}
+
 impl Preprocessing {
-    /// Every column's effect, or none if the row is all null. `score` gives some rows' mean log-odds.
+    /// `scores` is as for [`Peers::new`].
     pub fn effects(
         &self,
         (cells, record): (&[u8], Option<&Record>),
-        peers: &[Vec<u8>],
-        score: impl Fn(&[Vec<u8>]) -> f32,
-    ) -> Vec<Reason> {
+        peers: &Arc<Peers>,
+        scores: impl Fn(&[Vec<u8>]) -> Vec<f32>,
+    ) -> Effects {
         if !has_record(cells) {
-            return Vec::new();
+            return Effects::default();
         }
-        let own = score(&[cells.to_vec()]);
+        let own = scores(&[cells.to_vec()])[0];
         let effect = |(at, column): (usize, &str)| {
-            let swapped = peers.iter().map(|peer| [&cells[..at], &peer[at..=at], &cells[at + 1..]].concat());
+            let swapped =
+                scores(&Vec::from_iter(peers.rows.iter().map(|peer| with_cell_of(peer, at, cells))));
+            let falls = Vec::from_iter(swapped.into_iter().map(|score| own - score));
             let record = record.filter(|record| record.cells[at] == cells[at] && cells[at] != MISSING);
             let value =
                 record.map_or_else(|| self.describe(at, cells[at]), |record| record.values[at].clone());
-            Reason { column: column.into(), value, log_odds: own - score(&swapped.collect::<Vec<_>>()) }
+            (Reason { column: column.into(), value, log_odds: mean(&falls) }, variance(&falls))
         };
-        self.columns().enumerate().map(effect).collect()
+        let (columns, here): (_, Vec<_>) = self.columns().enumerate().map(effect).unzip();
+        let usual: f32 = peers.swings.iter().map(|it| variance(it)).sum();
+        Effects { columns, peers: peers.clone(), damping: (here.iter().sum::<f32>() / usual).sqrt().min(1.0) }
     }
+}
+
+impl Effects {
+    pub fn is_empty(&self) -> bool {
+        self.columns.is_empty()
+    }
+
+    pub fn columns(&self) -> impl Iterator<Item = &str> {
+        self.columns.iter().map(|it| it.column.as_str())
+    }
+
+    /// The few columns that count most against the customer, greatest first.
+    pub fn reasons(&self) -> Vec<Reason> {
+        let clear = self.columns.iter().enumerate().filter(|&(at, _)| self.beyond_noise(&[at]).is_some());
+        principal(&Vec::from_iter(clear.map(|(_, it)| it.clone())), |it| it.log_odds)
+    }
+
+    /// What some columns add together. Those that are too faint alone count if they stand out as one, as a year of
+    /// monthly figures may.
+    pub fn together(&self, is_chosen: impl Fn(&str) -> bool) -> f32 {
+        let chosen = (0..self.columns.len()).filter(|&at| is_chosen(&self.columns[at].column));
+        let (clear, faint): (Vec<_>, Vec<_>) = chosen.partition(|&at| self.beyond_noise(&[at]).is_some());
+        clear.into_iter().map(|at| self.columns[at].log_odds).chain(self.beyond_noise(&faint)).sum()
+    }
+
+    /// The sum of these columns' effects, if noise does not explain it. Noise alone can move a customer whose value is
+    /// extreme, so far more is asked of a column that hardly moves the peers, such as a flag that few of them have.
+    fn beyond_noise(&self, columns: &[usize]) -> Option<f32> {
+        let noise = self.peers.noise * (columns.len() as f32).sqrt();
+        let least = if self.peers.strength(columns) > noise { noise } else { EXTREME * noise };
+        let sum: f32 = columns.iter().map(|&at| self.columns[at].log_odds).sum();
+        (sum.abs() > least * self.damping).then_some(sum)
+    }
+}
+
+fn mean(values: &[f32]) -> f32 {
+    values.iter().sum::<f32>() / values.len().max(1) as f32
+}
+
+fn variance(values: &[f32]) -> f32 {
+    let middle = mean(values);
+    mean(&Vec::from_iter(values.iter().map(|value| (value - middle).powi(2))))
 }
 
 /// The few that count most against the customer, greatest first.
@@ -49,4 +175,45 @@ pub fn principal<T: Clone>(all: &[T], log_odds: impl Fn(&T) -> f32) -> Vec<T> {
     let mut adverse: Vec<_> = all.iter().filter(|it| log_odds(it) > NEGLIGIBLE_LOG_ODDS).collect();
     adverse.sort_by(|a, b| log_odds(b).total_cmp(&log_odds(a)));
     adverse.into_iter().take(MOST_REASONS).cloned().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each column has its name, its effect on the customer, and its swing among the peers.
+    fn effects(standard_error: Option<f32>, columns: &[(&str, f32, f32)]) -> Effects {
+        let of_column = |&(column, log_odds, swing): &(&str, f32, f32)| {
+            (Reason { column: column.into(), value: String::new(), log_odds }, vec![swing, -swing])
+        };
+        let (columns, swings) = columns.iter().map(of_column).unzip();
+        let peers =
+            Peers::with_swings(vec![Vec::new(); 2], swings, Precision { standard_error, roughness: 1.0 });
+        Effects { columns, peers, damping: 1.0 }
+    }
+
+    #[test]
+    fn the_fewer_labels_a_model_has_had_the_fewer_effects_are_reasons() {
+        let columns = [
+            ("strong", 0.5, 0.3),
+            ("weak", 0.1, 0.1),
+            ("noise at an extreme", 0.12, 0.04),
+            ("near the middle", 0.02, 0.3),
+            ("rare", 1.0, 0.0),
+        ];
+        let named =
+            |error| Vec::from_iter(effects(error, &columns).reasons().into_iter().map(|it| it.column));
+        assert_eq!(named(Some(0.02)), ["rare", "strong", "weak"]);
+        assert_eq!(named(Some(0.05)), ["rare", "strong"]);
+        assert_eq!(named(None), ["rare", "strong"]);
+        assert!(named(Some(0.3)).is_empty());
+    }
+
+    #[test]
+    fn faint_columns_count_together_only_if_they_move_together() {
+        let months = effects(Some(0.03), &[("late", 0.05, 0.05); 6]);
+        assert!(months.reasons().is_empty() && (months.together(|_| true) - 0.3).abs() < 1e-4);
+        let noise = effects(Some(0.03), &[("a", 0.05, 0.05), ("b", 0.05, -0.05)].repeat(3));
+        assert_eq!(noise.together(|_| true), 0.0);
+    }
 }

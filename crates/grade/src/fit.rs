@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::{Context, Result, bail, ensure};
 use charter::{Charter, CustomerKey, Epsilon};
 use data::{Preprocessing, Source, has_record};
-use model::{LoneTower, auc_behind, is_plausible};
+use model::{LoneTower, auc_behind, is_plausible, rate_behind, standard_error};
 use serde::Serialize;
 
 use crate::{Grader, grader::Bands, sample};
@@ -59,8 +59,13 @@ pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grade
     warnings.extend(doubts.iter().map(|doubt| format!("{doubt}; {}", doubt.advice())));
 
     let unplaced = Bands::around([].into_iter(), BAND_WIDTH);
-    let mut grader =
-        Grader { preprocessing, tower: lesson.tower.clone(), bands: unplaced, fullness: <_>::default() };
+    let mut grader = Grader {
+        preprocessing,
+        tower: lesson.tower.clone(),
+        bands: unplaced,
+        fullness: <_>::default(),
+        standard_error: Some(lesson.standard_error()),
+    };
     grader.fullness.add(&cells, &grader.preprocessing);
     let scores = grader.scores(&cells);
     grader.bands = Bands::around(scores.iter().flatten().copied(), BAND_WIDTH);
@@ -173,6 +178,10 @@ fn learn(
 }
 
 impl Lesson {
+    fn standard_error(&self) -> f32 {
+        standard_error(self.labels.len() as f64, rate_behind(&self.labels, self.epsilon), self.epsilon)
+    }
+
     fn auc(&self, band_width: f32) -> f64 {
         let graded = self.folds.iter().enumerate().flat_map(|(fold, scores)| {
             let bands = Bands::around(scores.iter().copied(), band_width);

@@ -21,6 +21,8 @@ pub struct Grader {
     pub(crate) bands: Bands,
     /// Of the table that it was fitted to. The trainer sees only grades, so it cannot notice an empty column.
     pub(crate) fullness: Fullness,
+    /// See [`data::reasons::Precision`].
+    pub(crate) standard_error: Option<f32>,
 }
 
 /// What grading a file showed.
@@ -106,6 +108,7 @@ struct Stored {
     tower: Vec<f32>,
     #[serde(default)]
     fullness: Fullness,
+    standard_error: Option<f32>,
 }
 
 impl Bands {
@@ -130,17 +133,19 @@ impl Grader {
             preprocessing,
             tower,
             fullness: self.fullness.clone(),
+            standard_error: self.standard_error,
         })?)
     }
 
     pub fn from_json(json: &[u8]) -> Result<Self> {
-        let Stored { bands, preprocessing, tower, fullness } = serde_json::from_slice(json)?;
+        let Stored { bands, preprocessing, tower, fullness, standard_error } = serde_json::from_slice(json)?;
         let tower = LoneTower::from_weights(preprocessing.inputs(), &tower);
         Ok(Self {
             tower: tower.context("its tower does not fit its columns")?,
             preprocessing,
             bands,
             fullness,
+            standard_error,
         })
     }
 

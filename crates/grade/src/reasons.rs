@@ -7,11 +7,14 @@ use anyhow::Result;
 use charter::CustomerId;
 use data::{
     Record, Source, has_record,
-    reasons::{PEERS, Reason, principal},
+    reasons::{Effects, PEERS, Peers, Precision, Reason},
 };
 use serde::Serialize;
 
 use crate::{Grader, grader::Grade, sample};
+
+/// On planted data, a grader's lone tower gave columns of noise about twice the effects that a member's towers did.
+const ROUGHNESS: f32 = 1.9;
 
 #[derive(Debug, Serialize)]
 pub struct Notice {
@@ -22,7 +25,7 @@ pub struct Notice {
     pub reasons: Vec<Reason>,
     /// Every column's effect, for grouping them into reason codes.
     #[serde(skip)]
-    pub effects: Vec<Reason>,
+    pub effects: Effects,
 }
 
 impl Grader {
@@ -32,18 +35,18 @@ impl Grader {
         let peers: Vec<_> =
             peers.chunks(self.width()).filter(|peer| has_record(peer)).map(<[u8]>::to_vec).collect();
         // By the grader's own tower, which knows no other member's data.
-        let mean_score = |rows: &[Vec<u8>]| {
-            let scores: Vec<_> = self.scores(&rows.concat()).into_iter().flatten().collect();
-            scores.iter().sum::<f32>() / scores.len() as f32
-        };
+        let decode = self.preprocessing.decoder();
+        let scores = |rows: &[Vec<u8>]| self.tower.scores(rows.len(), |row, out| decode(&rows[row], out));
+        let precision = Precision { standard_error: self.standard_error, roughness: ROUGHNESS };
+        let peers = Peers::new(peers, precision, scores);
         let notice = |customer: &CustomerId| {
             // A member need not know every applicant.
             let Some(record) = records.get(customer) else {
                 let (reasons, effects) = Default::default();
                 return Ok(Notice { customer_id: customer.to_string(), grade: None, reasons, effects });
             };
-            let effects = self.preprocessing.effects((&record.cells, Some(record)), &peers, mean_score);
-            let (grade, reasons) = (self.grades(&record.cells)[0], principal(&effects, |it| it.log_odds));
+            let effects = self.preprocessing.effects((&record.cells, Some(record)), &peers, scores);
+            let (grade, reasons) = (self.grades(&record.cells)[0], effects.reasons());
             Ok(Notice { customer_id: customer.to_string(), grade, reasons, effects })
         };
         customers.iter().map(notice).collect()

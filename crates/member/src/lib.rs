@@ -10,6 +10,7 @@ mod enlist;
 mod error;
 mod listing;
 mod nulls;
+mod precision;
 pub mod reasons;
 mod signed;
 pub mod trainer;

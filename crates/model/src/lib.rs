@@ -50,7 +50,7 @@ pub use levels::Levels;
 pub use logistic::calibration;
 pub use lone_tower::LoneTower;
 pub use plan::Plan;
-pub use privacy::{auc_behind, is_plausible, laplace, randomised_response};
+pub use privacy::{auc_behind, is_plausible, laplace, randomised_response, rate_behind, standard_error};
 pub use schedule::Schedule;
 pub use staleness::Agreement;
 pub use tensors::WeightsError;

@@ -25,6 +25,12 @@ pub fn rate_behind(labels: &[bool], epsilon: Epsilon) -> f64 {
     ((share_of_defaults(labels) - flip) / (1.0 - 2.0 * flip)).clamp(0.005, 0.995)
 }
 
+/// How far chance alone moves the effect that is learned for a column, in log-odds, given so many labels with this
+/// true default rate.
+pub fn standard_error(labels: f64, rate: f64, epsilon: Epsilon) -> f32 {
+    (labels.max(1.0) * rate * (1.0 - rate) * Noise::of(epsilon).information(rate)).sqrt().recip() as f32
+}
+
 /// Estimates a score's AUC on the true labels, from its AUC on these noisy ones. Each noisy outcome is a
 /// mixture of the two true ones, which draws the AUC towards a half.
 pub fn auc_behind(noisy_auc: f64, labels: &[bool], epsilon: Epsilon) -> f64 {

@@ -190,11 +190,14 @@ impl Reasons {
     fn run(self) -> anyhow::Result<()> {
         let notices = read_grader(&self.grader)?.notices(&self.raw.open()?, &self.customers)?;
         let mut text = String::new();
-        for Notice { customer_id, grade, reasons, .. } in &notices {
+        for Notice { customer_id, grade, reasons, effects } in &notices {
             let grade = grade.map_or("no record, and so no grade".into(), |grade| format!("grade {grade}"));
             writeln!(text, "Customer {customer_id} has {grade}.")?;
             for Reason { column, value, log_odds } in reasons {
                 writeln!(text, "  {log_odds:+.2}  {column} = {value}")?;
+            }
+            if reasons.is_empty() && !effects.is_empty() {
+                writeln!(text, "  {}", data::reasons::NO_REASON)?;
             }
         }
         print(self.json, &serde_json::json!({ "notices": notices }), text)

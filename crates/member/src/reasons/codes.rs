@@ -1,8 +1,10 @@
 //! Reason codes: what a member is willing to tell the bank about why it counted against a customer.
 
+use std::collections::HashMap;
+
 use anyhow::{Context, Result, ensure};
 use charter::{CustomerId, Version};
-use data::reasons::{Reason, principal};
+use data::reasons::{Effects, principal};
 use serde::{Deserialize, Serialize};
 
 use super::Cited;
@@ -48,20 +50,30 @@ pub struct Release {
 }
 
 impl Codebook {
-    /// The codes whose columns together counted most against a customer. Takes every column's effect.
-    pub fn rank(&self, effects: &[Reason]) -> Result<Vec<Code>> {
-        let mut totals: Vec<_> = self.groups.iter().map(|group| (group, 0.0)).collect();
+    /// The codes whose columns together counted most against a customer.
+    pub fn rank(&self, effects: &Effects) -> Result<Vec<Code>> {
+        self.rank_by(effects.columns(), |is_chosen| effects.together(is_chosen))
+    }
+
+    /// `together` gives the log-odds that the chosen columns add.
+    fn rank_by<'a>(
+        &self,
+        columns: impl IntoIterator<Item = &'a str>,
+        together: impl Fn(&dyn Fn(&str) -> bool) -> f32,
+    ) -> Result<Vec<Code>> {
         for (at, Group { code, .. }) in self.groups.iter().enumerate() {
             ensure!(
                 self.groups[..at].iter().all(|it| it.code != *code),
                 "the code {code} is there twice; merge the two"
             );
         }
-        for Reason { column, log_odds, .. } in effects {
-            let total = totals.iter_mut().find(|(group, _)| group.has(column));
+        let mut groups = HashMap::new();
+        for column in columns {
             let advice = || format!("the column `{column}` has no code; list it, or end with a code for `*`");
-            total.with_context(advice)?.1 += log_odds;
+            groups.insert(column, self.groups.iter().position(|it| it.has(column)).with_context(advice)?);
         }
+        let total = |(at, group)| (group, together(&|column| groups[column] == at));
+        let totals = Vec::from_iter(self.groups.iter().enumerate().map(total));
         let code = |(group, _): (&Group, f32)| Code { code: group.code.clone(), text: group.text.clone() };
         Ok(principal(&totals, |&(_, total)| total).into_iter().map(code).collect())
     }
@@ -89,13 +101,13 @@ mod tests {
         let mut book =
             Codebook { groups: vec![group("age", "tenure"), group("late", "late_*"), group("rest", "*")] };
         let effects = [("tenure", 0.3), ("late_1", 0.2), ("late_2", 0.2), ("tenure_2", 0.5), ("plan", -0.6)];
-        let effects = effects.map(|(column, log_odds)| Reason {
-            column: column.into(),
-            value: String::new(),
-            log_odds,
-        });
-        assert!(book.rank(&effects).unwrap().iter().map(|it| &it.code).eq(["late", "age"]));
+        let rank = |book: &Codebook| {
+            book.rank_by(effects.map(|it| it.0), |is_chosen| {
+                effects.iter().filter(|it| is_chosen(it.0)).map(|it| it.1).sum()
+            })
+        };
+        assert!(rank(&book).unwrap().iter().map(|it| &it.code).eq(["late", "age"]));
         book.groups.pop();
-        assert!(book.rank(&effects).unwrap_err().to_string().contains("`tenure_2` has no code"));
+        assert!(rank(&book).unwrap_err().to_string().contains("`tenure_2` has no code"));
     }
 }

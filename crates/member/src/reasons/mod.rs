@@ -4,8 +4,10 @@
 mod codes;
 mod rows;
 
+use std::sync::Arc;
+
 use anyhow::{Result, bail, ensure};
-use charter::{Charter, CustomerId, Slopes, Version};
+use charter::{Charter, CustomerId, Digest, Slopes, Version};
 use cluster::{
     blocking,
     config::{NodeConfig, RoleConfig, TrainerConfig},
@@ -13,7 +15,7 @@ use cluster::{
 };
 use data::{
     DataError, MISSING, Record,
-    reasons::{Reason, principal},
+    reasons::{Effects, Peers, Reason},
 };
 use model::{Layout, Towers};
 use serde::{Deserialize, Serialize};
@@ -23,7 +25,7 @@ pub use self::{
     codes::{Code, Codebook, Release},
     rows::Cited,
 };
-use crate::archive::Snapshot;
+use crate::{archive::Snapshot, precision};
 
 /// What one member holds against one customer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,7 +37,7 @@ pub struct Notice {
     /// What the member's values add to the log-odds of default, beside a typical customer's. With `scores`
     /// it has the sign of the member's driver in the answer.
     pub log_odds: f32,
-    /// Greatest first. There are fewer than four if fewer count against the customer.
+    /// Greatest first. There are fewer than four if fewer clearly count against the customer.
     pub reasons: Vec<Reason>,
     /// The member had no cell for this customer, so no column is to blame.
     pub no_record: bool,
@@ -43,7 +45,7 @@ pub struct Notice {
     pub changed: Option<String>,
     /// Every column's effect, for a [`Codebook`].
     #[serde(skip)]
-    pub effects: Vec<Reason>,
+    pub effects: Effects,
 }
 
 /// `config` is one of the member's trainers', which need not be running.
@@ -51,6 +53,8 @@ pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<Customer
     let (trainer, snapshot) = open(config, &slopes).await?;
     let signed = Charter::from_toml(&slopes.charter)?;
     let towers = snapshot.towers(&signed).await?;
+    let (digest, columns) = (Digest::of(&towers.to_bytes()), snapshot.preprocessing.columns().len());
+    let precision = precision::of(&Store::open(&trainer.store)?, digest, columns).await?;
     let values = Layout::of(&signed).embedding_bytes(snapshot.member);
     ensure!([slopes.slopes.len(), slopes.typical.len()] == [values; 2], "the slopes do not fit the towers");
     let (rows, peers) = snapshot.rows(&customers, &slopes).await?;
@@ -66,7 +70,9 @@ pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<Customer
         Err(_) => false,
     };
     Ok(blocking(move || {
-        let scales = Scales { snapshot, unrounded: towers.clone().unrounded(), towers, slopes, peers };
+        let mut scales =
+            Scales { snapshot, unrounded: towers.clone().unrounded(), towers, slopes, peers: <_>::default() };
+        scales.peers = Peers::new(peers, precision, |rows| scales.push(&scales.unrounded, rows));
         let notice = |(&customer, ScoredRow { cells, cited, update }): (&CustomerId, _)| {
             let notice = match (update, &file) {
                 (Some(record), _) => scales.notice(customer, &cells, Some(&record)),
@@ -128,7 +134,7 @@ struct Scales {
     /// Columns are weighed on towers that do not round, since rounding could hide one column's small effect.
     unrounded: Towers,
     slopes: Slopes,
-    peers: Vec<Vec<u8>>,
+    peers: Arc<Peers>,
 }
 
 impl Scales {
@@ -145,8 +151,8 @@ impl Scales {
             version: self.slopes.version,
             member: self.slopes.member.clone(),
             row: Cited::default(),
-            log_odds: self.push(&self.towers, &[cells.to_vec()]),
-            reasons: principal(&effects, |reason| reason.log_odds),
+            log_odds: self.push(&self.towers, &[cells.to_vec()])[0],
+            reasons: effects.reasons(),
             no_record: effects.is_empty(),
             effects,
             changed: (!changed.is_empty()).then(|| match record {
@@ -166,8 +172,8 @@ impl Scales {
         notice
     }
 
-    /// How far these rows of cells push the log-odds on average, beside a typical customer's.
-    fn push(&self, towers: &Towers, rows: &[Vec<u8>]) -> f32 {
+    /// How far each of these rows of cells pushes the log-odds, beside a typical customer's.
+    fn push(&self, towers: &Towers, rows: &[Vec<u8>]) -> Vec<f32> {
         let decode = self.snapshot.preprocessing.decoder();
         let embeddings = towers.embed(rows.len(), |range, out| {
             rows[range]
@@ -175,6 +181,7 @@ impl Scales {
                 .zip(out.chunks_mut(towers.inputs().max(1)))
                 .for_each(|(row, out)| decode(row, out))
         });
-        model::slopes::push(&self.slopes.slopes, &self.slopes.typical, &embeddings)
+        let Slopes { slopes, typical, .. } = &self.slopes;
+        embeddings.chunks(slopes.len()).map(|row| model::slopes::push(slopes, typical, row)).collect()
     }
 }

@@ -338,19 +338,16 @@ impl trainer_server::Trainer for Trainer {
 
     async fn freeze(&self, request: Request<wire::FreezeRequest>) -> Reply<wire::FreezeReply> {
         let session = self.session(request.get_ref().term)?;
-        let (towers, allowance) = match &request.get_ref().from {
+        let towers = match &request.get_ref().from {
             Some(wire::freeze_request::From::Checkpoint(last)) => {
-                (session.in_turn(session.learner(Some(last.parse()?))).await?.towers(), session.allowance()?)
+                session.in_turn(session.freeze_trained(last.parse()?, request.get_ref().default_rate)).await?
             }
             Some(wire::freeze_request::From::Towers(earlier)) => {
-                (session.earlier_towers(earlier.parse()?).await?, None)
+                let towers = session.earlier_towers(earlier.parse()?).await?;
+                session.in_turn(session.freeze(towers)).await?
             }
             None => return Err(Status::invalid_argument("name the weights to freeze")),
         };
-        let towers = session.in_turn(session.freeze(towers)).await?;
-        if let Some(allowance) = allowance {
-            session.in_turn(allowance.end(towers).err_into()).await?;
-        }
         Ok(Response::new(wire::FreezeReply { towers: wire::bytes(towers) }))
     }
 

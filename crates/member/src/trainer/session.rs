@@ -17,7 +17,7 @@ use tonic::Status;
 use tracing::{Instrument, Span};
 
 use super::Home;
-use crate::error::TrainerError;
+use crate::{error::TrainerError, precision};
 
 /// One term at one member. Its parts are filled in the order that the coordinator calls.
 pub struct Session {
@@ -182,6 +182,28 @@ impl Session {
         let digest =
             self.store().save(&folders::sealed(self.run, "towers"), towers.to_bytes().into()).await?;
         Ok(self.frozen.get_or_init(|| (digest, Arc::new(towers))).0)
+    }
+
+    /// Freezes the towers that this run has trained, and notes what they have learned from.
+    pub async fn freeze_trained(
+        &self,
+        last: (Step, Digest),
+        default_rate: f64,
+    ) -> Result<Digest, TrainerError> {
+        let (towers, material) =
+            (self.freeze(self.learner(Some(last)).await?.towers()).await?, self.material()?);
+        let sample = material.plan(self.charter())?.refit_positions();
+        let labels = blocking(move || {
+            let (rows, table) = (material.labelled.rows(&sample), &material.training().table);
+            let held = rows.iter().filter(|&&row| table.has_record(row)).count();
+            material.vouch(material.labelled.count() as f64 * held as f64 / rows.len() as f64)
+        });
+        let error = model::standard_error(labels.await?, default_rate, self.charter().privacy.label_epsilon);
+        precision::keep(self.store(), towers, error).await?;
+        if let Some(allowance) = self.allowance()? {
+            allowance.end(towers).await?;
+        }
+        Ok(towers)
     }
 
     /// One bit for each customer, which says whether this member holds a record of them.

@@ -10,7 +10,7 @@ use anyhow::Context;
 use charter::{CustomerId, ExplainedRows, FormerPositions, Role, Version};
 use clap::Args;
 use control::models;
-use data::reasons::Reason;
+use data::reasons::{NO_REASON, Reason};
 use decisions::{Day, Search};
 use local::LocalCluster;
 use member::reasons::{Notice, notices};
@@ -181,6 +181,8 @@ impl fmt::Display for Notices {
             }
             if *no_record {
                 writeln!(f, "  It had no record of this customer.")?;
+            } else if reasons.is_empty() {
+                writeln!(f, "  {NO_REASON}")?;
             }
             if let Some(how) = changed {
                 writeln!(f, "  This explains the sealed data. The file has CHANGED since: {how}")?;

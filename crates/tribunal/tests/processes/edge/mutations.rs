@@ -171,7 +171,7 @@ async fn a_trainer_survives_damage_at_every_stage_of_a_term() {
 
     let from =
         Some(wire::freeze_request::From::Towers(wire::Earlier::new(contents.run, contents.towers[at])));
-    harass("Freeze", &[wire::FreezeRequest { term, from }.encode_to_vec()]).await;
+    harass("Freeze", &[wire::FreezeRequest { term, from, ..<_>::default() }.encode_to_vec()]).await;
     harass("Embed", &[wire::EmbedRequest { term, rows: Vec::new() }.encode_to_vec()]).await;
     (contents.run, contents.roster) = (RunId(run), wire::digest(&ingest.roster).unwrap());
     contents.salt = salt;

@@ -128,7 +128,15 @@ impl Bank {
             step: 1,
             digest: digest.clone(),
         }));
-        [digest, trainer.freeze(wire::FreezeRequest { term, from }).await.unwrap().into_inner().towers]
+        [
+            digest,
+            trainer
+                .freeze(wire::FreezeRequest { term, from, default_rate: 0.1 })
+                .await
+                .unwrap()
+                .into_inner()
+                .towers,
+        ]
     }
 }
 
@@ -190,7 +198,7 @@ async fn a_raw_table_that_the_bank_keeps_open_is_closed_once_its_member_grades()
     let (bank, lists) = (Bank::new().await, (&[0, 1][..], &[0][..]));
     let [digest, _] = bank.train(lists, 0).await;
     let from = Some(wire::freeze_request::From::Checkpoint(wire::Checkpoint { step: 1, digest }));
-    let request = wire::FreezeRequest { term: bank.term.load(Ordering::Relaxed), from };
+    let request = wire::FreezeRequest { term: bank.term.load(Ordering::Relaxed), from, default_rate: 0.1 };
     let is_open = async || bank.trainer("telecom").freeze(request.clone()).await.is_ok();
     assert!(is_open().await);
     fs::write(bank.consortium.settings.data.join("telecom.csv"), "customer_id,grade\n0,1\n1,2\n").unwrap();
@@ -295,7 +303,7 @@ async fn a_call_that_waits_behind_unread_replies_keeps_no_earlier_term_in_memory
     bank.ingest("telecom", (&Vec::from_iter(0..50_000), &Vec::from_iter(0..50_000)), None).await.unwrap();
     let (mut trainer, term) = (bank.trainer("telecom"), bank.term.load(Ordering::Relaxed));
     let from = Some(wire::freeze_request::From::Towers(wire::Earlier { run: bank.run(), digest }));
-    trainer.freeze(wire::FreezeRequest { term, from }).await.unwrap();
+    trainer.freeze(wire::FreezeRequest { term, from, default_rate: 0.1 }).await.unwrap();
 
     let mut deaf = TrainerClient::new(line_that_never_reads(&bank.consortium, "telecom-trainer"));
     let request = || wire::EmbedRequest { term, rows: Vec::new() };

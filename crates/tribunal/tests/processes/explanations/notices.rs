@@ -53,9 +53,7 @@ pub async fn check(consortium: &Consortium, planted: &Planted, told: &Answer) {
     };
     let expected = [("T2", "Length or type of account"), ("T1", "Late payments")];
     let released = expected.map(|(code, text)| json!({"code": code, "text": text}));
-    let mut all = ask(&told.customer_id).await;
-    // The columns of noise may make up a third.
-    all["codes"].as_array_mut().unwrap().truncate(2);
+    let all = ask(&told.customer_id).await;
     assert_eq!(
         all,
         json!({"member": "telecom", "customer_id": told.customer_id, "version": 1, "row": {"position": 0}, "codes": released})

@@ -18,6 +18,7 @@ pub async fn agree_with_the_drivers(consortium: &Consortium, planted: &Planted) 
     let ids: Vec<_> = customers.iter().map(ToString::to_string).collect();
     let Notices { notices } =
         consortium.json(&Vec::from_iter(["reasons"].into_iter().chain(ids.iter().map(String::as_str)))).await;
+    are_mostly_true(&notices, planted);
     let client = consortium.client();
     eventually("every member answers", async || {
         client.score(customers[0], false).await.unwrap().missing.is_empty()
@@ -35,6 +36,26 @@ pub async fn agree_with_the_drivers(consortium: &Consortium, planted: &Planted) 
             );
         }
     }
+}
+
+/// Nineteen columns in all could be named, and fifteen of them are noise.
+fn are_mostly_true(notices: &[Notice], planted: &Planted) {
+    let (mut stated, mut true_ones, mut causes) = (0, 0, 0);
+    for notice in notices {
+        let customer = planted.0.iter().find(|it| it.id.as_str() == notice.customer_id).unwrap();
+        let is_true = |column: &&str| match *column {
+            "late_bills" => customer.late_bills > 60,
+            "tenure" => customer.tenure < 40,
+            "plan" => customer.plan == "prepaid",
+            "address" => !customer.has_address,
+            _ => false,
+        };
+        stated += notice.reasons.len();
+        true_ones += values(notice).into_keys().filter(is_true).count();
+        causes += if notice.member == "telecom" { customer.causes() } else { 0 };
+    }
+    println!("{true_ones} of {stated} reasons are true, and there are {causes} causes");
+    assert!(10 * true_ones >= 9 * stated && 10 * true_ones >= 8 * causes);
 }
 
 pub async fn check(consortium: &Consortium, planted: &Planted) {

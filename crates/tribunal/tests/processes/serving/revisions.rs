@@ -59,7 +59,8 @@ fn is_catching_up(answer: &Answer) -> bool {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn receipts_the_log_the_checker_and_reasons_all_follow_an_answers_revision() {
-    let mut scene = Scene::up().await;
+    // With noise in so few labels, no column would be a reason.
+    let mut scene = Scene::up_with(|it| it.amendments.push("privacy.label_epsilon = 'off'".into())).await;
     let customers = by_risk(&scene).await;
     let (changed, erased, risky) = (customers[0], customers[1], customers[customers.len() - 1]);
     let [added, other_added] = NEWCOMERS.map(|id| id.parse::<CustomerId>().unwrap());
