@@ -34,7 +34,7 @@ than swapping. We chose swapping because a notice can say what it means, and it 
 cannot show an effect that exists only between two members. That even the heads did no better suggests that they had hardly learned ours.
 
 Many customers have fewer than four causes at one member, so only 62% of the columns named were truly adverse. Among those above 0.1 log-odds
-it was 98%, and they held 93% of the causes. We print the figures and set no threshold, since with hundreds of correlated columns all may be small.
+it was 98%, and they held 93% of the causes. We printed the figures and set no threshold, since with hundreds of correlated columns all may be small. [There is one now](true-reasons.md).
 
 ## Slopes that give no label away
 
