@@ -104,7 +104,7 @@ def serve(arguments, applicants, cutoff):
         data, cluster = Path(scratch, "data"), Path(scratch, "cluster")
 
         def tribunal(*words):
-            done = subprocess.run([arguments.tribunal, *map(str, words), "--dir", cluster], capture_output=True, text=True)
+            done = subprocess.run([arguments.tribunal, *map(str, words), "--dir", cluster], capture_output=True, text=True, check=False)
             if done.returncode:
                 sys.exit(done.stderr)
 
