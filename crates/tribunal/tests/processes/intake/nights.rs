@@ -211,7 +211,8 @@ async fn an_added_customer_gets_the_row_of_the_table_that_contains_their_update(
     consortium.export("payroll", &[(replaced, risky)]);
     consortium.state_all_updates("payroll").await;
     success(consortium.command(&["refresh"]).await);
-    for newcomer in newcomers {
+    let unheard_of = "unheard of".parse().unwrap();
+    for newcomer in [replaced, unexported, unheard_of] {
         consortium.update_with("bank", newcomer, safe).await;
     }
 
@@ -220,7 +221,7 @@ async fn an_added_customer_gets_the_row_of_the_table_that_contains_their_update(
         consortium.update_with("payroll", safe, safe).await;
         let held = consortium.held_from("payroll").await;
         assert_eq!(held[&replaced.key()], held[&risky.key()], "after {order}");
-        assert_eq!(held[&unexported.key()], held[&safe.key()], "after {order}");
+        assert_eq!(held[&unexported.key()], held[&unheard_of.key()], "after {order}");
 
         let reasons = async |customer: CustomerId| {
             let told: Value = consortium.json(&["reasons", customer.as_str()]).await;

@@ -72,7 +72,7 @@ impl Consortium {
         let is_known = async || self.ask_each(customer).await.iter().all(|it| it.risk.is_some());
         eventually("they are added", is_known).await;
         // Members answer for additions in order.
-        self.update_with("bank", "marker".parse().unwrap(), customer).await;
+        self.update_with("bank", "marker".parse().unwrap(), self.customers()[0]).await;
         eventually("all have answered", async || self.lacks("marker".parse().unwrap(), &[], true).await)
             .await;
         self.lacks(customer, &[member], true).await
@@ -123,36 +123,34 @@ async fn a_restore_brings_back_no_row_from_before_an_erasure() {
     }
 }
 
-/// U91. The loss ends where the second erasure came, so it has positions on both sides of the first.
+/// U91. The loss has positions on both sides of the last two erasures, and the repair does not say where its rows lay.
 #[tokio::test]
 async fn a_repair_brings_back_no_row_from_before_an_erasure() {
     let mut consortium = Consortium::for_returns().await;
-    let [in_doubt, ended, later, other] = consortium.customers().as_chunks().0[0];
+    let [in_doubt, last, later, other] = consortium.customers().as_chunks().0[0];
     let [_, risky] = consortium.opposites().await;
     success(consortium.command(&["erase", later.as_str()]).await);
     consortium.update_with("payroll", other, other).await;
     consortium.back_up_payroll().await;
     consortium.update_with("payroll", in_doubt, risky).await;
     consortium.erase_and_sweep(in_doubt).await;
-    for customer in [later, ended] {
+    for customer in [later, last] {
         consortium.update_with("payroll", customer, risky).await;
     }
-    consortium.erase_and_sweep(ended).await;
-    for customer in [in_doubt, ended, later] {
+    consortium.erase_and_sweep(last).await;
+    for customer in [in_doubt, last, later] {
         consortium.add_again(customer).await;
     }
-    let nulls = consortium.payrolls_part(ended).await;
 
     consortium.put_back("payroll", false).await;
-    consortium.repair_payroll(&[in_doubt, ended, later].map(|it| (it, risky))).await;
+    consortium.repair_payroll(&[in_doubt, last, later].map(|it| (it, risky))).await;
     consortium.update_with("payroll", other, other).await;
-    assert_eq!(consortium.payrolls_part(ended).await, nulls, "an erased row is back");
     consortium.state_position("bank", 0);
     for is_last in [false, true] {
-        assert_eq!(consortium.payrolls_reasons(ended, &[]).await["no_record"], true);
-        assert!(
-            consortium.lacks(ended, &[], true).await && consortium.lacks(in_doubt, &["payroll"], true).await
-        );
+        for customer in [in_doubt, last] {
+            assert!(consortium.lacks(customer, &["payroll"], true).await, "an erased row is back");
+            assert_fails_naming(consortium.ask_for_reasons("payroll", customer, &[]).await, &["withheld"]);
+        }
         assert_eq!(consortium.payrolls_part(later).await, consortium.payrolls_part(risky).await);
         if !is_last {
             success(consortium.command(&["refresh"]).await);
@@ -164,7 +162,39 @@ async fn a_repair_brings_back_no_row_from_before_an_erasure() {
     assert!(consortium.lacks(in_doubt, &[], true).await);
 }
 
-/// U94. The erasure names position 4 of the former log, and both rows come before that in the new one.
+/// U91.
+#[tokio::test]
+async fn a_repair_that_gives_each_rows_position_leaves_the_erased_ones_ended() {
+    let mut consortium = Consortium::for_returns().await;
+    let [ended, later, other] = consortium.customers().as_chunks().0[0];
+    let [_, risky] = consortium.opposites().await;
+    consortium.update_with("payroll", other, other).await;
+    consortium.back_up_payroll().await;
+    let before = consortium.send_row("payroll", ended, risky).await.to_string();
+    for customer in [ended, later] {
+        consortium.erase_and_sweep(customer).await;
+        consortium.add_again(customer).await;
+    }
+    let after = consortium.send_row("payroll", later, risky).await.to_string();
+    let nulls = consortium.payrolls_part(ended).await;
+
+    consortium.put_back("payroll", false).await;
+    let intake = consortium.intake("payroll");
+    eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
+    let [old, new] = [ended, later].map(|it| consortium.lend("payroll", &[(it, risky)]));
+    let repair = ["repair", "lost-updates", "--member", "payroll", "--give-up"];
+    let files = [text(&old), text(&new), "--first-at", &before, "--first-at", &after];
+    success(consortium.command(&[&repair[..], &files].concat()).await);
+    for order in ["status", "refresh"] {
+        success(consortium.command(&[order]).await);
+        assert_eq!(consortium.payrolls_part(ended).await, nulls, "an erased row is back");
+        assert_eq!(consortium.payrolls_reasons(ended, &[]).await["no_record"], true);
+        assert!(consortium.lacks(ended, &[], true).await);
+        assert_eq!(consortium.payrolls_part(later).await, consortium.payrolls_part(risky).await);
+    }
+}
+
+/// U94.
 #[tokio::test]
 async fn an_erasure_ends_no_row_in_the_new_log_of_a_member_that_was_admitted_again() {
     let mut consortium = Consortium::for_returns().await;
@@ -226,9 +256,9 @@ async fn a_member_that_was_down_across_an_erasure_and_a_return_gives_the_next_ve
     assert_ne!(held[&returned.key()], held[&risky.key()], "an erased row is back");
 }
 
-/// U119. Payroll has swept under the active version before the repair, so only the roll-out can call for another sweep.
+/// U119.
 #[tokio::test]
-async fn a_roll_out_has_an_erased_row_swept_that_a_repair_has_brought_back() {
+async fn the_next_version_takes_no_erased_row_that_a_repair_has_brought_back() {
     let mut consortium = Consortium::for_returns().await;
     let [returned, risky] = consortium.opposites().await;
     let doomed = consortium.customers().into_iter().find(|it| ![returned, risky].contains(it)).unwrap();
@@ -241,7 +271,6 @@ async fn a_roll_out_has_an_erased_row_swept_that_a_repair_has_brought_back() {
     consortium.state_all_updates("bank").await;
 
     consortium.put_back("payroll", false).await;
-    eventually("payroll sweeps", async || !consortium.has_in_its_log("payroll", doomed).await).await;
     consortium.repair_payroll(&[(returned, risky)]).await;
     success(consortium.command(&["refresh"]).await);
     let held = consortium.held_from("payroll").await;
@@ -265,40 +294,41 @@ async fn u105_a_restore_brings_back_no_erased_row_once_the_banks_table_contains_
     assert_ne!(held[&returned.key()], held[&risky.key()], "an erased row is back");
 }
 
-/// U106. Nobody can tell any more whether payroll's first row came before the erasure.
+/// U106. The members hand the lost erasure back, with its true positions.
 #[tokio::test]
-async fn a_row_from_before_the_repair_that_handed_in_its_customers_erasure_is_withheld() {
+async fn an_erasure_that_the_bank_has_lost_and_repaired_still_ends_the_rows_before_it() {
     let mut consortium = Consortium::for_returns().await;
-    let [in_doubt, later, other] = consortium.customers().as_chunks().0[0];
+    let [ended, later, other] = consortium.customers().as_chunks().0[0];
     let [_, risky] = consortium.opposites().await;
     consortium.update_with("bank", other, other).await;
-    consortium.update_with("payroll", in_doubt, risky).await;
+    consortium.update_with("payroll", ended, risky).await;
     consortium.back_up_payroll().await;
     consortium.kill("bank-embedder").await;
     disk::snapshot(&consortium.cluster.store("bank").join("updates")).unwrap();
     consortium.start("bank-embedder");
-    success(consortium.command(&["erase", in_doubt.as_str(), later.as_str()]).await);
+    success(consortium.command(&["erase", ended.as_str(), later.as_str()]).await);
 
     consortium.put_back("bank", false).await;
     let intake = consortium.intake("bank");
     eventually("the loss is noticed", async || intake.lost().await.unwrap().is_some()).await;
     let repair = ["repair", "lost-updates", "--member", "bank", "--give-up"];
-    let erasures = ["--erase", in_doubt.as_str(), "--erase", later.as_str()];
+    let erasures = ["--erase", ended.as_str(), "--erase", later.as_str()];
     success(consortium.command(&[&repair[..], &erasures].concat()).await);
-    // The version that made the erasures knows their true positions, so another must take its place.
     consortium.state_position("bank", intake.position().await.unwrap());
     success(consortium.command(&["refresh"]).await);
     consortium.put_back("payroll", true).await;
 
     consortium.update_with("payroll", later, risky).await;
-    consortium.update_with("bank", in_doubt, in_doubt).await;
+    consortium.update_with("bank", ended, ended).await;
     consortium.add_again(later).await;
-    assert!(consortium.is_withheld_by("payroll", in_doubt).await, "an erased row is back");
+    assert!(!consortium.is_withheld_by("payroll", ended).await);
+    let nulls = consortium.payrolls_part("marker".parse().unwrap()).await;
+    assert_eq!(consortium.payrolls_part(ended).await, nulls, "an erased row is back");
     assert_eq!(consortium.payrolls_part(later).await, consortium.payrolls_part(risky).await);
     let listed = success(consortium.command(&["export", "new-customers", "--member", "payroll"]).await);
-    assert!(listed.lines().any(|it| it == in_doubt.as_str()), "{listed}");
-    consortium.update_with("payroll", in_doubt, risky).await;
-    assert!(consortium.lacks(in_doubt, &[], true).await);
+    assert!(listed.lines().any(|it| it == ended.as_str()), "{listed}");
+    consortium.update_with("payroll", ended, risky).await;
+    assert!(consortium.lacks(ended, &[], true).await);
 }
 
 /// U107. The customer stands erased when the roster is made, so the table's row for them is not kept.
@@ -331,8 +361,13 @@ async fn a_late_journal_adds_no_customer_on_a_row_that_the_banks_table_outranks(
     consortium.lose_journals("bank");
     fs::rename(journal.with_extension("away"), &journal).unwrap();
     consortium.start("bank-embedder");
-    assert!(consortium.is_withheld_by("bank", returned).await, "they are scored on the older row");
-    assert_fails_naming(consortium.ask_for_reasons("bank", returned, &[]).await, &["did not keep"]);
+    eventually("the row is back", async || consortium.has_in_its_log("bank", returned).await).await;
+    consortium.update_with("bank", safe, safe).await;
+    assert!(
+        consortium.ask_each(returned).await.iter().all(|it| it.risk.is_none()),
+        "they are scored on the older row"
+    );
+    assert_fails_naming(consortium.ask_for_reasons("bank", returned, &[]).await, &["roster"]);
     success(consortium.command(&["refresh"]).await);
     let held = consortium.held_from("bank").await;
     assert_eq!(held[&returned.key()], held[&risky.key()]);
