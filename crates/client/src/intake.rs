@@ -46,6 +46,9 @@ pub struct Accepted {
     /// Of an erasure, the IDs that are no customer's in the served version.
     #[serde(default)]
     pub unknown: Vec<CustomerId>,
+    /// About cells that were taken, but that the served version may not read as they were meant.
+    #[serde(default)]
+    pub warnings: Vec<String>,
     #[serde(flatten)]
     pub withheld: Withheld,
 }

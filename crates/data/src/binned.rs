@@ -17,7 +17,7 @@ const MIN_ROWS_OF_NUMBERS: u64 = 1000;
 
 /// Consecutive rows of a file.
 pub struct Binned {
-    batch: Batch,
+    pub(crate) batch: Batch,
     /// Row after row, with a byte for each of [`Preprocessing::columns`].
     pub cells: Vec<u8>,
 }

@@ -64,6 +64,10 @@ impl Doubt {
         merged
     }
 
+    pub fn with_advice(&self) -> String {
+        format!("{self}; {}", self.advice())
+    }
+
     pub fn advice(&self) -> &'static str {
         match self.concern {
             Concern::StrayText { .. } => "correct that cell and any like it, or leave them empty",

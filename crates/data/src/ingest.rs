@@ -35,11 +35,12 @@ impl SortedFile {
     ) -> Result<Self, DataError> {
         let width = preprocessing.columns().len();
         let mut spill = Spill::new(scratch, width).map_err(DataError::disk(scratch))?;
-        let (mut counts, mut rows) = (Counts::new(width), 0);
+        let (mut counts, mut rows, mut deleted) = (Counts::new(width), 0, HashSet::new());
         let mut doubts = source.for_each_of_table(preprocessing, |binned| {
             carry_on(cancelled)?;
             let (keys, cells) = (binned.keys(), &binned.cells);
             rows += keys.len();
+            deleted.extend(binned.batch.deleted_customers());
             if rows > Roster::MAX_ROWS {
                 return Err(source.error(Problem::TooMany { what: "rows", limit: Roster::MAX_ROWS }));
             }
@@ -54,6 +55,9 @@ impl SortedFile {
             first: u64::from(first) + 1,
         };
         spill.sort().map_err(|rows| source.error(twice(rows)))?;
+        if !deleted.is_empty() {
+            spill.parts.par_iter_mut().for_each(|part| part.entries.retain(|it| !deleted.contains(&it.key)));
+        }
         Ok(Self { spill, profile: Profile::of(preprocessing, &counts), doubts })
     }
 

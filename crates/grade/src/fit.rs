@@ -56,7 +56,7 @@ pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grade
     let (cells, doubts) = sample::cells(&table, &preprocessing, &customers)?;
     let means = preprocessing.bin_means(&table, &customers)?;
     let mut warnings = std::mem::take(&mut lesson.warnings);
-    warnings.extend(doubts.iter().map(|doubt| format!("{doubt}; {}", doubt.advice())));
+    warnings.extend(doubts.iter().map(data::Doubt::with_advice));
 
     let unplaced = Bands::around([].into_iter(), BAND_WIDTH);
     let mut grader = Grader {

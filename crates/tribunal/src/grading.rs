@@ -183,7 +183,7 @@ impl Apply {
 }
 
 fn warn(applied: &Applied) {
-    applied.doubts.iter().for_each(|doubt| eprintln!("warning: {doubt}; {}", doubt.advice()));
+    applied.doubts.iter().for_each(|doubt| eprintln!("warning: {}", doubt.with_advice()));
 }
 
 impl Reasons {

@@ -104,7 +104,8 @@ impl Submitting {
             None => (random_id()?, intake.position().await?),
         };
         let intake = intake.made_after(made_after);
-        let Accepted { rows, position, unknown, .. } = send(&intake, &id).await?;
+        let Accepted { rows, position, unknown, warnings, .. } = send(&intake, &id).await?;
+        warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
         for customer in &unknown {
             eprintln!(
                 "warning: the served version has no customer {customer}; the ID is kept off later versions"

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use charter::{CustomerKey, Digest, Erasure};
+use charter::{CustomerId, CustomerKey, Digest, Erasure};
 use data::Rows;
 
 use crate::{
@@ -50,8 +50,12 @@ pub enum Appended {
 impl Submission {
     /// No piece may have more than [`crate::PART_ROWS`] rows. It blocks.
     pub fn of_rows(id: Digest, body: Digest, pieces: &[Rows]) -> Self {
+        let head = |(customer, is_withdrawn): (CustomerId, bool)| {
+            let kind = if is_withdrawn { RowKind::Withdrawn } else { RowKind::Whole };
+            RowHead { kind, ..RowHead::new(customer.key()) }
+        };
         let piece =
-            |rows: &Rows| (rows.customers().map(|it| RowHead::new(it.key())).collect(), compress(rows));
+            |rows: &Rows| (rows.customers().zip(rows.withdrawn()).map(head).collect(), compress(rows));
         let change = Change::Rows(Arc::new(pieces.iter().map(piece).collect()));
         Self { id, body, change, made_after: None, repair: None }
     }
@@ -70,16 +74,6 @@ impl Submission {
             made_after: None,
             repair: None,
         }
-    }
-
-    /// These customers' rows say that the member has no record.
-    #[must_use]
-    pub fn withdrawing(mut self, is_withdrawn: impl Fn(&CustomerKey) -> bool) -> Self {
-        if let Change::Rows(pieces) = &mut self.change {
-            let rows = Arc::make_mut(pieces).iter_mut().flat_map(|(rows, _)| rows);
-            rows.filter(|row| is_withdrawn(&row.customer)).for_each(|row| row.kind = RowKind::Withdrawn);
-        }
-        self
     }
 
     /// It may be a retry, and its sender vouches that it was first sent after the log had reached this position.

@@ -36,6 +36,7 @@ struct Column {
 struct Update {
     shape: usize,
     hash: u64,
+    is_withdrawn: bool,
 }
 
 impl Comparison {
@@ -62,7 +63,11 @@ impl Comparison {
             self.shapes.push(has);
             self.shapes.len() - 1
         });
-        let updates = hashes.into_iter().map(|hash| Update { shape, hash });
+        let updates = hashes.into_iter().zip(rows.withdrawn()).map(|(hash, is_withdrawn)| Update {
+            shape,
+            hash,
+            is_withdrawn,
+        });
         self.latest.extend(rows.customers().map(|customer| customer.key()).zip(updates));
     }
 
@@ -95,7 +100,8 @@ impl Comparison {
             Ok(())
         })?;
         // A row that is absent is one of nulls, except at the label holder, where any row makes a customer.
-        Ok(differing + self.latest.values().filter(|it| self.is_label_holder || it.hash != NULL).count())
+        let needs_row = |it: &&Update| self.is_label_holder && !it.is_withdrawn || it.hash != NULL;
+        Ok(differing + self.latest.values().filter(needs_row).count())
     }
 }
 

@@ -19,7 +19,7 @@ mod survey;
 mod world;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     fs, io,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
@@ -100,6 +100,14 @@ impl Batch {
     /// The number by which errors name the row at a position.
     pub fn row_number(&self, position: usize) -> u64 {
         self.first_row + position as u64
+    }
+
+    pub fn deleted_customers(&self) -> impl Iterator<Item = CustomerKey> {
+        self.deleted
+            .iter()
+            .flatten()
+            .zip(&self.ids.keys)
+            .filter_map(|(&is_deleted, &key)| is_deleted.then_some(key))
     }
 
     pub fn rows_in(&self, roster: &Roster) -> Vec<Option<Row>> {
@@ -271,15 +279,28 @@ impl Source {
     /// The label holder's customers in a roster's order, and their labels.
     pub fn labels(&self) -> Result<(CustomerList, Vec<Option<bool>>), DataError> {
         self.require_labels()?;
-        let mut labels = Vec::new();
-        let (customers, positions) =
-            self.scan_distinct(&[LABEL_COLUMN], |batch| batch.labels(0).map(|read| labels.extend(read)))?;
-        Ok((customers, positions.par_iter().map(|&position| labels[position as usize]).collect()))
+        let (mut labels, mut deleted) = (Vec::new(), HashSet::new());
+        let (customers, positions) = self.scan_distinct(&[LABEL_COLUMN], |batch| {
+            deleted.extend(batch.deleted_customers());
+            batch.labels(0).map(|read| labels.extend(read))
+        })?;
+        let mut labels = positions.par_iter().map(|&position| labels[position as usize]).collect();
+        Ok((customers.without(&deleted, &mut labels), labels))
     }
 
-    /// The file's customers in a roster's order.
+    /// The file's customers in a roster's order. A deleted row is none.
     pub fn customers(&self) -> Result<CustomerList, DataError> {
-        Ok(self.scan_distinct(&[], |_| Ok(()))?.0)
+        let mut deleted = HashSet::new();
+        let (customers, _) = self.scan_distinct(&[], |batch| {
+            deleted.extend(batch.deleted_customers());
+            Ok(())
+        })?;
+        Ok(customers.without(&deleted, &mut Vec::<()>::new()))
+    }
+
+    /// Deleted rows count too.
+    pub fn count_rows(&self) -> Result<usize, DataError> {
+        Ok(self.scan_distinct(&[], |_| Ok(()))?.0.len())
     }
 
     /// Gives `visit` each row's customer, and a way to read the named columns' cells as text, by their

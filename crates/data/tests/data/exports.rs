@@ -433,6 +433,7 @@ fn a_deleted_row_withdraws_its_record() {
 
         let as_table = Export::csv(feed);
         assert!(as_table.fit().unwrap().columns().eq(["x"]));
+        assert_eq!(customers(&as_table).unwrap(), ["1", "2"]);
         let sealed = data::Table::new(bins.clone(), as_table.shards(&roster(3), &bins).unwrap());
         assert_eq!(sealed.unwrap().records(), 2);
     }

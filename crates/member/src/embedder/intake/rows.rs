@@ -4,7 +4,7 @@ use std::{path::Path, time::Duration};
 
 use charter::{Digest, SignedVersion};
 use cluster::blocking;
-use data::Rows;
+use data::{Doubt, Rows};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 use updates::{PART_ROWS, Submission};
@@ -32,7 +32,7 @@ impl Intake {
             None => return Err(self.no_version().await),
         };
         self.require_fit_to_write(&posted).await?;
-        let (digest, pieces) = match self.parse(&posted, &version).await {
+        let (digest, pieces, warnings) = match self.parse(&posted, &version).await {
             Ok(parsed) => parsed,
             Err(refusal) => return self.refuse(&posted, &version, refusal).await,
         };
@@ -47,15 +47,16 @@ impl Intake {
         };
         let mut reply = json!(self.outcome(position, Some(sent)).await.unwrap_or_default());
         (reply["rows"], reply["position"]) = (json!(rows), json!(position));
+        reply["warnings"] = json!(warnings);
         Ok(reply)
     }
 
-    /// Gives the body's digest, and its rows in pieces that each fit one reply to the coordinator.
+    /// Gives the body's digest, its rows in pieces that each fit one reply to the coordinator, and warnings about them.
     async fn parse(
         &self,
         posted: &Posted<'_>,
         version: &SignedVersion,
-    ) -> Result<(Digest, Vec<Rows>), Refusal> {
+    ) -> Result<(Digest, Vec<Rows>, Vec<String>), Refusal> {
         let advice = String::from_iter(posted.repair_after.map(|_| format!("; {EXPORT_AFRESH}")));
         let sealed = self.home.versions.get(version).await;
         let sealed = sealed.map_err(|error| unavailable(format!("{error:#}{advice}")))?;
@@ -68,7 +69,9 @@ impl Intake {
             let source = description.open_rows(Path::new("the update"), body);
             // No column is left out, since a version that was made under another charter may read it.
             let pieces = source.and_then(|it| it.whole_rows(is_bank, &sealed.binner, PART_ROWS));
-            Ok((digest, pieces.map_err(malformed)?))
+            let pieces = pieces.map_err(malformed)?;
+            let warnings = sealed.binner.doubts(&pieces).iter().map(Doubt::with_advice).collect();
+            Ok((digest, pieces, warnings))
         })
         .await
     }
@@ -91,7 +94,7 @@ impl Intake {
         let description = self.description().await.ok();
         let count = move || {
             let source = description?.open_rows(Path::new("the update"), body).ok()?;
-            Some(source.customers().ok()?.len())
+            source.count_rows().ok()
         };
         Ok(json!({ "rows": blocking(count).await.unwrap_or(0), "position": known.position }))
     }

@@ -4,6 +4,7 @@ mod backlogs;
 mod cut_short;
 mod far_positions;
 mod faults;
+mod feeds;
 mod headroom;
 mod hidden_losses;
 mod journals;
