@@ -68,3 +68,25 @@ async fn what_comes_later_in_the_log_hides_no_row_from_a_reply_that_is_cut_short
     let newcomers_are_alike = embeddings.next() == embeddings.next();
     assert_eq!((newcomers_are_alike, bank.rows.len()), (true, others.len()));
 }
+
+#[tokio::test]
+async fn a_submission_that_fits_no_reply_is_reported_served_only_with_its_last_row() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [last, donor] = consortium.opposites().await;
+    let strangers = Vec::from_iter((0..70_000).map(|it| format!("n{it}").parse::<CustomerId>().unwrap()));
+    // One in each of the three replies.
+    let added = [0, 40_000, 69_999].map(|at| strangers[at]);
+    for customer in added {
+        consortium.update_with("bank", customer, donor).await;
+    }
+    let before = consortium.update_with("payroll", donor, donor).await;
+    let pairs = Vec::from_iter(strangers.into_iter().chain([last]).map(|it| (it, donor)));
+    let file = consortium.lend("payroll", &pairs);
+    let served: Value = consortium.json(&["update", "--member", "payroll", text(&file)]).await;
+    assert!(served["revision"].as_u64() >= Some(before + 3) && served["unmatched"] == 69_997, "{served}");
+    let held = consortium.held_from("payroll").await;
+    for customer in added.into_iter().chain([last]) {
+        assert_eq!(held[&customer.key()], held[&donor.key()], "{customer}");
+    }
+}

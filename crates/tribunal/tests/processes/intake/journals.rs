@@ -357,6 +357,67 @@ async fn a_journal_that_comes_back_after_a_repair_does_not_outrank_a_table_that_
 }
 
 #[tokio::test]
+async fn the_sealed_row_counts_again_once_a_journal_shows_that_the_table_contains_a_retry() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let changed = consortium.customers().into_iter().find(|it| ![safe, risky].contains(it)).unwrap();
+    let file = consortium.lend("payroll", &[(changed, safe)]);
+    let monday = ["update", "--member", "payroll", "--id", "monday", text(&file)];
+    success(consortium.command(&monday).await);
+    let journal = consortium.lose_payrolls_update(safe, safe).await;
+    let last = consortium.noticed_loss("payroll").await.last.to_string();
+    consortium.export("payroll", &[(changed, risky)]);
+    consortium.state_position("payroll", &last);
+    success(consortium.command(&["refresh"]).await);
+    let has_row_of = async |consortium: &Consortium, donor: CustomerId| {
+        let held = consortium.held_from("payroll").await;
+        held[&changed.key()] == held[&donor.key()]
+    };
+
+    // Its sender wrongly vouches that it is new.
+    success(consortium.command(&[&monday[..], &["--made-after", &last]].concat()).await);
+    assert!(has_row_of(&consortium, safe).await);
+    consortium.kill("payroll-embedder").await;
+    consortium.lose_journals("payroll");
+    fs::rename(journal.with_extension("away"), &journal).unwrap();
+    consortium.start("payroll-embedder");
+    consortium.update_with("payroll", safe, safe).await;
+    assert!(has_row_of(&consortium, risky).await);
+}
+
+#[tokio::test]
+async fn a_journal_that_has_only_part_of_a_loss_takes_no_served_row_back() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let others = Vec::from_iter(consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it)));
+    let [changed, fresh] = others.as_chunks().0[0];
+    let journal = consortium.lose_payrolls_update(changed, safe).await;
+    consortium.update_with("payroll", changed, risky).await;
+    consortium.kill("payroll-embedder").await;
+    fs::remove_dir_all(consortium.cluster.store("payroll").join("updates")).unwrap();
+    consortium.lose_journals("payroll");
+    fs::rename(journal.with_extension("away"), &journal).unwrap();
+    consortium.start("payroll-embedder");
+    consortium.noticed_loss("payroll").await;
+    assert!(consortium.has_in_its_log("payroll", changed).await, "the older row is back");
+
+    consortium.update_with("payroll", fresh, risky).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!([&held[&changed.key()], &held[&fresh.key()]], [&held[&risky.key()]; 2]);
+    // The gap may hold a row that waits for a new customer.
+    let added = "added".parse().unwrap();
+    consortium.update_with("bank", added, safe).await;
+    let lacks_payroll = async || consortium.ask_each(added).await.iter().all(|it| it.missing == ["payroll"]);
+    eventually("the others have answered", lacks_payroll).await;
+    consortium.update_with("payroll", fresh, safe).await;
+    assert!(lacks_payroll().await);
+    consortium.update_with("payroll", added, safe).await;
+    assert!(consortium.is_scored_in_full(added).await);
+}
+
+#[tokio::test]
 async fn a_late_repair_does_not_outrank_the_table_for_a_customer_whom_the_bank_adds() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;
