@@ -212,9 +212,9 @@ impl Index {
         })
     }
 
-    /// The rows of the submission at this position.
-    pub fn rows_at(&self, position: u64) -> Vec<LoggedRow> {
-        let mut rows = Vec::new();
+    /// Those for whom the submission at this position has rows.
+    pub fn customers_at(&self, position: u64) -> Vec<CustomerKey> {
+        let mut customers = Vec::new();
         for (stream, mark) in self.named.marks().filter(|(_, mark)| mark.position >= position) {
             // Positions rise with the numbers, but for the rows of a repair.
             let reaches =
@@ -230,13 +230,10 @@ impl Index {
             {
                 let lists =
                     head.contents().filter(|it| it.receipt().is_some_and(|it| it.position == position));
-                for row in lists.flat_map(Content::rows) {
-                    let is_it = |it: &LoggedRow| (it.batch, it.row) == (head.id, row.offset);
-                    rows.extend(self.history(&row.customer).into_iter().find(is_it));
-                }
+                customers.extend(lists.flat_map(Content::rows).map(|row| row.customer));
             }
         }
-        rows
+        customers
     }
 
     fn heads_from(&self, stream: StreamId, number: u64) -> impl Iterator<Item = &Held> {

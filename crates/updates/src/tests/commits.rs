@@ -108,7 +108,7 @@ async fn rows_come_back_as_they_were_sent_in_whatever_order_they_are_asked_for()
     let log = member.embedder().await;
     let position = send(&log, many(2 * PART_ROWS + 1)).await;
     send(&log, rows("ann,7")).await;
-    assert_eq!(log.index().rows_at(position).len(), 2 * PART_ROWS + 1);
+    assert_eq!(log.index().customers_at(position).len(), 2 * PART_ROWS + 1);
     let view = member.view().await;
     log.join().await.unwrap();
     let asked = ["c16384", "ann", "c5", "c9000", "c2", "c5"].map(|it| view.index().history(&key(it))[0]);

@@ -18,6 +18,8 @@ use crate::signed;
 /// How long a refusal waits for a ping to name a newer version, and how often it looks.
 const SWITCH_PATIENCE: Duration = Duration::from_secs(2);
 const SWITCH_POLL: Duration = Duration::from_millis(20);
+/// How long an acknowledgement waits to say what has become of its rows, as while the roster is being loaded.
+const OUTCOME_PATIENCE: Duration = Duration::from_millis(100);
 const EXPORT_AFRESH: &str =
     "if the store has lost the served version, export the table afresh, repair with no files, and train";
 
@@ -45,7 +47,10 @@ impl Intake {
                 self.commit(&posted, blocking(move || Submission::of_rows(id, digest, &pieces)).await).await?
             }
         };
-        let mut reply = json!(self.outcome(position, Some(sent)).await.unwrap_or_default());
+        // `/v1/served` has the outcome too, but nobody waits for a repair to be served.
+        let patience = if is_repair { Duration::MAX } else { OUTCOME_PATIENCE };
+        let outcome = timeout(patience, self.outcome(position, Some(sent))).await;
+        let mut reply = outcome.ok().and_then(Result::ok).map_or_else(|| json!({}), |it| json!(it));
         (reply["rows"], reply["position"]) = (json!(rows), json!(position));
         reply["warnings"] = json!(warnings);
         Ok(reply)

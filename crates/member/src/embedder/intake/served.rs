@@ -88,13 +88,17 @@ impl Intake {
 
     /// Of the submission at this position. Its rows are fetched if they are needed, and were not just `sent`.
     pub async fn outcome(&self, position: u64, sent: Option<Vec<Rows>>) -> Result<Outcome> {
-        let (home, rows) = (self.home.clone(), self.home.log.index().rows_at(position));
-        if rows.is_empty() {
+        let home = self.home.clone();
+        let customers = blocking(move || home.log.index().customers_at(position)).await;
+        let home = self.home.clone();
+        if customers.is_empty() {
             return Ok(Outcome { unmatched: Some(0), ..Outcome::default() });
         }
         let version = home.served_version().context("no gateway has named a version")?;
         let (_, table) = home.versions.with_table(&version).await?;
-        let fates = move || Vec::from_iter(home.with_index(rows, |index, row| home.fate(index, &table, row)));
+        let fates = move || {
+            Vec::from_iter(home.with_index(customers, |index, it| home.fate(index, &table, &it, position)))
+        };
         let (mut withheld, mut off_roster) = (Vec::new(), Vec::new());
         for fate in blocking(fates).await {
             match fate {
@@ -103,6 +107,12 @@ impl Intake {
             }
         }
 
+        // The files of one repair share a position.
+        if let Some(pieces) = sent.clone().filter(|_| withheld.iter().any(|it| it.is_repaired)) {
+            let keys = move || pieces.iter().flat_map(Rows::customers).map(|id| id.key()).collect();
+            let own: HashSet<_> = blocking(keys).await;
+            withheld.retain(|it| own.contains(&it.customer));
+        }
         let mut unmatched = Some(off_roster.len());
         if !self.home.is_bank && !off_roster.is_empty() {
             // An acknowledgement does not wait for the answer to the coordinator's question.
@@ -165,8 +175,14 @@ impl Intake {
 
 impl Home {
     /// It is `None` for an ordinary row of a known customer.
-    fn fate(&self, index: &Index, table: &VersionTable, row: LoggedRow) -> Option<Fate> {
-        let customer = &row.customer;
+    fn fate(
+        &self,
+        index: &Index,
+        table: &VersionTable,
+        customer: &CustomerKey,
+        position: u64,
+    ) -> Option<Fate> {
+        let row = index.history(customer).into_iter().find(|it| it.position == position)?;
         if self.withheld_winner(index, table, customer).is_some_and(|it| it.is_copy_of(&row)) {
             return Some(Fate::Withheld(row));
         }
