@@ -13,7 +13,7 @@ A bare path is under `crates/tribunal/tests/processes`.
 | A member signs only for what it sealed. | `defences.rs` |
 | Alerts change no risk, and a replay stays alerted. | `replays.rs`, `intake/memory.rs` |
 | Application fields are checked, monotone and repeated. | `application_fields.rs` |
-| Erased data leaves on time, and the log of updates is bounded. | `crates/updates/src/tests.rs`, `crates/member/src/archive/tests.rs` |
+| Erased data leaves on time, and the log of updates is bounded. | `crates/updates/src/tests/thinning.rs`, `crates/member/src/archive/tests.rs` |
 | A gateway that cannot log refuses. Overload and malformed requests are not logged. | `decision_log.rs`, `edge/overload.rs` |
 | `explain` recomputes any decision. | `explanations/`, `decision_log.rs` |
 | Receipts verify, and forged ones do not. | `receipts.rs`, `spliced_receipts.rs` |

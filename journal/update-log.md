@@ -1,5 +1,7 @@
 # A member's log of updates
 
+This is the log up to release 4.0.0. [Streams of batches](streams-of-batches.md) replaced it.
+
 A member must be able to hand in a changed row at any of its embedders, and never lose it, repeat it or reorder it. Members cannot reach the ledger, and we write no consensus.
 
 ## Ordering two embedders

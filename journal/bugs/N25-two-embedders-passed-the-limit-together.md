@@ -12,3 +12,5 @@ Found by an independent review of the fix of [N8](N8-too-many-new-customers.md),
 It runs only on request, since it takes about 6 GB of memory.
 
 **Cost.** That of N8.
+
+**Since 5.0.0** the log is made of [streams of batches](../streams-of-batches.md), and the test is `intake::headroom::two_embedders_together_take_no_more_new_customers_than_there_is_room_for`.

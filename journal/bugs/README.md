@@ -9,10 +9,7 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 
 | bug | what is left |
 |---|---|
-| U128 | Behind the fix of U125, a gateway that is cut off together with an embedder renews its old word, so a recovery can still hide a lost erasure. |
 | N47 | Lost entries, or a version that is no longer kept, end a `replay` if the leader's disk lacks the peaks too, although a standby's has them. |
-| U77 | Behind the fix of U47, a write that is held up across a restore can still take the position of a lost entry that no journal has, and hide that loss. |
-| U113 | While a loss is open and no gateway or coordinator is up, a new erasure or a repair with `--give-up` can take the position of a later lost entry, and hide that loss. |
 | R23 | A leave that a coordinator only finds in the ledger takes two hours to clear the copy of the directory, since trusting it at once caused R41. |
 | R51 | Since the fix of R26, a retired embedder whose object stays under `peers/` keeps its say for two hours. |
 | L26 | Since the fix of L25, a mirror that never heard of a stream leaves it `unclosed` if the gateway's disk is lost. |
@@ -149,7 +146,7 @@ and the log gives up a row once every kept table contains it. They are then like
 - [U127](U127-a-table-that-was-held-back-halted-the-next-night.md). A table that was held back by its date halts the next night.
 - [U125](U125-an-old-word-hid-a-lost-erasure.md). An old word from the bank let a recovery take a lost erasure's position.
 - [U126](U126-a-repair-asked-the-embedder-that-was-not-told.md). A sound repair was refused because it asked the embedder that no coordinator had told.
-- [U128](U128-a-cut-off-gateway-renews-an-old-word.md). A gateway that is cut off too renews an embedder's old word. It is open.
+- [U128](U128-a-cut-off-gateway-renews-an-old-word.md). A gateway that is cut off too renews an embedder's old word.
 - [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
 - [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.
 - [U101](U101-a-starting-gateway-served-a-head-that-was-held-back.md). A gateway that started while updates were collected anew refused an added customer.

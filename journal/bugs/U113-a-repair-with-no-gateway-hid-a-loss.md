@@ -1,6 +1,6 @@
 # U113. A repair that ran while no gateway or coordinator was up hid a lost erasure
 
-Found by an independent tester who followed the operator's documents. **It is only partly fixed.**
+Found by an independent tester who followed the operator's documents.
 
 **How it showed.** The bank's store lost an update and an erasure, and the only journal that survived had just the update. The gateways and coordinators were down. `repair lost-updates`, with no other option,
 said that the embedders had put everything back. Once the gateways were up, the erased customer was scored, and neither `status` nor `doctor` said anything.
@@ -16,5 +16,7 @@ The second replaces U76's test, which required the very append that hid the loss
 
 **Cost.** With no gateway or coordinator up and no loss open, the command tries for a minute and fails. The reply to `POST /v1/lost` has one more field.
 
-**What is left.** While a loss is open and nobody has spoken, a repair with `--give-up` or a new erasure still takes the next position, which may be a lost one. The operator must hand in everything since the backup, as for any such repair.
-`u113_an_append_during_an_open_loss_hides_a_later_one`, among the known issues, shows both, and is expected to fail. If nothing is handed in until a gateway is back, the same loss is reported.
+**What that left.** While a loss was open and nobody had spoken, a repair with `--give-up` or a new erasure still took the next position, which could be a lost one.
+
+**Whole fix.** With [streams of batches](../streams-of-batches.md), nothing new can take a lost batch's name, and a repair writes off only the batches that it names. The journal's wait for a word is gone.
+`an_erasure_and_a_repair_while_no_gateway_is_up_hide_no_later_loss`, in `intake::hidden_losses`, requires the later loss to be reported, and the customer to stay erased even once that is given up.

@@ -18,3 +18,5 @@ While the word is old, a recovery puts entries back in their places and appends 
 
 **What else is left.** This is by reading, and no test shows it. While a loss is open, a submission still goes ahead without a word, as in U113. A cut-off embedder that has read nothing beyond the backup cannot see the restore, so a submission that it takes can get a lost position.
 The rule also rests on time, so it misses a cut, an erasure and a restore that all fall within two seconds.
+
+**Since 5.0.0** the log is made of [streams of batches](../streams-of-batches.md), and the test is `intake::hidden_losses::an_embedder_that_was_cut_off_hides_no_lost_erasure`.

@@ -11,3 +11,5 @@ Found by an independent tester of the fix of [U113](U113-a-repair-with-no-gatewa
 **Test.** The script `u126_a_repair_asks_the_embedder_that_was_not_told`, which rests on fixed waits, and so runs only with `--ignored`.
 
 **Cost.** If nobody has spoken, the command makes one more call for each further embedder.
+
+**Since 5.0.0** the log is made of [streams of batches](../streams-of-batches.md), and the test is `intake::hidden_losses::a_repair_finds_the_embedder_that_knows_of_the_loss`.

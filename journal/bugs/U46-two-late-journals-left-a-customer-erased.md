@@ -15,3 +15,5 @@ The first fix moved all the journal's entries to the head. That showed [U48](U48
 **Cost.** As after [U45](U45-a-late-journal-dropped-a-return.md), a customer whom the version had erased is scored like anyone whom the bank adds, on the journal's row, until the next table or update.
 
 **Attacked.** An independent tester found that the fix had caused U58, which is fixed.
+
+**Since 5.0.0** the log is made of [streams of batches](../streams-of-batches.md), and the test is `intake::late_journals::two_late_journals_leave_no_customer_erased_who_had_returned`.

@@ -16,3 +16,5 @@ If sweeps had removed every one of the lost entries, nothing is put back that co
 **Tests.** `u72_every_embedder_knows_of_a_recovery_that_has_no_mark_yet`, in `updates`, was seen to fail without the fix. The script `u72_a_restart_forgets_an_unmarked_recovery` now holds.
 
 **Cost.** Two embedders may each mark one recovery, which takes one more position.
+
+**Since 5.0.0** the log is made of [streams of batches](../streams-of-batches.md), and the test is `intake::late_journals::a_repair_takes_erasures_after_a_restart_on_a_store_that_lacks_the_served_version`.

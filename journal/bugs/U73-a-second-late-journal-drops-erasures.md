@@ -21,3 +21,5 @@ It then collects every kept version from its start, and explains earlier decisio
 
 **Cost.** The log has a new kind of mark, which earlier builds cannot read, and which keeps the hash of each of its IDs for good.
 The histories also show a cost of [U45](U45-a-late-journal-dropped-a-return.md) and U46. If an erasure is in the log before its return is known there, a version whose table has the return may give the customer a new place too. They then have the alert `no_record` until the next table.
+
+**Since 5.0.0** the log is made of [streams of batches](../streams-of-batches.md), and the test is `intake::late_journals::after_two_late_journals_a_rollback_scores_nobody_on_rows_from_before_their_erasure`.

@@ -17,3 +17,5 @@ That also covers a backup that has a swept pack without its archive. A journal t
 
 **Cost.** Packs and journals have one more field each, so an earlier build cannot read them. A pack's index grows by about 150 bytes for each of its objects in the archive. A journal that catches up takes as much room as one that was never down.
 If an object is lost for good, `reasons` refuses under that version and earlier ones for every customer who has no later row, since nobody knows whose rows it had. Sweeps by earlier builds left no notes, so their rows are not guarded.
+
+**Since 5.0.0** the log is made of [streams of batches](../streams-of-batches.md), and the test is `intake::late_journals::an_embedder_that_started_after_a_row_was_replaced_puts_it_back_for_its_decisions`.

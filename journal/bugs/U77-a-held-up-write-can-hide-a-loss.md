@@ -1,6 +1,6 @@
 # U77. A write that is held up across a restore can hide a loss
 
-An independent tester of the fix of [U47](U47-a-journals-mark-hid-a-loss.md) read this from the code, and a developer showed it on the log. **It is open. One fix was tried on the log, and failed.**
+An independent tester of the fix of [U47](U47-a-journals-mark-hid-a-loss.md) read this from the code, and a developer showed it on the log. One fix was tried on the old log, and failed.
 
 **How it shows.** One embedder's write is held up, and its peer takes that position for an erasure, which is the last that the gateways hear of. The store is put back to just before it, the peer's disk is lost, and the write then lands.
 The log is as long as the gateways expect, so nobody reports that the erasure is lost.
@@ -18,4 +18,6 @@ That did report the loss, but two further tests showed it to be worse than the b
 
 A sound fix needs a new kind of loss, for a position that holds another entry, which repairs, tables and journals must all understand. It also needs the stamp in the pings, the floors and the ledger, or a gateway's restart would forget it. That was not built.
 
-**Test.** `u77_a_write_that_is_held_up_across_a_restore_hides_no_loss`, in `updates`, is expected to fail.
+**Fix.** The log is now made of [streams of batches](../streams-of-batches.md). The held-up write has a name that only its own process makes, and gateways remember names, so the peer's batch is still missed.
+
+**Test.** `a_write_that_is_held_up_across_a_restore_hides_no_loss`, in `updates`. `late_puts`, in `cluster`, holds such a write up in an S3 server.

@@ -43,14 +43,16 @@ pub(crate) fn dead_rows(index: &Index, needs: &Needs, waits: &Waits, customer: &
     let (rows, register) = (index.history(customer), index.register());
     let history = History::new(customer, &rows, index, register, &needs.member);
     let is_bank = needs.tables.iter().any(|table| table.is_banks);
-    let served = Vec::from_iter(rows.iter().filter(|row| needs.served.contains_row(row.batch, row.row)));
+    let is_served = |row: &&LoggedRow| needs.served.contains_row(row.batch, row.row);
+    let served = Vec::from_iter(rows.iter().filter(is_served));
 
     // A submission's first copy is never skipped, so whatever comes later, the winner is the last of those or follows it.
     let mut submissions = HashSet::new();
-    let originals = (0..served.len()).filter(|&at| submissions.insert(served[at].submission));
-    let (replaced, candidates) = served.split_at(originals.max().unwrap_or(0));
-    submissions.extend(rows.iter().map(|row| row.submission));
-    let has_repeat = submissions.len() < rows.len();
+    let originals = Vec::from_iter(rows.iter().filter(|row| submissions.insert(row.submission)));
+    let last_original = originals.iter().copied().rfind(is_served);
+    let (replaced, candidates) =
+        served.split_at(served.iter().position(|&row| Some(row) == last_original).unwrap_or(0));
+    let has_repeat = originals.len() < rows.len();
 
     // Elsewhere than at the bank, a run keeps a customer who is off the roster only because the log has their row.
     let is_settled = needs.tables.iter().all(|table| {

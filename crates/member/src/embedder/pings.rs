@@ -91,7 +91,9 @@ impl Home {
     fn signed_cursors(&self) -> [SignedCursor; 2] {
         let present = {
             let index = self.log.index();
-            [index.cursor(), &index.gaps().cursor()].map(|it| index.shorten(it))
+            // A folder that is not mounted lacks all that the peers write, and a gateway never forgets a loss.
+            let lost = if self.lack.lasted().is_some() { LogCursor::EMPTY } else { index.gap_cursor() };
+            [index.cursor(), &lost].map(|it| index.shorten(it))
         };
         let mut signed = self.last_signed.lock();
         for (signed, present) in signed.iter_mut().zip(present) {

@@ -91,7 +91,10 @@ impl Index {
         }
         let mut seen = LogCursor::EMPTY;
         cursor.marks().for_each(|(stream, mark)| self.add_with_all_seen(&mut seen, stream, mark));
-        LogCursor::new(seen.marks().map(|(stream, mark)| (stream, cursor.mark(stream).unwrap_or(mark))), 0)
+        // The union of two short cursors may still list a stream in which the other has come further.
+        let listed =
+            |stream, seen: StreamMark| cursor.mark(stream).filter(|_| seen.position > cursor.omitted());
+        LogCursor::new(seen.marks().map(|(stream, mark)| (stream, listed(stream, mark).unwrap_or(mark))), 0)
     }
 
     /// A cursor for a message. If too many of its streams have been seen by no other, it stands for less than `exact`

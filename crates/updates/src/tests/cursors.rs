@@ -31,6 +31,9 @@ async fn a_short_cursor_stands_for_exactly_its_batches_however_many_streams_ther
     let replies = collect(&member.embedder().await, &LogCursor::EMPTY);
     assert_eq!(HashSet::<_>::from_iter(replies.iter().flat_map(|(_, customers)| customers)).len(), 63);
     assert_eq!(replies.len(), 63);
+    steady.look().await.unwrap();
+    let whole = cursor(&steady);
+    assert!(replies.iter().all(|(it, _)| steady.index().expand(&it.union(&replies[62].0)) == whole));
     assert!(replies.windows(2).all(|pair| !pair[0].0.covers(&pair[1].0)));
 }
 

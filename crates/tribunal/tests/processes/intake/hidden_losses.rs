@@ -1,5 +1,6 @@
 //! Whatever is written after a restore, and whoever has yet to hear of a loss, it is still reported.
 
+use cluster::config::RoleConfig;
 use lab::campaign::disk::{self, Damage};
 use rustix::process::Signal;
 
@@ -21,9 +22,13 @@ impl Consortium {
         .await;
         success(self.command(&GIVE_UP).await);
         eventually("the others are scored", async || self.lacks(bystander, &[], true).await).await;
-        assert!(
-            self.ask_each(erased).await.iter().all(|it| it.reason.as_deref() == Some("unknown customer"))
-        );
+        // While the erasure that was handed back waits to be served, the refusal names the bank as missing.
+        eventually("the customer is unknown", async || {
+            let answers = self.ask_each(erased).await;
+            assert!(answers.iter().all(|it| it.risk.is_none()), "{answers:?}");
+            answers.iter().all(|it| it.reason.as_deref() == Some("unknown customer"))
+        })
+        .await;
     }
 
     async fn erase_at(&self, customer: CustomerId) -> u64 {
@@ -127,7 +132,10 @@ async fn a_repair_finds_the_embedder_that_knows_of_the_loss() {
     let second = consortium.second_intake("payroll");
     eventually("it is told", async || second.lost().await.is_ok_and(|it| it.is_some())).await;
     consortium.start("payroll-embedder-0");
-    consortium.ready("payroll-embedder").await;
+    let first = consortium.nodes("payroll-embedder-0").remove(0);
+    let RoleConfig::Embedder(config) = config_of(&first).role else { unreachable!() };
+    let address = config.intake.unwrap().listen;
+    eventually("it listens", async || tokio::net::TcpStream::connect(address).await.is_ok()).await;
     success(consortium.command(&["repair", "lost-updates", "--member", "payroll", "--in-table"]).await);
     assert_eq!(second.lost().await.unwrap(), None);
 }

@@ -67,6 +67,8 @@ async fn two_late_journals_leave_no_customer_erased_who_had_returned() {
         "no table undoes an erasure"
     );
     consortium.bring_back(EMBEDDERS[1]).await;
+    // The last run left them off its roster, although the table that it read outranks their return.
+    success(consortium.command(&["refresh"]).await);
     eventually("the customer is scored", async || consortium.lacks(returned, &[], true).await).await;
 }
 
@@ -110,7 +112,10 @@ async fn a_repair_takes_erasures_after_a_restart_on_a_store_that_lacks_the_serve
     for restarts in 0..2 {
         consortium.kill("bank-embedder").await;
         if restarts == 0 {
-            Damage::Old.befall(&consortium.cluster.store("bank")).unwrap();
+            // The gateways go on writing to it, so it cannot be emptied in place.
+            let store = consortium.cluster.store("bank");
+            fs::rename(&store, store.with_extension("lost")).unwrap();
+            disk::copy(&store.with_extension("old"), &store).unwrap();
         }
         consortium.start("bank-embedder");
         consortium.ready("bank-embedder").await;
