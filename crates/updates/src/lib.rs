@@ -23,6 +23,8 @@ mod pack;
 pub mod pretend;
 mod reader;
 pub mod rule;
+#[cfg(test)]
+mod schedules;
 mod shelf;
 mod stock;
 mod submission;

@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """Makes the stopped consortium that `processes/onboarding/former_release.rs` upgrades.
 
-    make_fixture.py PROGRAM 4.0.0.tar.xz
+    make_fixture.py 4.0.0.tar.xz PROGRAM-4.0.0
+    make_fixture.py 1.0.0.tar.xz PROGRAM-4.0.0 PROGRAM-1.0.0
 
-PROGRAM is a build of release 4.0.0. It lives through `history`, and is stopped and packed. It is then started again
-and asked `questions`, and its answers are packed too, as `steps.json`. The test asks today's program the same.
+The last program lives through a history, and is stopped and packed. Release 4.0.0 is then started on what it left and
+asked some questions, and its answers are packed too, as `steps.json`. The test asks today's program the same.
 
 In the packed configurations and steps, `{root}`, `{program}` and `{port N}` stand for what the test fills in. The
 nodes' certificates are left out, since they expire. The other keys protect nothing but these made-up customers.
@@ -12,14 +13,17 @@ nodes' certificates are left out, since they expire. The other keys protect noth
 
 import csv
 import json
+import os
 import random
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import tarfile
 import tempfile
 import time
+import tomllib
 import urllib.request
 from collections.abc import Callable
 from pathlib import Path
@@ -49,7 +53,9 @@ class Consortium:
         self.sources = {member: {it: self.cells(self.labels[it]) for it in ROSTER} for member in MEMBERS}
         self.positions = dict.fromkeys(MEMBERS, 0)
         self.submissions: dict[str, list[str]] = {}
-        self.applications: list[str] = []
+        # Each with the members, in the order of its decision's positions.
+        self.applications: dict[str, list[str]] = {}
+        self.has_had_a_loss = False
         self.receipts: list[Path] = []
         self.steps: list[dict[str, Any]] = []
         for folder in ("data", "files"):
@@ -89,7 +95,7 @@ class Consortium:
     def submit(self, member: str, name: str, *arguments: str) -> None:
         self.submissions[name] = [*arguments, "--id", name, "--json"]
         # After a loss, a new ID is taken only if its sender vouches for it.
-        reply = self.command(*self.submissions[name], "--made-after", self.positions[member])
+        reply = self.command(*self.submissions[name], *["--made-after", 1 << 32] * self.has_had_a_loss)
         self.positions[member] = json.loads(reply)["position"]
 
     def update(self, member: str, name: str, *customers: str) -> Path:
@@ -104,17 +110,21 @@ class Consortium:
         self.command(order)
         time.sleep(SWEEP_SECONDS)
 
-    def nodes(self) -> list[dict[str, Any]]:
-        return list(json.loads((self.dir / "cluster.json").read_text())["nodes"])
-
     def apply(self, moment: str, *customers: str) -> None:
         """Leaves a decision in the log for each."""
         cluster = json.loads((self.dir / "cluster.json").read_text())
         headers = {"Authorization": f"Bearer {cluster['token']}", "Content-Type": "application/json"}
+        members = [it["name"] for it in tomllib.loads((self.dir / "charter.toml").read_text())["members"]]
         for customer in customers:
-            self.applications.append(f"{customer}-{moment}")
-            body = json.dumps({"customer_id": customer, "application_id": self.applications[-1]}).encode()
+            self.applications[f"{customer}-{moment}"] = members
+            body = json.dumps({"customer_id": customer, "application_id": f"{customer}-{moment}"}).encode()
             urllib.request.urlopen(urllib.request.Request(f"{cluster['gateways'][0]}/v1/score", body, headers)).close()
+
+    def crash_gateway(self) -> None:
+        """Leaves some decisions on the disks of a gateway and its mirrors, after others of their stream in the store."""
+        self.apply("before-the-crash", BYSTANDERS[1])
+        for node in ("gateway-0", "embedder-0", "embedder-1"):
+            os.kill(int((self.dir / f"nodes/bank-{node}.pid").read_text().split()[0]), signal.SIGKILL)
 
     def keep_receipts(self, name: str, *customers: str) -> None:
         folder = self.root / "files" / name
@@ -152,6 +162,7 @@ class Consortium:
             shutil.rmtree(journal)
         self.command("start")
         if loses_journals:
+            self.has_had_a_loss = True
             self.until(lambda: "lost-updates" in self.command("status"))
         time.sleep(3)
 
@@ -162,7 +173,7 @@ class Consortium:
             save.write_text(printed)
         for line in [printed] if printed.startswith("{\n") else printed.splitlines():
             if keep is None:
-                lines.append(json.loads(line) if line.startswith("{") else line)
+                lines.append(json.loads(line))
             elif keep:
                 lines.append({field: value for field, value in json.loads(line).items() if field in keep})
         step = {"what": what, "arguments": list(map(str, arguments)), "prints": None if keep == () else lines}
@@ -195,7 +206,7 @@ def live_through(it: Consortium, era: str) -> None:
     it.keep_receipts(era, updated, returned, added, BYSTANDERS[0])
 
 
-def history(it: Consortium) -> None:
+def short_history(it: Consortium) -> None:
     for member in MEMBERS:
         it.export(member, states_position=False)
     # A busy machine must not make a member absent, and no date may make a version too old to explain.
@@ -204,7 +215,11 @@ def history(it: Consortium) -> None:
     it.command("up", "--data", it.root / "data", "--label-epsilon", 3, "--deadline-ms", 2000, *settings, "--detach")
     it.publish("train")
     live_through(it, "early")
+    time.sleep(SWEEP_SECONDS)
 
+
+def history(it: Consortium) -> None:
+    short_history(it)
     it.update("insurer", "before-expulsion", "while-expelled")
     it.command("amend", "--expel", "insurer")
     it.publish("train")
@@ -249,8 +264,12 @@ def history(it: Consortium) -> None:
     it.settle()
 
     live_through(it, "late")
-    it.command("export", "slopes", "--member", "payroll", "--out", it.root / "files" / "former-slopes.json")
-    it.command("export", "labels", "--out", it.root / "files" / "former-labels.parquet")
+    comers = [f"{era}-{fate}" for era in ERAS for fate in ("waiting", "erased", "erased-twice")]
+    it.change("bank", "next-bank", *comers, "erased-by-repair")
+    it.change("insurer", "next-insurer", "while-expelled", "late-updated", "late-erased")
+    reasons = (f'[[reason]]\ncode = "{name}"\ntext = "Your {name}"\ncolumns = ["{name}"]\n' for name in COLUMNS)
+    (it.root / "files" / "codes.toml").write_text("\n".join(reasons))
+    it.crash_gateway()
 
 
 def ask_about_the_past(it: Consortium) -> None:
@@ -258,22 +277,29 @@ def ask_about_the_past(it: Consortium) -> None:
     for folder in it.receipts:
         evidence = ("--charter", folder / "charter.toml", "--heads", folder / "heads", folder / "receipts.json")
         it.ask(f"the {folder.name} receipts", "review", "verify", *evidence, keep=())
-    for application in it.applications:
+    for application, members in it.applications.items():
         it.ask_cluster(f"the record of {application}", "decisions", "--application-id", application)
         decision = it.steps[-1]["prints"][0]
         it.ask_cluster(f"the drivers of {application}", "explain", "--json", "--application-id", application)
-        for member in ("bank", "payroll", "telecom"):
+        for member in ("bank", "telecom", "payroll") if "returned" in application else ("payroll",):
             what, slopes = f"{member}'s reasons for {application}", files / f"{application}-{member}.json"
             moment = ("--version", decision["version"], "--revision", decision["revision"])
-            position = ("--position", decision["positions"][MEMBERS.index(member)])
+            position = ("--position", decision["positions"][members.index(member)])
             it.ask_cluster(what, "export", "slopes", "--member", member, *moment, *position, "--out", slopes, keep=())
             asked = ("--config", it.dir / f"nodes/{member}-trainer-0.toml", "--slopes", slopes, decision["customer_id"])
             it.ask(what, "reasons", "--json", *asked)
         release = files / f"{application}-release.json"
         it.ask(what, "notice", "release", "--codes", codes, *asked, keep=(), save=release)
         it.ask_cluster(f"the notice of {application}", "notice", "write", "--json", "--application-id", application, release)
-    asked = ("--config", it.dir / "nodes/payroll-trainer-0.toml", "--slopes", files / "former-slopes.json")
-    it.ask("reasons from slopes of before the upgrade", "reasons", "--json", *asked, "late-updated", "late-returned")
+
+
+def short_questions(it: Consortium) -> None:
+    it.ask_scores("the served version")
+    for application in it.applications:
+        it.ask_cluster(f"the record of {application}", "decisions", "--application-id", application)
+    for name in ("early-first-rows", "early-erasure", "early-returns"):
+        it.ask_cluster(f"a retry of {name}", *it.submissions[name], keep=("position",))
+    it.ask_scores("retries change nothing")
 
 
 def questions(it: Consortium) -> None:
@@ -325,21 +351,20 @@ def anonymous(entry: tarfile.TarInfo) -> tarfile.TarInfo:
     return entry
 
 
-def main(program: str, out: str) -> None:
+def main(out: str, *programs: str) -> None:
+    reader, writer = (Path(programs[at]).resolve() for at in (0, -1))
+    live_on, ask = (history, questions) if reader == writer else (short_history, short_questions)
     with tempfile.TemporaryDirectory() as live, tempfile.TemporaryDirectory() as stopped:
-        it, packed = Consortium(Path(program).resolve(), Path(live)), Path(stopped)
-        reasons = (f'[[reason]]\ncode = "{name}"\ntext = "Your {name}"\ncolumns = ["{name}"]\n' for name in COLUMNS)
-        (it.root / "files" / "codes.toml").write_text("\n".join(reasons))
+        it, packed = Consortium(writer, Path(live)), Path(stopped)
         try:
-            history(it)
-            comers = [f"{era}-{fate}" for era in ERAS for fate in ("waiting", "erased", "erased-twice")]
-            it.change("bank", "next-bank", *comers, "erased-by-repair")
-            it.change("insurer", "next-insurer", "while-expelled", "late-updated", "late-erased")
+            live_on(it)
             it.command("down")
+            nodes, it.program = it.dir / "cluster.json", reader
+            nodes.write_text(nodes.read_text().replace(str(writer), str(reader)))
             shutil.copytree(it.root, packed, dirs_exist_ok=True)
             it.command("start")
             it.settle()
-            questions(it)
+            ask(it)
         finally:
             it.command("down")
         (packed / "steps.json").write_text(json.dumps(it.steps, indent=1))

@@ -82,6 +82,10 @@ pub async fn convert(
     newest: Version,
 ) -> Result<()> {
     let listing = Listing::of(store).await?;
+    if listing.reach() == 0 && mark(store).await?.is_some() {
+        // The former objects have expired, and so has all that a journal can have of them.
+        return Ok(());
+    }
     let log = FormerLog::survey(store, &listing).await?;
     require_settled(store, &log).await?;
 

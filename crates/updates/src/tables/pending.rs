@@ -25,7 +25,7 @@ pub struct MembersLog {
     store: Store,
     member: Arc<str>,
     floor: LogCursor,
-    pub(super) view: Arc<LogView>,
+    pub(crate) view: Arc<LogView>,
 }
 
 impl MembersLog {
@@ -45,6 +45,13 @@ impl MembersLog {
             log = log.again().await?;
         }
         Ok(log)
+    }
+
+    /// For tests that have read a pretend store, and call nothing that reads it again.
+    #[cfg(test)]
+    pub(crate) fn of_view(view: LogView, member: &str) -> Self {
+        let store = Store::open(&cluster::store::StoreConfig::folder(&std::env::temp_dir())).unwrap();
+        Self { store, member: member.into(), floor: LogCursor::EMPTY, view: view.into() }
     }
 
     pub(super) async fn again(&self) -> Result<Self> {
@@ -78,7 +85,7 @@ impl MembersLog {
 
     /// Adds the batches up to the last row. Later ones are left out, so that a later table which states the position of the
     /// last update contains no less.
-    pub(super) fn with_every_row(&self, Contains { stated, compared }: Contains) -> Contains {
+    pub(crate) fn with_every_row(&self, Contains { stated, compared }: Contains) -> Contains {
         let (index, mut marks) = (self.view.index(), BTreeMap::from_iter(compared.marks()));
         for row in
             index.customers().flat_map(|customer| index.history(&customer)).filter(|it| it.position > stated)
@@ -93,7 +100,7 @@ impl MembersLog {
     }
 
     /// Lost updates cannot be compared, and would outrank the table if a journal brought them back.
-    pub(super) fn require_no_loss_beyond(&self, table: &Contains) -> Result<(), TableError> {
+    pub(crate) fn require_no_loss_beyond(&self, table: &Contains) -> Result<(), TableError> {
         let index = self.view.index();
         let lacks = |batches: &LogCursor| !table.includes(&Contains { stated: 0, compared: batches.clone() });
         if let Some(loss) =

@@ -1,7 +1,6 @@
 //! A store is put back to a copy that lacks acknowledged updates.
 
-use std::time::Duration;
-
+use charter::{Cursor, CursorSet, Life, RosterChange};
 use client::Status;
 use cluster::{
     net,
@@ -9,7 +8,6 @@ use cluster::{
     wire::{self, embedder_client::EmbedderClient},
 };
 use lab::campaign::disk::{self, Damage};
-use updates::{LONGEST_SKIP, Log};
 
 use super::*;
 
@@ -130,14 +128,15 @@ async fn no_new_version_does_without_a_members_lost_update() {
 
 #[tokio::test]
 async fn a_bank_that_names_positions_far_ahead_cannot_fill_a_members_store() {
-    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;
-    consortium.flooder = Some("bank");
     let served = consortium.operator().record().await.unwrap().serving.active.unwrap();
     let signed = served.signed_versions().nth(served.manifest.contents.place("payroll").unwrap().index());
-    let ping = wire::PresenceRequest {
+    // Release 4's positions are the only cursors that need no signature.
+    let ping = |position| wire::PresenceRequest {
         versions: signed.iter().map(Into::into).collect(),
-        positions: vec![u64::MAX],
+        cursors: vec![Bytes::new()],
+        shown: vec![CursorSet::converted(position).to_bytes().into()],
         gateway: "liar".into(),
         ..Default::default()
     };
@@ -146,21 +145,12 @@ async fn a_bank_that_names_positions_far_ahead_cannot_fill_a_members_store() {
     let mut client =
         EmbedderClient::new(net::channel(&gateway.identity().unwrap(), &embedder.address, peer).unwrap());
     let store = Store::open(&StoreConfig::folder(&consortium.cluster.store("payroll"))).unwrap();
-    // Each skip stores an object, but those are soon packed, so it is the head that shows how many there were.
-    let skips = async || Log::open(store.clone()).await.unwrap().head().div_ceil(LONGEST_SKIP);
-
-    client.ping(ping.clone()).await.unwrap();
-    eventually("the log skips", async || skips().await > 0).await;
-    tokio::time::sleep(Duration::from_secs(5)).await;
-    assert_eq!(skips().await, 1, "one ping causes one skip");
-
-    let breaches = r#"tribunal_quota_breaches_total{member="bank",resource="store_space"}"#;
-    eventually("the embedder names the bank", async || {
-        client.ping(ping.clone()).await.unwrap();
-        assert!(skips().await <= 8);
-        embedder.metric(breaches).await > Some(0.0)
-    })
-    .await;
+    let (intake, before) = (consortium.intake("payroll"), store.list("updates").await.unwrap());
+    for position in (1..=20).map(|step| step << 32) {
+        client.ping(ping(position)).await.unwrap();
+        assert_eq!(intake.lost().await.unwrap().map(|lost| lost.last), Some(position));
+    }
+    assert_eq!(store.list("updates").await.unwrap(), before);
 }
 
 #[tokio::test]
@@ -199,6 +189,7 @@ async fn the_reply_that_passes_a_loss_brings_the_rows_that_replace_it() {
     let ([customer, donor], stranger) = (consortium.customers().as_chunks().0[0], "new".parse().unwrap());
     consortium.update_with("payroll", customer, donor).await;
     let served = consortium.operator().record().await.unwrap().serving.active.unwrap();
+    let floor = consortium.operator().head().await.unwrap().summary.floor("payroll").clone();
     consortium.kill("coordinator").await;
     consortium.kill("payroll-embedder").await;
     fs::remove_dir_all(consortium.cluster.store("payroll").join("updates")).unwrap();
@@ -211,43 +202,32 @@ async fn the_reply_that_passes_a_loss_brings_the_rows_that_replace_it() {
 
     // This is what a coordinator asks for a new version.
     let signed = served.signed_versions().nth(served.manifest.contents.place("payroll").unwrap().index());
-    let wanted =
+    let mut wanted =
         wire::ChangesWanted { version: 2, signed: signed.as_ref().map(Into::into), ..Default::default() };
-    let [coordinator, embedder] =
-        ["coordinator", "payroll-embedder"].map(|it| consortium.nodes(it).remove(0));
-    let peer = embedder.identity().unwrap().peer();
-    let mut client =
-        EmbedderClient::new(net::channel(&coordinator.identity().unwrap(), &embedder.address, peer).unwrap());
-    let mut ask = async || {
-        let reply = client.changes(wire::ChangesRequest { versions: vec![wanted.clone()] }).await.unwrap();
-        reply.into_inner().versions.remove(0).changes.map(|changes| changes.until.unwrap().position)
+    let mut client = consortium.embedder_of("payroll");
+    let mut ask = async |wanted: &wire::ChangesWanted| {
+        let request = wire::ChangesRequest { versions: vec![wanted.clone()], ..Default::default() };
+        let changes = client.changes(request).await.unwrap().into_inner().versions.remove(0).changes?;
+        Some(Cursor::try_from(changes.until.unwrap()).unwrap())
     };
-    assert_eq!(ask().await, None);
+    assert_eq!(ask(&wanted).await, None);
 
-    // An entry with a stranger in it is held back for one question, which must not part it from the loss.
-    intake
-        .update("again", consortium.lent("payroll", &[(customer, donor), (stranger, donor)]))
-        .await
-        .unwrap();
+    // A submission with a stranger in it is held back for one question, which must not part it from the loss.
+    let rows = consortium.lent("payroll", &[(customer, donor), (stranger, donor)]);
+    intake.update_again("again", rows, lost.last).await.unwrap();
     let repaired = intake.repair("repair", lost).await.unwrap().position;
     eventually("it passes the loss", async || {
-        ask().await.inspect(|&until| assert_eq!(until, repaired)).is_some()
+        ask(&wanted).await.inspect(|until| assert_eq!(until.log.position(), repaired)).is_some()
     })
     .await;
 
     // A version that was already past the loss must not answer for a new customer before it has the repaired rows.
-    let mut wanted = wanted.clone();
     wanted.version = 3;
-    wanted.since = Some(charter::Cursor { position: 1, roster_changes: 0 }.into());
-    let mut ask = async |wanted: &wire::ChangesWanted| {
-        let reply = client.changes(wire::ChangesRequest { versions: vec![wanted.clone()] }).await.unwrap();
-        reply.into_inner().versions.remove(0).changes.and_then(|changes| changes.until)
-    };
-    ask(&wanted).await;
-    intake.update("anew", consortium.lent("payroll", &[(stranger, customer)])).await.unwrap();
-    let repaired = intake.repair("another", lost).await.unwrap().position;
-    wanted.roster_changes =
-        wire::RosterChange::list(&[charter::RosterChange::Added("other".parse().unwrap())]);
-    let until = ask(&wanted).await.unwrap();
-    assert!(until.roster_changes == 0 || until.position >= repaired, "{until:?}");
+    wanted.since = Some((&Cursor { log: floor.iter().next().unwrap().clone(), roster_changes: 0 }).into());
+    wanted.roster_changes = wire::RosterChange::list(&[RosterChange::Added(stranger, Life::EMPTY)]);
+    eventually("it answers for the new customer", async || {
+        let until = ask(&wanted).await.filter(|until| until.roster_changes > 0);
+        until.inspect(|until| assert!(until.log.position() >= repaired, "{until:?}")).is_some()
+    })
+    .await;
 }

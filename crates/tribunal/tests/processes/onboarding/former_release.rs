@@ -1,4 +1,4 @@
-//! What release 4.0.0 stored opens whole, and gives the answers that 4.0.0 gave.
+//! What earlier releases stored opens whole, and gives the answers that release 4.0.0 gave from it.
 //!
 //! `tests/upgrade/make_fixture.py` has the consortium's history, and the questions. Whoever changes a stored format
 //! sees to it that the history writes it and that a question reads it.
@@ -10,7 +10,9 @@ use cluster::{
     config::{self, IdentityConfig, NodeConfig},
     files::{self, Readers},
     identity::Keys,
+    store::{Store, StoreConfig},
 };
+use lab::campaign::disk::{self, Damage};
 use local::{Lifetime, LocalCluster, Ports};
 use rustix::process::Signal;
 use serde::Deserialize;
@@ -19,7 +21,9 @@ use tempfile::TempDir;
 
 use crate::support::*;
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade/4.0.0.tar.xz");
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade");
+/// The fields that the changelog says have changed: how reasons name their row, and a notice's wording.
+const CHANGED: [&str; 3] = ["stood", "returned", "text"];
 /// No fewer than the fixture's nodes have.
 const PORTS: u16 = 63;
 
@@ -43,32 +47,54 @@ struct Upgraded {
 
 #[tokio::test]
 async fn what_release_4_stored_gives_the_same_answers() {
+    upgrade_from("4.0.0").await;
+}
+
+#[tokio::test]
+async fn what_release_1_stored_gives_the_same_answers() {
+    upgrade_from("1.0.0").await;
+}
+
+async fn upgrade_from(release: &str) {
     let _turn = turn().await;
-    let mut upgraded = Upgraded::unpack();
+    let mut upgraded = Upgraded::unpack(release);
+    let store = upgraded.cluster.store("bank").join("updates");
+    disk::snapshot(&store).unwrap();
     upgraded.start().await;
+    upgraded.join_decisions().await;
     let mut differences = Vec::new();
     for step in &upgraded.steps {
         differences.extend(step.repeat().await.into_iter().map(|it| format!("{}: {it}", step.what)));
     }
     assert!(differences.is_empty(), "{}", differences.join("\n"));
 
-    // The stored noisy labels serve for new towers, so no more privacy is spent.
-    success(upgraded.command(&["train"]).await);
-    let status: Value =
-        serde_json::from_str(&success(upgraded.command(&["status", "--json"]).await)).unwrap();
-    assert_eq!(status["label_privacy"]["draws"], 1);
     for node in &upgraded.cluster.nodes {
         let log = node.log();
         let alarm = log.lines().find(|line| ["panicked", "has lost"].iter().any(|it| line.contains(it)));
         assert_eq!(alarm, None, "{}", node.name);
     }
+
+    // A backup from before the upgrade is converted again, and the journals put back what has come since.
+    upgraded.cluster.down().unwrap();
+    Damage::Old.befall(&store).unwrap();
+    upgraded.cluster.start_all("127.0.0.1", Lifetime::Tethered).await.unwrap();
+    let scores = upgraded.steps.last().unwrap();
+    eventually("the answers are the same again", async || scores.repeat().await.is_empty()).await;
+
+    // The stored noisy labels serve for new towers, so no more privacy is spent.
+    success(upgraded.command(&["train"]).await);
+    let status: Value =
+        serde_json::from_str(&success(upgraded.command(&["status", "--json"]).await)).unwrap();
+    assert_eq!(status["label_privacy"]["draws"], 1);
 }
 
 impl Upgraded {
-    fn unpack() -> Self {
+    fn unpack(release: &str) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let (root, dir) = (folder.path(), folder.path().join("cluster"));
-        let unpacked = Command::new("tar").args(["-xJf", FIXTURE, "-C", text(root)]).output();
+        let unpacked = Command::new("tar")
+            .args(["-xJf", &format!("{FIXTURES}/{release}.tar.xz"), "-C", text(root)])
+            .output();
         success(unpacked.expect("this test needs `tar` and `xz`"));
 
         let mut ports = Ports::claim(PORTS, None).unwrap();
@@ -106,12 +132,35 @@ impl Upgraded {
         for node in &self.cluster.nodes {
             eventually(&format!("{} is ready", node.name), async || node.is_ready().await).await;
         }
+        // The former configurations have started. A trainer's must now state its consent, as `start` does in a trial.
+        let trainers = Vec::from_iter(self.cluster.nodes.iter().filter(|node| node.role == Role::Trainer));
+        trainers.iter().for_each(|node| node.signal(Signal::KILL));
+        eventually("the trainers die", async || trainers.iter().all(|node| node.running().is_none())).await;
+        self.cluster.start_all("127.0.0.1", Lifetime::Tethered).await.unwrap();
         eventually("every member is present", async || {
             let answer =
                 serde_json::from_slice::<client::Answer>(&self.command(&["score", "0"]).await.stdout);
             answer.is_ok_and(|it| it.status.is_full())
         })
         .await;
+    }
+
+    /// Today's program ships the decisions that a crash left on the disks. They are then joined with their stream's
+    /// earlier files, which would otherwise take twenty minutes.
+    async fn join_decisions(&self) {
+        eventually("the decisions arrive", async || {
+            self.command(&["decisions", "--check"]).await.status.success()
+        })
+        .await;
+        let store = Store::open(&StoreConfig::folder(&self.cluster.store("bank"))).unwrap();
+        let (before, disk) = (store.list("decisions").await.unwrap(), self.cluster.dir.join("joiner"));
+        let mirror = decisions::Mirror::open(&disk, store.clone(), Default::default(), Default::default());
+        let mut joiner = mirror.await.unwrap().joiner();
+        for _ in 0..2 {
+            joiner.round().await.unwrap();
+        }
+        let after = store.list("decisions").await.unwrap();
+        assert!(before.iter().any(|name| !after.contains(name)), "nothing was joined");
     }
 
     async fn command(&self, arguments: &[&str]) -> std::process::Output {
@@ -159,7 +208,7 @@ fn differences(place: &str, former: &Value, now: &Value) -> Vec<String> {
         (Value::Object(fields), Value::Object(_)) => {
             let place = fields.get("customer_id").and_then(Value::as_str).unwrap_or(place);
             let of_field = |(name, former)| differences(&format!("{place}.{name}"), former, &now[name]);
-            fields.iter().flat_map(of_field).collect()
+            fields.iter().filter(|(name, _)| !CHANGED.contains(&name.as_str())).flat_map(of_field).collect()
         }
         (Value::Array(former), Value::Array(now)) if former.len() == now.len() => {
             former.iter().zip(now).flat_map(|(former, now)| differences(place, former, now)).collect()
