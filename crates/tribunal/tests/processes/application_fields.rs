@@ -184,10 +184,8 @@ async fn check_holds_answers_to_the_terms_that_were_sent(consortium: &Consortium
 
 /// If the bank's towers read application fields, the last loan's terms would count towards every later one.
 async fn towers_read_the_terms(consortium: &Consortium) -> bool {
-    let ids: Vec<_> = (0..50).map(|index| consortium.world.customer(index).to_string()).collect();
-    let reasons: Vec<_> = ["reasons"].into_iter().chain(ids.iter().map(String::as_str)).collect();
-    let reasons = success(consortium.command(&reasons).await);
-    reasons.contains("  amount = ") || reasons.contains("  term = ")
+    let report: control::reports::Report = consortium.json(&["report"]).await;
+    report.columns["bank"].iter().any(|column| column == "amount" || column == "term")
 }
 
 fn the_console_asks_for_the_terms(consortium: &Consortium) -> anyhow::Result<()> {
