@@ -15,8 +15,8 @@ So an unchanged row costs nothing. For a changed one, those bits take the place 
 
 **What that left.** One of two such customers could leave on the very night on which the other joined, with the same cells. The patch then had no entry, since two rosters' salted bits are unrelated whether or not the customer is the same.
 
-**Whole fix.** A roster has a *tag* of two bytes for each customer, which is keyed by the bank's secret and not by the night's salt. A patch has an entry wherever the tag changes. Nobody but the bank can search for a pair that shares it, and a crafted pair does so by chance once in 65,536.
-A roster grows from 16.5 bytes a customer to 18.5, and patches do not grow. A new key at the bank changes every tag, so that night's patch has an entry for everyone.
+**Whole fix.** With a roster, the bank sends the trainers a *tag* of two bytes for each customer, which is keyed by the bank's secret and not by the night's salt. A patch has an entry wherever the tag changes. Nobody but the bank can search for a pair that shares it, and a crafted pair does so by chance once in 65,536.
+A member keeps the tags for as long as the roster, and patches do not grow. They were first put in the roster's own file, which was less code, but cost every bundle and gateway two bytes a customer. A new key at the bank changes every tag, so that night's patch has an entry for everyone.
 
 Two other ways were worked through on paper. A member could compare the full keys in its own files, but it has none for a customer of whom it holds no record.
 The bank could name such pairs, but it does not know which two rosters a member will patch together.

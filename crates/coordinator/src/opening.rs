@@ -8,8 +8,9 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use charter::{Contents, Digest, LogCursor, MemberId, Version};
-use cluster::wire;
+use cluster::{blocking, wire};
 use commit::{Ingested, Record};
+use data::Roster;
 use futures::{StreamExt, stream};
 
 use super::{
@@ -46,10 +47,17 @@ impl Attempt<'_> {
         reading: Option<Reading<'_>>,
         head_start: Duration,
     ) -> Result<Vec<Ingested>, RunError> {
-        let mut files = Vec::new();
+        let (mut files, mut tags) = (Vec::new(), Digest::default());
         if let Some(Reading { pinned, .. }) = reading {
             self.leader.hub.begin_bank_alone(self.run, pinned).await;
             let inputs = &pinned.inputs;
+            let (customers, secret) = (pinned.customers.clone(), self.leader.hub.secret.clone());
+            let file = blocking(move || {
+                let file = Roster::tags(&customers, &secret);
+                (Digest::of(&file), file)
+            });
+            files.push(file.await);
+            tags = files[0].0;
             files.extend([
                 (inputs.roster, pinned.roster.to_bytes()),
                 (inputs.labelled, pinned.labelled.to_bytes()),
@@ -60,7 +68,7 @@ impl Attempt<'_> {
         let open = async |member, mut trainer| {
             let memory = self.begin(member, &mut trainer, &files).await?;
             if let Some(reading) = reading {
-                self.ingest(member, &mut trainer, reading).await?;
+                self.ingest(member, &mut trainer, reading, tags).await?;
             }
             Ok(memory)
         };
@@ -101,6 +109,7 @@ impl Attempt<'_> {
         member: MemberId,
         trainer: &mut Client,
         Reading { pinned, epochs, served }: Reading<'_>,
+        tags: Digest,
     ) -> Result<(), RunError> {
         // An earlier try's pin may still be on its way to the ledger.
         self.leader.settled().await;
@@ -118,6 +127,7 @@ impl Attempt<'_> {
             accept_change: self.pinned(|run| run.accepted_changes.contains(member)),
             served_run: self.leader.record().serving.active.as_ref().map(|it| it.manifest.contents.run.0),
             floor: announced.floor(self.charter().name(member)).to_bytes().into(),
+            tags: wire::bytes(tags),
             lives: inputs.lives.map(wire::bytes).unwrap_or_default(),
             sources: inputs
                 .sources

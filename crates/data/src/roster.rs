@@ -13,8 +13,6 @@ const ROSTER: Tensor = Tensor { name: "roster", dtype: Dtype::U8 };
 const BUCKETS: Tensor = Tensor { name: "roster's buckets", dtype: Dtype::U32 };
 const SALT: Tensor = Tensor { name: "roster's salt", dtype: Dtype::U8 };
 const LIST_DIGEST: Tensor = Tensor { name: "roster's list digest", dtype: Dtype::U8 };
-/// See [`Roster::tag`].
-const TAGS: Tensor = Tensor { name: "roster's tags", dtype: Dtype::U16 };
 /// On average. It makes the buckets cost half a byte a customer.
 const ROWS_PER_BUCKET: usize = 8;
 /// Chance alone makes about one bucket in a million larger than this.
@@ -30,8 +28,6 @@ pub struct Roster {
     file: Bytes,
     fingerprints: Bytes,
     buckets: Bytes,
-    /// Empty in a roster from before 5.0.0.
-    tags: Bytes,
     salt: RosterSalt,
     list_digest: Digest,
 }
@@ -45,19 +41,25 @@ impl Roster {
         let list_digest = Digest::of(&list.to_bytes());
         let salt = RosterSalt::derive(bank_secret, list_digest);
         let key = |row: usize| list.key(Row(row as u32));
-        // No list has this digest, so this salt is never published.
-        let lasting_salt = RosterSalt::derive(bank_secret, Digest::default());
-        let tag = |key: CustomerKey| key.fingerprint(&lasting_salt).0.as_chunks().0[7];
-        let keys = (0..list.len()).into_par_iter().map(key);
-        let (fingerprints, tags): (Vec<_>, Vec<_>) =
-            keys.map(|key| (key.fingerprint(&salt), tag(key))).unzip();
+        let fingerprints: Vec<_> =
+            (0..list.len()).into_par_iter().map(|row| key(row).fingerprint(&salt)).collect();
         let rises = |(row, pair): (usize, &[Fingerprint])| {
             pair[0].stable().cmp(&pair[1].stable()).then_with(|| key(row).cmp(&key(row + 1))).is_lt()
         };
         if !fingerprints.par_windows(2).enumerate().all(rises) {
             return Err(ROSTER.damaged("its keys do not rise"));
         }
-        Self::of_fingerprints(&fingerprints, &tags, salt, list_digest)
+        Self::of_fingerprints(&fingerprints, salt, list_digest)
+    }
+
+    /// For each row, two bytes that are the same for its customer every night, and that only the bank can work out. They
+    /// show a member that a stable key has passed to another customer, which salted fingerprints cannot. Only trainers
+    /// need them, so they are no part of the roster's file.
+    pub fn tags(list: &CustomerList, bank_secret: &Secret) -> Bytes {
+        // No list has this digest, so this salt is never published.
+        let salt = RosterSalt::derive(bank_secret, Digest::default());
+        let tag = |row| list.key(Row(row as u32)).fingerprint(&salt).0.as_chunks::<2>().0[7];
+        (0..list.len()).into_par_iter().map(tag).collect::<Vec<_>>().into_flattened().into()
     }
 
     /// A roster for a tool that reads the bank's file, but has no part in a run and so no secret.
@@ -67,7 +69,6 @@ impl Roster {
 
     fn of_fingerprints(
         rows: &[Fingerprint],
-        tags: &[[u8; 2]],
         salt: RosterSalt,
         list_digest: Digest,
     ) -> Result<Self, DataError> {
@@ -85,7 +86,6 @@ impl Roster {
         Self::from_bytes(Tensor::write_all(&[
             (&ROSTER, &[rows.len(), Fingerprint::BYTES], bytemuck::cast_slice(rows)),
             (&BUCKETS, &[starts.len()], starts.as_flattened()),
-            (&TAGS, &[tags.len()], tags.as_flattened()),
             (&SALT, &[salt.0.len()], &salt.0),
             (&LIST_DIGEST, &[list_digest.0.len()], &list_digest.0),
         ])?)
@@ -104,8 +104,7 @@ impl Roster {
         }
         let (salt, list_digest) =
             (RosterSalt(SALT.read_array(&file)?), Digest(LIST_DIGEST.read_array(&file)?));
-        let tags = TAGS.read::<1>(&file).map(|(_, tags)| tags).unwrap_or_default();
-        Ok(Self { file, fingerprints, buckets, tags, salt, list_digest })
+        Ok(Self { file, fingerprints, buckets, salt, list_digest })
     }
 
     /// A member must not take the bank's word for it: its archive compares tables by merging their rosters.
@@ -179,12 +178,6 @@ impl Roster {
         self.fingerprints()[row.0 as usize]
     }
 
-    /// Two bytes that are the same for a customer in every roster, and that only the bank can work out. They show a
-    /// member that a stable key has passed to another customer, which salted fingerprints cannot.
-    pub fn tag(&self, row: Row) -> Option<[u8; 2]> {
-        self.tags.as_chunks().0.get(row.0 as usize).copied()
-    }
-
     /// For each row, a number that stands for its customer in every roster. A member's data reaches a row
     /// only if its ID gives that row's fingerprint, so the bank cannot give a customer another number.
     pub fn stable_keys(&self, rows: &[Row]) -> Vec<u64> {
@@ -222,7 +215,7 @@ mod tests {
     fn roster(keys: impl Iterator<Item = CustomerKey>) -> Result<Roster, DataError> {
         let salt = RosterSalt([1; 16]);
         let fingerprints: Vec<_> = keys.map(|key| key.fingerprint(&salt)).collect();
-        Roster::of_fingerprints(&fingerprints, &[], salt, Digest::default())
+        Roster::of_fingerprints(&fingerprints, salt, Digest::default())
     }
 
     #[test]

@@ -17,6 +17,9 @@ pub struct Listing {
     /// Exactly which updates those are. A listing from before 5.0.0 does not say, and its run cannot be resumed.
     #[serde(default)]
     pub contains: Contains,
+    /// The [tags](data::Roster::tags) of `current`'s roster, which are stored beside it.
+    #[serde(default)]
+    pub tags: Option<Digest>,
     /// A salt from the member's secret. Without it, the bank could find a small table's cells by trying them all.
     pub salt: Digest,
 }

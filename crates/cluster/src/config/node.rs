@@ -62,7 +62,7 @@ impl TrainerConfig {
         500.0
     }
 
-    /// Fits about 115 million customers.
+    /// Fits about 130 million customers.
     pub fn default_max_roster_mb() -> f64 {
         2150.0
     }

@@ -60,6 +60,7 @@ impl Nights {
         let listing = Listing {
             position: 0,
             contains: <_>::default(),
+            tags: Some(save("roster", Roster::tags(&list, &Secret::new([0; 32]))).await),
             preprocessing,
             current,
             history: None,

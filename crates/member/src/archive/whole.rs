@@ -5,7 +5,7 @@ use bytes::Bytes;
 use charter::{Contents, CustomerId, Digest, Fingerprint, RosterSalt, Row, RunId};
 use cluster::{
     folders,
-    store::{Store, StoreError},
+    store::{Store, StoreError, unless_lost},
     wire,
 };
 use data::{Preprocessing, Roster, SHARD_ROWS, Table, reasons::PEERS};
@@ -68,6 +68,8 @@ pub struct Whole<'a> {
     id: TableId,
     pub preprocessing: Preprocessing,
     pub roster: Roster,
+    /// Empty if the table has none, or they are lost.
+    tags: Bytes,
     shards: Vec<Digest>,
     /// The one shard that is in memory, and its number.
     loaded: Option<(usize, Table)>,
@@ -80,7 +82,20 @@ impl<'a> Whole<'a> {
         let listing: Listing = wire::document(&id.load(store, "listing", id.listing).await?)?;
         let preprocessing = wire::document(&id.load(store, "preprocessing", listing.preprocessing).await?)?;
         let roster = Roster::from_bytes(id.load(store, "roster", listing.current.roster).await?)?;
-        Ok(Self { store, id, preprocessing, roster, shards: listing.current.shards, loaded: None, next: 0 })
+        let tags = match listing.tags {
+            Some(digest) => unless_lost(id.load(store, "roster", digest).await)?.unwrap_or_default(),
+            None => Bytes::new(),
+        };
+        Ok(Self {
+            store,
+            id,
+            preprocessing,
+            roster,
+            tags,
+            shards: listing.current.shards,
+            loaded: None,
+            next: 0,
+        })
     }
 
     /// The *peers* are a sample of customers to compare with. A roster is in hash order, so its first rows are fair.
@@ -134,7 +149,7 @@ impl<'a> Whole<'a> {
 
     /// That customer's [tag](Roster::tag).
     pub fn last_tag(&self) -> Option<[u8; 2]> {
-        self.roster.tag(Row(self.next.checked_sub(1)? as u32))
+        self.tags.as_chunks().0.get(self.next.checked_sub(1)?).copied()
     }
 
     async fn cells(&mut self, row: usize) -> Result<&[u8]> {

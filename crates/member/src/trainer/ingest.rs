@@ -42,6 +42,8 @@ pub struct Order {
     pub roster: Digest,
     /// The roster's [`Lives`], unless nobody on it was ever erased.
     pub lives: Option<Digest>,
+    /// See [`Roster::tags`].
+    pub tags: Option<Digest>,
     /// The roster of the history, if the run is to learn from one.
     pub history: Option<Digest>,
     pub labelled: Digest,
@@ -254,8 +256,13 @@ impl Session {
         };
         let preprocessing = save("preprocessing", wire::json(&preprocessing)).await?;
         let salt = Digest(*self.home.secret.derive("listings' salt").expose());
+        let tags = match order.tags {
+            Some(digest) => Some(save("roster", self.input(digest).await?).await?),
+            None => None,
+        };
         let position = contains.highest_position();
-        let listing = wire::json(&Listing { preprocessing, current, history, position, contains, salt });
+        let listing =
+            wire::json(&Listing { preprocessing, current, history, position, contains, tags, salt });
         let table = save("listing", listing.clone()).await?;
         let id = TableId { run: self.run, listing: table };
         self.store().save(&id.sources(), wire::json(&source)).await?;

@@ -277,6 +277,7 @@ impl trainer_server::Trainer for Trainer {
             roster: wire::digest(&request.roster)?,
             history: (!request.history.is_empty()).then(|| wire::digest(&request.history)).transpose()?,
             lives: (!request.lives.is_empty()).then(|| wire::digest(&request.lives)).transpose()?,
+            tags: (!request.tags.is_empty()).then(|| wire::digest(&request.tags)).transpose()?,
             labelled: wire::digest(&request.labelled)?,
             epochs: request.epochs,
             preprocessing: request.preprocessing.as_ref().map(wire::Earlier::parse).transpose()?,

@@ -15,6 +15,7 @@ use decisions::{Day, Search};
 use local::LocalCluster;
 use member::reasons::{Notice, notices};
 use serde::Serialize;
+use serde_json::{Map, Value, json};
 
 use super::logged::scored_rows;
 use crate::common::{Target, enter_node, read_input, write_file};
@@ -58,7 +59,7 @@ impl FromStr for Position {
 
 impl fmt::Display for Position {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        serde_json::json!(self.0).fmt(f)
+        json!(self.0).fmt(f)
     }
 }
 
@@ -159,9 +160,17 @@ impl Reasons {
 }
 
 pub fn read_slopes(file: &Path) -> anyhow::Result<charter::Slopes> {
-    serde_json::from_slice(&read_input(file)?).with_context(|| {
-        format!("{} is not what `tribunal export slopes` writes in this release", file.display())
-    })
+    let parse = |json: &[u8]| {
+        let mut slopes: Map<String, Value> = serde_json::from_slice(json)?;
+        // Before 5.0.0, slopes said how far the member's log had been served, and much about the added customers.
+        if let Some(cursor) = slopes.remove("cursor") {
+            slopes.retain(|field, _| field != "added" && field != "in_doubt");
+            slopes.insert("rows".into(), json!({"as_of": {"members": cursor["position"]}}));
+        }
+        serde_json::from_value(slopes.into())
+    };
+    parse(&read_input(file)?)
+        .with_context(|| format!("{} is not what `tribunal export slopes` writes", file.display()))
 }
 
 impl fmt::Display for Notices {

@@ -253,6 +253,7 @@ async fn padded_contents_are_not_sealed() {
             preprocessing: list(&ingested.preprocessing),
             tables: list(&ingested.table),
             positions: vec![ingested.position; charter.members.len() + padding],
+            lives: Some(charter::Lives::default().digest()),
             ..Contents::default()
         });
         let request = wire::SealRequest { term: bank.term.load(Ordering::Relaxed), contents_json };
