@@ -139,7 +139,7 @@ impl Embedder for Service {
         if *self.told.borrow() == Some(Lie::Erasing) {
             let erased = (0..4096).map(|it| 2 * it).chain([u32::MAX]).collect();
             return Ok(Response::new(BacklogReply {
-                through: request.into_inner().through,
+                through: LogCursor::new([], u64::MAX).to_bytes().into(),
                 erased,
                 ..BacklogReply::default()
             }));

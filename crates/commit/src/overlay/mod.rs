@@ -13,10 +13,7 @@
 
 mod sequencer;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use charter::{Cursor, CursorSet, Digest, MemberId, MemberSet, Publication, Revision, Version};
 use serde::{Deserialize, Serialize};
@@ -99,7 +96,8 @@ pub struct Summary {
     pub cursors: BTreeMap<Version, Vec<Cursor>>,
     /// The versions for which the bank has once answered that it has no more changes. Until then a version may lack
     /// erasures, whatever the bank's cursor, since one that a member has handed back lies beyond the floor.
-    pub vetted: BTreeSet<Version>,
+    /// It is a list, since a set would read a receipt with a repeat in it as the one that was signed.
+    pub vetted: Vec<Version>,
 }
 
 impl Summary {

@@ -237,7 +237,7 @@ impl<C> Sequencer<C> {
                 summary.raise_floors_to(origin, &self.wanted.keys);
                 summary.firsts.insert(origin.version, revision);
                 summary.cursors.insert(origin.version, origin.cursors.clone());
-                summary.vetted.remove(&origin.version);
+                summary.vetted.retain(|&it| it != origin.version);
             }
         }
         // A new leader's first entry has no rows. It claims the sequence, so that no earlier leader can take the
@@ -281,7 +281,9 @@ impl<C> Sequencer<C> {
             // A version that had no erasures to wait for does not begin to wait as the bank's floor rises.
             if offer.vets(origin) || offer.question.member == origin.bank && !summary.awaits_erasures(origin)
             {
-                summary.vetted.insert(origin.version);
+                summary.vetted.retain(|&it| it != origin.version);
+                summary.vetted.push(origin.version);
+                summary.vetted.sort_unstable();
             }
             summary.firsts.entry(origin.version).or_insert(revision);
             let cursors = summary.cursors.entry(origin.version).or_insert_with(|| origin.cursors.clone());

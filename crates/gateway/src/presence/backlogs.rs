@@ -231,12 +231,11 @@ impl Draft {
 
     /// Returns whether the reply took the list further.
     fn take_in(&mut self, Question { added, since, through }: Question, reply: BacklogReply) -> Result<bool> {
-        let reached = wire::log_cursor(&reply.through)?;
+        let mut reached = wire::log_cursor(&reply.through)?;
         // A claim to have listed updates that are yet to come would outlast the liar.
-        ensure!(
-            reached.position() <= through.position().max(since.position()),
-            "it lists more than its log has"
-        );
+        if reached.position() > through.position().max(since.position()) {
+            reached.clone_from(&through);
+        }
         let (has_advanced, is_through) =
             (reached.covers(&since) && reached != since, reached.covers(&through));
         let mut listing = Listing { changed: reply.changed, erased: reply.erased, ..Listing::default() };
@@ -263,8 +262,8 @@ impl Draft {
 
     /// Any of the updates may be for an added customer who has not been asked about.
     fn so_far(&self) -> Backlog {
-        let unasked_from = self.has_others.then_some(self.next.0);
-        self.extended(self.backlog.clone(), &Listing { unasked_from, ..Listing::default() })
+        let unasked = Listing { unasked_from: Some(self.next.0), ..Listing::default() };
+        if self.has_others { self.extended(self.backlog.clone(), &unasked) } else { self.backlog.clone() }
     }
 }
 

@@ -188,7 +188,10 @@ impl Consortium {
     /// embedders start only once that version has been made.
     async fn refresh_past_the_leap(&mut self, leaper: CustomerId) {
         self.export("payroll", &[(leaper, leaper)]);
-        self.state_all_updates("payroll").await;
+        self.state_position(
+            "payroll",
+            self.operator().head().await.unwrap().summary.floor("payroll").position(),
+        );
         let (operator, served) = (self.operator(), self.status().await.version);
         let refresh = tokio::spawn(self.command(&["refresh"]));
         let is_made =
@@ -393,6 +396,13 @@ async fn an_erasure_that_the_bank_loses_and_hands_in_by_a_repair_ends_the_peaks(
     eventually("the loss is noticed", async || intake.lost().await.is_ok_and(|it| it.is_some())).await;
     let repair = ["repair", "lost-updates", "--member", "bank", "--erase", erased.as_str(), "--give-up"];
     success(consortium.command(&repair).await);
+    // A row that the bank sent before the members had handed the erasure back would be withheld.
+    let store = cluster::store::Store::open(&consortium.cluster.operator_config().unwrap().store).unwrap();
+    eventually("the bank has both erasures", async || {
+        let log = updates::LogView::read(&store, &<_>::default()).await.unwrap();
+        log.index().register().of(&erased.key()).len() == 2
+    })
+    .await;
     consortium.update_with("bank", erased, erased).await;
     consortium.only_the_leap_after_an_erasure_counts(customers).await;
 }

@@ -374,3 +374,27 @@ async fn a_row_that_goes_back_to_its_seal_is_scored_proved_and_exported_as_seale
         answer.parse::<serde_json::Value>().unwrap()["receipt"]["contributions"][4]["sealed"].is_object()
     );
 }
+
+/// M5.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_key_and_one_training_undo_a_thiefs_cursors_and_lose_no_true_update() {
+    let mut scene = Scene::with_short_leases().await;
+    scene.kill("telecom-embedder-1").await;
+    scene.flooder = Some("telecom");
+    let liar = Liar::stand_before(&mut scene.cluster, "telecom-embedder-0").await.unwrap();
+    let mut desk = Desk::new(&scene);
+    desk.change().await;
+    let floor = async || scene.operator.head().await.unwrap().summary.floor("telecom").clone();
+    let honest = floor().await;
+    liar.forge(Forgery::Flood, Forger::new(&scene.cluster, "telecom-trainer-0").await.unwrap());
+    eventually("the thief has raised the floor", async || !honest.covers_all(&floor().await)).await;
+    desk.erase().await;
+
+    scene.stop("").await;
+    drop(liar);
+    crate::onboarding::rotation::replace_secret(&mut scene, "telecom").await;
+    scene.reconnect();
+    scene.publish(&["train", "--epochs", "1"]).await;
+    desk.verify().await;
+    desk.change().await;
+}

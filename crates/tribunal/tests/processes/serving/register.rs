@@ -8,7 +8,10 @@ use cluster::{
     quota::Resource,
     store::{Store, StoreConfig},
 };
-use lab::liar::{Liar, Lie};
+use lab::{
+    campaign::disk::{self, Damage},
+    liar::{Liar, Lie},
+};
 use updates::LogView;
 
 use super::scene::{BOTH, Scene};
@@ -27,15 +30,19 @@ impl Scene {
 
     /// Erases a customer, and then takes away every trace of that but payroll's log. All nodes are left down.
     async fn forget_an_erasure_but_at_payroll(&self, customer: CustomerId) {
+        let others = ["insurer", "retailer", "telecom"].map(|member| self.cluster.store(member));
+        self.signal("", rustix::process::Signal::STOP);
+        others.iter().for_each(|store| disk::snapshot(store).unwrap());
         let ledger = self.back_up_the_bank();
+        self.signal("", rustix::process::Signal::CONT);
         success(self.command(&["erase", customer.as_str()]).await);
         eventually("payroll has it", async || self.has_stored_the_erasure("payroll", customer).await).await;
         self.kill("").await;
         self.wipe("");
         self.put_the_bank_back(ledger);
-        for &member in &MEMBERS[1..] {
-            let traces = ["served", "declared"].into_iter().chain((member != "payroll").then_some("updates"));
-            traces.for_each(|folder| _ = fs::remove_dir_all(self.cluster.store(member).join(folder)));
+        others.iter().for_each(|store| Damage::Old.befall(store).unwrap());
+        for floors in ["served", "declared"] {
+            fs::remove_dir_all(self.cluster.store("payroll").join(floors)).ok();
         }
     }
 }
@@ -63,7 +70,7 @@ async fn after_a_new_key_the_bank_signs_what_it_has_again_and_status_counts_what
     scene.forget_an_erasure_but_at_payroll(lost).await;
     replace_secret(&mut scene, "bank").await;
     scene.reconnect();
-    eventually("telecom has it again", async || scene.has_stored_the_erasure("telecom", kept).await).await;
+    // Each member has the first under the old key too, until the bank has signed it again.
     let is_reported = async || scene.status().await.lost_erasures == [("payroll".into(), 1)].into();
     eventually("`status` counts the other", is_reported).await;
     assert!(success(scene.command(&["status"]).await).contains("lost 1 of the erasures that payroll has"));
