@@ -123,6 +123,11 @@ impl Examined {
             boundary,
         }
     }
+
+    /// Whether the member holds a record of this customer.
+    pub fn holds(&self, row: Row) -> bool {
+        self.records.holds(row.0 as usize)
+    }
 }
 
 /// What the examination needs to know of the charter and the run.
@@ -228,8 +233,12 @@ struct Found {
 
 /// The highest view of a row that a majority of the other members reach. One liar cannot move it outside
 /// the range of the honest views.
+///
+/// A member with no record counts as finding the customer average. Having none may well be risky, but then the members
+/// that know few customers would dispute all of another's favourites.
 fn others_view(members: &[Examined], member: usize, row: usize) -> Steps {
-    ByMember::from_fn(members.len(), |at| members[at].views[row]).middle_of_others(member)[0]
+    let view = |at: usize| if members[at].records.holds(row) { members[at].views[row] } else { 0 };
+    ByMember::from_fn(members.len(), view).middle_of_others(member)[0]
 }
 
 /// One number for each member, without allocating.

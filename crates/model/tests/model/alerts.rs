@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use charter::{MemberId, MemberSet, Row};
+use charter::{Disclosure, MemberId, MemberSet, Row};
 use model::{
     Heads, Layout,
     alerts::{Alerts, History, Records, Switch, Terms, Warning, Watch, raise},
@@ -896,4 +896,39 @@ fn customers_whom_no_update_touches_have_the_alerts_of_a_world_without_updates()
         }
     }
     assert!(overhauls > 0);
+}
+
+/// Having no record is risky here, so each member's view of those whom it does not know is well above its average.
+#[test]
+fn members_with_no_record_dispute_nobodys_favourites() {
+    let charter =
+        charter::Charter { top_layer: charter::TopLayer::Anchored, ..charter_of(8, Disclosure::Scores) };
+    let layout = Layout::of(&charter);
+    let holds = |member: MemberId, row| {
+        member == charter.bank() || noise(row, member.index(), 1) - 0.5 * risk(row) > 0.5
+    };
+    let seal = |member: MemberId| {
+        let opinion =
+            |row| if holds(member, row) { 0.3 * (risk(row) + noise(row, member.index(), 0)) } else { 1.0 };
+        Vec::from_iter(
+            (0..ROWS).flat_map(|row| vec![(35.0 * opinion(row)) as i8 as u8; layout.embedding_bytes(member)]),
+        )
+    };
+    let seals: Vec<_> = layout.members().iter().map(seal).collect();
+    let heads = fit(&layout, &seals);
+    let alerted = |holds: &dyn Fn(MemberId, usize) -> bool| {
+        let records = |member| Vec::from_iter((0..ROWS).map(|row| holds(member, row)));
+        let examine = |(member, seal): (_, &Vec<u8>)| {
+            let records = records(member);
+            heads.examine(member, seal, Records::from_fn(ROWS, |row| records[row]), 1)
+        };
+        let examined: Vec<_> = layout.members().iter().zip(&seals).map(examine).collect();
+        raise(&examined, TERMS, &mut History::empty(8, ROWS))
+            .alerts
+            .iter()
+            .filter(|it| !it.is_empty())
+            .count()
+    };
+    let (found, if_all_had_records) = (alerted(&holds), alerted(&|_, _| true));
+    assert!(found < ROWS / 200 && if_all_had_records > ROWS / 10, "{found} and {if_all_had_records}");
 }
