@@ -33,6 +33,8 @@ pub struct SampledEmbeddings {
     /// Each member's embeddings of the held-out customers.
     pub held_out: Vec<Vec<u8>>,
     pub alerts: Vec<Alerts>,
+    /// How many members hold a record of each.
+    pub holders: Vec<u8>,
 }
 
 /// Whom a candidate is measured on, and against what.
@@ -58,6 +60,7 @@ impl Assessment {
             customers: self.customers.clone(),
             defaulted: &self.held_out.labels,
             alerts: &sampled.alerts,
+            holders: &sampled.holders,
             embeddings: &sampled.held_out,
             applications: self.applications.clone(),
             bank_alone: &self.bank_alone,
@@ -123,7 +126,7 @@ impl Attempt<'_> {
             0 => vec![Vec::new(); self.charter().members.len()],
             count => self.embeddings(Reply::HeldOutEmbeddings, rows, count).await?,
         };
-        Ok(SampledEmbeddings { held_out, alerts: Vec::new() })
+        Ok(SampledEmbeddings { held_out, alerts: Vec::new(), holders: Vec::new() })
     }
 
     /// The served version's held-out answers. If they are lost this is `None`, so that later versions can go on.

@@ -2,14 +2,14 @@
 
 use bundle::{SealedRows, Subject};
 use bytes::Bytes;
-use charter::{Contents, Digest, Manifest, MemberId, Publication, Seal, Secret};
+use charter::{Contents, Digest, Manifest, MemberId, Publication, Row, Seal, Secret};
 use cluster::{blocking, store::StoreError, wire};
 use commit::{Job, Reply};
 use control::blanks::Blanks;
 use data::Roster;
 use model::{
     Heads,
-    alerts::{self, Alerts, History, Raised, Records, Terms},
+    alerts::{self, Alerts, Examined, History, Raised, Records, Terms},
 };
 use tokio::sync::Semaphore;
 
@@ -89,8 +89,10 @@ impl Attempt<'_> {
                 .map(|_| (seal, examined, held_out, blank.to_vec())))
         });
         let (examined, mut history) = tokio::try_join!(examine, history)?;
-        let (seals, examined, held_out, blanks): (_, Vec<_>, _, _) =
+        let (seals, examined, held_out, blanks): (_, Vec<Examined>, _, _) =
             examined.into_iter().collect::<Result<_, _>>()?;
+        let holders = |&row: &Row| examined.iter().filter(|member| member.holds(row)).count() as u8;
+        let holders = assessment.held_out.rows.iter().map(holders).collect();
         let new_towers = matches!(self.pinned(|run| run.job), Job::Train { .. });
         let terms = Terms::new(self.charter(), new_towers);
         let layout = self.layout.clone();
@@ -104,7 +106,7 @@ impl Attempt<'_> {
         }
         let picked = assessment.held_out.pick(&alerts, self.layout.alert_bytes());
         let picked = picked.chunks(self.layout.alert_bytes()).map(Alerts::from_bytes).collect();
-        let sampled = SampledEmbeddings { held_out, alerts: picked };
+        let sampled = SampledEmbeddings { held_out, alerts: picked, holders };
 
         // The alerts pass through the heads. These salts hide them from members, and are new in every run.
         let salt_key =

@@ -1,11 +1,11 @@
 //! From the held-out customers' sealed embeddings to a candidate's figures.
 
 use charter::{Charter, CustomerKey, MemberId};
-use model::{Heads, Layer, alerts::Alerts, verdict::Verdict};
+use model::{Heads, Layer, alerts::Alerts, offer::Action, verdict::Verdict};
 
 use crate::{
-    Answer, Baseline, Calibration, Figures, MemberFigures, Ranking, lending::Applicants, scored::ScoredBatch,
-    share,
+    Answer, Baseline, ByHolders, Calibration, Figures, MemberFigures, Ranking, holders, lending::Applicants,
+    scored::ScoredBatch, share,
 };
 
 /// The cut-offs that are tried each approve another such part of the customers.
@@ -20,6 +20,8 @@ pub struct Evidence<'a> {
     pub alerts: &'a [Alerts],
     /// By member.
     pub embeddings: &'a [Vec<u8>],
+    /// How many members hold a record of each. It is empty if that is not known.
+    pub holders: &'a [u8],
     /// The risks by a model of the bank's own columns. There are none if it could not be made.
     pub bank_alone: &'a [f32],
     /// The application fields that the bank recorded, row by row. A null is read as the median, and draws no
@@ -87,8 +89,23 @@ impl Evidence<'_> {
             lending: applicants.lending(),
             members: everyone.iter().map(|member| self.member(member, verdicts, served.as_ref())).collect(),
             no_record: share(self.alerts.iter().map(|alerts| alerts.no_record)),
+            by_holders: self.by_holders(&layer, outputs, verdicts),
             served,
         }
+    }
+
+    fn by_holders(&self, layer: &Layer, outputs: &[f32], verdicts: &[Verdict]) -> Vec<ByHolders> {
+        let action = |outputs| layer.assess(outputs).action(&self.charter.policy, self.charter.cutoff);
+        let customer = |(at, (&holders, outputs)): (usize, _)| holders::Customer {
+            holders,
+            defaulted: self.defaulted[at],
+            is_referred: !self.alerts[at].is_empty() || action(outputs) == Action::Refer,
+            risk: verdicts[at].risk,
+            bank_alone: self.bank_alone.get(at).copied().map(f64::from),
+        };
+        ByHolders::of(
+            self.holders.iter().zip(outputs.chunks(layer.width())).enumerate().map(customer).collect(),
+        )
     }
 
     fn member(&self, member: MemberId, verdicts: &[Verdict], served: Option<&Ranking>) -> MemberFigures {

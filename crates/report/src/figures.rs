@@ -3,7 +3,7 @@
 use charter::{FlaggedPolicy, TopLayer};
 use serde::{Deserialize, Serialize};
 
-use crate::{AtCutoff, Baseline, Calibration, Lending, Ranking, UnderPolicy};
+use crate::{AtCutoff, Baseline, ByHolders, Calibration, Lending, Ranking, UnderPolicy};
 
 /// With more customers than this referred for `no_record`, the operator is warned.
 const MANY_WITHOUT_RECORD: f64 = 0.05;
@@ -33,6 +33,9 @@ pub struct Figures {
     /// In rising order of cut-off.
     pub lending: Vec<Lending>,
     pub members: Vec<MemberFigures>,
+    /// It is empty with a history, of whose records the members say nothing.
+    #[serde(default)]
+    pub by_holders: Vec<ByHolders>,
     /// The share with the alert `no_record`, whom every policy refers. Earlier releases did not measure it.
     pub no_record: Option<f64>,
 }

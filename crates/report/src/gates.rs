@@ -149,6 +149,7 @@ mod tests {
         let (default_rate, certified_default_rate) = (None, None);
         Figures {
             top_layer: <_>::default(),
+            by_holders: Vec::new(),
             customers: 4,
             labelled: 4,
             default_rate,

@@ -49,6 +49,7 @@ impl Report {
                 @let economics = Economics::new(figures.at_cutoff.cutoff, assumptions.margin, assumptions.loss);
                 (lending::section(figures, assumptions.lending(figures)?, economics)?)
                 (ranking(figures)?)
+                (holders(figures))
                 (cutoff(figures)?)
                 (calibration(figures)?)
                 (stability(self.comparison.as_ref(), figures.top_layer)?)
@@ -252,6 +253,25 @@ fn ranking(figures: &Figures) -> Result<Markup> {
             }
         }
     })
+}
+
+fn holders(figures: &Figures) -> Markup {
+    html! {
+        @if !figures.by_holders.is_empty() {
+            h2 { "By how many members hold a record" }
+            table {
+                tr { @for heading in ["members", "customers", "defaulted", "referred", "AUC", "AUC of the bank alone"] { th { (heading) } } }
+                @for it in &figures.by_holders {
+                    tr {
+                        td { (it.holders) }
+                        @for share in [Some(it.share), it.default_rate, Some(it.referred)] { td { (percent(share)) } }
+                        td { (number(it.auc)) } td { (number(it.bank_alone_auc)) }
+                    }
+                }
+            }
+            p.note { "The bank counts as one, unless its row is all null. Chance alone puts small groups some way off." }
+        }
+    }
 }
 
 fn cutoff(figures: &Figures) -> Result<Markup> {
