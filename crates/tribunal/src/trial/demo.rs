@@ -22,6 +22,7 @@ use crate::{common::Target, runs::progress};
 
 /// The member that uses a grader.
 const GRADING: &str = "payroll";
+const SECOND_CLUSTER: &str = "anchored";
 const LOAD_SECONDS: f64 = 5.0;
 const STAY_PER_SECOND: f64 = 400.0;
 
@@ -57,7 +58,9 @@ impl Demo {
             Err(error) => Err(error),
         };
         // The nodes are tethered, so they are already leaving. This waits until they have.
-        LocalCluster::open(&dir).map_or(Ok(()), |mut cluster| cluster.down())?;
+        for dir in [dir.with_file_name(SECOND_CLUSTER), dir] {
+            LocalCluster::open(&dir).map_or(Ok(()), |mut cluster| cluster.down())?;
+        }
         result
     }
 
@@ -123,6 +126,12 @@ impl Demo {
         let attack = replay::show(data, &operator, &client, &applicants).await?;
         println!("8. What each of the charter's policies would do with {} applicants.", attack.after.len());
         policies::show(&operator.charter, &attack);
+
+        println!(
+            "9. A second consortium trains the anchored top layer on the same files. It takes the bank at its word."
+        );
+        let answers = under_the_anchored_layer(settings, &applicants).await?;
+        show_quality(&answers, unseen.iter().map(|&index| world.defaults(index)));
         Ok(Shown { cluster, applicants, example })
     }
 }
@@ -136,7 +145,7 @@ struct Shown {
 
 impl Shown {
     async fn stay(self) -> anyhow::Result<()> {
-        println!("9. Sending {STAY_PER_SECOND} applications a second.");
+        println!("10. Sending {STAY_PER_SECOND} applications a second.");
         let cluster = &self.cluster;
         println!("   Open {}#customer={}", cluster.console(), self.example);
         println!("   Sign in with the token {}", cluster.token);
@@ -162,6 +171,17 @@ fn grade(data: &Path, noisy_labels: &[u8], label_epsilon: Epsilon) -> anyhow::Re
     Ok(findings)
 }
 
+async fn under_the_anchored_layer(first: Settings, applicants: &[CustomerId]) -> anyhow::Result<Vec<Answer>> {
+    let target = Target { dir: first.dir.with_file_name(SECOND_CLUSTER) };
+    let amendments = vec!["top_layer = 'anchored'".into()];
+    let settings = Settings { dir: target.dir.clone(), replicas: 1, amendments, ..first };
+    let mut cluster = LocalCluster::up(&settings, Lifetime::Tethered).await?;
+    progress::follow(&target.operator()?, Job::Train { epochs: None }, Waivers::default()).await?;
+    let answers = Client::new(target.gateways()?)?.score_all(applicants, false).await?;
+    cluster.down()?;
+    Ok(answers)
+}
+
 async fn send(
     target: &Target,
     per_second: f64,
@@ -178,11 +198,18 @@ fn show_quality(answers: &[Answer], defaults: impl Iterator<Item = bool>) {
     let scored = answers.iter().zip(defaults).filter_map(|(answer, default)| Some((answer.risk?, default)));
     let percent =
         |is: fn(&&Answer) -> bool| 100.0 * answers.iter().filter(is).count() as f64 / answers.len() as f64;
+    let firm = match answers.iter().any(|answer| answer.holds_against.is_some()) {
+        false => format!("Certified {:.0}%", percent(|answer| answer.status == Status::Certified)),
+        true => format!(
+            "No one other member could flip {:.0}%, and no two together {:.0}%",
+            percent(|answer| answer.holds_against >= Some(1)),
+            percent(|answer| answer.holds_against >= Some(2))
+        ),
+    };
     println!(
-        "   AUC {:.3}. Approved {:.0}%. Certified {:.0}%.",
+        "   AUC {:.3}. Approved {:.0}%. {firm}.",
         report::auc(&scored.collect::<Vec<_>>()),
         percent(|answer| answer.prediction == Some(Prediction::Approve)),
-        percent(|answer| answer.status == Status::Certified)
     );
 }
 
