@@ -19,8 +19,9 @@ from safetensors.numpy import load_file
 from xxhash import xxh3_64_intdigest
 
 MISSING, OTHER, FIRST_FREQUENT = 0, 1, 2
-# The sealed levels on each side of zero, for each `privacy.disclosure` and for the label holder.
-LEVELS, LABEL_HOLDER_LEVELS = {"scores": 7, "rich": 3}, 127
+# The sealed levels on each side of zero, for each `top_layer` and `privacy.disclosure`, and for the label holder.
+LEVELS = {"panels": {"scores": 7, "rich": 3}, "anchored": {"scores": 15, "rich": 3}}
+LABEL_HOLDER_LEVELS = 127
 ANCHOR = {"weight": 0.8, "max_fall": 0.3, "max_rise": 0.4}
 NULLS = {b"", b"NA", b"N/A", b"#N/A", b"NULL", b"null", b"NaN", b"nan", b"\\N"}
 
@@ -149,7 +150,8 @@ def judge(embeddings, heads):
 def reproduce(charter_file, data, weights, customers):
     charter = tomllib.loads(charter_file.read_text())
     names = [member["name"] for member in charter["members"]]
-    levels = dict.fromkeys(names, LEVELS[charter.get("privacy", {}).get("disclosure", "scores")])
+    disclosure = charter.get("privacy", {}).get("disclosure", "scores")
+    levels = dict.fromkeys(names, LEVELS[charter.get("top_layer", "panels")][disclosure])
     levels[charter["label_holder"]] = LABEL_HOLDER_LEVELS
     embeddings = [embed(data / f"{name}.parquet", weights / name, customers, levels[name]) for name in names]
     heads = load_file(weights / "heads.safetensors")

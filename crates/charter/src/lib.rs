@@ -41,7 +41,8 @@ pub use label_privacy::LabelPrivacy;
 pub use lives::{InvalidLives, Lives};
 pub use log_cursor::{BatchId, InvalidCursor, LogCursor, StreamId, StreamMark};
 pub use manifest::{
-    Blinded, Candidate, CarriedOver, Contents, Manifest, Publication, Seal, SignedVersion, Unsigned,
+    Blinded, Candidate, CarriedOver, Contents, Manifest, Publication, Seal, SignedVersion, UnblindedTowers,
+    Unsigned,
 };
 pub use members::{MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, Panel};
 pub use names::{column_key, plain_letters};

@@ -51,12 +51,24 @@ impl Contents {
 pub struct Blinded {
     pub digest: Digest,
     pub nonce: Digest,
+    /// Present if the bank's own towers have learned from true labels too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub towers: Option<UnblindedTowers>,
+}
+
+/// Towers that have learned from true labels are filed with their training's nonce in their salt, so the digest that the
+/// manifest has for them is new in each training. This is the digest that they had before, which follows from the weights.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct UnblindedTowers {
+    pub member: MemberId,
+    pub digest: Digest,
 }
 
 impl Blinded {
-    /// It binds the bank to the digest, and says nothing of it to anyone who lacks the nonce.
+    /// It binds the bank to the digests, and says nothing of them to anyone who lacks the nonce.
     pub fn commitment(&self) -> Digest {
-        self.nonce.then(self.digest)
+        self.towers.iter().map(Digest::of_json).fold(self.nonce.then(self.digest), Digest::then)
     }
 }
 
@@ -127,7 +139,10 @@ pub struct Candidate {
 impl Candidate {
     /// The digest of all weights, and of nothing else. No member may see it.
     pub fn model_digest(&self) -> Digest {
-        self.manifest.contents.towers.iter().copied().fold(self.heads.digest, Digest::then)
+        let unblinded = |(member, &filed)| {
+            self.heads.towers.filter(|it| it.member.index() == member).map_or(filed, |it| it.digest)
+        };
+        self.manifest.contents.towers.iter().enumerate().map(unblinded).fold(self.heads.digest, Digest::then)
     }
 }
 

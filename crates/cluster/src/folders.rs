@@ -30,6 +30,11 @@ pub fn sealed(run: RunId, kind: &str) -> String {
     format!("sealed/{run}/{kind}")
 }
 
+/// Where the coordinator leaves the true labels for the bank's trainer, so that no message need carry them.
+pub fn lesson(run: RunId) -> String {
+    scratch(run, "lesson")
+}
+
 /// The copy of the noisy labels that a run made for the operator.
 pub fn exported_labels(run: RunId) -> String {
     format!("draws/{run}/export")

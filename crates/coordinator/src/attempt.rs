@@ -12,7 +12,11 @@ use model::Layout;
 use tokio::sync::Mutex;
 use tonic::Status;
 
-use super::{error::RunError, leader::Leader, trainers::Trainers};
+use super::{
+    error::RunError,
+    leader::Leader,
+    trainers::{Client, Trainers},
+};
 
 const MAX_COLUMN_NAME_CHARS: usize = 64;
 
@@ -74,15 +78,26 @@ impl Attempt<'_> {
         rows: &[Row],
         count: usize,
     ) -> Result<Vec<Vec<u8>>, RunError> {
-        let request = wire::EmbedRequest { term: self.term.0, rows: rows.iter().map(|row| row.0).collect() };
-        let embed = self.trainers.each(async |member, mut trainer| {
-            let chunks = trainer.embed(request.clone()).await?.into_inner();
-            let piece = |chunk: wire::Chunk| self.refund(member, chunk.data);
-            let sent = collect(chunks, piece, count * self.layout.embedding_bytes(member)).await?;
+        let embed = self.trainers.each(async |member, trainer| {
+            let sent = self.embed(member, trainer, rows, count).await?;
             let (digest, sent) = blocking(|| (Digest::of(&sent), sent)).await;
             self.pin(member, reply, digest).await.map(|()| sent)
         });
         embed.await
+    }
+
+    /// The same of one member, with nothing pinned.
+    pub async fn embed(
+        &self,
+        member: MemberId,
+        mut trainer: Client,
+        rows: &[Row],
+        count: usize,
+    ) -> Result<Vec<u8>, RunError> {
+        let request = wire::EmbedRequest { term: self.term.0, rows: rows.iter().map(|row| row.0).collect() };
+        let chunks = trainer.embed(request).await?.into_inner();
+        let piece = |chunk: wire::Chunk| self.refund(member, chunk.data);
+        collect(chunks, piece, count * self.layout.embedding_bytes(member)).await
     }
 
     /// Takes a piece of embeddings that is about to be collected off the member's quota.

@@ -18,6 +18,7 @@ mod label_checks;
 mod labels;
 mod last_served;
 mod leader;
+mod lesson;
 mod member_checks;
 mod metrics;
 mod opening;

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Instant};
 use bytes::Bytes;
 use charter::{
     Blinded, Candidate, CarriedOver, Contents, Digest, MemberId, MemberSet, Publication, Role, Signature,
-    SignedVersion, Version,
+    SignedVersion, UnblindedTowers, Version,
 };
 use cluster::{
     blocking,
@@ -19,7 +19,7 @@ use control::{
     reports::{self, Report},
 };
 use futures::TryFutureExt;
-use model::{Applications, Heads, Layout, Outcomes, Plan};
+use model::{Applications, Heads, Layout, Lesson, Outcomes, Plan};
 use tracing::Instrument;
 
 use super::{
@@ -193,15 +193,17 @@ impl Task {
 struct Served {
     contents: Contents,
     heads: Heads,
+    unblinded: Option<UnblindedTowers>,
 }
 
 /// Fails if the heads are lost or no longer fit the charter, before any member has read a file for them.
 async fn served(leader: &Leader, record: &Record) -> Result<Served, RunError> {
     let Candidate { manifest, heads } = earlier(record, None)?;
+    let unblinded = heads.towers;
     let heads = leader.hub.store().load(&bundle::folder(manifest.contents.run), heads.digest).await;
     let heads =
         Heads::from_bytes(&Layout::of(leader.hub.charter()), &heads.map_err(RunError::irreplaceable)?)?;
-    Ok(Served { contents: manifest.contents, heads })
+    Ok(Served { contents: manifest.contents, heads, unblinded })
 }
 
 /// Fails if the store has lost any part of a candidate that was made before this term. No gateway could load it, and its
@@ -286,10 +288,17 @@ impl Attempt<'_> {
         let checkpoint = |member: MemberId| wire::Checkpoint::new(last.step, last.towers[member.index()]);
         let noisy = pinned.labels.noisy(&plan.refit_positions());
         let rate = model::rate_behind(&noisy, self.charter().privacy.label_epsilon);
-        let towers =
+        let mut towers =
             self.freeze(Some(rate), |member| freeze_request::From::Checkpoint(checkpoint(member))).await?;
-        let heads = self.refit(heads, pinned, &plan).await?;
-        self.seal(pinned, ingested, towers, heads.to_bytes().into()).await
+        let (mut lesson, mut unblinded) = (self.lesson(pinned, &plan).await?, None);
+        if Lesson::is_due(&self.layout, &plan) {
+            let retrained;
+            (retrained, lesson) = self.retrain_bank(lesson, rate).await?;
+            towers[self.charter().bank().index()] = retrained.blinded;
+            unblinded = Some(retrained.unblinded);
+        }
+        let heads = self.refit(heads, pinned, &plan, lesson).await;
+        self.seal(pinned, ingested, (towers, unblinded), heads.to_bytes().into()).await
     }
 
     /// Seals new data under the served towers, and under the served heads unless the job is to refit them.
@@ -297,7 +306,7 @@ impl Attempt<'_> {
         &self,
         pinned: &Pinned,
         ingested: &[Ingested],
-        Served { contents: served, mut heads }: Served,
+        Served { contents: served, mut heads, unblinded }: Served,
     ) -> Result<(Candidate, Report), RunError> {
         let earlier = |member: MemberId| wire::Earlier::new(served.run, served.towers[member.index()]);
         let towers = self.freeze(None, |member| freeze_request::From::Towers(earlier(member))).await?;
@@ -309,9 +318,9 @@ impl Attempt<'_> {
         if self.pinned(|run| run.job) == Job::Refit {
             self.reach(Stage::Refit).await;
             let plan = Plan::new(self.charter(), pinned.labelled.count(), None);
-            heads = self.refit(heads, pinned, &plan).await?;
+            heads = self.refit(heads, pinned, &plan, self.lesson(pinned, &plan).await?).await;
         }
-        self.seal(pinned, ingested, towers, heads.to_bytes().into()).await
+        self.seal(pinned, ingested, (towers, unblinded), heads.to_bytes().into()).await
     }
 
     async fn freeze(
@@ -328,12 +337,21 @@ impl Attempt<'_> {
         freeze.await
     }
 
+    /// The refit's rows: every member's pinned embeddings, and the true labels.
+    async fn lesson(&self, pinned: &Pinned, plan: &Plan) -> Result<Lesson, RunError> {
+        let defaulted = pinned.labels.truth(&plan.refit_positions());
+        Ok(Lesson {
+            embeddings: self.embeddings(Reply::RefitEmbeddings, &[], defaulted.len()).await?,
+            defaulted,
+        })
+    }
+
     /// The towers are frozen and nothing goes back to the members, so this may use the true labels.
-    async fn refit(&self, heads: Heads, pinned: &Pinned, plan: &Plan) -> Result<Heads, RunError> {
+    async fn refit(&self, heads: Heads, pinned: &Pinned, plan: &Plan, lesson: Lesson) -> Heads {
+        let Lesson { embeddings, defaulted: labels } = lesson;
         let (positions, fields) = (plan.refit_positions(), self.charter().application.clone());
-        let (rows, labels) = (pinned.labelled.rows(&positions), pinned.labels.truth(&positions));
+        let rows = pinned.labelled.rows(&positions);
         let (customers, values) = (pinned.training().0.stable_keys(&rows), pinned.loan_terms.pick(&rows));
-        let embeddings = self.embeddings(Reply::RefitEmbeddings, &[], labels.len()).await?;
         let seed = self.charter().seed;
         let (heads, suspects) = blocking(move || {
             let embeddings: Vec<_> = embeddings.iter().map(Vec::as_slice).collect();
@@ -350,14 +368,14 @@ impl Attempt<'_> {
                 "its data alone all but predicts the label, so one of its columns probably copies it";
             self.warn(member, warning).await;
         }
-        Ok(heads)
+        heads
     }
 
     async fn seal(
         &self,
         pinned: &Pinned,
         ingested: &[Ingested],
-        towers: Vec<Digest>,
+        (towers, unblinded): (Vec<Digest>, Option<UnblindedTowers>),
         heads: Bytes,
     ) -> Result<(Candidate, Report), RunError> {
         self.reach(Stage::Sealing).await;
@@ -365,6 +383,7 @@ impl Attempt<'_> {
         let blinded = Blinded {
             digest: store.save(&folder, heads.clone()).await?,
             nonce: self.pinned(|run| run.nonce),
+            towers: unblinded,
         };
         let contents = Contents {
             run: self.run,

@@ -237,6 +237,31 @@ impl<'a> Trainers<'a> {
         self.timed(long_work, try_join_all(self.iter().map(ask))).await
     }
 
+    /// Asks for work that only the bank's own trainer does. There is nobody to compare it with, so the run counts as
+    /// paused whenever that trainer makes no headway.
+    pub async fn bank_alone<T>(
+        &self,
+        ask: impl AsyncFnOnce(Client) -> Result<T, RunError>,
+    ) -> Result<T, RunError> {
+        let bank = self.leader.hub.charter().bank();
+        let (_, client) = self.iter().find(|&(member, _)| member == bank).expect("the bank is never excused");
+        let mut answer = pin!(ask(client).instrument(self.span(bank)));
+        let (mut hold, mut idle_since) = (None, Instant::now());
+        self.set_working(bank, true);
+        loop {
+            if let Ok(answer) = timeout(PING_EVERY, &mut answer).await {
+                self.has_answered(bank);
+                return answer.map_err(|error| RunError::of(bank, error));
+            }
+            if self.busy.borrow().contains(bank) {
+                (hold, idle_since) = (None, Instant::now());
+            } else if idle_since.elapsed() > SLOW {
+                let reason = "its towers are making no headway on the true labels";
+                self.leader.progress.keep_holding(&mut hold, MemberSet::only(bank), reason.into());
+            }
+        }
+    }
+
     fn span(&self, member: MemberId) -> Span {
         tracing::info_span!("call", to = self.leader.hub.charter().name(member))
     }

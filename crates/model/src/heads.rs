@@ -22,7 +22,7 @@ use crate::{
     matrix::cut,
     monotone::Monotone,
     network::{BLOCK_ROWS, Block, Gradient, Network},
-    privacy::{Noise, log_odds, sigmoid},
+    privacy::{Noise, base_log_odds, sigmoid},
     rates::LearningRates,
     refit::Refit,
     rng::SeededRng,
@@ -171,7 +171,13 @@ impl Heads {
 
     /// Each panel's probability of default, row by row. `applications` has each row's values, end to end.
     pub fn risks(&self, embeddings: &[&[u8]], applications: &[f64], rows: usize) -> Vec<f32> {
-        self.scores(embeddings, applications, rows).into_iter().map(sigmoid).collect()
+        let scores = self.scores(embeddings, applications, rows);
+        scores
+            .chunks(self.layout.scores())
+            .flat_map(|row| &row[..self.networks.len()])
+            .copied()
+            .map(sigmoid)
+            .collect()
     }
 
     /// Each panel's log-odds for one customer, if `value` gives what lies at each place in each member's embedding.
@@ -218,8 +224,7 @@ impl Heads {
         let plan = Plan::refit(true_labels.len());
         let mut schedule = Schedule::new(&plan, seed, customers.iter().copied());
         let steps = (0..plan.steps).map(|step| schedule.positions(Step(step))).collect();
-        let defaults = true_labels.iter().filter(|&&defaulted| defaulted).count();
-        let base_log_odds = log_odds((defaults + 1) as f64 / (true_labels.len() + 2) as f64);
+        let base_log_odds = base_log_odds(true_labels);
         let refit =
             Refit { layout: &self.layout, embeddings, defaulted: true_labels, base_log_odds, plan, steps };
         let fit = |(panel, start): (usize, &Network)| {

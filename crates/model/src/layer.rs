@@ -12,6 +12,7 @@ use crate::{
     verdict::{AnchoredRule, PanelRule, Verdict, widen},
 };
 
+#[derive(Clone)]
 pub struct Layer {
     rules: Rules,
     /// For each output, the members that have a hand in it.
@@ -19,6 +20,7 @@ pub struct Layer {
     suspects: MemberSet,
 }
 
+#[derive(Clone)]
 enum Rules {
     Panels(PanelRule, OfferRule),
     Anchored(AnchoredRule),

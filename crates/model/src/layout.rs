@@ -11,10 +11,12 @@ use crate::{
 
 /// How many levels a member rounds its values to: in training, and when they are sealed. Training can
 /// do with fewer, because it dithers. `journal/disclosure.md` has the measurements.
-fn level_counts(disclosure: Disclosure) -> [usize; 2] {
-    match disclosure {
-        Disclosure::Scores => [5, 15],
-        Disclosure::Rich => [5, 7],
+fn level_counts(charter: &Charter) -> [usize; 2] {
+    match (charter.privacy.disclosure, charter.top_layer) {
+        (Disclosure::Scores, TopLayer::Panels) => [5, 15],
+        // One value this fine discloses half as much as the panels' seven. See `journal/anchored-layer.md`.
+        (Disclosure::Scores, TopLayer::Anchored) => [5, 31],
+        (Disclosure::Rich, _) => [5, 7],
     }
 }
 
@@ -58,7 +60,7 @@ impl Layout {
             learning.embedding_width = 1;
         }
         // The bank's own values never leave it, so it has nothing to gain by rounding them.
-        let counts = |member| if member == bank { [Levels::FINEST; 2] } else { level_counts(disclosure) };
+        let counts = |member| if member == bank { [Levels::FINEST; 2] } else { level_counts(charter) };
         let levels = everyone.iter().map(|member| counts(member).map(Levels::new)).collect();
         let top_layer = charter.top_layer;
         let mut plain = Self::new(top_layer.panels(everyone, bank), &learning);

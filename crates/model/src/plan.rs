@@ -71,9 +71,17 @@ impl Plan {
 
     /// The plan for refitting the heads on this many true labels.
     pub(crate) fn refit(rows: usize) -> Self {
-        let epochs = (MAX_REFIT_ROWS / rows).clamp(1, MAX_EPOCHS) as u32;
+        Self::on_true_labels(rows, (MAX_REFIT_ROWS / rows).clamp(1, MAX_EPOCHS) as u32, REFIT_STEPS)
+    }
+
+    /// The plan for training the bank's towers again on as many.
+    pub(crate) fn lesson(rows: usize) -> Self {
+        Self::on_true_labels(rows, default_epochs(rows), ENOUGH_STEPS)
+    }
+
+    fn on_true_labels(rows: usize, epochs: u32, steps: u64) -> Self {
         let seen = rows as u64 * u64::from(epochs);
-        let step_rows = default_step_rows(seen, REFIT_STEPS);
+        let step_rows = default_step_rows(seen, steps);
         let steps = seen.div_ceil(step_rows as u64);
         Self { rows, epochs, steps, step_rows, batch_rows: step_rows, commit_steps: steps, information: 1.0 }
     }
@@ -101,7 +109,11 @@ impl Plan {
     /// The positions, among the labelled rows, whose embeddings the refit should get. A roster is in the order
     /// of a hash, so its first rows are a fair sample, and nearly the same one every night.
     pub fn refit_positions(&self) -> Vec<u32> {
-        (0..self.rows.min(MAX_REFIT_ROWS) as u32).collect()
+        (0..self.refit_rows() as u32).collect()
+    }
+
+    pub(crate) fn refit_rows(&self) -> usize {
+        self.rows.min(MAX_REFIT_ROWS)
     }
 }
 

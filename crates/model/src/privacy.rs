@@ -102,6 +102,12 @@ pub fn log_odds(risk: f64) -> f32 {
     libm::log(risk / (1.0 - risk)) as f32
 }
 
+/// The log-odds of default among some true labels. They are finite even if all are alike.
+pub fn base_log_odds(labels: &[bool]) -> f32 {
+    let defaults = labels.iter().filter(|&&defaulted| defaulted).count();
+    log_odds((defaults + 1) as f64 / (labels.len() + 2) as f64)
+}
+
 /// A number from the exponential distribution with a mean of 1.
 pub(crate) fn exponential(coins: &Secret) -> f64 {
     let toss = u64::from_le_bytes(std::array::from_fn(|at| coins.expose()[at]));

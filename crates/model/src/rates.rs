@@ -8,9 +8,11 @@
 use crate::Plan;
 
 const TOWER_RATE: f32 = 0.005;
+const LESSON_RATE: f32 = 0.015;
 /// For a step of one row. Larger steps are less noisy, so it rises with the root of their rows.
 const HEAD_RATE: f32 = 0.0003;
 const MAX_HEAD_RATE: f32 = 0.015;
+const LINE_RATE: f32 = 0.03;
 const WARM_UP_SHARE: f32 = 0.05;
 
 /// A head's output bias carries the base rate, which may lie further from the first guess than a short
@@ -26,6 +28,8 @@ const MAX_DECAY: f32 = 20.0;
 
 /// An input must earn its place by this many standard errors, times the logarithm of its rivals.
 const SELECTION: f32 = 0.22;
+/// The share of that which some towers are held to.
+const MILD_SELECTION: f32 = 0.3;
 
 /// Each of the pulls towards zero is per unit of learning rate.
 #[derive(Clone, Copy)]
@@ -65,6 +69,23 @@ impl LearningRates {
             selection: 0.0,
             ..usual
         }
+    }
+
+    /// With the usual selection, a member that holds few customers can lose all of its inputs, and seal one value for
+    /// everyone. `journal/anchored-layer.md` has the measurements.
+    pub fn of_anchored_towers(plan: &Plan, inputs: usize) -> Self {
+        let usual = Self::of_towers(plan, inputs);
+        Self { selection: MILD_SELECTION * usual.selection, ..usual }
+    }
+
+    /// For the bank's towers on true labels. At the usual rate they underfit a small table.
+    pub fn of_lesson(plan: &Plan, inputs: usize) -> Self {
+        Self { peak_rate: LESSON_RATE, ..Self::of_anchored_towers(plan, inputs) }
+    }
+
+    /// For a straight line, whose weights are all biases.
+    pub fn of_lines(plan: &Plan) -> Self {
+        Self { peak_rate: LINE_RATE, bias_haste: 1.0, ..Self::of_heads(plan) }
     }
 
     pub fn of_heads(plan: &Plan) -> Self {

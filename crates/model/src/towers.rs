@@ -2,7 +2,7 @@
 
 use std::{iter, ops::Range};
 
-use charter::{Disclosure, Input, MemberId, Secret};
+use charter::{Digest, Disclosure, Input, MemberId, Secret, TopLayer};
 use rayon::prelude::*;
 
 use crate::{
@@ -68,6 +68,12 @@ impl Towers {
         Self { sealed_levels: Levels::new(Levels::FINEST), ..self }
     }
 
+    /// The same weights under a digest that is new for each nonce, and so does not show whether they have changed.
+    #[must_use]
+    pub fn blinded(self, nonce: Digest) -> Self {
+        Self { salt: nonce.then(Digest(self.salt)).0, ..self }
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut writer = Writer::default();
         writer.weights(PREFIX, self.network.shape, &self.network.weights);
@@ -101,6 +107,20 @@ impl TowerTraining {
     /// The first weights come from the member's secret. Whoever knew them could solve the first
     /// embeddings for the member's columns.
     pub fn new(layout: &Layout, member: MemberId, inputs: usize, plan: &Plan, secret: &Secret) -> Self {
+        let rates = match layout.top_layer() {
+            TopLayer::Panels => LearningRates::of_towers(plan, inputs),
+            TopLayer::Anchored => LearningRates::of_anchored_towers(plan, inputs),
+        };
+        Self::at_rates(layout, member, inputs, (plan, rates), secret)
+    }
+
+    pub(crate) fn at_rates(
+        layout: &Layout,
+        member: MemberId,
+        inputs: usize,
+        (plan, rates): (&Plan, LearningRates),
+        secret: &Secret,
+    ) -> Self {
         let shape = layout.towers_shape(member, inputs);
         let network = match layout.disclosure() {
             // Towers that start apart would each show the bank another mixture of the columns. These start
@@ -120,7 +140,7 @@ impl TowerTraining {
         let salt_key =
             secret.derive(&format!("towers' salt, in {steps} steps of {step_rows} among {rows} rows"));
         Self {
-            learner: Learner::new(network, LearningRates::of_towers(plan, inputs)),
+            learner: Learner::new(network, rates),
             training_levels: layout.training_levels(member).clone(),
             sealed_levels: layout.sealed_levels(member).clone(),
             dithers: Dithers::new(secret, "embedding dithers"),

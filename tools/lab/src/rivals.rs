@@ -3,10 +3,12 @@
 
 use charter::{Charter, MemberId, MemberSet};
 use model::{
-    Layout,
-    verdict::{PanelRule, Prediction, Standing, widen},
+    Heads, Layer, Layout,
+    verdict::{Prediction, widen},
 };
 use serde::Serialize;
+
+use crate::attack::Sheet;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -17,6 +19,7 @@ pub enum TopLayer {
     Singles,
     /// The majority of one model for each member, and one for each pair.
     SinglesAndPairs,
+    /// The charter's own.
     Tribunal,
 }
 
@@ -27,6 +30,8 @@ pub struct Ruling {
     pub declines: bool,
     /// Whether the top layer claims that no one member could have changed the prediction.
     pub certified: bool,
+    /// Under the anchored layer, which claims that of all members but the bank, how many of them could not have.
+    pub holds_against: Option<u8>,
     /// Those that could have. A rival names none while a member is missing.
     pub could_flip: MemberSet,
 }
@@ -45,7 +50,7 @@ pub struct Court {
     pub layout: Layout,
     cutoff: f64,
     /// The rivals have none, and go by the majority.
-    rule: Option<PanelRule>,
+    rule: Option<Layer>,
 }
 
 impl Court {
@@ -60,11 +65,20 @@ impl Court {
             TopLayer::SinglesAndPairs => seat(singles.chain(everyone.iter().flat_map(later)).collect()),
             TopLayer::Tribunal => Layout::of(charter),
         };
-        let rule = (top == TopLayer::Tribunal).then(|| PanelRule::new(everyone, charter.cutoff));
+        let rule = (top == TopLayer::Tribunal).then(|| Layer::of(charter));
         Self { layout, cutoff: charter.cutoff, rule }
     }
 
     /// For a missing member, give a rival that member's average embedding, and Tribunal its sealed one.
+    pub fn hear(&self, heads: &Heads, said: &[Sheet], missing: Option<MemberId>) -> Vec<Ruling> {
+        let (embeddings, rows) = (Vec::from_iter(said.iter().map(|sheet| &sheet.bytes[..])), said[0].rows());
+        let (outputs, width) = match &self.rule {
+            Some(layer) => (layer.outputs(heads, &embeddings, &[], rows), layer.width()),
+            None => (heads.risks(&embeddings, &[], rows), self.layout.panels().len()),
+        };
+        outputs.chunks(width).map(|outputs| self.rule(outputs, missing)).collect()
+    }
+
     pub fn rule(&self, risks: &[f32], missing: Option<MemberId>) -> Ruling {
         let Some(rule) = &self.rule else {
             let ruling = self.majority(risks);
@@ -78,7 +92,8 @@ impl Court {
         Ruling {
             risk: verdict.risk,
             declines: verdict.prediction == Prediction::Decline,
-            certified: missing.is_none() && matches!(verdict.standing, Standing::Certified(_)),
+            certified: missing.is_none() && verdict.standing.is_firm(),
+            holds_against: verdict.holds_against,
             could_flip: verdict.standing.could_flip(),
         }
     }
@@ -99,7 +114,13 @@ impl Court {
         let holds_without = |member| agreeing.clone().filter(|(p, _)| !p.contains(member)).count() >= needed;
         let could_flip: MemberSet =
             self.layout.members().iter().filter(|&member| !holds_without(member)).collect();
-        Ruling { risk: sorted[middle], declines, certified: could_flip.is_empty(), could_flip }
+        Ruling {
+            risk: sorted[middle],
+            declines,
+            certified: could_flip.is_empty(),
+            holds_against: None,
+            could_flip,
+        }
     }
 }
 

@@ -6,8 +6,8 @@ use charter::{Epsilon, MemberId, MemberSet};
 use data::synth::Settings;
 use lab::{
     attack::{
-        ATTACKS, Aim, Baseline, FRAMINGS, Framer, InProcess, Occasion, Outcome, Plot, Scene, Sheet, Tally,
-        Trained, Trial,
+        ATTACKS, Aim, Baseline, Collusion, FRAMINGS, Framer, InProcess, Occasion, Outcome, Plot, Scene,
+        Sheet, Tally, Trained, Trial,
     },
     privacy::{FeatureLeak, LabelLeak, bound},
     rivals::TopLayer,
@@ -82,6 +82,22 @@ fn two_members_together_do_get_flips_certified() {
         )
     };
     assert!(outcomes.iter().zip(rulings).map(tally).sum::<Tally>().certified_flips > 0);
+}
+
+#[test]
+fn no_member_or_pair_flips_an_anchored_answer_that_holds_against_as_many() {
+    let collusions = Collusion::all(&SCENE);
+    assert_eq!(collusions.iter().find(|it| it.broken > 0).map(|it| format!("{it:?}")), None);
+    for liars in [1, 2] {
+        let chosen = collusions.iter().filter(|it| it.liars.len() == liars);
+        let sum = |count: fn(&Collusion) -> u64| chosen.clone().map(count).sum::<u64>();
+        let (attacked, flipped, claimed) =
+            (sum(|it| it.attacked), sum(|it| it.flipped), sum(|it| it.claimed));
+        println!(
+            "{liars} together flipped {flipped} of {attacked}, and none of the {claimed} that were said to hold"
+        );
+        assert!(flipped > 10_000 && claimed > 10_000);
+    }
 }
 
 #[test]

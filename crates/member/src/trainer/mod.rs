@@ -5,6 +5,7 @@ mod allowance;
 mod check;
 mod grading;
 mod ingest;
+mod lesson;
 mod reading;
 mod seal;
 mod session;
@@ -347,9 +348,13 @@ impl trainer_server::Trainer for Trainer {
                 let towers = session.earlier_towers(earlier.parse()?).await?;
                 session.in_turn(session.freeze(towers)).await?
             }
+            Some(wire::freeze_request::From::Lesson(lesson)) => {
+                let retrain = session.retrain(lesson, request.get_ref().default_rate);
+                return Ok(Response::new(session.in_turn(retrain).await?));
+            }
             None => return Err(Status::invalid_argument("name the weights to freeze")),
         };
-        Ok(Response::new(wire::FreezeReply { towers: wire::bytes(towers) }))
+        Ok(Response::new(wire::FreezeReply { towers: wire::bytes(towers), ..Default::default() }))
     }
 
     async fn embed(&self, request: Request<wire::EmbedRequest>) -> Reply<Self::EmbedStream> {

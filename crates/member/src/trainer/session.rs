@@ -1,7 +1,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use charter::{Charter, Digest, MemberId, Row, RunId, Step, Term};
+use charter::{Charter, Digest, Epsilon, MemberId, Row, RunId, Step, Term};
 use cluster::{
     blocking,
     cache::Cache,
@@ -19,6 +19,8 @@ use tracing::{Instrument, Span};
 use super::Home;
 use crate::{error::TrainerError, precision};
 
+type Frozen = OnceLock<(Digest, Arc<Towers>)>;
+
 /// One term at one member. Its parts are filled in the order that the coordinator calls.
 pub struct Session {
     pub home: Arc<Home>,
@@ -30,7 +32,9 @@ pub struct Session {
     /// Held by the one stream that is training.
     pub training: Arc<Mutex<()>>,
     pub material: OnceLock<Arc<Material>>,
-    frozen: OnceLock<(Digest, Arc<Towers>)>,
+    frozen: Frozen,
+    /// At the bank, the towers from a lesson on true labels, which take the place of those.
+    retrained: Frozen,
 }
 
 /// The member's data as the run has pinned it.
@@ -84,8 +88,8 @@ impl Rows {
 impl Session {
     pub fn new(home: Arc<Home>, run: RunId, term: Term) -> Self {
         let layout = Layout::of(&home.node.charter);
-        let (ended, turn, training, material, frozen) = Default::default();
-        Self { home, run, term, layout, ended, turn, training, material, frozen }
+        let (ended, turn, training, material, frozen, retrained) = Default::default();
+        Self { home, run, term, layout, ended, turn, training, material, frozen, retrained }
     }
 
     /// Does `work` once the term's earlier calls are done, and abandons it if a later term begins. An
@@ -126,7 +130,7 @@ impl Session {
     }
 
     pub fn frozen(&self) -> Result<(Digest, Arc<Towers>), TrainerError> {
-        self.frozen.get().cloned().ok_or(TrainerError::NotFrozen)
+        self.retrained.get().or(self.frozen.get()).cloned().ok_or(TrainerError::NotFrozen)
     }
 
     pub async fn input(&self, digest: Digest) -> Result<Bytes, cluster::store::StoreError> {
@@ -176,12 +180,20 @@ impl Session {
 
     /// Fixes the towers that the refit's embeddings and the seal come from.
     pub async fn freeze(&self, towers: Towers) -> Result<Digest, TrainerError> {
+        self.freeze_in(&self.frozen, towers).await
+    }
+
+    pub async fn refreeze(&self, towers: Towers) -> Result<Digest, TrainerError> {
+        self.freeze_in(&self.retrained, towers).await
+    }
+
+    async fn freeze_in(&self, place: &Frozen, towers: Towers) -> Result<Digest, TrainerError> {
         if towers.inputs() != self.material()?.current.table.inputs() {
             return Err(TrainerError::OtherPreprocessing);
         }
         let digest =
             self.store().save(&folders::sealed(self.run, "towers"), towers.to_bytes().into()).await?;
-        Ok(self.frozen.get_or_init(|| (digest, Arc::new(towers))).0)
+        Ok(place.get_or_init(|| (digest, Arc::new(towers))).0)
     }
 
     /// Freezes the towers that this run has trained, and notes what they have learned from.
@@ -190,20 +202,32 @@ impl Session {
         last: (Step, Digest),
         default_rate: f64,
     ) -> Result<Digest, TrainerError> {
-        let (towers, material) =
-            (self.freeze(self.learner(Some(last)).await?.towers()).await?, self.material()?);
-        let sample = material.plan(self.charter())?.refit_positions();
-        let labels = blocking(move || {
-            let (rows, table) = (material.labelled.rows(&sample), &material.training().table);
-            let held = rows.iter().filter(|&&row| table.has_record(row)).count();
-            material.vouch(material.labelled.count() as f64 * held as f64 / rows.len() as f64)
-        });
-        let error = model::standard_error(labels.await?, default_rate, self.charter().privacy.label_epsilon);
-        precision::keep(self.store(), towers, error).await?;
+        let towers = self.freeze(self.learner(Some(last)).await?.towers()).await?;
+        let (labels, epsilon) = (self.material()?.labelled.count(), self.charter().privacy.label_epsilon);
+        self.note_precision(towers, labels, default_rate, epsilon).await?;
         if let Some(allowance) = self.allowance()? {
             allowance.end(towers).await?;
         }
         Ok(towers)
+    }
+
+    /// Of the `labels` that some towers were trained on, they have learned only from those whom the member holds.
+    pub async fn note_precision(
+        &self,
+        towers: Digest,
+        labels: usize,
+        default_rate: f64,
+        epsilon: Epsilon,
+    ) -> Result<(), TrainerError> {
+        let material = self.material()?;
+        let sample = material.plan(self.charter())?.refit_positions();
+        let held = blocking(move || {
+            let (rows, table) = (material.labelled.rows(&sample), &material.training().table);
+            let held = rows.iter().filter(|&&row| table.has_record(row)).count();
+            material.vouch(labels as f64 * held as f64 / rows.len() as f64)
+        });
+        Ok(precision::keep(self.store(), towers, model::standard_error(held.await?, default_rate, epsilon))
+            .await?)
     }
 
     /// One bit for each customer, which says whether this member holds a record of them.

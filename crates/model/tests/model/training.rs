@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use charter::{Charter, CustomerId, Disclosure, Epsilon, Input, MemberId, Step, TopLayer};
+use charter::{Charter, CustomerId, Digest, Disclosure, Epsilon, Input, MemberId, Step, TopLayer};
 use model::{
-    HeadTraining, Heads, Layer, Layout, Outcomes, Plan, Schedule, TowerTraining, Towers, randomised_response,
+    HeadTraining, Heads, Layer, Layout, Lesson, Outcomes, Plan, Retraining, Schedule, TowerTraining, Towers,
+    randomised_response,
 };
 
 use crate::{MODES, charter_of, noise, secret, slices};
@@ -50,8 +51,9 @@ impl World {
         }
     }
 
+    /// The second member becomes the bank, since it has columns to learn the true labels from.
     fn under(self, top_layer: TopLayer) -> Self {
-        let charter = Charter { top_layer, ..self.charter };
+        let charter = Charter { top_layer, label_holder: "m1".into(), ..self.charter };
         Self { layout: Layout::of(&charter), charter, ..self }
     }
 
@@ -123,15 +125,43 @@ impl<'a> Run<'a> {
         self.towers.iter().map(TowerTraining::checkpoint).chain([self.heads.checkpoint()]).collect()
     }
 
-    /// Everyone's embeddings, from towers that have been through their file format.
-    fn embeddings(&self) -> Vec<Vec<u8>> {
-        let positions = self.world.plan.refit_positions();
-        let embed = |member: MemberId| {
-            let bytes = self.towers[member.index()].towers().to_bytes();
-            let towers = Towers::from_bytes(&self.world.layout, member, &bytes).unwrap();
-            towers.embed(positions.len(), self.world.fill(member.index(), &positions))
+    /// The towers that everyone seals with, which have been through their file format.
+    fn frozen(&self) -> Vec<Towers> {
+        let mut towers: Vec<_> = self.towers.iter().map(TowerTraining::towers).collect();
+        if Lesson::is_due(&self.world.layout, &self.world.plan) {
+            towers[self.world.charter.bank().index()] = self.retrained(self.embeddings_by(&towers));
+        }
+        let reread = |(member, towers): (_, Towers)| {
+            Towers::from_bytes(&self.world.layout, member, &towers.to_bytes())
         };
-        self.world.sent(self.world.layout.members().iter().map(embed).collect())
+        self.world.layout.members().iter().zip(towers).map(reread).map(Result::unwrap).collect()
+    }
+
+    fn embeddings(&self) -> Vec<Vec<u8>> {
+        self.embeddings_by(&self.frozen())
+    }
+
+    fn embeddings_by(&self, towers: &[Towers]) -> Vec<Vec<u8>> {
+        let positions = self.world.plan.refit_positions();
+        let embed = |(member, towers): (_, &Towers)| {
+            towers.embed(positions.len(), self.world.fill(member, &positions))
+        };
+        self.world.sent(towers.iter().enumerate().map(embed).collect())
+    }
+
+    /// The bank's towers after a lesson that has been through its file format.
+    fn retrained(&self, embeddings: Vec<Vec<u8>>) -> Towers {
+        let (World { layout, plan, .. }, bank) = (self.world, self.world.charter.bank());
+        let file = Lesson { embeddings, defaulted: self.world.labels.clone() }.to_bytes();
+        let (lesson, customers) =
+            (Lesson::from_bytes(layout, plan.rows, &file).unwrap(), 0..plan.rows as u64);
+        let mut retraining =
+            Retraining::new(layout, lesson, customers.collect(), 3 * bank.index(), SEED, &secret(bank.0));
+        while retraining
+            .step(|positions, out| self.world.fill(bank.index(), positions)(0..positions.len(), out))
+        {
+        }
+        retraining.towers()
     }
 
     fn refitted(&self) -> Heads {
@@ -213,6 +243,37 @@ fn a_wrong_checkpoint_is_refused_and_changes_nothing() {
     }
 }
 
+#[test]
+fn true_labels_teach_the_banks_towers_what_a_few_noisy_ones_cannot_and_blinding_changes_no_value() {
+    let world = World::brief(Disclosure::Scores, 3).under(TopLayer::Anchored);
+    let (run, positions) = (Run::whole(&world), world.plan.refit_positions());
+    let sealed = |towers: &Towers| towers.embed(positions.len(), world.fill(1, &positions));
+    // How much higher the lone tower's value is for those who are truly the riskier half.
+    let gap = |towers: &Towers| {
+        let signed = |(row, &risk): (&[u8], &f32)| f32::from(row[0] as i8) * (risk - 0.076).signum();
+        sealed(towers).chunks(3).zip(&world.risks).map(signed).sum::<f32>() / 127.0 / 500.0
+    };
+    let (noisy, retrained) = (run.towers[1].towers(), run.retrained(run.embeddings()));
+    assert!(gap(&retrained) > 0.5 && gap(&noisy) < 0.25, "{} and {}", gap(&retrained), gap(&noisy));
+
+    let [one, other] = [b"1", b"2"].map(|nonce| retrained.clone().blinded(Digest::of(nonce)));
+    assert!(one.to_bytes() != other.to_bytes() && sealed(&one) == sealed(&retrained));
+}
+
+#[test]
+fn a_lesson_is_due_only_if_it_teaches_more_than_the_training_did() {
+    let is_due = |disclosure, label_epsilon, rows| {
+        let mut charter = charter_of(3, disclosure);
+        charter.privacy.label_epsilon = label_epsilon;
+        Lesson::is_due(&Layout::of(&charter), &Plan::new(&charter, rows, None))
+    };
+    let (scores, usual) = (Disclosure::Scores, Epsilon::default());
+    assert!(
+        is_due(scores, usual, 1) && is_due(scores, usual, 12_000_000) && !is_due(scores, usual, 14_000_000)
+    );
+    assert!(!is_due(scores, Epsilon::Off, 1000) && !is_due(Disclosure::Rich, usual, 1000));
+}
+
 const POISONER: MemberId = MemberId(2);
 
 fn assert_poison_is_confined(disclosure: Disclosure, members: usize, poison: impl Fn(&mut World)) {
@@ -259,11 +320,10 @@ fn a_row_scores_the_same_alone_and_whatever_the_members_that_its_panel_lacks_say
         let world = World::brief(disclosure, 5);
         let run = Run::whole(&world);
         let (heads, embeddings, liar) = (run.refitted(), run.embeddings(), MemberId(3));
-        let together = run.risks(&heads);
+        let (together, towers) = (run.risks(&heads), run.frozen());
         for row in [0, 95, 96, 999] {
-            let embed = |member: MemberId| {
-                run.towers[member.index()].towers().embed(1, world.fill(member.index(), &[row]))
-            };
+            let embed =
+                |member: MemberId| towers[member.index()].embed(1, world.fill(member.index(), &[row]));
             let alone: Vec<_> = world.layout.members().iter().map(embed).collect();
             for (alone, all) in alone.iter().zip(&embeddings) {
                 assert_eq!(alone[..], all[row as usize * alone.len()..][..alone.len()]);

@@ -36,6 +36,9 @@ impl Towers {
         made.with_context(|| format!("cannot write to {}", self.out.display()))?;
         write_file(&out.join("towers.safetensors"), &weights.towers)?;
         write_file(&out.join("preprocessing.json"), &weights.preprocessing)?;
+        if identity.name() == identity.charter().label_holder {
+            eprintln!("These towers may have learned from true labels. Never give them to another member.");
+        }
         eprintln!("wrote version {} to {}", weights.version, self.out.display());
         Ok(())
     }

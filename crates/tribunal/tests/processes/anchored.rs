@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, fs};
 use client::{Action, AlertKind, Answer, Prediction, Status};
 use data::{Source, synth};
 use local::{Change, Lifetime, Records};
+use report::Report;
 use serde_json::{Value, json};
 use servers::Browser;
 
@@ -134,6 +135,10 @@ async fn members_that_hold_few_customers_leave_few_applicants_referred() {
         let referred = answers.iter().filter(|it| it.action == Action::Refer).count();
         assert!(20 * referred <= answers.len(), "{referred} were referred among {members} members");
         consortium.passes_the_checker().await;
+
+        let by_holders = consortium.json::<Report>(&["report"]).await.figures.unwrap().by_holders;
+        let mean: f64 = by_holders.iter().map(|it| f64::from(it.holders) * it.share).sum();
+        assert!((mean - 1.0 - 0.425 * (members - 1) as f64).abs() < 0.3, "{by_holders:?}");
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 use servers::Python;
 use tokio::time::timeout;
 
-use crate::support::*;
+use crate::{anchored::ANCHORED, support::*};
 
 const CLIENT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/python");
 
@@ -59,6 +59,24 @@ async fn outside_tools_get_what_the_documents_say() {
     // Python looks for modules in its working directory, and finds the client there.
     pytest.current_dir(scratch.path()).env("TRIBUNAL_CLUSTER", &consortium.cluster.dir);
     run(pytest).await;
+}
+
+#[tokio::test]
+async fn python_reads_anchored_answers_and_reproduces_their_risks() {
+    let (python, weights) = (cluster::blocking(Python::fetch).await.unwrap(), tempfile::tempdir().unwrap());
+    let consortium = Consortium::under(small_world(), &[ANCHORED, "privacy.label_epsilon = 4"]).await;
+    consortium.train().await;
+    success(consortium.command(&["heads", "--out", text(&weights.path().join("heads.safetensors"))]).await);
+    for trainer in consortium.nodes("-trainer-0") {
+        let out = weights.path().join(&trainer.member);
+        success(
+            tribunal(&["export", "towers", "--config", text(&trainer.config), "--out", text(&out)]).await,
+        );
+    }
+    let mut script = python.script(&format!("{CLIENT}/tests/anchored_cluster.py"));
+    script.arg(&consortium.cluster.dir).arg(weights.path());
+    script.env("PYTHONPATH", format!("{}:{CLIENT}/src:{CLIENT}/examples", python.packages.display()));
+    run(script).await;
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 //! to carry them out in an [`Arena`], and tallies the answers beside those of the honest run.
 
 mod catalogue;
+mod collusion;
 mod eavesdropper;
 mod framing;
 mod lies;
@@ -18,6 +19,7 @@ use serde::Serialize;
 
 pub use self::{
     catalogue::{ATTACKS, Aim, Attack, POLISHES, REPLAY},
+    collusion::Collusion,
     eavesdropper::{Clue, Eavesdropper},
     framing::{FRAMINGS, Framer},
     lies::{Lie, Plot},

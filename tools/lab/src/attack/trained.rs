@@ -3,7 +3,7 @@
 
 use charter::{MemberId, MemberSet, Row, Secret, Step};
 use model::{
-    HeadTraining, Heads, Outcomes, Plan, TowerTraining,
+    HeadTraining, Heads, Lesson, Outcomes, Plan, Retraining, TowerTraining, Towers,
     alerts::{self, Alerts, Examined, History, Records, Terms, Watch},
     randomised_response,
 };
@@ -83,10 +83,14 @@ impl Outcome {
 
 impl<'a> Trained<'a> {
     pub fn honestly(scene: &'a Scene, top: TopLayer) -> Self {
-        Self::with(scene, top, MemberId(0), &mut ())
+        Self::with_all(scene, top, &mut [])
     }
 
     pub fn with(scene: &'a Scene, top: TopLayer, meddling: MemberId, meddler: &mut dyn Meddler) -> Self {
+        Self::with_all(scene, top, &mut [(meddling, meddler)])
+    }
+
+    pub fn with_all(scene: &'a Scene, top: TopLayer, meddlers: &mut [(MemberId, &mut dyn Meddler)]) -> Self {
         let (charter, court) = (&scene.charter, Court::new(top, &scene.charter));
         let (layout, seed, epsilon) = (&court.layout, charter.seed, charter.privacy.label_epsilon);
         let plan = Plan::new(charter, scene.labelled.len(), None);
@@ -112,28 +116,42 @@ impl<'a> Trained<'a> {
             let mut embeddings: Vec<_> = (towers.iter_mut().zip(&*scene.tables))
                 .map(|(towers, table)| towers.forward(&customers, |at, out| table.decode(&rows[at], out)))
                 .collect();
-            meddler.send(&positions, &mut embeddings[meddling.index()]);
+            meddlers.iter_mut().for_each(|(member, it)| it.send(&positions, &mut embeddings[member.index()]));
             let embeddings: Vec<_> = embeddings.iter().map(Vec::as_slice).collect();
             let gradients = heads.step(&customers, &embeddings, &rows.iter().map(noisy).collect::<Vec<_>>());
-            meddler.receive(&positions, &gradients[meddling.index()]);
+            meddlers.iter_mut().for_each(|(member, it)| it.receive(&positions, &gradients[member.index()]));
             towers.iter_mut().zip(gradients).for_each(|(towers, gradients)| towers.backward(&gradients));
         }
 
         let rows = scene.rows();
-        let embed = |member: MemberId| {
-            let (towers, table) = (towers[member.index()].towers(), &scene.tables[member.index()]);
+        let embed = |member: MemberId, towers: Towers| {
+            let table = &scene.tables[member.index()];
             let bytes = towers.embed(rows.len(), |at, out| table.decode(&rows[at], out));
             let holds = rows.iter().map(|&row| table.has_record(row)).collect();
             Seal { member, sheet: Sheet { width: layout.embedding_bytes(member), bytes }, holds }
         };
-        let seals: Vec<_> = layout.members().iter().map(embed).collect();
+        let mut seals: Vec<_> =
+            layout.members().iter().zip(&towers).map(|(member, it)| embed(member, it.towers())).collect();
 
         let positions = plan.refit_positions();
         let rows = scene.rows_at(&positions);
         let mut sample: Vec<_> = seals.iter().map(|seal| seal.sheet.select(&rows).bytes).collect();
-        meddler.send(&positions, &mut sample[meddling.index()]);
-        let sample: Vec<_> = sample.iter().map(Vec::as_slice).collect();
+        meddlers.iter_mut().for_each(|(member, it)| it.send(&positions, &mut sample[member.index()]));
         let labels: Vec<_> = rows.iter().map(|&row| scene.defaults(row)).collect();
+        if Lesson::is_due(layout, &plan) {
+            let (bank, lesson) =
+                (charter.bank(), Lesson { embeddings: sample.clone(), defaulted: labels.clone() });
+            let (table, customers) = (&scene.tables[bank.index()], scene.roster.stable_keys(&rows));
+            let mut retraining =
+                Retraining::new(layout, lesson, customers, table.inputs(), seed, &scene.secret(bank));
+            while retraining.step(|positions, out| table.decode(&scene.rows_at(positions), out)) {}
+            seals[bank.index()] = embed(bank, retraining.towers());
+            sample[bank.index()] = seals[bank.index()].sheet.select(&rows).bytes;
+            for (_, meddler) in meddlers.iter_mut().filter(|(member, _)| *member == bank) {
+                meddler.send(&positions, &mut sample[bank.index()]);
+            }
+        }
+        let sample: Vec<_> = sample.iter().map(Vec::as_slice).collect();
         let heads = heads
             .heads()
             .refit(Outcomes::without_fields(&scene.roster.stable_keys(&rows), &sample, &labels), seed);
@@ -174,15 +192,8 @@ impl<'a> Trained<'a> {
             Occasion::NextSeal => self.alerts_on_seal(rows, forged),
             Occasion::Update | Occasion::NewCustomer => self.alerts_on_update(rows, forged),
         };
-        let judge = |(alerts, risks): (Alerts, _)| Outcome {
-            ruling: self.court.rule(risks, missing),
-            accused: alerts.named(),
-        };
-        alerts
-            .into_iter()
-            .zip(self.risks(&said).chunks(self.court.layout.panels().len()))
-            .map(judge)
-            .collect()
+        let outcome = |(alerts, ruling): (Alerts, _)| Outcome { ruling, accused: alerts.named() };
+        alerts.into_iter().zip(self.court.hear(&self.heads, &said, missing)).map(outcome).collect()
     }
 
     fn alerts_on_seal(&self, rows: &[Row], forged: Option<&Seal>) -> Vec<Alerts> {

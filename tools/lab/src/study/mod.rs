@@ -14,7 +14,9 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::{
-    attack::{ATTACKS, Attack, Baseline, InProcess, Outcome, Polishing, Scene, Tally, Trial, live},
+    attack::{
+        ATTACKS, Attack, Baseline, Collusion, InProcess, Outcome, Polishing, Scene, Tally, Trial, live,
+    },
     privacy::{FeatureLeak, LabelLeak, Night, bound, listen_nightly},
     rivals::TopLayer,
 };
@@ -50,6 +52,7 @@ pub struct WorldFindings {
     pub quality: Vec<Quality>,
     pub trials: Vec<Trial>,
     pub polishings: Vec<Polishing>,
+    pub collusions: Vec<Collusion>,
     pub labels: Vec<LabelLeak>,
     pub features: Vec<FeatureLeak>,
 }
@@ -119,6 +122,7 @@ impl WorldFindings {
             quality: baselines.iter().map(Quality::of).collect(),
             trials: trials.collect::<Result<Vec<_>>>()?.concat(),
             polishings: baselines[TopLayer::Tribunal as usize].suffer_polishes()?,
+            collusions: Collusion::all(scene),
             labels: epsilons.par_iter().map(|&epsilon| LabelLeak::measure(scene.clone(), epsilon)).collect(),
             features: members.map(|member| FeatureLeak::measure(tribunal, member)).collect(),
         })
@@ -165,7 +169,9 @@ impl Findings {
         let leaks = leaks.map(|(epsilon, guesses)| format!("{guesses:?} at epsilon {epsilon}"));
         let polished = self.worlds.iter().flat_map(|world| &world.polishings);
         let polished = polished.filter(|it| it.tally.certified_flips > 0).map(|it| format!("{it:?}"));
-        broken.map(|trial| format!("{trial:?}")).chain(polished).chain(leaks).collect()
+        let collusions = self.worlds.iter().flat_map(|world| &world.collusions);
+        let colluded = collusions.filter(|it| it.broken > 0).map(|it| format!("{it:?}"));
+        broken.map(|trial| format!("{trial:?}")).chain(polished).chain(colluded).chain(leaks).collect()
     }
 }
 

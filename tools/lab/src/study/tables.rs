@@ -2,7 +2,7 @@ use std::iter::once;
 
 use super::{Findings, total};
 use crate::{
-    attack::{ATTACKS, Attack, Occasion, POLISHES, REPLAY, Route, Tally, Trial},
+    attack::{ATTACKS, Attack, Collusion, Occasion, POLISHES, REPLAY, Route, Tally, Trial},
     privacy::{Guesses, bound},
     rivals::TopLayer,
 };
@@ -39,6 +39,7 @@ pub fn all(findings: &Findings) -> Vec<(&'static str, String)> {
         ("by world", by_world(findings)),
         ("by attacker", by_attacker(findings)),
         ("updates", updates(findings)),
+        ("anchored", anchored(findings)),
         ("cluster", cluster(findings)),
         ("labels", labels(findings)),
         ("nights", nights(findings)),
@@ -143,6 +144,20 @@ fn updates(findings: &Findings) -> String {
         })
     });
     table(["customer", "attack", "attacked", "certified flips", "flipped", "detected", "framed"], rows)
+}
+
+fn anchored(findings: &Findings) -> String {
+    let row = |attack: &Attack, liars: usize| {
+        let all = findings.worlds.iter().flat_map(|world| &world.collusions);
+        let chosen = all.filter(|it| (it.attack, it.liars.len()) == (attack.name, liars));
+        let counts: [fn(&Collusion) -> u64; 4] =
+            [|it| it.attacked, |it| it.flipped, |it| it.claimed, |it| it.broken];
+        let sums = counts.map(|count| thousands(chosen.clone().map(count).sum()));
+        [attack.name.into(), liars.to_string()].into_iter().chain(sums).collect()
+    };
+    let rows =
+        ATTACKS.iter().filter(|attack| !attack.outage).flat_map(|attack| [row(attack, 1), row(attack, 2)]);
+    table(["attack", "liars", "attacked", "flipped", "said to hold", "said to hold, and flipped"], rows)
 }
 
 fn cluster(findings: &Findings) -> String {

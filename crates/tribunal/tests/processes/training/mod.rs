@@ -11,6 +11,7 @@ mod hangs;
 mod hostages;
 mod inputs;
 mod labels;
+mod lessons;
 mod liars;
 mod long_run;
 mod nights;

@@ -126,6 +126,7 @@ fn outcome(charter: &Charter, answer: &Answer) -> Result<Outcome> {
         risk: answer.risk.with_context(|| format!("the cluster refused an application: {answer:?}"))?,
         declines: answer.prediction == Some(Prediction::Decline),
         certified: answer.could_flip.is_empty() && answer.missing.is_empty(),
+        holds_against: answer.holds_against,
         could_flip: answer.could_flip.iter().filter_map(|name| charter.member(name)).collect(),
     };
     let outcome = Outcome {
