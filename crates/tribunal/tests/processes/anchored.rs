@@ -105,11 +105,10 @@ async fn an_anchored_answer_is_the_same_wherever_it_is_read() -> anyhow::Result<
     assert!(fs::read_to_string(page)?.contains("</b>anchored</div>"));
 
     let mut browser = Browser::start()?;
-    browser.open(&format!(
-        "{}#token={}&customer={customer}",
-        consortium.cluster.console(),
-        consortium.cluster.token
-    ))?;
+    browser.open(&consortium.cluster.console())?;
+    browser.submit("#token", &consortium.cluster.token)?;
+    browser.sees("#versions", "served")?;
+    browser.submit("#customer", customer)?;
     browser.sees("#holds-against", "4 members")?;
     browser.sees("#answer", "5 panels")?;
     browser.sees("#mix", "anchored")?;
