@@ -209,7 +209,7 @@ async fn an_amendment_turns_columns_into_fields_at_the_next_training() {
     let mut consortium = with_loans(&[RICH]).await;
     consortium.train().await;
     assert!(towers_read_the_terms(&consortium).await);
-    amend(&consortium, &["--set", FIELDS]).await;
+    amend(&consortium, &["--set", FIELDS, "--set", "risk_may_fall_with = ['amount', 'term']"]).await;
     consortium.kill("").await;
     consortium.start("");
     consortium.ready("").await;
