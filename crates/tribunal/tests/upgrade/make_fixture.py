@@ -306,7 +306,6 @@ def questions(it: Consortium) -> None:
     status = ("version", "model_digest", "label_privacy", "expelled", "past_versions")
     it.ask_scores("the served version")
     it.ask_cluster("the status", "status", "--json", keep=status)
-    it.ask_cluster("the decision log has no gap", "decisions", "--check", keep=())
     ask_about_the_past(it)
 
     for era in ERAS:

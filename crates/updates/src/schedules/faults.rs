@@ -1,6 +1,6 @@
 //! What befalls the embedders, their disks and their stores.
 
-use super::{hub::Hub, oracle::Outcome, world::World};
+use super::{hub::Hub, intake::SUBMISSIONS, oracle::Outcome, world::World};
 
 impl World {
     pub fn crash(&mut self, at: usize, _: usize) -> Outcome {
@@ -11,6 +11,16 @@ impl World {
 
     pub fn start(&mut self, at: usize, _: usize) -> Outcome {
         self.embedders[at].start();
+        Ok(())
+    }
+
+    /// Each restart begins a stream, and a few of these make more than a cursor lists.
+    pub fn churn(&mut self, at: usize, _: usize) -> Outcome {
+        let restarts = if self.oracle.submissions.len() < SUBMISSIONS / 4 { 7 } else { 0 };
+        for act in [Self::crash, Self::start, Self::send, Self::finish].repeat(restarts) {
+            self.tick();
+            act(self, at, 1)?;
+        }
         Ok(())
     }
 

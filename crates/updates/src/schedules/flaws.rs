@@ -127,7 +127,7 @@ pub const FLAWS: &[(Flaw, &str)] = &[
     (Flaw::DoubtIsEnded, "cut B0 673; erase B0 862; finish B0 76; send M1 154"),
     (
         Flaw::LifeByCount,
-        "erase M1 525; step B1 284; step B1 489; send B0 209; step B1 360; retry B1 323; step B1 652; old_site M0 692; land M0 549; retry B1 713; finish B1 155; erase M1 734",
+        "erase B0 0; finish B0 1; send B0 0; step B0 1; old_site B0 0; erase B1 0; finish B1 1; land B0 0",
     ),
     (
         Flaw::TableEndsErasure,
@@ -135,7 +135,7 @@ pub const FLAWS: &[(Flaw, &str)] = &[
     ),
     (
         Flaw::HighestEnds,
-        "send M0 0; erase B0 0; finish B0 5; hide B0 0; send M1 0; finish M1 1; collect M1 0; retry B1 0; finish B1 5",
+        "send B1 442; leap B0 95; send B1 394; erase B1 460; retry B0 182; step B1 403; finish B0 490; send B0 772",
     ),
     (
         Flaw::NoHandBack,
@@ -157,7 +157,7 @@ pub const FLAWS: &[(Flaw, &str)] = &[
     ),
     (
         Flaw::ThinRepeats,
-        "send M0 334; send M1 939; finish M1 466; retry M1 26; step M0 81; retry M0 668; erase B1 730; step M1 156; finish M0 3; retry M0 695; collect M0 607; finish M0 837; finish B1 592; retry M1 322; finish M1 22; finish M1 250; finish M0 730; collect B0 395; collect M1 345; thin M0 232",
+        "send M0 0; finish M0 1; send M0 0; finish M0 1; hide M0 0; retry M1 1; finish M1 1; start M0 0; collect M0 0; thin M0 0",
     ),
     (Flaw::NoAfter, "erase M0 576; finish B0 726; send M0 651"),
     (

@@ -19,7 +19,7 @@ use super::{
 use crate::{Appended, Loss, Submission};
 
 /// No schedule has more.
-const SUBMISSIONS: usize = 128;
+pub const SUBMISSIONS: usize = 256;
 
 /// One arrival of a submission at an embedder.
 #[derive(Clone, Copy)]
@@ -183,13 +183,16 @@ impl World {
             // It has failed, or its replies are lost.
             Some(_) => return Ok(()),
         };
-        let (log, journalled) = (self.embedders[at].log(), self.embedders[at].journalled());
+        let (party, journalled) = (self.embedders[at].party, self.embedders[at].journalled());
         for (attempt, outcome) in job.attempts.into_iter().zip(outcomes) {
             let Appended::At(position) = outcome else { continue };
-            let copy = log.index().submission(id_of(attempt.submission, 0)).map(|known| known.batch);
-            let copy = copy.filter(|&batch| journalled.contains(batch));
-            let copy =
-                copy.filter(|batch| self.oracle.submissions[attempt.submission].copies.contains(batch));
+            let mut copies = self.oracle.submissions[attempt.submission].copies.iter().copied();
+            let has_it = |batch| {
+                self.oracle.batches[party][&batch]
+                    .submissions()
+                    .any(|it| it == (attempt.submission, position))
+            };
+            let copy = copies.find(|&batch| journalled.contains(batch) && has_it(batch));
             need(copy.is_some(), "nothing lost", "acknowledged without two copies")?;
             self.oracle.acknowledged(attempt, position, copy.unwrap(), self.now);
         }

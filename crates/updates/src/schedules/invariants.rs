@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use charter::{BatchId, Register};
+use charter::{BatchId, LogCursor, Register};
 
 use super::{
     flaws,
@@ -77,6 +77,12 @@ impl World {
         let mut heard = &followed.served.batches | &followed.heard.batches;
         heard.extend(self.held(at).iter().flat_map(|batch| &self.oracle.batches[party][batch].seen));
         let reported = self.oracle.batches_that(party, |batch| gaps.contains(batch));
+        // A short cursor leaves it to its batches to name the older streams, and those names are lost with them.
+        let batches = &self.oracle.batches[party];
+        if BTreeSet::from_iter(batches.keys().map(|batch| batch.stream)).len() > LogCursor::MAX_STREAMS {
+            let lost = reported.union(&self.oracle.given_up).filter_map(|batch| batches.get(batch));
+            lost.flat_map(|batch| &batch.seen).for_each(|batch| _ = heard.remove(batch));
+        }
         if !reported.is_empty() {
             self.oracle.count(Event::LossReported);
         }

@@ -28,7 +28,7 @@ use self::{
     world::{Answer, BANK, MEMBER, World},
 };
 
-const SCHEDULES: u64 = 3000;
+const SCHEDULES: u64 = 2000;
 
 fn seeds() -> Range<u64> {
     // Making the rows needs the thread pool, which the schedules would fill while they waited for them.

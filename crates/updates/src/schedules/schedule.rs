@@ -23,7 +23,8 @@ const WORK: [Act; 10] = [
     ("land", World::land, 4),
 ];
 /// Each seed has about half of these.
-const EXTRAS: [Act; 17] = [
+const EXTRAS: [Act; 18] = [
+    ("churn", World::churn, 2),
     ("time_out", World::time_out, 8),
     ("crash", World::crash, 2),
     ("old_disk", World::old_disk, 2),

@@ -60,7 +60,7 @@ async fn upgrade_from(release: &str) {
     let mut upgraded = Upgraded::unpack(release);
     let store = upgraded.cluster.store("bank").join("updates");
     disk::snapshot(&store).unwrap();
-    upgraded.start().await;
+    upgraded.start(release).await;
     upgraded.join_decisions().await;
     let mut differences = Vec::new();
     for step in &upgraded.steps {
@@ -122,13 +122,16 @@ impl Upgraded {
     }
 
     /// As `docs/installing.md` says.
-    async fn start(&mut self) {
+    async fn start(&mut self, release: &str) {
         for node in self.cluster.nodes.clone() {
             self.cluster.start(&node.name, Lifetime::Tethered).unwrap();
         }
         let ledger = self.cluster.node("bank-ledger-0").unwrap();
         eventually("the ledger is ready", async || ledger.is_ready().await).await;
-        success(self.command(&["repair", "restore-ledger"]).await);
+        // Release 1 left no mark in the ledger.
+        if release != "1.0.0" {
+            success(self.command(&["repair", "restore-ledger"]).await);
+        }
         for node in &self.cluster.nodes {
             eventually(&format!("{} is ready", node.name), async || node.is_ready().await).await;
         }
@@ -148,10 +151,8 @@ impl Upgraded {
     /// Today's program ships the decisions that a crash left on the disks. They are then joined with their stream's
     /// earlier files, which would otherwise take twenty minutes.
     async fn join_decisions(&self) {
-        eventually("the decisions arrive", async || {
-            self.command(&["decisions", "--check"]).await.status.success()
-        })
-        .await;
+        let last = self.steps.iter().rfind(|step| step.arguments[0] == "decisions").unwrap();
+        eventually("the decisions arrive", async || last.repeat().await.is_empty()).await;
         let store = Store::open(&StoreConfig::folder(&self.cluster.store("bank"))).unwrap();
         let (before, disk) = (store.list("decisions").await.unwrap(), self.cluster.dir.join("joiner"));
         let mirror = decisions::Mirror::open(&disk, store.clone(), Default::default(), Default::default());
@@ -209,6 +210,18 @@ fn differences(place: &str, former: &Value, now: &Value) -> Vec<String> {
             let place = fields.get("customer_id").and_then(Value::as_str).unwrap_or(place);
             let of_field = |(name, former)| differences(&format!("{place}.{name}"), former, &now[name]);
             fields.iter().filter(|(name, _)| !CHANGED.contains(&name.as_str())).flat_map(of_field).collect()
+        }
+        // Reasons that are within noise are no longer given.
+        (Value::Array(former), Value::Array(now)) if place.ends_with(".reasons") => {
+            let is_new =
+                |now: &&Value| former.iter().all(|former| !differences(place, former, now).is_empty());
+            now.iter().filter(is_new).map(|now| format!("{place} now has {now}")).collect()
+        }
+        (Value::Number(former), Value::Number(now))
+            if place.ends_with(".log_odds")
+                && (former.as_f64().unwrap() - now.as_f64().unwrap()).abs() < 1e-5 =>
+        {
+            Vec::new()
         }
         (Value::Array(former), Value::Array(now)) if former.len() == now.len() => {
             former.iter().zip(now).flat_map(|(former, now)| differences(place, former, now)).collect()
