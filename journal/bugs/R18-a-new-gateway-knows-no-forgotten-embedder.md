@@ -21,3 +21,5 @@ Only the gateways that were running then allow for it, as in R16. The member cou
 Each gateway lists one folder of the bank's store every second, and each coordinator every 3 s. `EnlistRequest` has a new field.
 
 **Attacked.** An independent tester found R22 and R23, which are fixed.
+
+**Since 5.0.0,** [one list of embedders](../one-list-of-embedders.md) has replaced this mechanism. Its tests are in `commit/tests/stories/stays.rs` and `edge/security.rs`.

@@ -14,3 +14,5 @@ The embedder acknowledged an update, its peer lost payroll's store, and gateways
 **Since then,** the fix of [R23](R23-a-retired-embedder-stays-in-the-copy.md) replaced this one, and that of [R41](R41-a-restored-leave-deleted-a-live-embedder.md) brought it back. A leave now also names one process.
 
 **Cost.** One digest for each listed embedder at each call.
+
+**Since 5.0.0,** [one list of embedders](../one-list-of-embedders.md) has replaced this mechanism. Its tests are in `commit/tests/stories/stays.rs` and `edge/security.rs`.

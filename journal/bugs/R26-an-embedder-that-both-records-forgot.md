@@ -25,3 +25,8 @@ The same gap is open for a few seconds after an embedder starts, or after the me
 
 **Cost.** `EnlistReply` and `PresenceReply` each have a new field, and each embedder lists one folder of its store every second. If an embedder retires while its member's store is away, or that store is put back to before it retired, its object stays until a peer has run for two hours.
 An outage of that store then makes the member missing. An embedder whose store hangs takes up to 2 s to give up on the deletion as it stops.
+
+**Since 5.0.0,** [one list of embedders](../one-list-of-embedders.md) has replaced `peers.rs` and its cost. The gap is narrower in two ways: an embedder acknowledges nothing until its member's store has its stay, and gateways' pings tell its peers of it too.
+
+**Why the rest stays open.** The peer has reached neither its store nor the bank since the other embedder started, and the bank has lost both records and restarted its nodes. Compare a history in which that embedder never existed, and the peer's line was merely cut during an outage of its store.
+Every node that a gateway can reach holds the same in both. In the second, answers must be full within a second of the line's return. To refuse in both breaks that promise. To make them differ, a new embedder must wait for every peer, and then it cannot replace a dead one.

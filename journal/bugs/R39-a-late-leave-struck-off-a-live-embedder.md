@@ -14,3 +14,5 @@ A leave ends no stay but its own.
 **What was left** is [R40](R40-a-late-enlistment-passes-for-a-new-process.md), whose fix has replaced the notion of the latest stay.
 
 **Cost.** An embedder's start takes one more read of the ledger, and its leave three. If the one before it crashed, and a process leaves before the ledger has heard of it, the address stays listed, as it would after the crash alone.
+
+**Since 5.0.0,** [one list of embedders](../one-list-of-embedders.md) has replaced this mechanism. Its tests are in `commit/tests/stories/stays.rs` and `edge/security.rs`.

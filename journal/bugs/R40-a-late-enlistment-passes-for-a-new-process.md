@@ -16,3 +16,5 @@ Ordering the stays by their clocks was rejected, since one wrong clock would voi
 
 **Cost.** `Enlist` has a new field and a reply, and the stays in the ledger have a new format. A start after a crash takes one more write to the ledger.
 If a process leaves before a reply has named the one that crashed before it, the address stays listed, as it would after the crash alone.
+
+**Since 5.0.0,** [one list of embedders](../one-list-of-embedders.md) has replaced this mechanism. Its tests are in `commit/tests/stories/stays.rs` and `edge/security.rs`.

@@ -17,3 +17,5 @@ A coordinator that starts cannot tell this history from R23's, since both record
 **Cost.** R23 is open again. It degrades answers, and makes none wrong.
 
 **Checked.** A reviewer found that two tests of late leaves in `copyist.rs` would now pass even if such a leave ended the next stay, since a coordinator that served none keeps the last stay anyway. They now assert that the stay has not ended, and compare the copy as the coordinator that served the leave.
+
+**Since 5.0.0,** [one list of embedders](../one-list-of-embedders.md) has replaced this mechanism. Its tests are in `commit/tests/stories/stays.rs` and `edge/security.rs`.

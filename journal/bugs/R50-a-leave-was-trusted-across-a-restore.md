@@ -14,3 +14,5 @@ A coordinator that first serves a leave *after* the restore, because it was paus
 **Test.** `a_leave_from_before_a_break_with_the_ledger_does_not_take_its_address_from_the_copy`, in `edge/security.rs`. Without the fix, the address leaves the copy. With this fix and R26's, the tester's script keeps the address, and none of its 20 answers is certified.
 
 **Cost.** If the ledger restarts between a leave and the next comparison of the copy, the two hours of [R23](R23-a-retired-embedder-stays-in-the-copy.md) apply. That comparison comes within a second, unless the bank's store is down.
+
+**Since 5.0.0,** [one list of embedders](../one-list-of-embedders.md) has replaced this mechanism. Its tests are in `commit/tests/stories/stays.rs` and `edge/security.rs`.

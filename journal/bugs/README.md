@@ -10,8 +10,6 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 | bug | what is left |
 |---|---|
 | N47 | Lost entries, or a version that is no longer kept, end a `replay` if the leader's disk lacks the peaks too, although a standby's has them. |
-| R23 | A leave that a coordinator only finds in the ledger takes two hours to clear the copy of the directory, since trusting it at once caused R41. |
-| R51 | Since the fix of R26, a retired embedder whose object stays under `peers/` keeps its say for two hours. |
 | L26 | Since the fix of L25, a mirror that never heard of a stream leaves it `unclosed` if the gateway's disk is lost. |
 | R26 | An embedder that both of the bank's records have forgotten has no say at a new gateway, if none of its peers ever heard of it. |
 

@@ -9,7 +9,7 @@ Found by an independent tester.
 **Fix.** The leader's pulse says when a member's embedders have failed it for 3 s, or it has waited that long to read or write the entries in the bank's store. Coordinators then compare too, and they also count the members whose embedders answer.
 The rules against a member that snubs whoever leads are those of a pause: the standby's wait doubles each time, up to five minutes, and a rollback spares one member.
 
-**Tests.** `between_runs_a_standby_takes_over_from_a_leader_that_alone_cannot_reach_a_members_embedders`, in `training/hostages.rs`, and the script `v48_an_idle_leader_that_is_cut_off_stays`, which was an expected failure. No test cuts only the leader off from the store between runs.
+**Tests.** `between_runs_a_standby_takes_over_from_a_leader_that_alone_cannot_reach_a_members_embedders`, in `training/hostages.rs`, and `between_runs_an_update_is_served_although_the_leaders_packets_to_its_member_are_lost` beside it. No test cuts only the leader off from the store between runs.
 
 **Cost.** While a member's embedders are all down, each coordinator calls every trainer and embedder up to twice a second. A dishonest member can now bring about takeovers through its embedders, and between runs, at the same falling rate as through its trainers.
 

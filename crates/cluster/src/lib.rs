@@ -18,6 +18,7 @@ pub mod release;
 mod remembered;
 mod renewal;
 pub mod store;
+mod stored_stays;
 pub mod tables;
 mod threads;
 pub mod wire;
@@ -27,6 +28,7 @@ use std::error::Error;
 pub use floor_file::FloorFile;
 pub use node::Node;
 pub use remembered::{LastRun, LastVersion, Remembered};
+pub use stored_stays::StoredStays;
 pub use threads::{blocking, give_way, in_background, on_own_thread, vital};
 
 const MAX_QUOTED_CHARS: usize = 1000;

@@ -71,6 +71,15 @@ pub fn document<T: DeserializeOwned>(json: &[u8]) -> Result<T, Status> {
         .map_err(|error| Status::invalid_argument(format!("a malformed document: {error}")))
 }
 
+/// No bytes stand for a copy that has nothing.
+pub fn stays(json: &[u8]) -> Result<commit::presence::Stays, Status> {
+    match json.len() {
+        0 => Ok(Default::default()),
+        1..=commit::presence::Stays::MAX_BYTES => document(json),
+        _ => Err(Status::invalid_argument("the list of embedders is too long")),
+    }
+}
+
 /// Whether the call might succeed if it were made again. The other codes halt a run.
 pub fn is_retryable(status: &Status) -> bool {
     !matches!(status.code(), Code::FailedPrecondition | Code::InvalidArgument | Code::OutOfRange)

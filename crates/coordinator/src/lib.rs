@@ -6,7 +6,6 @@ mod assess;
 mod attachments;
 mod attempt;
 mod bank_alone;
-mod copyist;
 mod draws;
 mod election;
 mod error;
@@ -67,8 +66,8 @@ use tokio::{
 use tonic::service::Routes;
 
 use self::{
-    bank_alone::BankAlone, copyist::Copyist, hearsay::Hearsay, metrics::Metrics, overlay::Overlay,
-    reach::TableHealth, registry::Registry,
+    bank_alone::BankAlone, hearsay::Hearsay, metrics::Metrics, overlay::Overlay, reach::TableHealth,
+    registry::Registry,
 };
 
 pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListener) -> anyhow::Result<()> {
@@ -98,15 +97,14 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         node: node.clone(),
     });
     let admit = |peer: Peer| matches!(peer.role, Role::Trainer | Role::Embedder);
-    let copyist = Arc::new(Copyist::new(node.charter.members.len()));
-    let registry = Arc::new(Registry::start(&node, directory, hub.hearsay.clone(), &copyist));
+    let registry = Arc::new(Registry::start(&node, directory, hub.hearsay.clone()));
     let routes = Routes::new(DirectoryServer::from_arc(registry.clone()));
     tokio::select! {
         served = net::serve(listener, &node.identity, admit, routes, node.stopping.clone()) => Ok(served?),
         never = election::stand(hub.clone()) => match never {},
         never = heartbeat::keep(&node, &hub.ledger, || async { News::Coordinator(registry.attendance()) }) => match never {},
         never = control::conduct::keep(&node, hub.store(), || hub.metrics.conduct(hub.charter())) => match never {},
-        never = copyist.keep(&hub.directory, hub.store()) => match never {},
+        never = registry.store_stays(hub.store()) => match never {},
         never = file_charter(&hub) => match never {},
         never = copy_models(&hub) => match never {},
         never = follow_runs(&hub) => match never {},

@@ -2,49 +2,72 @@
 //! trainers are alive, standbys too, without asking them.
 //!
 //! No call touches the ledger itself. Each member and role has one [`Writer`], which gathers the calls
-//! that are waiting and serves them all with one read and at most one write. For embedders it is twice that, and
-//! a few more if one starts or leaves. So the load that a member puts on the ledger does not grow with the number of its calls.
+//! that are waiting and serves them all with one read and at most one write. For embedders it is twice that,
+//! since it also merges their [`Stays`]. So the load that a member puts on the ledger does not grow with the number of its calls.
 
 use std::{
     collections::BTreeMap,
+    convert::Infallible,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use charter::{Charter, Role, RunId};
 use cluster::{
-    Node,
+    Node, StoredStays,
     identity::Peer,
     ledger::LedgerError,
-    quota::{Account, Exceeded, MAX_ADDRESSES, MAX_OPEN_STAYS, Resource},
-    wire::{EnlistReply, EnlistRequest, directory_server},
+    quota::{Account, Exceeded, MAX_ADDRESSES, Resource},
+    store::Store,
+    wire::{self, EnlistReply, EnlistRequest, directory_server},
 };
-use commit::presence::tag_of;
+use commit::presence::{Stays, tag_of};
 use control::ledger::{
-    directory::{Directory, Nodes, STRUCK_OFF, STRUCK_OFF_FOR},
-    directory_copy::digest_of,
+    directory::{Directory, Nodes},
     heartbeat::Attendance,
-    stays::Stays,
 };
+use futures::future::select_all;
 use tokio::{
     sync::{mpsc, oneshot, watch},
-    time::sleep,
+    time::{sleep, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Request, Response, Status};
 
-use super::{copyist::Copyist, hearsay::Hearsay};
+use super::hearsay::Hearsay;
 
 /// A node that has not called for this long is taken to be down.
 const ABSENCE: Duration = Duration::from_millis(3500);
 /// The least time between one writer's uses of the ledger.
 const SPACING: Duration = Duration::from_millis(50);
+/// The bank's store is compared even with no news, since it may have been restored.
+const STORE_COMPARED_EVERY: Duration = Duration::from_secs(3);
+/// The least time between those comparisons, whatever a member sends.
+const STORE_SPACING: Duration = Duration::from_millis(200);
 const MAX_BATCH: usize = 4 * MAX_ADDRESSES;
 const MAX_NAME_CHARS: usize = 64;
 
 /// When each listed node last called this coordinator, by its address.
 type Heard = BTreeMap<String, Instant>;
-type Call = (EnlistRequest, oneshot::Sender<Result<EnlistReply, Status>>);
+
+struct Call {
+    request: EnlistRequest,
+    /// The caller's copy.
+    stays: Stays,
+    reply: oneshot::Sender<Result<EnlistReply, Status>>,
+}
+
+impl Call {
+    /// Whether the caller has left since, or another process has come to the address that it leaves. `known` has its copy.
+    fn is_late(&self, known: &Stays) -> bool {
+        let [then, now] = [&self.stays, known].map(|stays| stays.open_at(&self.request.address));
+        if self.request.leaving {
+            !now.is_subset(&then)
+        } else {
+            now.is_empty() && !then.is_empty() && known.tags().is_some()
+        }
+    }
+}
 
 pub struct Registry {
     charter: Arc<Charter>,
@@ -56,27 +79,24 @@ pub struct Registry {
 struct WriterHandle {
     calls: mpsc::Sender<Call>,
     heard: watch::Receiver<Heard>,
+    stays: watch::Sender<Stays>,
     _task: AbortOnDropHandle<()>,
 }
 
 impl Registry {
-    pub fn start(node: &Node, directory: Directory, hearsay: Arc<Hearsay>, copyist: &Arc<Copyist>) -> Self {
+    pub fn start(node: &Node, directory: Directory, hearsay: Arc<Hearsay>) -> Self {
         let start = |peer: Peer| {
             let ((calls, queue), (hear, heard)) = (mpsc::channel(MAX_BATCH), watch::channel(Heard::new()));
             let account = node.identity.accounts().of(peer.member).clone();
-            let writer = Writer {
-                directory: directory.clone(),
-                peer,
-                account,
-                heard: hear,
-                struck_off: StruckOff::default(),
-                copyist: copyist.clone(),
-            };
+            let stays = watch::Sender::<Stays>::default();
+            let writer =
+                Writer { directory: directory.clone(), peer, account, heard: hear, stays: stays.clone() };
             (
                 peer,
                 WriterHandle {
                     calls,
                     heard,
+                    stays,
                     _task: AbortOnDropHandle::new(tokio::spawn(cluster::vital(writer.run(queue)))),
                 },
             )
@@ -89,6 +109,16 @@ impl Registry {
         }
     }
 
+    /// Keeps each member's stays in the bank's store too. No enlistment waits for that, so the store may be down meanwhile.
+    pub async fn store_stays(&self, store: &Store) -> Infallible {
+        let writers = self.writers.iter().filter(|(peer, _)| peer.role == Role::Embedder);
+        let mut keeping = Vec::new();
+        for (peer, writer) in writers {
+            keeping.push(Box::pin(keep_in_store(&writer.stays, store, self.charter.name(peer.member))));
+        }
+        select_all(keeping).await.0
+    }
+
     pub fn attendance(&self) -> Attendance {
         let mut trainers = Vec::new();
         for (peer, writer) in self.writers.iter().filter(|(peer, _)| peer.role == Role::Trainer) {
@@ -97,6 +127,19 @@ impl Registry {
             trainers.extend(alive.map(|(address, _)| (member.to_owned(), address.clone())));
         }
         Attendance { trainers, complete: self.opened.elapsed() > ABSENCE }
+    }
+}
+
+async fn keep_in_store(stays: &watch::Sender<Stays>, store: &Store, member: &str) -> Infallible {
+    let mut news = stays.subscribe();
+    loop {
+        let own = news.borrow_and_update().clone();
+        match async { StoredStays::read(store, member).await?.merge(&own).await }.await {
+            Ok(stored) => _ = stays.send_if_modified(|stays| stays.merge(&stored)),
+            Err(error) => tracing::debug!("cannot store the list of {member}'s embedders yet: {error}"),
+        }
+        sleep(STORE_SPACING).await;
+        timeout(STORE_COMPARED_EVERY, news.changed()).await.ok();
     }
 }
 
@@ -112,7 +155,7 @@ impl directory_server::Directory for Registry {
         }
         request.name =
             request.name.chars().filter(|&c| !cluster::is_control(c)).take(MAX_NAME_CHARS).collect();
-        request.follows = request.follows.iter().copied().take(MAX_OPEN_STAYS).collect();
+        let stays = wire::stays(&std::mem::take(&mut request.stays_json))?;
 
         if peer.role == Role::Trainer {
             self.hearsay.note(peer.member, RunId(request.last_run), request.unix_ms);
@@ -120,7 +163,7 @@ impl directory_server::Directory for Registry {
         let writer = self.writers.get(&peer);
         let writer = writer.ok_or_else(|| Status::permission_denied("only trainers and embedders enlist"))?;
         let (reply, outcome) = oneshot::channel();
-        writer.calls.send((request, reply)).await.ok();
+        writer.calls.send(Call { request, stays, reply }).await.ok();
         outcome.await.map_err(|_| Status::unavailable("the ledger is unavailable"))?.map(Response::new)
     }
 }
@@ -131,22 +174,8 @@ struct Writer {
     peer: Peer,
     account: Arc<Account>,
     heard: watch::Sender<Heard>,
-    struck_off: StruckOff,
-    copyist: Arc<Copyist>,
-}
-
-/// When this coordinator first saw that each address had been struck off.
-#[derive(Default)]
-struct StruckOff(BTreeMap<String, Instant>);
-
-impl StruckOff {
-    /// Drops from the list those that can no longer be taking updates.
-    fn expire(&mut self, nodes: &mut Nodes, now: Instant) {
-        self.0.retain(|address, _| nodes.get(address).is_some_and(|name| name == STRUCK_OFF));
-        nodes.retain(|address, name| {
-            name != STRUCK_OFF || now - *self.0.entry(address.clone()).or_insert(now) < STRUCK_OFF_FOR
-        });
-    }
+    /// This coordinator's copy. For trainers it stays empty.
+    stays: watch::Sender<Stays>,
 }
 
 impl Writer {
@@ -159,100 +188,63 @@ impl Writer {
     }
 
     /// If the ledger fails, the calls are dropped, which tells their callers so.
-    async fn serve(&mut self, mut calls: Vec<Call>) {
+    async fn serve(&mut self, calls: Vec<Call>) {
         // A node that calls is alive, whether or not the ledger is.
         self.heard.send_modify(|heard| {
-            for (request, _) in &calls {
+            for Call { request, .. } in &calls {
                 heard.entry(request.address.clone()).and_modify(|last| *last = Instant::now());
             }
         });
-        let (stored, asked) = (self.copyist.last_read(self.peer.member), control::clock::now());
-        let retires = |(request, _): &Call| request.leaving && !request.cursor.is_empty();
-        let cursors = calls
-            .iter()
-            .filter(|it| retires(it))
-            .filter_map(|it| cluster::wire::log_cursor(&it.0.cursor).ok());
-        if let Some(cursor) = cursors.reduce(|all, it| commit::presence::retired_with(&all, &it)) {
-            if let Err(exceeded) = self.account.may_change_addresses() {
-                let refusal = Status::from(exceeded);
-                calls.extract_if(.., |it| retires(it)).for_each(|it| _ = it.1.send(Err(refusal.clone())));
-            } else {
-                let Ok(has_written) = self.directory.note_retired(self.peer, &cursor).await else { return };
-                self.account.charge_address_changes(has_written.into());
+        let mut admitted = vec![Ok(()); calls.len()];
+        // The stays go first, so that no address is taken off before the ledger has the cursor that its embedder left with.
+        let Ok(stays) = self.merge_stays(&calls, &mut admitted).await else { return };
+        let edit = |nodes: &mut Nodes| {
+            let heard = self.heard.borrow().clone();
+            let mut edit = Edit { nodes, heard, account: &self.account, changes: 0 };
+            let mut outcomes = admitted.clone();
+            for (call, outcome) in calls.iter().zip(&mut outcomes) {
+                if outcome.is_ok() && !call.is_late(&stays) {
+                    *outcome = edit.apply(&call.request);
+                }
             }
-        }
-        let mut outcomes = Vec::from_iter(calls.iter().map(|_| Ok(())));
-        let Ok((changes, mut listed)) = self.edit(&calls, &mut outcomes).await else { return };
+            edit.heard.retain(|address, _| edit.nodes.contains_key(address));
+            (outcomes, edit.heard, edit.changes, Vec::from_iter(nodes.keys().map(|it| tag_of(it))))
+        };
+        let Ok((outcomes, heard, changes, listed)) = self.directory.update(self.peer, edit).await else {
+            return;
+        };
+        self.heard.send_replace(heard);
         self.account.charge_address_changes(changes);
-        let mut noted = Stays::default();
-        if self.peer.role == Role::Embedder {
-            // A change of the list has paid for this write too. Any other that is refused comes again with the next call.
-            let note = |stays: &mut Stays| {
-                noted = stays.clone();
-                for ((call, _), _) in calls.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok()) {
-                    let address = digest_of(&call.address);
-                    // The leave of an address that was never there is no news.
-                    if !call.leaving || noted.at(address).is_some() || !stored.at(address).is_empty() {
-                        noted.note((address, call.stay), call.leaving, &call.follows, &stored.at(address));
-                    }
-                }
-                let is_written =
-                    noted != *stays && (changes > 0 || self.account.may_change_addresses().is_ok());
-                if is_written {
-                    stays.clone_from(&noted);
-                }
-                is_written
-            };
-            let Ok(is_written) = self.directory.update_stays(self.peer.member, note).await else { return };
-            self.account.charge_address_changes((is_written && changes == 0).into());
-            // Until that write, another coordinator could still act on the leave of the process before.
-            if is_written {
-                let Ok((_, now)) = self.edit(&calls, &mut outcomes).await else { return };
-                listed = now;
-            }
-        }
-        let peers = listed.iter().filter(|(_, name)| self.peer.role == Role::Embedder && *name != STRUCK_OFF);
-        let peers = Vec::from_iter(peers.map(|(address, _)| tag_of(address)));
-        for ((request, reply), outcome) in calls.into_iter().zip(outcomes) {
-            if outcome.is_ok() && self.peer.role == Role::Embedder {
-                self.copyist.note(self.peer.member, &request, asked, &listed);
-            }
-            let before = noted.before((digest_of(&request.address), request.stay));
-            reply
-                .send(outcome.map(|()| EnlistReply { before, peers: peers.clone() }).map_err(Status::from))
-                .ok();
+        let reply = EnlistReply { stays_json: wire::json(&stays), listed };
+        for (call, outcome) in calls.into_iter().zip(outcomes) {
+            call.reply.send(outcome.map(|()| reply.clone()).map_err(Status::from)).ok();
         }
     }
 
-    /// Applies to the list the calls that have not been refused. Returns the number of changes, and the list.
-    async fn edit(
-        &mut self,
+    /// Merges the callers' copies, this coordinator's and the ledger's. A call with news is refused if the quota is spent.
+    async fn merge_stays(
+        &self,
         calls: &[Call],
-        outcomes: &mut Vec<Result<(), Exceeded>>,
-    ) -> Result<(usize, Nodes), LedgerError> {
-        let mut edit = |nodes: &mut Nodes, stays: &Stays| {
-            self.struck_off.expire(nodes, Instant::now());
-            let heard = self.heard.borrow().clone();
-            let mut edit = Edit { nodes, heard, account: &self.account, changes: 0 };
-            let apply = |((call, _), so_far): (&Call, &Result<(), Exceeded>)| {
-                so_far.clone()?;
-                let is_late =
-                    call.leaving && stays.has_another((digest_of(&call.address), call.stay), &call.follows);
-                if is_late { Ok(()) } else { edit.apply(call) }
-            };
-            let outcomes: Vec<_> = calls.iter().zip(&*outcomes).map(apply).collect();
-            edit.heard.retain(|address, _| edit.nodes.contains_key(address));
-            (outcomes, edit.heard, edit.changes, nodes.clone())
-        };
-        let (now, heard, changes, listed) =
-            if self.peer.role == Role::Embedder && calls.iter().any(|it| it.0.leaving) {
-                self.directory.update_given_stays(self.peer, edit).await?
-            } else {
-                self.directory.update(self.peer, |nodes| edit(nodes, &Stays::default())).await?
-            };
-        *outcomes = now;
-        self.heard.send_replace(heard);
-        Ok((changes, listed))
+        admitted: &mut [Result<(), Exceeded>],
+    ) -> Result<Stays, LedgerError> {
+        let mut stays = self.stays.borrow().clone();
+        if self.peer.role != Role::Embedder {
+            return Ok(stays);
+        }
+        for (call, admitted) in calls.iter().zip(admitted) {
+            let mut merged = stays.clone();
+            if merged.merge(&call.stays) {
+                *admitted = self.account.may_change_addresses();
+            }
+            if admitted.is_ok() {
+                stays = merged;
+            }
+        }
+        let is_news = self.stays.send_if_modified(|own| own.merge(&stays));
+        self.account.charge_address_changes(is_news.into());
+        let stays = self.directory.merge_stays(self.peer.member, &stays).await?;
+        self.stays.send_if_modified(|own| own.merge(&stays));
+        Ok(stays)
     }
 }
 
@@ -279,8 +271,6 @@ impl Edit<'_> {
                 self.nodes.insert(address.clone(), name.clone());
             }
             self.changes += 1;
-        } else if let Some(listed) = self.nodes.get_mut(address).filter(|it| *it == STRUCK_OFF) {
-            listed.clone_from(name);
         }
         self.heard.insert(address.clone(), Instant::now());
         Ok(())
@@ -296,22 +286,5 @@ impl Edit<'_> {
             self.nodes.remove(&address);
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_embedder_that_is_struck_off_stays_listed_until_it_can_take_no_more_updates() {
-        let mut nodes = Nodes::from([("a:1".into(), STRUCK_OFF.into()), ("b:1".into(), "b".into())]);
-        let (mut struck_off, began) = (StruckOff::default(), Instant::now());
-        let stops_after = commit::presence::LONGEST_ISOLATION + charter::LONGEST_LEASE;
-        let listed = [Duration::ZERO, stops_after, STRUCK_OFF_FOR].map(|after| {
-            struck_off.expire(&mut nodes, began + after);
-            nodes.len()
-        });
-        assert_eq!(listed, [2, 2, 1]);
     }
 }

@@ -105,7 +105,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         () = listener.serve(api, node.stopping.clone()) => {}
         never = versions.keep() => match never {},
         never = members.keep_pinging(directory) => match never {},
-        never = members.keep_reading_the_copy(&store) => match never {},
+        never = members.keep_reading_stays(&store) => match never {},
         never = log.keep_announcing(&ledger) => match never {},
         ended = &mut mirroring => match ended? {},
         never = tokens.watch() => match never {},

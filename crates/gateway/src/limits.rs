@@ -137,8 +137,8 @@ pub const FLOOR_RETRY: Duration = Duration::from_millis(200);
 // Pings. How often they are sent follows from the charter, in `commit::presence`.
 
 pub const DIRECTORY_REFRESH: Duration = Duration::from_millis(250);
-/// Between reads of its copy in the bank's store.
-pub const DIRECTORY_COPY_REFRESH: Duration = Duration::from_secs(1);
+/// Between reads of the embedders' stays in the bank's store.
+pub const STORED_STAYS_REFRESH: Duration = Duration::from_secs(3);
 /// An embedder that has left the directory is still pinged, since it may return while no coordinator can enlist it.
 pub const EMBEDDER_REMEMBERED_FOR: Duration = Duration::from_hours(2);
 /// If more of a member's embedders than this have answered, those that have left the directory are
@@ -152,8 +152,8 @@ pub const DIAL_SPACING: Duration = Duration::from_millis(40);
 pub const REDIAL_AFTER: Duration = Duration::from_millis(200);
 pub const MAX_DIALS_IN_FLIGHT: usize = 4;
 pub const MAX_PINGS_IN_FLIGHT: usize = 16;
-/// A member may be hostile, so no longer reply is read. It fits four cursors of each of the most members.
-pub const MAX_PING_REPLY_BYTES: usize = 32 << 10;
+/// A member may be hostile, so no longer reply is read. It fits four cursors of each of the most members, and the stays.
+pub const MAX_PING_REPLY_BYTES: usize = (32 << 10) + commit::presence::Stays::MAX_BYTES;
 /// Between questions about one member's backlog. With the size of a reply, it keeps to the member's quota of bytes.
 pub const BACKLOG_SPACING: Duration = Duration::from_millis(250);
 pub const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);

@@ -1,13 +1,13 @@
 //! How a trainer or an embedder tells the bank where it is.
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use charter::{LogCursor, Role};
+use bytes::Bytes;
+use charter::Role;
 use cluster::{
     LastRun, Node, clock,
     config::EnlistConfig,
     net::{self, Channel},
-    quota::MAX_OPEN_STAYS,
     wire::{EnlistReply, EnlistRequest, directory_client::DirectoryClient},
 };
 use futures::future::select_ok;
@@ -21,12 +21,8 @@ const REMINDER: Duration = Duration::from_secs(2);
 pub struct Enlistment {
     name: String,
     address: String,
-    stay: u64,
-    /// The stays that were at this address before this one, as the coordinators have named them.
-    follows: Vec<u64>,
     coordinators: Vec<DirectoryClient<Channel>>,
     last_run: Option<Arc<LastRun>>,
-    unseen: Box<dyn Fn() -> Duration + Send + Sync>,
 }
 
 impl Enlistment {
@@ -41,11 +37,8 @@ impl Enlistment {
         Ok(Self {
             name: node.name.clone(),
             address: config.advertise.clone(),
-            stay: getrandom::u64().map_err(|error| anyhow::anyhow!("cannot get random numbers: {error}"))?,
             coordinators: coordinators.collect::<Result<_, _>>()?,
-            follows: Vec::new(),
             last_run: None,
-            unseen: Box::new(Duration::default),
         })
     }
 
@@ -54,57 +47,43 @@ impl Enlistment {
         Self { last_run: Some(last_run), ..self }
     }
 
-    /// An embedder also says how long ago it last read its log in the store.
-    pub fn following(self, unseen: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
-        Self { unseen: Box::new(unseen), ..self }
+    /// Keeps this node in the directory. An embedder sends its copy of the stays each time.
+    pub async fn keep(
+        &self,
+        stays_json: impl Fn() -> Bytes,
+        on_enlisted: impl Fn(EnlistReply),
+    ) -> Infallible {
+        let mut failing = false;
+        loop {
+            match self.tell(false, stays_json()).await {
+                Ok(reply) => {
+                    failing = false;
+                    on_enlisted(reply);
+                }
+                Err(error) if !std::mem::replace(&mut failing, true) => {
+                    tracing::warn!(error, "cannot enlist with any coordinator yet");
+                }
+                Err(_) => {}
+            }
+            sleep(if failing { RETRY } else { REMINDER }).await;
+        }
     }
 
-    /// Keeps this node in the directory until it is told to stop, and then takes it out. It first waits for
-    /// `last_cursor`, outside which the node will never have acknowledged an update. `on_enlisted` is given the
-    /// tags of the embedders that are listed beside an embedder.
-    pub async fn keep(
-        mut self,
-        node: &Node,
-        on_enlisted: impl Fn(&[u64]),
-        last_cursor: impl Future<Output = LogCursor>,
-    ) {
-        let stay = async {
-            let mut failing = false;
-            loop {
-                match self.tell(None).await {
-                    Ok(EnlistReply { before, peers }) => {
-                        self.follows.retain(|it| !before.contains(it));
-                        self.follows.splice(..0, before);
-                        self.follows.truncate(MAX_OPEN_STAYS);
-                        failing = false;
-                        on_enlisted(&peers);
-                    }
-                    Err(error) if !std::mem::replace(&mut failing, true) => {
-                        tracing::warn!(error, "cannot enlist with any coordinator yet");
-                    }
-                    Err(_) => {}
-                }
-                sleep(if failing { RETRY } else { REMINDER }).await;
-            }
-        };
-        node.stopping.run_until_cancelled(stay).await;
-        if let Err(error) = self.tell(Some(last_cursor.await)).await {
+    pub async fn leave(self, stays_json: Bytes) {
+        if let Err(error) = self.tell(true, stays_json).await {
             tracing::info!(error, "leaving without telling the coordinators");
         }
     }
 
-    async fn tell(&self, leaving_at: Option<LogCursor>) -> Result<EnlistReply, String> {
+    async fn tell(&self, leaving: bool, stays_json: Bytes) -> Result<EnlistReply, String> {
         let calls = self.coordinators.iter().cloned().map(|mut coordinator| {
             let request = EnlistRequest {
                 address: self.address.clone(),
-                stay: self.stay,
-                follows: self.follows.clone(),
-                leaving: leaving_at.is_some(),
-                cursor: leaving_at.as_ref().map(LogCursor::to_bytes).unwrap_or_default().into(),
+                leaving,
+                stays_json: stays_json.clone(),
                 name: self.name.clone(),
                 last_run: self.last_run.as_ref().map_or(0, |it| it.get().0),
                 unix_ms: clock::unix_ms(),
-                unseen_ms: (self.unseen)().as_millis() as u64,
             };
             Box::pin(async move { coordinator.enlist(request).await })
         });

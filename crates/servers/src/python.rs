@@ -12,7 +12,6 @@ use crate::fetch;
 
 const REQUIREMENTS: &str = include_str!("../../../clients/python/tests/requirements.txt");
 const MKDOCS: &str = include_str!("../../../release/site/requirements.txt");
-const CASES: &str = include_str!("../../tribunal/tests/known_issues/requirements.txt");
 /// Helm as a library, and Kubernetes' schemas, with all their dependencies.
 const HELM: &str = "helm-python-sdk==0.2.2 kubernetes-validate==1.37.0 attrs==26.2.0 importlib_resources==7.1.0 \
     jsonschema==4.26.0 jsonschema-specifications==2025.9.1 packaging==26.4 PyYAML==6.0.5 referencing==0.37.0 \
@@ -30,11 +29,6 @@ impl Python {
 
     pub fn with_mkdocs() -> Result<Self> {
         Self::listed_in(MKDOCS)
-    }
-
-    /// What the scripts that show the known issues import.
-    pub fn for_known_issues() -> Result<Self> {
-        Self::listed_in(CASES)
     }
 
     pub fn with_helm() -> Result<Self> {

@@ -122,8 +122,6 @@ impl Quota {
 
 /// The addresses that one member may have in the directory, for each of its two roles.
 pub const MAX_ADDRESSES: usize = 16;
-/// How many processes at one address may be waiting to be known to have ended, and how many a call may say it follows.
-pub const MAX_OPEN_STAYS: usize = 8;
 
 /// Additions to the directory and removals from it. The burst lets every node restart twice in a row.
 const ADDRESS_CHANGES: Rate = Rate::per_second(4).with_burst(8 * MAX_ADDRESSES as u64);

@@ -14,16 +14,16 @@
 mod backlog;
 mod doubt;
 mod memory;
+mod stays;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use charter::{LogCursor, MAX_MEMBERS, MemberId, MemberSet, ServingTerms, Version};
+
+pub use self::{
+    backlog::{Applied, Backlog, Listing},
+    stays::{OwnStay, Stay, Stays, UNLISTED_FOR, tag_of},
 };
-
-use charter::{Digest, LONGEST_LEASE, LogCursor, MAX_MEMBERS, MemberId, MemberSet, ServingTerms, Version};
-
-pub use self::backlog::{Applied, Backlog, Listing};
 use self::{doubt::Doubt, memory::Memory};
 use crate::{Chain, Link, Moment};
 
@@ -32,20 +32,6 @@ pub const LONGEST_ISOLATION: Duration = Duration::from_hours(1);
 
 /// A gateway that has started waits this long for the last embedders to say what they remember.
 const PATIENCE_FOR_EMBEDDERS: Duration = Duration::from_secs(1);
-
-/// What stands for an embedder's address where its peers name it.
-pub fn tag_of(address: &str) -> u64 {
-    let digest = Digest::of(address.as_bytes());
-    u64::from_be_bytes(std::array::from_fn(|at| digest.0[at]))
-}
-
-/// What embedders have left with, once another has left with `cursor`. Only the latest streams are kept, which bounds
-/// what a member can make the bank remember. Their writers had read the others, long after those had ended.
-pub fn retired_with(retired: &LogCursor, cursor: &LogCursor) -> LogCursor {
-    let mut marks = Vec::from_iter(LogCursor::new(retired.marks().chain(cursor.marks()), 0).marks());
-    marks.sort_by_key(|(_, mark)| mark.position);
-    LogCursor::new(marks.into_iter().rev().take(LogCursor::MAX_STREAMS), 0)
-}
 
 /// Every time in the protocol. All but the last two follow from the charter's `serving.presence_ms`, and
 /// the figures here are for its default.
@@ -93,8 +79,6 @@ pub struct Reply {
     pub unseen: Duration,
     /// How far it had read or written that log.
     pub cursor: LogCursor,
-    /// The [tags](tag_of) of the embedders that it takes its member to have.
-    pub peers: Vec<u64>,
 }
 
 /// How far each of the embedders whose word counts took the backlog to reach.
@@ -131,10 +115,12 @@ pub struct Presence {
     timers: Timers,
     /// By member, and then by address.
     embedders: Vec<BTreeMap<String, Embedder>>,
-    /// By member, the addresses that are pinged, each with when it left the directory, if it has.
-    pinged: Vec<BTreeMap<String, Option<Moment>>>,
-    /// By member, the batches with which embedders have taken their leave, and when the gateway learnt of the last.
-    retired: Vec<(LogCursor, Moment)>,
+    /// By member, the addresses in the directory.
+    listed: Vec<Vec<String>>,
+    /// By member, the gateway's copy of the stays, and when that last changed.
+    stays: Vec<(Stays, Moment)>,
+    /// Whether those have taken in the ledger's copies and the bank's store's.
+    has_the_banks_stays: bool,
     versions: BTreeMap<Version, Vec<Standing>>,
     /// The versions that were last dropped. Requests that had already pinned one still ask about it.
     dropped: BTreeMap<Version, Vec<Standing>>,
@@ -144,10 +130,6 @@ pub struct Presence {
     heard: Vec<Option<(Moment, Moment)>>,
     /// The members of the active version, or all while there is none.
     seated: MemberSet,
-    /// The members whose next listing may come from a ledger that has forgotten some of their embedders.
-    relisted: MemberSet,
-    /// By member, whether it may have an embedder that the directory lacks.
-    has_unlisted: Vec<bool>,
 }
 
 #[derive(Default)]
@@ -170,16 +152,15 @@ impl Presence {
         Self {
             timers,
             embedders: (0..members).map(|_| BTreeMap::new()).collect(),
-            pinged: vec![BTreeMap::new(); members],
-            retired: vec![Default::default(); members],
+            listed: vec![Vec::new(); members],
+            stays: vec![Default::default(); members],
+            has_the_banks_stays: false,
             versions: BTreeMap::new(),
             dropped: BTreeMap::new(),
             ledger: LedgerRead::default(),
             doubt: Doubt::new(members, timers),
             heard: vec![None; members],
             seated: MemberSet::all(members),
-            relisted: MemberSet::EMPTY,
-            has_unlisted: vec![false; members],
         }
     }
 
@@ -228,7 +209,7 @@ impl Presence {
         }
         for &version in reply.stands_by.iter().filter(|_| agrees) {
             let word = match reply.unseen > self.timers.staleness {
-                true => self.common_word(member, version),
+                true => self.common_word(member, address, version),
                 false => Some((reply.sent, reply.overdue.get(&version).map(|it| [it.clone()].into()))),
             };
             if let Some((sent, listed)) = word {
@@ -241,34 +222,32 @@ impl Presence {
     /// accepted an overdue update, there is none, so an outage of the store need not make the member absent.
     ///
     /// If all stand by this version, this gives when the oldest of those pings was sent, and any backlog that they need.
-    fn common_word(&self, member: MemberId, version: Version) -> Option<(Moment, Option<Listed>)> {
-        if self.has_unlisted[member.index()] {
-            return None;
-        }
-        let (embedders, silence) = (&self.embedders[member.index()], self.timers.silence);
-        let store_read = embedders.values().map(|it| it.latest.sent.0.saturating_sub(it.latest.unseen)).max();
+    fn common_word(
+        &self,
+        member: MemberId,
+        speaker: &str,
+        version: Version,
+    ) -> Option<(Moment, Option<Listed>)> {
+        let (stays, learnt) = &self.stays[member.index()];
+        let mut wanted = stays.tags().filter(|_| self.has_the_banks_stays)?;
+        // A process at an address in the directory takes submissions even if no coordinator is up to record its stay.
+        wanted.extend(self.listed[member.index()].iter().map(|address| tag_of(address)));
+        wanted.insert(tag_of(speaker));
         let (mut sent, mut listed, mut reached) = (None::<Moment>, Vec::new(), LogCursor::EMPTY);
-        let (mut named, mut heard) = (BTreeSet::new(), BTreeSet::new());
-        for (address, left) in &self.pinged[member.index()] {
-            let Embedder { latest, last_reply, .. } = embedders.get(address)?;
-            // One that has retired has no say, once another has read whatever it accepted last.
-            if left.is_some_and(|left| store_read.map(Moment) > Some(left.max(*last_reply) + silence)) {
+        let mut has_read_since = false;
+        for (address, Embedder { latest, .. }) in &self.embedders[member.index()] {
+            if !wanted.remove(&tag_of(address)) {
                 continue;
             }
-            named.extend(latest.peers.iter().copied());
-            heard.insert(tag_of(address));
+            has_read_since |= latest.sent.since(*learnt + self.timers.silence) > latest.unseen;
             latest.stands_by.contains(&version).then_some(())?;
             sent = Some(sent.map_or(latest.sent, |sent| sent.min(latest.sent)));
             listed.extend(latest.overdue.get(&version).cloned());
             reached = reached.union(&latest.cursor);
         }
-        // The bank may have lost every record of one that its peers know of.
-        named.is_subset(&heard).then_some(())?;
-        // One that retired before this gateway started may have accepted more than any of these has seen.
-        let (retired, learnt) = &self.retired[member.index()];
-        let listed = (!listed.is_empty()).then(|| listed.into());
-        (reached.covers(retired) || store_read.map(Moment) > Some(*learnt + silence))
-            .then_some((sent?, listed))
+        // One that has left may have accepted more than any of these has seen.
+        let has_all = wanted.is_empty() && (has_read_since || reached.covers(stays.left_with()));
+        has_all.then_some((sent?, (!listed.is_empty()).then(|| listed.into())))
     }
 
     fn stand_by(
@@ -295,36 +274,26 @@ impl Presence {
         self.doubt.tick(now);
     }
 
-    /// The directory is next read from a ledger that may have been lost or restored.
-    pub fn on_reconnection(&mut self) {
-        self.relisted = MemberSet::all(self.embedders.len());
+    pub fn stays(&self, member: MemberId) -> &Stays {
+        &self.stays[member.index()].0
     }
 
-    /// Takes in the batches with which a member's embedders have taken their leave.
-    pub fn on_retired(&mut self, member: MemberId, cursor: &LogCursor, now: Moment) {
-        let retired = &mut self.retired[member.index()];
-        let all = retired_with(&retired.0, cursor);
-        if all != retired.0 {
-            *retired = (all, now);
+    /// Takes in a copy of a member's stays, wherever it comes from.
+    pub fn on_stays(&mut self, member: MemberId, copy: &Stays, now: Moment) {
+        let (stays, learnt) = &mut self.stays[member.index()];
+        if stays.merge(copy) {
+            *learnt = now;
         }
     }
 
-    /// Takes in whether the ledger may have lost or dropped one of this member's embedders, which never took its leave.
-    pub fn on_unlisted(&mut self, member: MemberId, has_unlisted: bool) {
-        self.has_unlisted[member.index()] = has_unlisted;
+    /// The copies in the ledger and in the bank's store have each been taken in at least once.
+    pub fn on_the_banks_stays_read(&mut self) {
+        self.has_the_banks_stays = true;
     }
 
     /// Takes in the addresses at which a member is pinged, and those of them that the directory still has.
-    pub fn on_directory(&mut self, member: MemberId, pinged: &[String], listed: &[String], now: Moment) {
-        let before = std::mem::take(&mut self.pinged[member.index()]);
-        // One that the ledger has only forgotten may go on taking updates for this long.
-        let stops =
-            if self.relisted.contains(member) { now + LONGEST_ISOLATION + LONGEST_LEASE } else { now };
-        self.relisted = self.relisted.iter().filter(|&it| it != member).collect();
-        let left = |address| {
-            (!listed.contains(address)).then(|| before.get(address).copied().flatten().unwrap_or(stops))
-        };
-        self.pinged[member.index()] = pinged.iter().map(|address| (address.clone(), left(address))).collect();
+    pub fn on_directory(&mut self, member: MemberId, pinged: &[String], listed: &[String]) {
+        self.listed[member.index()] = listed.to_vec();
         self.embedders[member.index()].retain(|address, _| pinged.contains(address));
     }
 
@@ -382,8 +351,7 @@ impl Presence {
         let has_all = self.members().all(|member| {
             let embedders = &self.embedders[member.index()];
             let has_replied = |address| embedders.get(address).is_some_and(|it| it.latest.sent >= since);
-            let mut pinged = self.pinged[member.index()].iter();
-            heard(member).is_some() && pinged.all(|(address, left)| left.is_some() || has_replied(address))
+            heard(member).is_some() && self.listed[member.index()].iter().all(has_replied)
         });
         let has_had = |among: MemberSet, enough: usize| {
             let firsts = among.iter().filter_map(heard).map(|(first, _)| first.max(since));

@@ -7,7 +7,6 @@ use charter::{
 use commit::{
     Floor, Floors, PresentKeys, Serving,
     overlay::{Head, Offer, Origin, Sequencer, Summary, Wanted},
-    presence::retired_with,
 };
 
 const PAYROLL: MemberId = MemberId(1);
@@ -159,11 +158,4 @@ fn a_cursor_that_the_members_remember_needs_two_of_them_and_its_own_members_sign
     assert!(floors.of("payroll").is_empty());
     floors.on_reply(MemberId(3), Some(&remembering(signed(&[(1, 5)], PRESENT))));
     assert_eq!(*floors.of("payroll"), signed(&[(1, 5)], PRESENT).into());
-}
-
-#[test]
-fn the_bank_remembers_the_latest_streams_of_any_number_of_leaves() {
-    let retired = (1..100).fold(LogCursor::EMPTY, |all, it| retired_with(&all, &cursor(&[(it, it)])));
-    assert_eq!(retired, cursor(&Vec::from_iter((84..100).map(|it| (it, it)))));
-    assert_eq!(retired_with(&retired, &cursor(&[(3, 3)])), retired);
 }

@@ -6,4 +6,5 @@ mod floors;
 mod presence;
 mod rollout;
 mod stage;
+mod stays;
 mod training;

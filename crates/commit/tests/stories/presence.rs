@@ -3,7 +3,7 @@ use std::time::Duration;
 use charter::{LogCursor, MemberId, MemberSet, Row, ServingTerms, Version};
 use commit::{
     Chain, Moment,
-    presence::{Absence, Applied, Backlog, Listing, Presence, Reply, Timers},
+    presence::{Absence, Applied, Backlog, Listing, Presence, Reply, Stay, Stays, Timers, tag_of},
 };
 
 const VERSION: Version = Version(1);
@@ -12,6 +12,20 @@ const ROUND_TRIP_MS: u64 = 110;
 
 fn at(ms: u64) -> Moment {
     Moment(Duration::from_millis(ms))
+}
+
+fn of_one_member() -> Presence {
+    let mut presence = Presence::new(1, Timers::new(&ServingTerms::default()));
+    presence.on_the_banks_stays_read();
+    presence
+}
+
+/// A copy in which the process of this number is at this address, or has left it with this position.
+fn stays(address: &str, number: u64, left_with: Option<u64>) -> Stays {
+    let (mut copy, stay) = (Stays::default(), Stay { unix_ms: number, tag: tag_of(address), random: 0 });
+    copy.begin(stay);
+    left_with.into_iter().for_each(|position| copy.end(stay, &LogCursor::converted(position)));
+    copy
 }
 
 /// The absence at `now_ms` among five members, given how long each takes over each ping, or that it never answers it.
@@ -49,12 +63,14 @@ fn a_queue_that_forms_at_once_is_noticed_before_it_makes_a_distant_member_absent
 /// One member with two embedders. The second falls silent at `silent_ms`, and may leave the directory at 1 s. The first
 /// last reads the store at `read_ms`. Is the member present long after that?
 fn outlasts_its_store(has_left: bool, silent_ms: u64, read_ms: u64) -> bool {
-    let (member, mut presence) = (MemberId(0), Presence::new(1, Timers::new(&ServingTerms::default())));
+    let (member, mut presence) = (MemberId(0), of_one_member());
     let (addresses, end_ms) = (["first".to_owned(), "second".to_owned()], 100_000);
     presence.on_ledger(&[VERSION], Chain::default(), at(0));
     for ms in (0..=end_ms).step_by(100) {
         let listed = if has_left && ms >= 1000 { &addresses[..1] } else { &addresses };
-        presence.on_directory(member, &addresses, listed, at(ms));
+        presence.on_directory(member, &addresses, listed);
+        let left_with = (has_left && ms >= silent_ms).then_some(1);
+        presence.on_stays(member, &stays("second", 1, left_with), at(ms));
         let unseen = at(ms).since(at(read_ms));
         let reply = Reply { sent: at(ms), stands_by: vec![VERSION], unseen, ..Reply::default() };
         for address in if ms < silent_ms { &addresses } else { &addresses[..1] } {
@@ -76,21 +92,22 @@ fn a_retired_embedder_has_no_say_once_another_has_read_the_store_since() {
 #[test]
 fn an_embedder_has_a_say_for_as_long_as_a_peer_names_it() {
     let is_present = |named: &[&str], second_falls_silent_ms: u64| {
-        let (member, mut presence) = (MemberId(0), Presence::new(1, Timers::new(&ServingTerms::default())));
+        let (member, mut presence) = (MemberId(0), of_one_member());
         let (addresses, end_ms) = (["first".to_owned(), "second".to_owned()], 100_000);
         presence.on_ledger(&[VERSION], Chain::default(), at(0));
         for ms in (0..=end_ms).step_by(100) {
-            presence.on_directory(member, &addresses, &addresses[..if ms < 1000 { 2 } else { 1 }], at(ms));
-            let reply = |named: &[&str]| Reply {
+            presence.on_directory(member, &addresses, &addresses[..if ms < 1000 { 2 } else { 1 }]);
+            presence.on_stays(member, &stays("second", 1, (ms >= 1000).then_some(1)), at(ms));
+            named.iter().for_each(|address| presence.on_stays(member, &stays(address, 2, None), at(ms)));
+            let reply = Reply {
                 sent: at(ms),
                 stands_by: vec![VERSION],
                 unseen: at(ms).since(at(5000)),
-                peers: named.iter().map(|it| commit::presence::tag_of(it)).collect(),
                 ..Reply::default()
             };
-            presence.on_reply(member, "first", &reply(named), at(ms));
+            presence.on_reply(member, "first", &reply, at(ms));
             if ms < second_falls_silent_ms {
-                presence.on_reply(member, "second", &reply(&["first", "second"]), at(ms));
+                presence.on_reply(member, "second", &reply, at(ms));
             }
         }
         presence.absence(VERSION, MemberSet::only(member), at(end_ms)).missing.is_empty()
@@ -128,7 +145,7 @@ fn the_members_have_had_their_say_once_every_embedder_has_replied_or_has_had_tim
     let has_heard = |replies: [usize; 4], since_ms| {
         let mut presence = Presence::new(4, Timers::new(&ServingTerms::default()));
         for (member, replies) in (0..).map(MemberId).zip(replies) {
-            presence.on_directory(member, &addresses, &addresses, at(0));
+            presence.on_directory(member, &addresses, &addresses);
             for address in &addresses[..replies] {
                 presence.on_reply(member, address, &Reply { sent: at(10), ..Reply::default() }, at(20));
             }
@@ -149,7 +166,7 @@ fn has_heard_after_a_late_line(ms: u64) -> bool {
     for (member, sent) in [(0, 10), (1, 60_000)] {
         presence.on_reply(MemberId(member), "first", &Reply { sent: at(sent), ..Reply::default() }, at(sent));
         for member in (0..5).map(MemberId) {
-            presence.on_directory(member, &["first".into()], &["first".into()], at(sent));
+            presence.on_directory(member, &["first".into()], &["first".into()]);
         }
     }
     presence.has_heard_since(at(0), at(60_000 + ms))
@@ -179,12 +196,11 @@ fn the_wait_for_the_last_member_begins_with_the_reply_before_it_and_is_not_for_a
 
 /// A gateway starts at 100 s, and finds one embedder listed. At 200 s that one says when it last read its store.
 fn is_present_at_a_new_gateway(has_unlisted: bool, retired_at: u64, position: u64, read_ms: u64) -> bool {
-    let (member, mut presence) = (MemberId(0), Presence::new(1, Timers::new(&ServingTerms::default())));
+    let (member, mut presence) = (MemberId(0), of_one_member());
     let (listed, began, now) = (["first".to_owned()], at(100_000), at(200_000));
     presence.on_ledger(&[VERSION], Chain::default(), began);
-    presence.on_retired(member, &LogCursor::converted(retired_at), began);
-    presence.on_unlisted(member, has_unlisted);
-    presence.on_directory(member, &listed, &listed, began);
+    presence.on_stays(member, &stays("second", 1, (!has_unlisted).then_some(retired_at)), began);
+    presence.on_directory(member, &listed, &listed);
     let unseen = now.since(at(read_ms));
     let reply = Reply {
         sent: now,
@@ -213,7 +229,7 @@ fn a_new_gateway_allows_for_an_embedder_that_a_lost_ledger_has_forgotten() {
 
 #[test]
 fn an_embedder_that_a_lost_ledger_has_forgotten_keeps_its_say() {
-    let (member, mut presence) = (MemberId(0), Presence::new(1, Timers::new(&ServingTerms::default())));
+    let (member, mut presence) = (MemberId(0), of_one_member());
     let addresses = ["first".to_owned(), "second".to_owned()];
     let reply = |ms, read_ms| Reply {
         sent: at(ms),
@@ -222,13 +238,27 @@ fn an_embedder_that_a_lost_ledger_has_forgotten_keeps_its_say() {
         ..Reply::default()
     };
     presence.on_ledger(&[VERSION], Chain::default(), at(0));
-    presence.on_directory(member, &addresses, &addresses, at(0));
+    presence.on_directory(member, &addresses, &addresses);
     presence.on_reply(member, "second", &reply(0, 0), at(0));
-    presence.on_reconnection();
-    presence.on_directory(member, &addresses, &addresses[..1], at(1000));
+    presence.on_stays(member, &stays("second", 1, None), at(0));
+    presence.on_stays(member, &Stays::default(), at(1000));
+    presence.on_directory(member, &addresses, &addresses[..1]);
     let is_present = [(100_000, 5000), (5_100_000, 5_000_000)].map(|(ms, read_ms)| {
+        presence.on_stays(member, &stays("second", 1, (ms > 100_000).then_some(1)), at(read_ms - 1000));
         presence.on_reply(member, "first", &reply(ms, read_ms), at(ms));
         presence.absence(VERSION, MemberSet::only(member), at(ms)).missing.is_empty()
     });
-    assert_eq!(is_present, [false, true], "after an hour it takes no more updates");
+    assert_eq!(is_present, [false, true], "until a peer has ended its stay");
+}
+
+#[test]
+fn a_gateway_takes_no_common_word_until_it_has_read_the_banks_copies() {
+    let (member, mut presence) = (MemberId(0), Presence::new(1, Timers::new(&ServingTerms::default())));
+    let reply = Reply { stands_by: vec![VERSION], unseen: Duration::MAX, ..Reply::default() };
+    presence.on_ledger(&[VERSION], Chain::default(), at(0));
+    for is_present in [false, true] {
+        presence.on_reply(member, "first", &reply, at(0));
+        assert_eq!(presence.absence(VERSION, MemberSet::only(member), at(0)).missing.is_empty(), is_present);
+        presence.on_the_banks_stays_read();
+    }
 }

@@ -32,11 +32,9 @@ pub const ORDER: &str = "order";
 pub const GIVEN_UP_DRAW: &str = "given-up-draw";
 /// Followed by a gateway process's name: its [`GatewayStatus`].
 pub const GATEWAYS: &str = "gateways/";
-/// Followed by `<role>/<member>`: the [`super::directory::Nodes`] that have enlisted. With `/retired` after that, the
-/// furthest position at which one of them has taken its leave.
+/// Followed by `<role>/<member>`: the [`super::directory::Nodes`] that have enlisted. With `/stays` after that, the
+/// ledger's copy of the [`commit::presence::Stays`] of that member's embedders.
 pub const NODES: &str = "nodes/";
-/// Followed by a member's name: the [`super::stays::Stays`] of its embedders.
-pub const STAYS: &str = "stays/";
 /// Followed by `<role>/<name>`: a coordinator's or a gateway's [`super::heartbeat::Heartbeat`].
 pub const HEARTBEATS: &str = "heartbeats/";
 /// Followed by the name of a stream of the decision log: the name of the gateway that writes it.

@@ -1,10 +1,8 @@
 //! What coordinators, gateways and operators tell each other through the ledger. [`keys`] lists it all.
 
 pub mod directory;
-pub mod directory_copy;
 pub mod heartbeat;
 pub mod keys;
 pub mod mirror;
-pub mod stays;
 pub mod streams;
 pub mod vouching;

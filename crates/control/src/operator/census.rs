@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use charter::{MemberSet, Role};
+use charter::MemberSet;
 use cluster::{identity::Peer, ledger::LedgerError};
 use tokio::time::sleep;
 
 use super::Operator;
 use crate::ledger::{
-    directory::{Directory, Nodes, STRUCK_OFF},
+    directory::Directory,
     keys::{self, PULSE},
 };
 
@@ -23,15 +23,12 @@ impl Operator {
     }
 
     /// Strikes off a node that died for good, and says whether it was listed. A live one enlists again.
+    /// An embedder may only be cut off, so this does not end its [stay](commit::presence::Stay).
     pub async fn forget(&self, address: &str) -> Result<bool, LedgerError> {
         let mut listed = self.enlisted().await?;
         listed.retain(|(_, its)| its == address);
         for &(peer, _) in &listed {
-            let strike_off = |nodes: &mut Nodes| match peer.role {
-                Role::Embedder => nodes.insert(address.into(), STRUCK_OFF.into()),
-                _ => nodes.remove(address),
-            };
-            self.directory().update(peer, strike_off).await?;
+            self.directory().update(peer, |nodes| nodes.remove(address)).await?;
         }
         Ok(!listed.is_empty())
     }

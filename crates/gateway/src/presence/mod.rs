@@ -16,21 +16,15 @@ use std::{
 
 use bundle::Snapshot;
 use charter::{
-    CursorSet, Digest, LogCursor, MAX_MEMBERS, MemberId, MemberSet, PublicKey, Publication, Revision, Role,
+    CursorSet, Digest, LogCursor, MAX_MEMBERS, MemberId, MemberSet, PublicKey, Publication, Revision,
     SignedCursor, SignedVersion, Version,
 };
-use cluster::{FloorFile, Node, store::Store, wire};
+use cluster::{FloorFile, Node, StoredStays, store::Store, wire};
 use commit::{
     Declaration, Floor, Floors, Moment, PresentKeys, Record,
-    presence::{self, Absence, Backlog, Listed, Reply, Timers},
+    presence::{self, Absence, Backlog, Listed, Reply, Stays, Timers},
 };
-use control::{
-    clock,
-    ledger::{
-        directory::{Directory, Nodes, STRUCK_OFF},
-        directory_copy::DirectoryCopy,
-    },
-};
+use control::{clock, ledger::directory::Directory};
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -214,6 +208,8 @@ pub struct Members {
     logs: Arc<[LogNews]>,
     /// While this is set, pings do not say which version is served, since the gateway may have missed a switch.
     pub has_lapsed: AtomicBool,
+    /// Whether every member's stays have been read from the bank's store.
+    has_stored_stays: AtomicBool,
     /// How far the members' logs had come, as the ledger last announced it.
     pub announced: watch::Sender<BTreeMap<String, CursorSet>>,
     /// No other lock is taken while this is held. Its watchers are woken when the gateway's own floor rises.
@@ -226,9 +222,7 @@ struct Pool {
     /// The task that pings each address.
     pinging: Mutex<BTreeMap<String, AbortOnDropHandle<()>>>,
     /// As the directory last had them.
-    listed: Mutex<Nodes>,
-    /// As the bank's store last had them, once that has been read.
-    copy: Mutex<Option<DirectoryCopy>>,
+    listed: Mutex<Vec<String>>,
     allowance: Allowance,
     /// The highest revision whose declaration one of them has had on its disk.
     kept: AtomicU64,
@@ -242,13 +236,13 @@ impl Members {
             pinging: Mutex::default(),
             allowance: Allowance::new(timers),
             listed: Mutex::default(),
-            copy: Mutex::default(),
             kept: AtomicU64::default(),
         };
         Self {
             machine: watch::Sender::new(presence::Presence::new(node.charter.members.len(), timers)),
             versions: Mutex::default(),
             has_lapsed: AtomicBool::new(false),
+            has_stored_stays: AtomicBool::new(false),
             announced: watch::Sender::default(),
             floors: watch::Sender::new(Floors::new(floor_file.read(), PresentKeys::of(&node.charter))),
             floor_file,
@@ -333,43 +327,48 @@ impl Members {
 
     /// Pings every embedder in the directory. While the ledger is away, those last seen there are kept.
     pub async fn keep_pinging(self: &Arc<Self>, directory: Directory) -> Infallible {
-        let mut listed = vec![(Nodes::new(), LogCursor::EMPTY); self.pools.len()];
-        let list = || async { (directory.ledger.unbroken_since(), directory.nodes(Role::Embedder).await) };
-        let (mut listing, mut ticks) = (Box::pin(list()), ticks(limits::DIRECTORY_REFRESH));
-        let mut listed_over = Moment::default();
+        let (mut listing, mut ticks) = (Box::pin(directory.embedders()), ticks(limits::DIRECTORY_REFRESH));
+        let mut listed = Vec::new();
         loop {
             ticks.tick().await;
             // The gauges must go on moving while a listing hangs.
-            if let Ok((connection, found)) = timeout(limits::DIRECTORY_REFRESH, &mut listing).await {
-                if let Ok(found) = found {
-                    if directory.ledger.unbroken_since() != listed_over {
-                        self.machine.send_modify(presence::Presence::on_reconnection);
-                    }
-                    (listed, listed_over) = (found, connection);
-                }
-                listing = Box::pin(list());
+            if let Ok(found) = timeout(limits::DIRECTORY_REFRESH, &mut listing).await {
+                listed = found.unwrap_or(listed);
+                listing = Box::pin(directory.embedders());
             }
-            for (member, (nodes, retired)) in (0..).map(MemberId).zip(&listed) {
-                let copy = self.pools[member.index()].copy.lock().clone();
-                let retired = copy.as_ref().map(DirectoryCopy::retired).unwrap_or_default().union(retired);
-                self.machine.send_modify(|machine| {
-                    machine.on_retired(member, &retired, clock::now());
-                    machine.on_unlisted(member, copy.is_none_or(|it| !it.beyond(nodes).is_empty()));
-                });
-                self.pools[member.index()].listed.lock().clone_from(nodes);
-                self.discover(member, &Vec::from_iter(nodes.keys().cloned()));
+            for (member, (addresses, stays)) in (0..).map(MemberId).zip(&listed) {
+                self.hear_stays(member, stays);
+                self.pools[member.index()].listed.lock().clone_from(addresses);
+                self.discover(member, addresses);
+            }
+            if !listed.is_empty() && self.has_stored_stays.load(Relaxed) {
+                self.machine.send_modify(presence::Presence::on_the_banks_stays_read);
             }
         }
     }
 
-    /// While the bank's store is away, what was last seen there is kept.
-    pub async fn keep_reading_the_copy(&self, store: &Store) -> Infallible {
-        let mut ticks = ticks(limits::DIRECTORY_COPY_REFRESH);
+    /// Takes in the stays that the bank's store has, since the ledger may have lost some.
+    pub async fn keep_reading_stays(&self, store: &Store) -> Infallible {
+        let mut ticks = ticks(limits::STORED_STAYS_REFRESH);
         loop {
             ticks.tick().await;
-            let copies = DirectoryCopy::read(store, &self.node.charter).await.unwrap_or_default();
-            self.pools.iter().zip(copies).for_each(|(pool, copy)| *pool.copy.lock() = Some(copy));
+            let mut has_all = true;
+            for member in self.node.charter.everyone().iter() {
+                match StoredStays::read(store, self.node.charter.name(member)).await {
+                    Ok(stored) => self.hear_stays(member, &stored.stays),
+                    Err(_) => has_all = false,
+                }
+            }
+            self.has_stored_stays.fetch_or(has_all, Relaxed);
         }
+    }
+
+    fn hear_stays(&self, member: MemberId, copy: &Stays) {
+        // This makes nobody present, so no request is woken.
+        self.machine.send_if_modified(|machine| {
+            machine.on_stays(member, copy, clock::now());
+            false
+        });
     }
 
     pub async fn watch_for_pauses(&self) -> Infallible {
@@ -394,7 +393,7 @@ impl Members {
         // A task ends only if it panics, and is then replaced below.
         pinging.retain(|address, task| is_kept(address) && !task.is_finished());
         let pinged = Vec::from_iter(pinging.keys().chain(listed).cloned());
-        self.machine.send_modify(|machine| machine.on_directory(member, &pinged, listed, clock::now()));
+        self.machine.send_modify(|machine| machine.on_directory(member, &pinged, listed));
         for address in listed {
             pinging.entry(address.clone()).or_insert_with(|| {
                 AbortOnDropHandle::new(tokio::spawn(pings::keep_pinging(
@@ -416,8 +415,7 @@ impl Members {
         agreed: Option<Digest>,
     ) -> (wire::PresenceRequest, Vec<Version>) {
         // Other gateways may have stopped wanting the word of one that is not listed, so it must take no submissions.
-        let is_listed =
-            self.pools[member.index()].listed.lock().get(address).is_some_and(|it| it != STRUCK_OFF);
+        let is_listed = self.pools[member.index()].listed.lock().iter().any(|it| it == address);
         let versions = self.versions.lock();
         // By giving its name, the gateway says that it serves the first version in the ping. A member with a new key is
         // asked only about the next version, so it gets no name.

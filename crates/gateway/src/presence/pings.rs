@@ -29,6 +29,14 @@ use crate::limits;
 
 type Connection = EmbedderClient<Channel>;
 
+/// What the last reply showed an embedder to have already, so that pings need not repeat it.
+#[derive(Clone, Copy, Default)]
+struct Agreed {
+    /// The digest of the floor.
+    floor: Option<Digest>,
+    stays: bool,
+}
+
 /// Limits the rate of pings, dials and questions about the backlog to all of one member's embedders together.
 pub struct Allowance {
     /// When the next ping that has no turn yet may go.
@@ -140,13 +148,24 @@ async fn ping(
     address: &str,
     mut connection: Connection,
     waiting: &watch::Sender<Option<Waiting>>,
-    agreed: &parking_lot::Mutex<Option<Digest>>,
+    agreed: &parking_lot::Mutex<Agreed>,
 ) -> Option<()> {
-    let ((request, asked), sent) = (members.ping_for(member, address, *agreed.lock()), clock::now());
+    let before = *agreed.lock();
+    let (mut request, asked) = members.ping_for(member, address, before.floor);
+    let stays_json = wire::json(members.machine.borrow().stays(member));
+    request.stays_digest = wire::bytes(Digest::of(&stays_json));
+    if !before.stays {
+        request.stays_json = stays_json;
+    }
+    let sent = clock::now();
     let listed = wire::log_cursor(&request.listed).ok()?;
     let told = wire::digest(&request.served_digest).ok();
     let mut reply = connection.ping(request).await.ok()?.into_inner();
-    *agreed.lock() = told.filter(|_| reply.served.is_none());
+    *agreed.lock() =
+        Agreed { floor: told.filter(|_| reply.served.is_none()), stays: reply.stays_json.is_empty() };
+    if !reply.stays_json.is_empty() {
+        members.hear_stays(member, &wire::stays(&reply.stays_json).ok()?);
+    }
     let head = wire::document(&reply.head_json).ok()?;
     let cursor = members.hear_of_the_past(member, &mut reply)?;
     let Timers { staleness, recovery, .. } = members.timers;
@@ -168,11 +187,7 @@ async fn ping(
     let unseen = Duration::from_millis(reply.unseen_ms);
     let waited = waits.first().copied().max(Some(unseen).filter(|&it| it > recovery)).unwrap_or_default();
     members.metrics.of(member).update_wait_seconds.set(waited.as_secs_f64());
-    members.hear(
-        member,
-        address,
-        &Reply { sent, stands_by, head, overdue, unseen, cursor, peers: reply.peers },
-    );
+    members.hear(member, address, &Reply { sent, stands_by, head, overdue, unseen, cursor });
     Some(())
 }
 

@@ -54,6 +54,8 @@ pub struct Gateways {
     pub version: Option<SignedVersion>,
     /// When the bank last showed that it has this embedder in its directory.
     listed_at: Option<Instant>,
+    /// Whether it has come out of isolation since this was last taken. A peer may have ended its stay meanwhile.
+    pub has_returned: bool,
     /// One that a ping has named beside it, since this was last taken.
     pub next_version: Option<SignedVersion>,
     /// Whether a gateway or a coordinator has shown how far this member's log had come.
@@ -122,6 +124,7 @@ impl Gateways {
 
     /// This embedder has enlisted, or a gateway has named the served version to it.
     pub fn note_listed(&mut self) {
+        self.has_returned |= self.is_isolated();
         self.listed_at = Some(Instant::now());
     }
 

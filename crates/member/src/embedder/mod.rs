@@ -13,9 +13,9 @@ mod gateways;
 mod intake;
 mod lack;
 mod mirror;
-mod peers;
 mod pings;
 mod sealed;
+mod stay;
 mod tidying;
 mod upkeep;
 
@@ -23,26 +23,22 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use charter::{PublicKey, Role, Secret, SignedCursor, SignedVersion};
 use cluster::{
-    FloorFile, Node,
+    FloorFile, Node, StoredStays,
     config::{self, EmbedderConfig},
     identity::Peer,
     net, on_own_thread,
     store::{Store, StoreError},
     wire::{self, PresenceReply, PresenceRequest, embedder_server},
 };
-use commit::{Declaration, Floor, Link, presence::tag_of};
+use commit::{Declaration, Floor, Link};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
-use tokio::{
-    net::TcpListener,
-    sync::watch,
-    time::{Instant, sleep},
-};
+use tokio::{net::TcpListener, sync::watch, time::sleep};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tonic::{Request, Response, Status, service::Routes};
 use updates::{Index, UpdateLog};
 
-use self::{changes::Told, gateways::Gateways, lack::Lack, peers::Peers, sealed::Versions};
+use self::{changes::Told, gateways::Gateways, lack::Lack, sealed::Versions, stay::StayState};
 use crate::{enlist::Enlistment, witness};
 
 /// How often the member's memory of the ledger is read from its store. It is longer than a gateway
@@ -76,16 +72,18 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     }
     floor.take_if_later(declared);
     let lack = Lack::default();
-    let mut peers = Peers::default();
-    loop {
-        match tokio::try_join!(lack.look(cache.store(), floor.version), peers::stored(cache.store())) {
-            Ok((_, stored)) => break peers.find(&stored, Instant::now()),
+    let stay = loop {
+        match tokio::try_join!(
+            lack.look(cache.store(), floor.version),
+            StoredStays::read(cache.store(), node.identity.name())
+        ) {
+            Ok((_, stored)) => break StayState::begin(&config.enlist.advertise, stored.stays)?,
             Err(error) => tracing::warn!("not answering until the member's store does: {error}"),
         }
         if node.stopping.run_until_cancelled(sleep(RECALL_EVERY / 3)).await.is_none() {
             return Ok(());
         }
-    }
+    };
     let gateways = Gateways::new(floor);
     let _sharing = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
         gateways.share_declarations(cache.store(), &node.charter.label_holder),
@@ -104,7 +102,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         store: cache.store().clone(),
         log,
         lack,
-        peers: peers.into(),
+        stay: stay.into(),
         versions: Versions::new(cache, node.identity.name()),
         gateways: gateways.into(),
         told: Arc::default(),
@@ -133,19 +131,9 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     let admit = move |peer| callers.contains(&peer);
     let serve =
         async { Ok(net::serve(listener, &node.identity, admit, routes, node.stopping.clone()).await?) };
-    let (enlisted, following, tag) = (home.clone(), home.clone(), tag_of(&config.enlist.advertise));
-    let enlistment = enlistment.following(move || following.log_unseen_for());
+    let enlisted = home.clone();
     let enlist = async {
-        let last_cursor = async {
-            enlisted.closed.cancelled().await;
-            let index = enlisted.log.index();
-            index.shorten(index.cursor())
-        };
-        let on_enlisted = |peers: &[u64]| {
-            enlisted.gateways().note_listed();
-            enlisted.peers.lock().hear(peers, Instant::now());
-        };
-        tokio::join!(enlistment.keep(&node, on_enlisted, last_cursor), enlisted.clone().follow_peers(tag));
+        enlisted.keep_stay(enlistment).await;
         Ok(())
     };
     let take_in = async {
@@ -197,7 +185,7 @@ struct Home {
     store: Store,
     log: UpdateLog,
     lack: Lack,
-    peers: Mutex<Peers>,
+    stay: Mutex<StayState>,
     versions: Versions,
     gateways: Mutex<Gateways>,
     /// Held while a question is answered, so that the bank can have only one worked on at a time.

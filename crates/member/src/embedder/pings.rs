@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use charter::{CursorSet, LogCursor, SignedCursor};
+use charter::{CursorSet, Digest, LogCursor, SignedCursor};
 use cluster::wire::{self, PresenceReply, PresenceRequest};
 use tonic::Status;
 
@@ -20,6 +20,8 @@ impl Home {
             listed,
             own,
             kept,
+            stays_digest,
+            stays_json,
             ..
         } = request;
         // A gateway that can load no version may still be the only node to remember a batch.
@@ -40,6 +42,14 @@ impl Home {
         if let Some(own) = own.filter(|_| self.is_bank && !gateway.is_empty()) {
             self.gateways().hear_own(own.parse(&self.node.charter));
         }
+        let told = wire::stays(&stays_json)?;
+        let stays_json = {
+            let copy = &mut self.stay.lock().own.copy;
+            if !stays_json.is_empty() {
+                copy.merge(&told);
+            }
+            Some(wire::json(copy)).filter(|own| wire::bytes(Digest::of(own)) != stays_digest)
+        };
 
         let [cursor, lost] = self.signed_cursors();
         let mut reply = PresenceReply {
@@ -49,7 +59,7 @@ impl Home {
             lost: lost.to_bytes().into(),
             kept: self.gateways().kept().0,
             unseen_ms: self.log_unseen_for().as_millis() as u64,
-            peers: self.peers.lock().named(),
+            stays_json: stays_json.unwrap_or_default(),
             ..PresenceReply::default()
         };
         for (at, version) in versions.iter().enumerate() {

@@ -104,7 +104,8 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
     let admit = move |peer| peer == coordinator;
     let serve = net::serve(listener, &node.identity, admit, Routes::new(service), node.stopping.clone());
     let enlist = async {
-        enlistment.keep(&node, |_| node.note_contact(), async { charter::LogCursor::EMPTY }).await;
+        node.stopping.run_until_cancelled(enlistment.keep(bytes::Bytes::new, |_| node.note_contact())).await;
+        enlistment.leave(bytes::Bytes::new()).await;
         Ok(())
     };
     let tidy = async {

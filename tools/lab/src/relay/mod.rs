@@ -15,7 +15,7 @@ use std::{
 };
 
 use bytes::BytesMut;
-pub use snub::snub_the_leader;
+pub use snub::{ignore_a_coordinator, snub_the_leader};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{

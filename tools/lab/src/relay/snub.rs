@@ -19,10 +19,7 @@ pub async fn snub_the_leader(
     cluster: &mut LocalCluster,
     trainer: &str,
 ) -> anyhow::Result<AbortOnDropHandle<()>> {
-    let node = cluster.node(trainer)?.clone();
-    let behind = move_behind(&node, config::read(&node.config)?).await?.listen;
-    let listener = TcpListener::bind(&node.address).await?;
-    cluster.start(trainer, Lifetime::Tethered)?;
+    let (listener, behind) = stand_before(cluster, trainer).await?;
     let coordinators: Vec<_> =
         cluster.nodes.iter().filter(|it| it.role == Role::Coordinator).cloned().collect();
     Ok(AbortOnDropHandle::new(tokio::spawn(async move {
@@ -41,6 +38,36 @@ pub async fn snub_the_leader(
             });
         }
     })))
+}
+
+/// The same for a line that loses one coordinator's packets: that one hears nothing, not even a refusal.
+pub async fn ignore_a_coordinator(
+    cluster: &mut LocalCluster,
+    name: &str,
+    coordinator: LocalNode,
+) -> anyhow::Result<AbortOnDropHandle<()>> {
+    let (listener, behind) = stand_before(cluster, name).await?;
+    Ok(AbortOnDropHandle::new(tokio::spawn(async move {
+        while let Ok((mut caller, from)) = listener.accept().await {
+            let is_ignored = has_socket(&coordinator, from) == Some(true);
+            tokio::spawn(async move {
+                if is_ignored {
+                    tokio::io::copy(&mut caller, &mut tokio::io::sink()).await.ok();
+                } else if let Ok(mut node) = TcpStream::connect(behind).await {
+                    copy_bidirectional(&mut caller, &mut node).await.ok();
+                }
+            });
+        }
+    })))
+}
+
+/// Restarts the node elsewhere. Returns a listener at its address, and where it now is.
+async fn stand_before(cluster: &mut LocalCluster, name: &str) -> anyhow::Result<(TcpListener, SocketAddr)> {
+    let node = cluster.node(name)?.clone();
+    let behind = move_behind(&node, config::read(&node.config)?).await?.listen;
+    let listener = TcpListener::bind(&node.address).await?;
+    cluster.start(name, Lifetime::Tethered)?;
+    Ok((listener, behind))
 }
 
 /// A real member would tell the coordinators apart by their addresses. Here they share one.

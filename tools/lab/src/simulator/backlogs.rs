@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 use charter::{LogCursor, MemberId, MemberSet, Row, ServingTerms, Version};
 use commit::{
     Chain, Moment,
-    presence::{Applied, Backlog, Listing, Presence, Reply, Timers},
+    presence::{Applied, Backlog, Listing, Presence, Reply, Stay, Stays, Timers, tag_of},
 };
 use rand::RngExt;
 
@@ -66,6 +66,7 @@ pub(super) fn simulate(Simulation { flaw, trace, .. }: Simulation, seed: u64) ->
         well_since_ms: Some(0),
     };
     world.machine.on_ledger(&[VERSION], Chain::default(), at(0));
+    world.machine.on_the_banks_stays_read();
     world.agenda.add(0, Event::Tick);
     world.agenda.add(0, Event::Weather);
     while let Some(event) = world.agenda.next(|_| false).filter(|_| world.agenda.is_stormy()) {
@@ -109,8 +110,17 @@ impl World {
         let now_ms = self.agenda.now_ms;
         let addresses = [0, 1].map(|it| it.to_string());
         let listed = &addresses[..2 - usize::from(self.embedders[1].has_retired)];
-        let pinged = if self.flaw == Some(Flaw::RetiredHasNoSay) { listed } else { &addresses };
-        self.machine.on_directory(MEMBER, pinged, listed, at(now_ms));
+        if self.embedders[1].has_retired {
+            let known = if self.flaw == Some(Flaw::RetiredHasNoSay) {
+                0
+            } else {
+                self.embedders[1].arrivals_ms.len()
+            };
+            let mut stays = Stays::default();
+            stays.end(Stay { unix_ms: 0, tag: tag_of("1"), random: 0 }, &LogCursor::converted(known as u64));
+            self.machine.on_stays(MEMBER, &stays, at(now_ms));
+        }
+        self.machine.on_directory(MEMBER, &addresses, listed);
         for from in 0..listed.len() {
             self.follow_log(from);
             self.ping(from);
@@ -148,6 +158,7 @@ impl World {
                 (waited(self.applied.position()) > limit).then_some((VERSION, LogCursor::converted(listed))),
             ),
             unseen: now.since(at(embedder.read_ms)),
+            cursor: LogCursor::converted(embedder.arrivals_ms.len() as u64),
             ..Reply::default()
         };
         let took_ms = self.agenda.rng.random_range(1..TICK_MS);

@@ -125,7 +125,14 @@ impl Intake {
     /// A repair is the operator's word that this is the member's store, even if it lacks the served version.
     async fn require_fit_to_write(&self, posted: &Posted<'_>) -> Result<(), Refusal> {
         self.require_contact()?;
-        if posted.repair_after.is_some() { Ok(()) } else { self.require_served_version_in_store().await }
+        if posted.repair_after.is_none() {
+            self.require_served_version_in_store().await?;
+        }
+        self.require_stay_in_store().await
+    }
+
+    async fn require_stay_in_store(&self) -> Result<(), Refusal> {
+        self.home.require_stay_in_store().await.map_err(unavailable)
     }
 
     fn require_contact(&self) -> Result<(), Refusal> {

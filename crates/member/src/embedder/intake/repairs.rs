@@ -50,6 +50,7 @@ impl Intake {
             false => serde_json::from_slice(&posted.body).map_err(malformed)?,
         };
         self.require_contact()?;
+        self.require_stay_in_store().await?;
         let position = self.home.log.write_off(lost, in_table).await.map_err(unavailable)?;
         Ok(json!({ "rows": 0, "position": position }))
     }

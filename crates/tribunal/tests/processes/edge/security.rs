@@ -3,6 +3,7 @@ use std::{fs, sync::Arc};
 use charter::Role;
 use client::Gateways;
 use cluster::{
+    StoredStays,
     config::{Permission, RoleConfig, Token, Tokens},
     ledger::{Entry, Ledger},
     store::Store,
@@ -11,10 +12,8 @@ use cluster::{
         trainer_client::TrainerClient,
     },
 };
-use control::ledger::{
-    directory::Nodes,
-    directory_copy::{DirectoryCopy, digest_of},
-};
+use commit::presence::{OwnStay, Stay, Stays, tag_of};
+use control::ledger::directory::Nodes;
 use http_body_util::Full;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use lab::campaign::disk::StoreOutage;
@@ -208,7 +207,7 @@ async fn a_member_can_reach_only_the_directory_and_speaks_there_only_for_itself(
     let listed = async |address: &str| -> Vec<_> {
         let entries = ledger("gateway").list("nodes/").await.unwrap().into_iter();
         let lists = |entry: &Entry| wire::document::<Nodes>(&entry.value).unwrap().contains_key(address);
-        entries.filter(lists).map(|entry| entry.key).collect()
+        entries.filter(|entry| !entry.key.ends_with("/stays")).filter(lists).map(|entry| entry.key).collect()
     };
     let insurers = address(&consortium, "insurer-embedder");
     eventually("the insurer has enlisted", async || listed(&insurers).await.len() == 1).await;
@@ -219,6 +218,20 @@ async fn a_member_can_reach_only_the_directory_and_speaks_there_only_for_itself(
     assert!(matches!(&listed("127.0.0.1:1").await[..], [key] if key.ends_with("embedder/telecom")));
 }
 
+/// A call from the process of this number, which knows of no other.
+fn call_of(address: &str, number: u64, leaving: bool) -> wire::EnlistRequest {
+    let mut own = OwnStay::begin(Stay { unix_ms: number, tag: tag_of(address), random: 0 }, Stays::default());
+    if leaving {
+        own.leave(&charter::LogCursor::EMPTY);
+    }
+    wire::EnlistRequest {
+        address: address.into(),
+        leaving,
+        stays_json: wire::json(&own.copy),
+        ..Default::default()
+    }
+}
+
 /// Each call goes to every coordinator, and one that was paused serves its copy late.
 #[tokio::test]
 async fn a_late_leave_does_not_strike_off_the_process_that_came_next() {
@@ -226,13 +239,14 @@ async fn a_late_leave_does_not_strike_off_the_process_that_came_next() {
     let directory = DirectoryClient::new(line(&consortium, "telecom-embedder", "coordinator"));
     let operator = consortium.operator();
     let is_listed_after = async |address: &str, stay, leaving| {
-        let request = wire::EnlistRequest { address: address.into(), stay, leaving, ..Default::default() };
+        let request = call_of(address, stay, leaving);
         eventually("the call is served", async || directory.clone().enlist(request.clone()).await.is_ok())
             .await;
         operator.enlisted().await.unwrap().iter().any(|it| it.1 == address)
     };
     assert!(is_listed_after("127.0.0.1:1", 1, false).await);
     assert!(!is_listed_after("127.0.0.1:1", 1, true).await);
+    assert!(!is_listed_after("127.0.0.1:1", 1, false).await, "a late enlistment undid the leave");
     // At the second address, the ledger has lost its record of the first process.
     for address in ["127.0.0.1:1", "127.0.0.1:2"] {
         assert!(is_listed_after(address, 2, false).await);
@@ -246,36 +260,36 @@ async fn a_late_leave_does_not_strike_off_the_process_that_came_next() {
     assert!(!is_listed_after("127.0.0.1:3", 2, true).await, "its own leave does not count");
 }
 
-/// While the ledger is away from this coordinator, the embedder may return through another, and a restore undo that.
+/// The bank's store misses a leave and the return after it, and the ledger is then put back to between the two.
 #[tokio::test]
-async fn a_leave_from_before_a_break_with_the_ledger_does_not_take_its_address_from_the_copy() {
+async fn a_leave_in_a_restored_ledger_does_not_take_a_later_stay_from_the_banks_store() {
     let mut consortium = untrained(false).await;
     let directory = DirectoryClient::new(line(&consortium, "telecom-embedder", "coordinator"));
     let store = Store::open(&consortium.cluster.operator_config().unwrap().store).unwrap();
-    let call = async |address: &str, leaving| {
-        let request = wire::EnlistRequest { address: address.into(), stay: 1, leaving, ..Default::default() };
+    let call = async |address: &str, stay, leaving| {
+        let request = call_of(address, stay, leaving);
         eventually("the call is served", async || directory.clone().enlist(request.clone()).await.is_ok())
             .await;
     };
-    let is_copied = async |address: &str| {
-        let names = store.list("embedders").await.unwrap();
-        DirectoryCopy::among(&names, "telecom").at(digest_of(address)).contains(&1)
+    let stored = async |address: &str| {
+        let stays = StoredStays::read(&store, "telecom").await.unwrap().stays;
+        Vec::from_iter(stays.open_at(address).iter().map(|stay| stay.unix_ms))
     };
-    let enlist = async |address: &str| {
-        call(address, false).await;
-        eventually("it is in the copy", async || is_copied(address).await).await;
-    };
-    // Each address is copied by a later comparison than the one before it, which has therefore ended.
-    enlist("127.0.0.1:1").await;
-    enlist("127.0.0.1:2").await;
+    call("127.0.0.1:1", 1, false).await;
+    eventually("it is in the store", async || stored("127.0.0.1:1").await == [1]).await;
 
-    let outage = StoreOutage::begin(&consortium.cluster.store("bank").join("embedders")).unwrap();
-    call("127.0.0.1:1", true).await;
+    let outage = StoreOutage::begin(&consortium.cluster.store("bank").join("stays")).unwrap();
+    let file = consortium.cluster.store("ledger.redb");
+    call("127.0.0.1:1", 1, true).await;
     consortium.kill("ledger").await;
+    let backup = fs::read(&file).unwrap();
     consortium.start("ledger");
-    call("127.0.0.1:2", false).await;
+    call("127.0.0.1:1", 2, false).await;
+    consortium.kill("ledger").await;
+    fs::write(file, backup).unwrap();
+    consortium.start("ledger");
+    call("127.0.0.1:2", 1, false).await;
     outage.end().unwrap();
-    enlist("127.0.0.1:3").await;
-    enlist("127.0.0.1:4").await;
-    assert!(is_copied("127.0.0.1:1").await, "an embedder that may have returned has left the copy");
+    eventually("the store has caught up", async || stored("127.0.0.1:2").await == [1]).await;
+    assert_eq!(stored("127.0.0.1:1").await, [2], "an embedder that has returned has left the copy");
 }

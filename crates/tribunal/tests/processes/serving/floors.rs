@@ -735,7 +735,7 @@ impl Scene {
             self.kill(part).await;
         }
         fs::remove_file(self.cluster.store("ledger.redb")).unwrap();
-        fs::remove_dir_all(self.cluster.store("bank").join("embedders")).ok();
+        fs::remove_dir_all(self.cluster.store("bank").join("stays/payroll")).unwrap();
         parts.into_iter().for_each(|part| self.start(part));
         eventually("it is repaired", async || self.operator.restore_ledger().await.is_ok()).await;
     }
@@ -754,8 +754,7 @@ impl Scene {
 
 async fn both_records_forget_an_embedder(restarts_its_peer: bool) {
     let mut scene = Scene::with_short_leases().await;
-    let store = Store::open(&StoreConfig::folder(&scene.cluster.store("payroll"))).unwrap();
-    eventually("payroll's store has both", async || store.list("peers").await.unwrap().len() == 2).await;
+    scene.until_stored("payroll", 2).await;
     scene.forget_an_embedder_twice().await;
     if restarts_its_peer {
         scene.kill("payroll-embedder-1").await;
@@ -794,7 +793,7 @@ async fn a_new_gateway_allows_for_a_forgotten_embedder_of_which_its_peer_never_h
     let store = scene.cluster.store("payroll");
     scene.kill("payroll-embedder-1").await;
     scene.forget_an_embedder_twice().await;
-    fs::remove_dir_all(store.join("peers")).ok();
+    fs::remove_dir_all(store.join("stays")).unwrap();
     scene.start("payroll-embedder-1");
     scene.settle(&[0]).await;
 

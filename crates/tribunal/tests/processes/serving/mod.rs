@@ -4,6 +4,7 @@ mod campaign;
 mod checker;
 mod floors;
 mod heard;
+mod leaves;
 mod members;
 mod outages;
 mod overlay;

@@ -5,7 +5,7 @@ use control::operator::Published;
 use data::synth;
 use lab::{
     proxy::{Call, GoBetween, Message},
-    relay::snub_the_leader,
+    relay::{ignore_a_coordinator, snub_the_leader},
 };
 use rustix::process::Signal;
 
@@ -69,6 +69,28 @@ async fn between_runs_a_standby_takes_over_from_a_leader_that_alone_cannot_reach
     };
     let before = depositions();
     eventually("a standby takes over", async || depositions() > before).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn between_runs_an_update_is_served_although_the_leaders_packets_to_its_member_are_lost() {
+    let mut consortium = Consortium::up_with(synth::Settings { members: 3, ..small_world() }, |_| ()).await;
+    consortium.train().await;
+    let (leader, mut filters) = (consortium.leader().await, Vec::new());
+    consortium.kill("telecom-").await;
+    for node in consortium.nodes("telecom-") {
+        filters
+            .push(ignore_a_coordinator(&mut consortium.cluster, &node.name, leader.clone()).await.unwrap());
+    }
+    let (rows, file) = (
+        local::Records::read(&consortium.file("telecom")).unwrap(),
+        consortium.cluster.dir.join("row.parquet"),
+    );
+    let [customer, donor] = rows.customers().unwrap().as_chunks().0[0];
+    rows.borrowed(std::iter::once((customer, donor))).unwrap().write(&file).unwrap();
+    let update = tokio::spawn(consortium.command(&["update", "--member", "telecom", text(&file)]));
+    eventually("the update is served", async || update.is_finished()).await;
+    success(update.await.unwrap());
+    assert_ne!(consortium.leader().await.name, leader.name);
 }
 
 #[tokio::test]
