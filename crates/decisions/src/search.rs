@@ -18,13 +18,13 @@ use parquet::{arrow::ArrowWriter, file::metadata::KeyValue};
 use serde_json::{Map, Value};
 
 use crate::{
-    columns::{self, APPLICATION_ID, CUSTOMER_ID, Logged, Rows},
+    columns::{self, APPLICATION_ID, CUSTOMER_ID, Logged},
     file::{self, Closing, FOLDER, File, Kind, Name},
     gaps::{Chain, Coverage, Gap, Loss},
     index,
     joined::Shelf,
     repeats::Repeats,
-    stream::{Origin, Stream},
+    stream::Stream,
 };
 
 const PARALLEL_FILES: usize = 8;
