@@ -19,6 +19,7 @@ mod races;
 mod scorer;
 pub mod strict_json;
 mod versions;
+mod view;
 
 use std::{sync::Arc, time::Duration};
 
@@ -42,7 +43,6 @@ use self::{
     log::Log,
     metrics::Metrics,
     presence::Members,
-    scorer::Scorer,
     versions::Versions,
 };
 
@@ -82,7 +82,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         node: node.clone(),
         tokens: tokens.clone(),
         admission: Admission::new(deadline),
-        versions: versions.clone(),
+        views: versions.clone(),
         log: log.clone(),
         store: store.clone(),
         receipt_timeout: deadline * limits::RECEIPT_DEADLINES,
@@ -119,7 +119,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
 
 /// For the heartbeat. It takes an application's first steps, so that it needs no traffic to know of refusals.
 async fn news(node: &Node, versions: &Versions, traffic: Traffic) -> News {
-    let refusal = match timeout(limits::HEARTBEAT_PIN_TIMEOUT, Scorer::pin(versions)).await {
+    let refusal = match timeout(limits::HEARTBEAT_PIN_TIMEOUT, versions.settled()).await {
         Ok(Ok(scorer)) => scorer.why_refusing(),
         _ => Some("a gateway has yet to load the version, or to confirm it".into()),
     };

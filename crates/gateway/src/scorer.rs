@@ -1,64 +1,15 @@
-//! From customers to their answers: pin a version, see who is present, look each customer up in the
+//! From customers to their answers: look each customer up in a [`View`]'s
 //! snapshot, and follow [`model::scoring`]'s recipe. All of it happens in this process's memory.
 
-use std::sync::Arc;
-
-use bundle::Snapshot;
 use charter::{Charter, CustomerId, FieldValues, MemberSet, Row};
-use commit::presence::Absence;
 use model::scoring::Case;
 
 use crate::{
     answer::{Answer, Refusal},
-    presence::Partly,
-    versions::{Served, Versions},
+    view::View,
 };
 
-/// How often one request may pin a version.
-const PINS: usize = 3;
-
-/// One version at one revision, and who was missing for it at one moment. All the answers of a call come from one.
-pub struct Scorer {
-    snapshot: Arc<Snapshot>,
-    missing: MemberSet,
-    partly: Vec<Partly>,
-    /// Whether every missing member was present within the charter's grace.
-    recently_present: bool,
-    /// No answer may name the version. Anyone's erasure may be overdue, or none of the bank's embedders, which
-    /// keep the second copy of each decision, has answered a ping in time.
-    is_withheld: bool,
-}
-
-impl Scorer {
-    /// Call this only after the request has arrived, or its answer could come from a version that is out of date.
-    pub async fn pin(versions: &Versions) -> Result<Self, Refusal> {
-        // The replies to pings may raise the floor, so it is checked again after the roll call. A request that a switch
-        // has overtaken meanwhile starts afresh.
-        for _ in 0..PINS {
-            let Served { presence, .. } = versions.pin().await?;
-            let absence = presence.roll_call(versions.patience).await?;
-            let partly = presence.partly(&absence);
-            if let Some((snapshot, behind)) = versions.confirm(&presence) {
-                let mut scorer = Self::new(snapshot, &absence, partly, behind);
-                // Those who are missing may be the only ones to remember a later version.
-                scorer.is_withheld |= absence.missing.len() > 1 && !versions.has_heard();
-                return Ok(scorer);
-            }
-        }
-        Err(Refusal::CatchingUp)
-    }
-
-    /// A member that is `behind`, whose acknowledged updates the snapshot lacks, is missing too, and has no grace.
-    fn new(snapshot: Arc<Snapshot>, absence: &Absence, partly: Vec<Partly>, behind: MemberSet) -> Self {
-        let (charter, bank) = (&snapshot.bundle.charter, snapshot.bundle.charter.bank());
-        let unlisted = partly.iter().filter(|it| !it.holds_for(&snapshot)).map(|it| it.member);
-        let behind: MemberSet = unlisted.chain(behind.iter()).collect();
-        let missing = MemberSet::from_bits(absence.missing.bits() | behind.bits());
-        let recently_present = behind.is_empty() && absence.longest < charter.policy.absence_grace();
-        let is_withheld = [absence.unheard, absence.overdue, behind].iter().any(|it| it.contains(bank));
-        Self { snapshot, missing, partly, recently_present, is_withheld }
-    }
-
+impl View {
     pub fn charter(&self) -> &Charter {
         &self.snapshot.bundle.charter
     }

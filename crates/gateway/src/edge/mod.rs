@@ -48,8 +48,7 @@ use super::{
     log::Log,
     metrics::Metrics,
     quota::Account,
-    scorer::Scorer,
-    versions::Versions,
+    view::{View, Views},
 };
 
 const HEALTH_PATHS: [&str; 6] = [
@@ -65,7 +64,7 @@ pub struct Edge {
     pub node: Arc<Node>,
     pub tokens: Arc<Tokens>,
     pub admission: Admission,
-    pub versions: Arc<Versions>,
+    pub views: Arc<Views>,
     pub log: Arc<Log>,
     /// The bank's store.
     pub store: Store,
@@ -157,7 +156,7 @@ impl Edge {
                 visit.note_applications(0);
                 Err(Refusal::Overload)
             }
-            Ok(_) => Scorer::pin(&self.versions).await,
+            Ok(_) => self.views.settled().await,
         };
         if let Ok(scorer) = &scorer {
             self.check_fields(&applications, scorer).inspect_err(|_| visit.note_applications(0))?;
@@ -187,14 +186,14 @@ impl Edge {
             let made =
                 timeout(self.receipt_timeout, account.make_receipts(move || runtime.block_on(add))).await;
             if let Ok(Err(NoReceipt::Read(ReadError::Lost(_)))) = made {
-                self.versions.report_lost_entries().await;
+                self.views.report_lost_entries().await;
             }
             return made.ok().and_then(Result::ok).ok_or(Rejection::NoReceipt);
         }
         Ok(answers)
     }
 
-    fn check_fields(&self, applications: &[Application], scorer: &Scorer) -> Result<(), Rejection> {
+    fn check_fields(&self, applications: &[Application], scorer: &View) -> Result<(), Rejection> {
         applications.iter().enumerate().try_for_each(|(at, application)| {
             application.check_fields(scorer.charter(), &self.node.charter).map_err(|rejection| {
                 match applications {
@@ -215,7 +214,7 @@ fn pay_for(applications: &[Application], account: &Account, waiting: i64) -> Res
     account.spend_applications(applications.len(), waiting)
 }
 
-fn judge(applications: Vec<Application>, scorer: Result<Scorer, Refusal>) -> Vec<Answer> {
+fn judge(applications: Vec<Application>, scorer: Result<Arc<View>, Refusal>) -> Vec<Answer> {
     let answer = |application: Application| {
         let Application { customer, explain, .. } = application;
         let answer = match &scorer {
