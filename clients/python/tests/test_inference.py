@@ -24,6 +24,7 @@ OUTPUTS = [
     "application_id",
     "revision",
     "holds_against",
+    "decision_id",
 ]
 CODES = {400: "INVALID_ARGUMENT", 401: "UNAUTHENTICATED", 404: "NOT_FOUND", 413: "INVALID_ARGUMENT"}
 CODES |= {429: "RESOURCE_EXHAUSTED", 503: "UNAVAILABLE"}
@@ -92,6 +93,8 @@ def test_application_ids_come_back(cluster, module):
     inputs[1].set_data_from_numpy(strings(cluster.customers[:3]))
     result = triton.client.infer("tribunal", inputs, headers=dict(cluster.headers))
     assert result.as_numpy("application_id").astype(str).tolist() == ids
+    first, second, third = result.as_numpy("decision_id").astype(str)
+    assert first and not second and third not in ("", first)
 
 
 def test_health_and_metadata(cluster, module):

@@ -179,6 +179,7 @@ impl<'a> Scored<'a> {
         let repeated =
             serde_json::to_value(self.application.as_map(charter)).and_then(serde_json::from_value);
         Answer {
+            decision_id: recorded.decision_id.clone(),
             customer_id: recorded.customer_id.clone(),
             application: repeated.ok().filter(|_| has_fields),
             field_drivers,

@@ -11,6 +11,9 @@ pub type Fields = BTreeMap<String, serde_json::Number>;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Answer {
     pub customer_id: String,
+    /// Names this answer's one record in the decision log, if the request had an `application_id`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub decision_id: Option<String>,
     /// The terms that the answer holds for. `None` unless the version has application fields.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub application: Option<Fields>,

@@ -2,6 +2,7 @@
 
 use std::{borrow::Cow, sync::Arc};
 
+use anyhow::Context;
 use arrow_array::{
     Array, ArrayRef, BooleanArray, Float64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
     UInt64Array,
@@ -12,7 +13,7 @@ use arrow_array::{
     cast::AsArray,
     new_null_array,
 };
-use arrow_schema::{ArrowError, DataType, Field, FieldRef, SchemaRef};
+use arrow_schema::{ArrowError, DataType, Field, FieldRef, SchemaBuilder, SchemaRef};
 use arrow_select::filter::filter_record_batch;
 use charter::{MemberSet, Revision, Version};
 use cluster::config::OPERATOR_TOKEN;
@@ -23,11 +24,15 @@ use parquet::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::stream::{Origin, Stream};
+use crate::{
+    DecisionId,
+    stream::{Origin, Stream},
+};
 
 pub const CUSTOMER_ID: &str = "customer_id";
 pub const APPLICATION: &str = "application";
 pub const APPLICATION_ID: &str = "application_id";
+const DECISION_ID: &str = "decision_id";
 const CONTRIBUTIONS: &str = "contributions";
 const POSITIONS_ARE_CURSORS: &str = "positions_are_cursors";
 
@@ -83,6 +88,9 @@ pub struct Decision<'a> {
     pub holds_against: Option<u8>,
     #[serde(default)]
     pub unknown_to: MemberSet,
+    /// The cut-off that the request named, if it did not take the charter's.
+    #[serde(default)]
+    pub cutoff: Option<f64>,
 }
 
 /// Consecutive decisions of one stream, with the time of each.
@@ -198,6 +206,7 @@ pub fn table<'a>(stream: &Stream, origin: &Origin, rows: &Rows<'a>) -> Result<Re
         (POSITIONS_ARE_CURSORS, are_cursors, required),
         ("holds_against", holds, nullable),
         ("unknown_to", unknown_to, nullable),
+        ("cutoff", Arc::new(Float64Array::from_iter(decisions.iter().map(|it| it.cutoff))), nullable),
     ])
 }
 
@@ -215,6 +224,22 @@ pub fn brought_up_to_date(table: &RecordBatch, schema: &SchemaRef) -> Result<Rec
         None => new_null_array(field.data_type(), table.num_rows()),
     };
     RecordBatch::try_new(schema.clone(), schema.fields().iter().map(column).collect())
+}
+
+/// Adds the column `decision_id`, which the files have no need to store. As in an answer, it comes with an `application_id`.
+pub fn with_decision_ids(table: &RecordBatch) -> anyhow::Result<RecordBatch> {
+    let (mut ids, mut stream) = (StringBuilder::new(), ("", None));
+    for decision in read(table).context("a file of the log lacks a column")? {
+        if decision.stream != stream.0 {
+            stream = (decision.stream, decision.stream.parse().ok().map(|it| DecisionId::new(&it, 0)));
+        }
+        let id = decision.application_id.and(stream.1).map(|first| first.after(decision.sequence).text());
+        ids.append_option(id.as_ref().map(|id| str::from_utf8(id)).transpose()?);
+    }
+    let mut schema = SchemaBuilder::from(table.schema().fields());
+    schema.push(Field::new(DECISION_ID, DataType::Utf8, true));
+    let columns = table.columns().iter().cloned().chain([Arc::new(ids.finish()) as ArrayRef]);
+    Ok(RecordBatch::try_new(schema.finish().into(), columns.collect())?)
 }
 
 /// The rows that are applications. An operator's look-ups and tests are in the log too, but count in no figures.
@@ -309,6 +334,7 @@ pub fn properties() -> WriterProperties {
         "risk_bounds.list.item",
         "offer.risk",
         CONTRIBUTIONS,
+        DECISION_ID,
     ]
     .into_iter()
     .fold(properties, |properties, name| properties.set_column_dictionary_enabled(path(name), false))

@@ -19,7 +19,7 @@ use tokio::{
 };
 
 use crate::{
-    Decision, Mirrors,
+    Decision, DecisionId, Mirrors,
     converter::{self, Converter, RESCAN},
     outbox::{Counts, Outbox},
     shared::{Group, Lane, Outcome, Progress, Settings, Shared, Unavailable},
@@ -68,12 +68,15 @@ impl Log {
     }
 
     /// Succeeds once the decisions are synced to this disk and a mirror's. After an error their answers must not
-    /// be sent, though they may still turn up in the log.
-    pub async fn record<'a>(&self, decisions: impl Iterator<Item = Decision<'a>>) -> Result<(), Unavailable> {
+    /// be sent, though they may still turn up in the log. Returns the ID of the first, which the others follow.
+    pub async fn record<'a>(
+        &self,
+        decisions: impl Iterator<Item = Decision<'a>>,
+    ) -> Result<DecisionId, Unavailable> {
         if !self.is_writable() && !self.shared.expects_a_mirror.load(Relaxed) {
             return Err(Unavailable);
         }
-        let outcome = {
+        let (outcome, before) = {
             let lane = self.lanes.get_or_default();
             let mut group = lane.lock();
             let group = group.get_or_insert_with(|| self.begin_group(lane.clone()));
@@ -82,9 +85,9 @@ impl Log {
             if before < EARLY_ROWS && group.rows >= EARLY_ROWS {
                 self.requests.send(Request::Sync(lane.clone())).ok();
             }
-            group.outcome.clone()
+            (group.outcome.clone(), before)
         };
-        *outcome.wait().await
+        outcome.wait().await.map(|first| first.after(before.into()))
     }
 
     fn begin_group(&self, lane: Arc<Lane>) -> Group {

@@ -18,6 +18,7 @@ use parquet::{arrow::ArrowWriter, file::metadata::KeyValue};
 use serde_json::{Map, Value};
 
 use crate::{
+    DecisionId,
     columns::{self, APPLICATION_ID, CUSTOMER_ID, Logged},
     file::{self, Closing, FOLDER, File, Kind, Name},
     gaps::{Chain, Coverage, Gap, Loss},
@@ -40,6 +41,7 @@ pub struct Search {
     pub since: Option<NaiveDate>,
     pub customer: Option<CustomerId>,
     pub application_id: Option<String>,
+    pub decision: Option<DecisionId>,
     /// The name of the token that asked.
     pub token: Option<String>,
     pub witnessed: Witnessed,
@@ -87,15 +89,18 @@ impl Search {
     /// Writes one JSON object a line.
     pub async fn print(&self, store: &Store, out: impl Write) -> Result<Coverage> {
         let mut writer = WriterBuilder::new().with_explicit_nulls(true).build::<_, LineDelimited>(out);
-        let coverage = self.each(store, |table| Ok(writer.write(&table)?)).await?;
+        let coverage =
+            self.each(store, |table| Ok(writer.write(&columns::with_decision_ids(&table)?)?)).await?;
         writer.finish()?;
         Ok(coverage)
     }
 
     /// Writes one Parquet file, which states its gaps in its metadata. Also returns how many rows it has.
     pub async fn export(&self, store: &Store, out: impl Write + Send) -> Result<(u64, Coverage)> {
-        let mut writer = ArrowWriter::try_new(out, columns::schema()?, Some(columns::properties()))?;
-        let coverage = self.each(store, |table| Ok(writer.write(&table)?)).await?;
+        let schema = columns::with_decision_ids(&RecordBatch::new_empty(columns::schema()?))?.schema();
+        let mut writer = ArrowWriter::try_new(out, schema, Some(columns::properties()))?;
+        let coverage =
+            self.each(store, |table| Ok(writer.write(&columns::with_decision_ids(&table)?)?)).await?;
         writer.append_key_value_metadata(KeyValue::new(COVERAGE.into(), serde_json::to_string(&coverage)?));
         Ok((writer.close()?.file_metadata().num_rows() as u64, coverage))
     }
@@ -228,7 +233,7 @@ impl Search {
 
     /// Every stream that has left any trace.
     async fn inventories(&self, store: &Store) -> Result<BTreeMap<Stream, Inventory>> {
-        let folder = self.day.map_or(FOLDER.into(), file::folder);
+        let folder = self.day.or(self.decision.map(|id| id.day)).map_or(FOLDER.into(), file::folder);
         let is_wanted = |it: NaiveDate| self.day.is_none_or(|day| it == day) && Some(it) >= self.since;
         let index = index::list(store).await?;
         let known = index.union(&self.witnessed.begun).cloned();
@@ -256,6 +261,7 @@ impl Search {
         }
         streams.retain(|stream, _| is_wanted(stream.day));
         ensure!(!streams.is_empty(), "the bank's store has no decisions under {folder}/");
+        streams.retain(|stream, _| self.decision.is_none_or(|id| id.is_in(stream)));
         Ok(streams)
     }
 
@@ -292,6 +298,7 @@ impl Search {
             (APPLICATION_ID, self.application_id.clone()),
             ("token", self.token.clone()),
         ];
+        let sequence = self.decision.map(|id| id.sequence);
         let own = ("stream", Name::parse(&part.name).map(|name| name.stream.to_string()));
         Ok(blocking(move || {
             let mut is_forged = file.is_forged();
@@ -303,7 +310,7 @@ impl Search {
                 let table = columns::brought_up_to_date(&table.ok()?, &schema).ok()?;
                 // Anyone can add a stream, but its rows must not pass for those of another.
                 is_forged |= keep_equal(table.clone(), &own).ok()?.num_rows() < table.num_rows();
-                tables.push(wanted.iter().try_fold(table, keep_equal).ok()?);
+                tables.push(wanted.iter().try_fold(keep_numbered(table, sequence)?, keep_equal).ok()?);
             }
             Some(Found { previous, is_forged, tables })
         })
@@ -346,6 +353,13 @@ fn keep_equal(table: RecordBatch, (column, text): &(&str, Option<String>)) -> Re
     let texts = table.column_by_name(column).and_then(|texts| texts.as_string_opt::<i32>());
     let equal = BooleanArray::from_unary(texts.context("a column is absent")?, |found| found == text);
     Ok(filter_record_batch(&table, &equal)?)
+}
+
+/// The same for a sequence number.
+fn keep_numbered(table: RecordBatch, sequence: Option<u64>) -> Option<RecordBatch> {
+    let Some(sequence) = sequence else { return Some(table) };
+    let numbers = table.column_by_name("sequence")?.as_primitive_opt::<UInt64Type>()?;
+    filter_record_batch(&table, &BooleanArray::from_unary(numbers, |found| found == sequence)).ok()
 }
 
 /// A damaged or forged record counts as absent.

@@ -12,7 +12,7 @@ use tokio::sync::{Notify, SetOnce, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Decision, Mirrors,
+    Decision, DecisionId, Mirrors,
     outbox::Counts,
     stream::{Origin, Stream},
 };
@@ -74,12 +74,12 @@ pub struct Group {
     pub decisions: Vec<u8>,
     /// Where it is cut into pieces for the mirrors: after so many rows, and so many bytes.
     pub cuts: Vec<(u32, usize)>,
-    /// Dropping it unused says that the group was not synced.
-    pub synced: oneshot::Sender<()>,
+    /// Takes the ID of the first decision. Dropping it unused says that the group was not synced.
+    pub synced: oneshot::Sender<DecisionId>,
     pub outcome: Arc<Outcome>,
 }
 
-pub type Outcome = SetOnce<Result<(), Unavailable>>;
+pub type Outcome = SetOnce<Result<DecisionId, Unavailable>>;
 
 impl Shared {
     /// Notes the stream that is being written, if any, and its count. All others have ended.

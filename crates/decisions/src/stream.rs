@@ -64,6 +64,12 @@ impl Stream {
         self.rest.rsplit('-').next().is_some_and(|end| end.len() == KEY_DIGITS)
     }
 
+    /// The number that the last 16 hexadecimal digits of its name spell, or the 8 of release 1.0.
+    pub(crate) fn last_digits(&self) -> u64 {
+        let end = self.rest.rsplit('-').next().unwrap_or_default();
+        u128::from_str_radix(end, 16).unwrap_or_default() as u64
+    }
+
     pub(crate) fn names(&self, key: &PublicKey) -> bool {
         self.rest.ends_with(&format!("{:.KEY_DIGITS$}", key.digest()))
     }

@@ -15,6 +15,7 @@ use chrono::{DateTime, Utc};
 use cluster::wire::mirror::{self, entry::Step};
 
 use crate::{
+    DecisionId,
     segment::{self, Segment},
     shared::{Group, Lane, Shared},
     stream::{Origin, Seat, Stream},
@@ -119,8 +120,12 @@ impl Writer {
         }
         shared
             .note(self.open.as_ref().filter(|open| open.is_announced).map(|open| (&open.stream, open.next)));
-        if is_mirrored {
-            written.into_iter().for_each(|group| _ = group.synced.send(()));
+        if let Some(open) = self.open.as_ref().filter(|_| is_mirrored) {
+            let mut first = open.next - written.iter().map(|group| u64::from(group.rows)).sum::<u64>();
+            for group in written {
+                group.synced.send(DecisionId::new(&open.stream, first)).ok();
+                first += u64::from(group.rows);
+            }
         } else if !is_patient {
             groups.clear();
         }

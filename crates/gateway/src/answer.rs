@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bundle::{Bundle, NoReceipt, Positions, Receipt, Snapshot};
 use charter::{Charter, CustomerId, FieldMap, FieldValues, MemberId, MemberSet, Revision, TopLayer, Version};
 use cluster::store::Store;
-use decisions::Decision;
+use decisions::{Decision, DecisionId};
 use model::{
     Layout,
     alerts::Alerts,
@@ -25,6 +25,8 @@ pub struct Answer {
     pub customer: CustomerId,
     /// What the client calls this application, if it said.
     pub application_id: Option<String>,
+    /// Its record in the log, once it has one, if it has an `application_id`.
+    pub decision_id: Option<DecisionId>,
     /// What the request said of the version's application fields.
     pub application: FieldValues,
     /// Absent if the application was refused before it had one.
@@ -116,6 +118,7 @@ impl Answer {
         Self {
             customer,
             application_id: None,
+            decision_id: None,
             application: FieldValues::NONE,
             version: None,
             withheld: None,
@@ -238,6 +241,7 @@ impl Answer {
                 self.positions[..].into()
             },
             positions_name_rows: true,
+            cutoff: None,
             members: if members.clone().eq(usual) { Vec::new() } else { members.collect() },
         })
     }
@@ -300,6 +304,7 @@ impl Answer {
         AnswerJson {
             customer_id: self.customer,
             application_id: self.application_id.as_deref(),
+            decision_id: self.decision_id,
             application: with_fields.map(|charter| self.application.as_map(charter)),
             version: terms.map(|terms| terms.version.0),
             revision: terms.map(|terms| terms.revision.0),
@@ -340,6 +345,10 @@ pub struct AnswerJson<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "String")]
     application_id: Option<&'a str>,
+    /// Names this answer's one record in the decision log. Only an answer with an `application_id` and a version has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "String")]
+    decision_id: Option<DecisionId>,
     /// The terms that this answer holds for, as the request gave them. Absent unless the version has
     /// application fields.
     #[serde(skip_serializing_if = "Option::is_none")]

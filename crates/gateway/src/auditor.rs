@@ -141,15 +141,21 @@ impl Auditor {
         // No member signs the application's fields, so the answer is checked against the ones that it states.
         let application =
             FieldValues::new(&self.charter, |name| stated.get("application")?.get(name)?.as_f64());
-        // The client chose the application's ID, and no member signed that either.
+        // The client chose the application's ID, and the log the decision's. No member signed those either.
         let application_id = stated.get("application_id").and_then(Value::as_str).map(str::to_owned);
+        let decision_id = stated.get("decision_id").and_then(|id| id.as_str()?.parse().ok());
 
         let case =
             Case { embeddings, alerts, fields: application.of(&self.charter), missing, recently_present };
         let ruling =
             Recipe::of(&self.charter).apply(&self.heads, &case, true).ok_or(Forgery::TooFewMembers)?;
-        let answer =
-            Answer { application_id, application, missing, ..Answer::ruled(customer(stated)?, Some(ruling)) };
+        let answer = Answer {
+            application_id,
+            decision_id,
+            application,
+            missing,
+            ..Answer::ruled(customer(stated)?, Some(ruling))
+        };
         let terms = Terms { version, revision, charter: &self.charter, layout: &self.layout };
         Ok(Map::deserialize(serde_json::to_value(answer.under(Some(terms)))?)?)
     }

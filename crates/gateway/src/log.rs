@@ -73,17 +73,17 @@ impl Log {
         if answers.iter().all(|answer| answer.version.is_none()) {
             return;
         }
-        if self
-            .log
-            .record(answers.iter().filter_map(|answer| answer.decision(token, &self.members)))
-            .await
-            .is_err()
-        {
+        let decisions = answers.iter().filter_map(|answer| answer.decision(token, &self.members));
+        let Ok(first) = self.log.record(decisions).await else {
             for answer in answers {
                 let application_id = answer.application_id.take();
                 *answer =
                     Answer { application_id, ..Answer::refused(answer.customer, Refusal::LogUnavailable) };
             }
+            return;
+        };
+        for (nth, answer) in (0..).zip(answers.iter_mut().filter(|answer| answer.version.is_some())) {
+            answer.decision_id = answer.application_id.is_some().then(|| first.after(nth));
         }
     }
 

@@ -73,12 +73,15 @@ class Answer:
     """A member is missing, but so briefly that the action is what it would be with the member present."""
     holds_against: int | None = None
     """Under the anchored top layer, how many members other than the bank could not together have flipped it."""
+    decision_id: str | None = None
+    """Names this answer's one record in the decision log, if the request had an `application_id`."""
 
     @classmethod
     def from_json(cls, answer: dict[str, Any]) -> Self:
         return cls(
             customer_id=answer["customer_id"],
             application_id=answer.get("application_id"),
+            decision_id=answer.get("decision_id"),
             application=answer.get("application", {}),
             field_drivers={each["field"]: each["log_odds"] for each in answer.get("field_drivers", ())},
             discounted=answer.get("discounted"),

@@ -64,5 +64,6 @@ def tabulate(answers: Sequence[Answer], index: pandas.Index) -> pandas.DataFrame
         "alerts": alerts,
         "reason": column("reason", "string"),
         "holds_against": column("holds_against", "UInt8"),
+        "decision_id": column("decision_id", "string"),
     }
     return pandas.DataFrame(columns).set_axis(index)

@@ -158,12 +158,13 @@ fn decision(customer_id: &str) -> Decision<'_> {
         contributions: &[],
         holds_against: None,
         unknown_to: MemberSet::EMPTY,
+        cutoff: None,
     }
 }
 
 async fn record(log: &Log, customers: Range<u64>) -> Result<(), Unavailable> {
     let customers: Vec<_> = customers.map(|customer| customer.to_string()).collect();
-    log.record(customers.iter().map(|customer| decision(customer))).await
+    log.record(customers.iter().map(|customer| decision(customer))).await.map(drop)
 }
 
 async fn stop(log: Log) {
@@ -238,6 +239,28 @@ async fn decisions_are_found_by_day_customer_and_application_with_every_alert() 
         (None, "no_record"),
     ];
     assert_eq!(only["alerts"], json!(alerts.map(|(member, kind)| json!({"member": member, "kind": kind}))));
+}
+
+#[tokio::test]
+async fn each_decision_is_found_by_its_own_id_whatever_shared_its_sync() {
+    let (site, mut told) = (Site::new(), Vec::new());
+    for process in 0..2 {
+        let log = site.start(&[0..2, 2..3]).await;
+        let record = async |call| {
+            let ids = [0, 1].map(|nth| format!("A-{process}-{call}-{nth}"));
+            let decisions = ids.iter().map(|id| Decision { application_id: Some(id), ..decision("7") });
+            let first = log.record(decisions).await.unwrap();
+            ids.into_iter().zip([first, first.after(1)])
+        };
+        told.extend(futures::future::join_all((0..3).map(record)).await.into_iter().flatten());
+        stop(log).await;
+    }
+    for (application, id) in told {
+        let (found, gaps) = site.search(Search { decision: Some(id), ..Search::default() }).await;
+        let found =
+            Vec::from_iter(found.iter().map(|row| json!([row["application_id"], row["decision_id"]])));
+        assert_eq!((found, gaps), (vec![json!([application, id])], vec![]));
+    }
 }
 
 #[tokio::test]

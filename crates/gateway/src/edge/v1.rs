@@ -22,7 +22,7 @@ use super::{
 use crate::answer::{Answer, AnswerJson, Refusal};
 
 /// Room for one answer in JSON, and for its panels and drivers.
-const ANSWER_BYTES: usize = 320;
+const ANSWER_BYTES: usize = 384;
 const PANELS_BYTES: usize = 1344;
 /// Room to repeat one application field.
 const FIELD_BYTES: usize = 72;

@@ -6,7 +6,7 @@ use anyhow::Context;
 use charter::CustomerId;
 use clap::Args;
 use cluster::files::Readers;
-use decisions::{Day, Search, Stream, Witnessed, has_arrived};
+use decisions::{Day, DecisionId, Search, Stream, Witnessed, has_arrived};
 use futures::future::join_all;
 use model::offer::Action;
 use tokio::time::{sleep, timeout};
@@ -40,8 +40,11 @@ pub struct Decisions {
     /// Only those with this `application_id`
     #[arg(long, value_name = "ID")]
     application_id: Option<String>,
+    /// Only the one whose answer had this `decision_id`
+    #[arg(long, value_name = "DECISION_ID")]
+    decision: Option<DecisionId>,
     /// Print no decisions, but one JSON object that lists the log's gaps, and fail if it has any
-    #[arg(long, conflicts_with_all = ["customer", "application_id", "out"])]
+    #[arg(long, conflicts_with_all = ["customer", "application_id", "decision", "out"])]
     check: bool,
     /// Write one Parquet file, instead of printing one decision a line
     #[arg(long, value_name = "FILE")]
@@ -57,8 +60,8 @@ impl Decisions {
             )?,
             false => witnessed(&self.cluster).await,
         };
-        let Self { cluster, day, since, customer, application_id, check, out } = self;
-        let search = Search { day, since, customer, application_id, token: None, witnessed };
+        let Self { cluster, day, since, customer, application_id, decision, check, out } = self;
+        let search = Search { day, since, customer, application_id, decision, token: None, witnessed };
         let coverage = match out {
             Some(out) => {
                 let export = async |file: &File| Ok(search.export(&store, file).await?);

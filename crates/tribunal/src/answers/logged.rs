@@ -7,7 +7,7 @@ use charter::{Charter, CustomerId, FormerPositions, Version};
 use clap::Args;
 use client::Answer;
 use control::blanks::Blanks;
-use decisions::{Day, Gap, Loss, Search, Stream};
+use decisions::{Day, DecisionId, Gap, Loss, Search, Stream};
 use gateway::auditor::Auditor;
 use member::reasons::Cited;
 use serde_json::{Deserializer, Map, Value};
@@ -17,6 +17,9 @@ use crate::common::Target;
 
 #[derive(Args)]
 pub struct Logged {
+    /// The logged decision whose answer had this `decision_id`
+    #[arg(long, value_name = "DECISION_ID")]
+    decision: Option<DecisionId>,
     /// The logged decision with this `application_id`. If the application was repeated, the latest is taken
     #[arg(long, value_name = "ID")]
     application_id: Option<String>,
@@ -39,13 +42,14 @@ impl Logged {
         &self,
         cluster: &Target,
     ) -> anyhow::Result<(Answer, BTreeMap<String, Cited>, BTreeSet<String>)> {
-        let Self { application_id, logged: customer, token, day } = self;
+        let Self { decision, application_id, logged: customer, token, day } = self;
         anyhow::ensure!(
-            application_id.is_some() || customer.is_some(),
-            "name a decision, with --application-id or --logged"
+            decision.is_some() || application_id.is_some() || customer.is_some(),
+            "name a decision, with --decision, --application-id or --logged"
         );
         let search = Search {
             day: *day,
+            decision: *decision,
             customer: *customer,
             application_id: application_id.clone(),
             token: token.clone(),

@@ -60,7 +60,7 @@ pub struct Writing {
     #[command(flatten)]
     target: Reporting,
     #[command(flatten)]
-    decision: Logged,
+    logged: Logged,
     /// How many reasons to give at most
     #[arg(long, value_name = "N", default_value_t = 4)]
     most: usize,
@@ -130,7 +130,7 @@ struct Reason {
 
 impl Writing {
     async fn run(self) -> anyhow::Result<()> {
-        let (answer, rows, holders) = self.decision.recompute(&self.target.cluster).await?;
+        let (answer, rows, holders) = self.logged.recompute(&self.target.cluster).await?;
         let mut releases = Vec::<Release>::new();
         for file in &self.releases {
             let release = release_for(&answer, file)?;

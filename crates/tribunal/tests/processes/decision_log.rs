@@ -8,6 +8,7 @@ use client::{Answer, Status};
 use cluster::store::{Store, StoreConfig};
 use cluster::wire::inference::{InputTensor, ModelInferRequest, TensorContents};
 use control::ledger::streams;
+use decisions::DecisionId;
 use futures::StreamExt;
 use gateway::auditor::Auditor;
 use lab::campaign::disk::{Damage, StoreOutage};
@@ -301,6 +302,36 @@ async fn a_malformed_request_is_not_logged_and_a_record_with_another_outcome_is_
         record[field] = forged;
         assert!(auditor.recompute_logged(Version(1), &record).is_err(), "another {field} passed");
     }
+}
+
+#[tokio::test]
+async fn a_decision_id_names_the_one_record_of_an_application_that_was_repeated_over_every_protocol() {
+    let consortium = serving(60_000).await;
+    let (client, mut told) = (consortium.client(), Vec::new());
+    for (nth, customer) in consortium.customers()[..4].iter().enumerate() {
+        let (path, body) = requests(customer.as_str(), "A-1")[nth].clone();
+        let (_, reply) = client.post(0, path, body).await.unwrap();
+        let id = |text| str::from_utf8(text).ok()?.parse::<DecisionId>().ok();
+        told.push((*customer, reply.windows(DecisionId::BYTES).find_map(id).expect(path).to_string()));
+    }
+    assert_eq!(client.score(told[0].0, false).await.unwrap().decision_id, None);
+    consortium.stop(GATEWAY).await;
+    let found = told.iter().map(async |(customer, id)| {
+        let record = success(consortium.command(&["decisions", "--decision", id]).await);
+        let explained: Answer = consortium.json(&["explain", "--decision", id]).await;
+        for answer in [serde_json::from_str(&record).unwrap(), explained] {
+            assert_eq!((answer.customer_id, answer.decision_id.as_ref()), (customer.to_string(), Some(id)));
+        }
+        let notice: Value = consortium.json(&["notice", "write", "--decision", id]).await;
+        assert_eq!(notice["customer_id"], customer.as_str());
+    });
+    futures::future::join_all(found).await;
+    let unused = told[0].1.parse::<DecisionId>().unwrap().after(1000).to_string();
+    assert_fails_naming(consortium.command(&["explain", "--decision", &unused]).await, &["no such decision"]);
+    assert_fails_naming(
+        consortium.command(&["explain", "--decision", "A-1"]).await,
+        &["not a `decision_id`"],
+    );
 }
 
 /// One application, in each of the four ways to send it.
