@@ -13,7 +13,10 @@ data = cluster.parent / "data"
 frame = pd.read_parquet(data / "bank.parquet", columns=["customer_id"])
 with Client.from_cluster(cluster / "cluster.json") as client:
     scored = client.score_frame(frame)
+    lenient = client.score_frame(frame, cutoff=0.25)
+    assert client.score(frame["customer_id"][0], cutoff=0.05).cutoff == 0.05
 
+assert (lenient["cutoff"] == 0.25).all() and ((lenient["prediction"] == "decline") == (scored["risk"] > 0.25)).all()
 assert set(scored["status"]) == {"anchored", "flagged"} and set(scored["holds_against"]) == set(range(5))
 assert ((scored["holds_against"] == 0) == scored["could_flip"].map(bool)).all()
 risks, _ = reproduce(cluster / "charter.toml", data, weights, frame["customer_id"])

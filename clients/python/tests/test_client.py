@@ -73,6 +73,14 @@ def test_an_answer_has_what_the_gateway_said(cluster):
                 client.score(bad)
 
 
+def test_a_cutoff_is_rejected_unless_the_charter_has_a_range(cluster):
+    with patient(cluster) as client:
+        with pytest.raises(Rejected, match="cutoff_range"):
+            client.score(UNKNOWN, cutoff=0.2)
+        with pytest.raises(Rejected, match="cutoff_range"):
+            client.score_frame(pd.DataFrame({"customer_id": [UNKNOWN]}), cutoff=0.2)
+
+
 def test_application_ids_come_back(cluster):
     frame = pd.DataFrame({"customer_id": cluster.customers[:2]})
     frame["application_id"] = pd.Series(["A-1", None], dtype="string")

@@ -25,6 +25,7 @@ OUTPUTS = [
     "revision",
     "holds_against",
     "decision_id",
+    "cutoff",
 ]
 CODES = {400: "INVALID_ARGUMENT", 401: "UNAUTHENTICATED", 404: "NOT_FOUND", 413: "INVALID_ARGUMENT"}
 CODES |= {429: "RESOURCE_EXHAUSTED", 503: "UNAVAILABLE"}

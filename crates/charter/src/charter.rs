@@ -310,6 +310,11 @@ impl Charter {
         Duration::from_secs(self.schedule.clone().unwrap_or_default().every_seconds.into()) * 3 / 2
     }
 
+    /// The lowest cut-off that any answer can be for.
+    pub fn lowest_cutoff(&self) -> f64 {
+        self.policy.cutoff_range.map_or(self.cutoff, |[low, _]| low.min(self.cutoff))
+    }
+
     /// The label holder, whatever its name.
     pub fn bank(&self) -> MemberId {
         self.member(&self.label_holder).expect("a valid charter lists its label holder")
@@ -338,6 +343,11 @@ impl Charter {
         }
         require(self.member(&self.label_holder).is_some(), "label_holder", "must name one of the members")?;
         require(self.cutoff > 0.0 && self.cutoff < 1.0, "cutoff", "must lie strictly between 0 and 1")?;
+        require(
+            self.policy.cutoff_range.is_none() || self.application.iter().all(|field| field != "cutoff"),
+            "policy.cutoff_range",
+            "cannot be set while an application field is called `cutoff`",
+        )?;
         require_within("keep_versions", self.keep_versions, 0..=16)?;
         require(self.stage_deadline_seconds > 0, "stage_deadline_seconds", "must be at least 1")?;
         require(self.privacy.redraw_days != Some(0), "privacy.redraw_days", "must be at least 1")?;
@@ -468,6 +478,9 @@ pub(crate) mod tests {
         let edits = [
             ("cutoff = 0.12", "cutoff = 0.12\ncutof = 0.2", "cutof"),
             ("cutoff = 0.12", "cutoff = 1.0", "cutoff"),
+            ("[policy]", "[policy]\ncutoff_range = [0.3, 0.05]", "policy.cutoff_range"),
+            ("[policy]", "[policy]\ncutoff_range = [0.0, 0.3]", "policy.cutoff_range"),
+            ("[policy]", "[policy]\ncutoff_range = [0.1, nan]", "policy.cutoff_range"),
             ("label_epsilon = 1.0", "label_epsilon = -1", "label_epsilon"),
             ("disclosure = \"scores\"", "disclosure = \"all\"", "`scores` or `rich`"),
             ("held_out = 0.05", "held_out = 0.9", "held_out"),

@@ -44,6 +44,9 @@ pub struct Policy {
     /// under the anchored layer, which also wants two holders if the bank is not one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_records: Option<usize>,
+    /// The lowest and the highest cut-off that a request may name in place of the charter's. Unset, it may name none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cutoff_range: Option<[f64; 2]>,
 }
 
 /// What becomes of an application that one member could have swayed.
@@ -86,6 +89,7 @@ impl Default for Policy {
             absence_grace_seconds: 0,
             alert_versions: 30,
             min_records: None,
+            cutoff_range: None,
         }
     }
 }
@@ -95,7 +99,17 @@ impl Policy {
         Duration::from_secs(self.absence_grace_seconds.into())
     }
 
+    /// Whether a request may name this cut-off.
+    pub fn allows_cutoff(&self, cutoff: f64) -> bool {
+        self.cutoff_range.is_some_and(|[low, high]| (low..=high).contains(&cutoff))
+    }
+
     pub(crate) fn validate(&self) -> Result<(), CharterError> {
+        require(
+            self.cutoff_range.is_none_or(|[low, high]| 0.0 < low && low <= high && high < 1.0),
+            "policy.cutoff_range",
+            "must be the lowest cut-off and then the highest, strictly between 0 and 1, such as [0.05, 0.3]",
+        )?;
         require_within("policy.max_discount", self.max_discount, 0.0..=MAX_SHIFT)?;
         require_within("policy.max_surcharge", self.max_surcharge, 0.0..=MAX_SHIFT)?;
         let is_share = (0.0..1.0).contains(&self.reduced_limit);

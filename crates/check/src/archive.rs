@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result};
 use bundle::{Bundle, Inputs, Overlay, Snapshot};
 use charter::{Charter, CustomerId, FieldValues, MemberSet, Panel, Publication, Revision, Version};
-use client::{Alert, AlertKind};
+use client::{Alert, AlertKind, Answer};
 use cluster::{cache::Cache, config::OperatorConfig, store::Store};
 use control::operator::Operator;
 use model::{Drivers, alerts::Alerts};
@@ -31,6 +31,8 @@ pub struct Reference<'a> {
     snapshot: &'a Snapshot,
     /// The members that must be missing, because the version lacked updates that they had acknowledged.
     pub behind: MemberSet,
+    /// The charter's, or the one that an answer is for.
+    pub cutoff: f64,
 }
 
 impl Timeline {
@@ -40,13 +42,19 @@ impl Timeline {
         let snapshot =
             self.0[..reached].last().filter(|it| reached < self.0.len() || it.revision == revision)?;
         let behind = if snapshot.revision == revision { snapshot.behind } else { MemberSet::EMPTY };
-        Some(Reference { snapshot, behind })
+        Some(Reference { snapshot, behind, cutoff: snapshot.bundle.charter.cutoff })
     }
 }
 
 impl<'a> Reference<'a> {
     pub fn charter(&self) -> &'a Charter {
         &self.snapshot.bundle.charter
+    }
+
+    /// The same, judged at the cut-off that this answer states, if it states one.
+    #[must_use]
+    pub fn at_cutoff_of(self, answer: &Answer) -> Self {
+        Self { cutoff: answer.cutoff.unwrap_or(self.cutoff), ..self }
     }
 
     pub fn panels(&self) -> &'a [Panel] {

@@ -46,6 +46,7 @@ pub fn could_go_backwards(line: &Line, horizon: &[(Version, f64)]) -> bool {
 }
 
 pub fn unanimous(line: &Line, answer: &Answer, customer: CustomerId, reference: &Reference) -> Kept {
+    let reference = &reference.at_cutoff_of(answer);
     let is_certified = answer.status == Status::Certified;
     let Some(Scored { due, .. }) = Scored::of(line, answer, customer, reference).filter(|_| is_certified)
     else {
@@ -53,7 +54,8 @@ pub fn unanimous(line: &Line, answer: &Answer, customer: CustomerId, reference: 
     };
     let charter = reference.charter();
     let panels = reference.panels().iter().zip(due.panels).filter(|&(&panel, _)| panel != charter.everyone());
-    let against = panels.filter(|&(_, risk)| Some(predict(charter, risk)) != answer.prediction).count();
+    let against =
+        panels.filter(|&(_, risk)| Some(predict(reference.cutoff, risk)) != answer.prediction).count();
     require!(
         against == 0 && answer.missing.is_empty(),
         "certified, with {against} panels against or a member missing"
@@ -101,6 +103,9 @@ pub fn fair_refusal(
 }
 
 pub fn recomputed(line: &Line, answer: &Answer, customer: CustomerId, reference: &Reference) -> Kept {
+    let is_allowed = answer.cutoff.is_none_or(|cutoff| reference.charter().policy.allows_cutoff(cutoff));
+    require!(is_allowed, "the charter does not allow its cut-off: {answer:?}")?;
+    let reference = &reference.at_cutoff_of(answer);
     let member =
         |name: &String| reference.charter().member(name).ok_or_else(|| format!("{name} is no member"));
     let missing: MemberSet = answer.missing.iter().map(member).collect::<Result<_, _>>()?;
@@ -150,7 +155,7 @@ impl<'a> Scored<'a> {
         let alerts = self.reference.alerts(self.customer, self.application);
         let Due { risk, risk_bounds, holds_against, could_flip, offer, best_status, discounted, .. } =
             self.due;
-        let prediction = predict(charter, risk);
+        let prediction = predict(self.reference.cutoff, risk);
         let status = if !missing.is_empty() {
             Status::Degraded
         } else if could_flip.is_empty() && alerts.is_empty() {
@@ -182,6 +187,7 @@ impl<'a> Scored<'a> {
             decision_id: recorded.decision_id.clone(),
             customer_id: recorded.customer_id.clone(),
             application: repeated.ok().filter(|_| has_fields),
+            cutoff: recorded.cutoff,
             field_drivers,
             discounted: discounted.filter(|_| explain).map(|member| charter.name(member).into()),
             version: recorded.version,

@@ -17,6 +17,9 @@ pub struct Answer {
     /// The terms that the answer holds for. `None` unless the version has application fields.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub application: Option<Fields>,
+    /// The cut-off that the answer is for, if the request named one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cutoff: Option<f64>,
     pub version: Option<u64>,
     /// The answer reflects the members' updates up to this one.
     pub revision: Option<u64>,

@@ -89,12 +89,15 @@ pub struct Application<'a> {
     /// The terms of the loan, if the charter names application fields.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub application: Option<&'a Fields>,
+    /// In place of the charter's, and within its `policy.cutoff_range`. The token needs the `cutoff` permission.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cutoff: Option<f64>,
     pub explain: bool,
 }
 
 impl Application<'_> {
     pub fn new(customer_id: CustomerId, explain: bool) -> Self {
-        Self { customer_id, application_id: None, application: None, explain }
+        Self { customer_id, application_id: None, application: None, cutoff: None, explain }
     }
 
     pub fn to_json(&self) -> Bytes {

@@ -61,14 +61,14 @@ impl Attempt<'_> {
 
 /// What a gateway would do if every member were present. It refers a customer whom it does not know.
 async fn actions(snapshot: Arc<Snapshot>, applications: Vec<Application>) -> Vec<Action> {
-    let action = move |Application { customer, fields }: Application| {
+    let action = move |Application { customer, fields, cutoff }: Application| {
         let (bundle, inputs) = (&snapshot.bundle, snapshot.inputs(snapshot.row(customer)?));
         let value_of = |name: &str| fields.iter().find(|(given, _)| given == name).map(|&(_, value)| value);
         let values = FieldValues::new(&bundle.charter, value_of);
         let fields = values.of(&bundle.charter);
         let (embeddings, alerts) = (&inputs.embeddings(), inputs.alerts);
         let case = Case { embeddings, alerts, fields, missing: MemberSet::EMPTY, recently_present: false };
-        Some(bundle.recipe.apply(&bundle.heads, &case, false)?.advice.action)
+        Some(bundle.recipe.at(cutoff).apply(&bundle.heads, &case, false)?.advice.action)
     };
     blocking(move || applications.into_iter().map(|it| action(it).unwrap_or(Action::Refer)).collect()).await
 }

@@ -5,7 +5,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, iter};
 
-use arrow_array::{RecordBatch, cast::AsArray, types::Float64Type};
+use arrow_array::{Array, RecordBatch, cast::AsArray, types::Float64Type};
 use charter::{CustomerId, CustomerKey};
 use chrono::{DateTime, NaiveDate};
 use cluster::{
@@ -27,11 +27,14 @@ use crate::{
 const MAX_FILES: usize = 2048;
 const MAX_ROWS: usize = 4 << 20;
 const PARALLEL_FILES: usize = 8;
+const CUTOFF: &str = "cutoff";
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Application {
     pub customer: CustomerId,
     pub fields: Vec<(String, f64)>,
+    /// If the request named its own.
+    pub cutoff: Option<f64>,
 }
 
 /// By token, the last application of each of the customers with the lowest keys, among the files that were read.
@@ -79,8 +82,10 @@ pub async fn sample(
 
 fn read(file: File) -> Option<Vec<RecordBatch>> {
     let (_, reader) = file.open().ok()?;
-    let wanted =
-        ProjectionMask::columns(reader.parquet_schema(), columns::READ.into_iter().chain([APPLICATION]));
+    let wanted = ProjectionMask::columns(
+        reader.parquet_schema(),
+        columns::READ.into_iter().chain([APPLICATION, CUTOFF]),
+    );
     reader.with_projection(wanted).build().ok()?.map(|table| applications(&table.ok()?).ok()).collect()
 }
 
@@ -93,6 +98,8 @@ impl Sample {
     /// `None` if a column is absent.
     fn add(&mut self, table: &RecordBatch, most: usize) -> Option<()> {
         let applications = table.column_by_name(APPLICATION)?.as_map_opt()?;
+        // Earlier releases wrote no such column.
+        let cutoffs = table.column_by_name(CUTOFF).and_then(|it| it.as_primitive_opt::<Float64Type>());
         for (row, answer) in columns::read(table)?.enumerate().filter(|(_, it)| it.risk.is_some()) {
             let customer: CustomerId = answer.customer_id.parse().ok()?;
             let (sample, key) = (self.0.entry(answer.token.to_owned()).or_default(), customer.key());
@@ -106,7 +113,8 @@ impl Sample {
                 (given.column(0).as_string_opt::<i32>()?, given.column(1).as_primitive_opt::<Float64Type>()?);
             let fields =
                 names.iter().zip(values).filter_map(|(name, value)| Some((name?.to_owned(), value?)));
-            sample.insert(key, (answer.place(), Application { customer, fields: fields.collect() }));
+            let cutoff = cutoffs.filter(|it| it.is_valid(row)).map(|it| it.value(row));
+            sample.insert(key, (answer.place(), Application { customer, fields: fields.collect(), cutoff }));
             if sample.len() > most {
                 sample.pop_last();
             }

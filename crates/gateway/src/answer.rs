@@ -29,6 +29,8 @@ pub struct Answer {
     pub decision_id: Option<DecisionId>,
     /// What the request said of the version's application fields.
     pub application: FieldValues,
+    /// The cut-off that the request named, if any.
+    pub cutoff: Option<f64>,
     /// Absent if the application was refused before it had one.
     pub version: Option<Arc<Snapshot>>,
     /// The version whose members are in `missing`, if the answer is a refusal that must not name it.
@@ -120,6 +122,7 @@ impl Answer {
             application_id: None,
             decision_id: None,
             application: FieldValues::NONE,
+            cutoff: None,
             version: None,
             withheld: None,
             verdict: Err(refusal),
@@ -241,7 +244,7 @@ impl Answer {
                 self.positions[..].into()
             },
             positions_name_rows: true,
-            cutoff: None,
+            cutoff: self.cutoff,
             members: if members.clone().eq(usual) { Vec::new() } else { members.collect() },
         })
     }
@@ -306,6 +309,7 @@ impl Answer {
             application_id: self.application_id.as_deref(),
             decision_id: self.decision_id,
             application: with_fields.map(|charter| self.application.as_map(charter)),
+            cutoff: self.cutoff,
             version: terms.map(|terms| terms.version.0),
             revision: terms.map(|terms| terms.revision.0),
             status: self.status().name(),
@@ -354,6 +358,10 @@ pub struct AnswerJson<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "BTreeMap<String, f64>")]
     application: Option<FieldMap<'a>>,
+    /// The cut-off that this answer is for, if the request named one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "f64", range(min = 0, max = 1))]
+    cutoff: Option<f64>,
     /// It never falls. Only a refusal can lack one.
     #[schemars(range(min = 1))]
     version: Option<u64>,

@@ -31,6 +31,8 @@ pub enum Forgery {
     OtherCharter(Digest),
     #[error("its version has other heads; `tribunal heads --version {0}` writes them")]
     OtherHeads(Version),
+    #[error("its charter does not allow a cut-off of {0}")]
+    Cutoff(f64),
     #[error("its contributions do not fit its version")]
     Contributions,
     #[error("the data of {0} was out of date at that revision, so it must be missing")]
@@ -144,16 +146,23 @@ impl Auditor {
         // The client chose the application's ID, and the log the decision's. No member signed those either.
         let application_id = stated.get("application_id").and_then(Value::as_str).map(str::to_owned);
         let decision_id = stated.get("decision_id").and_then(|id| id.as_str()?.parse().ok());
+        let cutoff = stated.get("cutoff").and_then(Value::as_f64);
+        if let Some(cutoff) = cutoff.filter(|&it| !self.charter.policy.allows_cutoff(it)) {
+            return Err(Forgery::Cutoff(cutoff));
+        }
 
         let case =
             Case { embeddings, alerts, fields: application.of(&self.charter), missing, recently_present };
-        let ruling =
-            Recipe::of(&self.charter).apply(&self.heads, &case, true).ok_or(Forgery::TooFewMembers)?;
+        let ruling = Recipe::of(&self.charter)
+            .at(cutoff)
+            .apply(&self.heads, &case, true)
+            .ok_or(Forgery::TooFewMembers)?;
         let answer = Answer {
             application_id,
             decision_id,
             application,
             missing,
+            cutoff,
             ..Answer::ruled(customer(stated)?, Some(ruling))
         };
         let terms = Terms { version, revision, charter: &self.charter, layout: &self.layout };

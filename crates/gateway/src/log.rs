@@ -77,8 +77,11 @@ impl Log {
         let Ok(first) = self.log.record(decisions).await else {
             for answer in answers {
                 let application_id = answer.application_id.take();
-                *answer =
-                    Answer { application_id, ..Answer::refused(answer.customer, Refusal::LogUnavailable) };
+                *answer = Answer {
+                    application_id,
+                    cutoff: answer.cutoff,
+                    ..Answer::refused(answer.customer, Refusal::LogUnavailable)
+                };
             }
             return;
         };

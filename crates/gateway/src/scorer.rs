@@ -33,7 +33,13 @@ impl View {
             .then(|| format!("too few members, with {} missing", bundle.charter.names(missing).join(" and ")))
     }
 
-    pub fn score(&self, customer: CustomerId, application: FieldValues, explain: bool) -> Answer {
+    pub fn score(
+        &self,
+        customer: CustomerId,
+        application: FieldValues,
+        cutoff: Option<f64>,
+        explain: bool,
+    ) -> Answer {
         let Self { ref snapshot, missing, ref partly, recently_present, is_withheld } = *self;
         let (bundle, version, bank) = (&snapshot.bundle, Some(snapshot.clone()), self.charter().bank());
         // An answer with no version is not logged.
@@ -67,7 +73,7 @@ impl View {
         let ruling = {
             let (embeddings, alerts) = (&inputs.embeddings(), inputs.alerts);
             let case = Case { embeddings, alerts, fields, missing, recently_present };
-            bundle.recipe.apply(&bundle.heads, &case, explain)
+            bundle.recipe.at(cutoff).apply(&bundle.heads, &case, explain)
         };
         let (contributions, positions) =
             if ruling.is_some() { (inputs.contributions, inputs.positions) } else { Default::default() };

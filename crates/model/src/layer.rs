@@ -3,6 +3,7 @@
 //! A layer reads a few *outputs* of the heads for each application. They are probabilities under the panels, and
 //! log-odds under the anchored layer, so only the layer that gave them can make sense of them.
 
+use arrayvec::ArrayVec;
 use charter::{Charter, MAX_MEMBERS, MemberId, MemberSet, Panel, TopLayer};
 
 use crate::{
@@ -16,7 +17,7 @@ use crate::{
 pub struct Layer {
     rules: Rules,
     /// For each output, the members that have a hand in it.
-    hands: Vec<Panel>,
+    hands: ArrayVec<Panel, { Self::MAX_OUTPUTS }>,
     suspects: MemberSet,
 }
 
@@ -32,7 +33,7 @@ impl Layer {
 
     pub fn of(charter: &Charter) -> Self {
         let (everyone, bank) = (charter.everyone(), charter.bank());
-        let mut hands = charter.top_layer.panels(everyone, bank);
+        let mut hands = ArrayVec::from_iter(charter.top_layer.panels(everyone, bank));
         let (rules, trusts_bank) = match charter.top_layer {
             TopLayer::Panels => {
                 let rule = PanelRule::new(everyone, charter.cutoff);
@@ -45,6 +46,15 @@ impl Layer {
             }
         };
         Self { rules, hands, suspects: if trusts_bank { everyone.without(bank) } else { everyone } }
+    }
+
+    /// The same layer, judging at another cut-off.
+    pub(crate) fn at(&self, cutoff: f64) -> Self {
+        let rules = match &self.rules {
+            Rules::Panels(verdict, offer) => Rules::Panels(verdict.at(cutoff), offer.at(cutoff)),
+            Rules::Anchored(rule) => Rules::Anchored(rule.at(cutoff)),
+        };
+        Self { rules, hands: self.hands.clone(), suspects: self.suspects }
     }
 
     /// How many outputs one application has.

@@ -7,11 +7,12 @@
 //!
 //! This module reads a [`Verdict`] and never makes one, so no policy can change a status or a prediction.
 
-use charter::{Charter, FlaggedPolicy, MemberId, MemberSet, Policy};
+use arrayvec::ArrayVec;
+use charter::{Charter, FlaggedPolicy, MAX_MEMBERS, MemberId, MemberSet, Panel, Policy};
 
 use crate::{
     alerts::Alerts,
-    verdict::{Standing, Verdict, range, widen},
+    verdict::{PanelSet, Standing, Verdict, range, widen},
 };
 
 /// Probabilities are kept this far from 0 and 1 when they become odds, so that a product of odds is finite.
@@ -139,7 +140,7 @@ pub struct OfferRule {
     /// The members that may be lying.
     suspects: MemberSet,
     /// For each of them, the positions of the panels that count and that it cannot touch. Every one has as many.
-    untouched: Vec<Vec<usize>>,
+    untouched: ArrayVec<PanelSet, MAX_MEMBERS>,
     /// The policy's two bounds, as factors in the odds.
     discount: f64,
     surcharge: f64,
@@ -153,9 +154,8 @@ impl OfferRule {
     pub fn new(everyone: MemberSet, label_holder: MemberId, policy: Policy, cutoff: f64) -> Self {
         let panels = everyone.panels();
         let suspects = if policy.trust_label_holder { everyone.without(label_holder) } else { everyone };
-        let counts = |at: usize| !policy.trust_label_holder || panels[at].contains(label_holder);
-        let untouched =
-            |member| (0..panels.len()).filter(|&at| counts(at) && !panels[at].contains(member)).collect();
+        let counts = |panel: Panel| !policy.trust_label_holder || panel.contains(label_holder);
+        let untouched = |member| PanelSet::of(&panels, |panel| counts(panel) && !panel.contains(member));
         Self {
             cutoff,
             bench: panels.len(),
@@ -166,10 +166,14 @@ impl OfferRule {
         }
     }
 
+    pub(crate) fn at(&self, cutoff: f64) -> Self {
+        Self { cutoff, ..self.clone() }
+    }
+
     /// The member whose [bad news is discounted](Assessment::discounts_bad_news), if there is one. It is the one
     /// without which the panels are lowest, and so set the ceiling.
     pub fn discounted(&self, risks: &[f32]) -> Option<MemberId> {
-        let highest = |panels: &Vec<usize>| range(panels.iter().map(|&at| widen(risks[at])))[1];
+        let highest = |panels: &PanelSet| range(panels.iter().map(|at| widen(risks[at])))[1];
         let ceilings = self.suspects.iter().zip(self.untouched.iter().map(highest));
         let (member, _) = ceilings.min_by(|a, b| a.1.total_cmp(&b.1))?;
         self.assess(risks).discounts_bad_news(self.cutoff).then_some(member)
@@ -182,7 +186,7 @@ impl OfferRule {
         let (mut floor, mut ceiling, mut highest_risk) = (f64::MIN, f64::MAX, f64::MIN);
         let mut greatest_product = 0.0f64;
         for panels in &self.untouched {
-            let untouched = panels.iter().map(|&at| widen(risks[at]));
+            let untouched = panels.iter().map(|at| widen(risks[at]));
             let [least, greatest] = range(untouched.clone());
             floor = floor.max(least);
             ceiling = ceiling.min(greatest);

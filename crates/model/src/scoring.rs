@@ -1,11 +1,14 @@
 //! The whole recipe for one application: the heads, the alerts, the verdict, the offer and the explanation.
 //! Whatever serves a decision, or works one out again, does it here.
 
+use std::borrow::Cow;
+
 use charter::{Charter, MemberId, MemberSet, Policy};
 
 use crate::{Layer, alerts::Alerts, drivers::Drivers, heads::Heads, offer::Advice, verdict::Verdict};
 
 /// What a charter adds to a version's heads.
+#[derive(Clone)]
 pub struct Recipe {
     layer: Layer,
     policy: Policy,
@@ -44,6 +47,12 @@ pub struct Explanation {
 impl Recipe {
     pub fn of(charter: &Charter) -> Self {
         Self { layer: Layer::of(charter), policy: charter.policy, cutoff: charter.cutoff }
+    }
+
+    /// The recipe for a request, which may have named its own cut-off. It allocates nothing.
+    pub fn at(&self, cutoff: Option<f64>) -> Cow<'_, Self> {
+        let own = |cutoff| Cow::Owned(Self { layer: self.layer.at(cutoff), policy: self.policy, cutoff });
+        cutoff.map_or(Cow::Borrowed(self), own)
     }
 
     pub fn layer(&self) -> &Layer {

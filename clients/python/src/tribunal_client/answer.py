@@ -75,6 +75,8 @@ class Answer:
     """Under the anchored top layer, how many members other than the bank could not together have flipped it."""
     decision_id: str | None = None
     """Names this answer's one record in the decision log, if the request had an `application_id`."""
+    cutoff: float | None = None
+    """The cut-off that this answer is for, if the request named one."""
 
     @classmethod
     def from_json(cls, answer: dict[str, Any]) -> Self:
@@ -82,6 +84,7 @@ class Answer:
             customer_id=answer["customer_id"],
             application_id=answer.get("application_id"),
             decision_id=answer.get("decision_id"),
+            cutoff=answer.get("cutoff"),
             application=answer.get("application", {}),
             field_drivers={each["field"]: each["log_odds"] for each in answer.get("field_drivers", ())},
             discounted=answer.get("discounted"),

@@ -101,10 +101,14 @@ class Client:
         *,
         application_id: str | None = None,
         application: Fields | None = None,
+        cutoff: float | None = None,
         explain: bool = False,
     ) -> Answer:
-        """The answer and the decision log repeat `application_id`, and the loan's terms in `application`."""
-        request = {**_application(customer, application_id, application), "explain": explain}
+        """The answer and the decision log repeat `application_id`, and the loan's terms in `application`.
+
+        A `cutoff` takes the place of the charter's, and must be within its `policy.cutoff_range`.
+        """
+        request = {**_application(customer, application_id, application), **_options(cutoff, explain)}
         return self._ask("/v1/score", request, self._single)[0]
 
     def score_many(
@@ -113,6 +117,7 @@ class Client:
         *,
         application_ids: Iterable[str | None] | None = None,
         applications: Iterable[Fields | None] | None = None,
+        cutoff: float | None = None,
         explain: bool = False,
     ) -> list[Answer]:
         """One answer for each, in order. A roll-out during a long call raises `version` part of the way."""
@@ -131,7 +136,7 @@ class Client:
         unsent = [items[start : start + CHUNK] for start in reversed(range(0, len(items), CHUNK))]
         while unsent:
             some = unsent.pop()
-            request = {field: some, "explain": explain}
+            request = {field: some, **_options(cutoff, explain)}
             if len(some) > 1 and len(json.dumps(request)) > MAX_BATCH_BYTES:
                 unsent += [some[len(some) // 2 :], some[: len(some) // 2]]
             else:
@@ -139,7 +144,12 @@ class Client:
         return answers
 
     def score_frame(
-        self, frame: pandas.DataFrame, column: str = "customer_id", *, fields: Sequence[str] = ()
+        self,
+        frame: pandas.DataFrame,
+        column: str = "customer_id",
+        *,
+        fields: Sequence[str] = (),
+        cutoff: float | None = None,
     ) -> pandas.DataFrame:
         """Scores the IDs in a column, or in an index of that name. Keeps the frame's index and order.
 
@@ -149,7 +159,10 @@ class Client:
 
         ids = frame[column] if column in frame.columns else frame.index.get_level_values(column)
         answers = self.score_many(
-            ids.tolist(), application_ids=application_ids(frame), applications=applications(frame, fields)
+            ids.tolist(),
+            application_ids=application_ids(frame),
+            applications=applications(frame, fields),
+            cutoff=cutoff,
         )
         return tabulate(answers, frame.index)
 
@@ -224,6 +237,10 @@ class Client:
 
 def _settled(answers: list[Answer]) -> int:
     return sum(answer.is_final for answer in answers)
+
+
+def _options(cutoff: float | None, explain: bool) -> dict[str, Any]:
+    return {"explain": explain} if cutoff is None else {"cutoff": float(cutoff), "explain": explain}
 
 
 def _application(customer: CustomerId, application_id: str | None, fields: Fields | None) -> dict[str, Any]:

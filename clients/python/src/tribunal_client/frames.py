@@ -65,5 +65,6 @@ def tabulate(answers: Sequence[Answer], index: pandas.Index) -> pandas.DataFrame
         "reason": column("reason", "string"),
         "holds_against": column("holds_against", "UInt8"),
         "decision_id": column("decision_id", "string"),
+        "cutoff": column("cutoff", "float64"),
     }
     return pandas.DataFrame(columns).set_axis(index)

@@ -1,9 +1,10 @@
 //! The rules of the anchored layer. Where the gateway sorts the members' terms, this tries every set of liars.
 
-use charter::{Anchor, Charter, MemberSet};
+use charter::{Anchor, MemberSet};
 use client::Status;
 
 use super::{Due, offer, predict, sigmoid};
+use crate::archive::Reference;
 
 /// Log-odds of certain default.
 const CERTAIN: f64 = 1024.0;
@@ -15,7 +16,8 @@ fn on_grid(log_odds: f64) -> f64 {
 }
 
 /// `scores` are each panel's log-odds for the median loan, and then the bank's own for this loan.
-pub fn due(charter: &Charter, scores: &[f32], unknown_to: MemberSet) -> Due {
+pub fn due(reference: &Reference, scores: &[f32], unknown_to: MemberSet) -> Due {
+    let (charter, cutoff) = (reference.charter(), reference.cutoff);
     let Anchor { weight, max_fall, max_rise, max_offer_rise } = charter.anchor.unwrap_or_default();
     let [least, greatest, greatest_in_offer] = [-max_fall, max_rise, max_offer_rise].map(on_grid);
     let scores: Vec<f64> = scores.iter().copied().map(f64::from).collect();
@@ -31,7 +33,7 @@ pub fn due(charter: &Charter, scores: &[f32], unknown_to: MemberSet) -> Due {
     };
     let risk = total(MemberSet::EMPTY, 0.0, greatest);
     let reach = |liars| [least, greatest].map(|lie| total(liars, lie, greatest));
-    let flips = |liars| reach(liars).iter().any(|&told| predict(charter, told) != predict(charter, risk));
+    let flips = |liars| reach(liars).iter().any(|&told| predict(cutoff, told) != predict(cutoff, risk));
     let each_reach = others.iter().map(MemberSet::only).map(reach);
     let risk_bounds = each_reach.fold([risk; 2], |[low, high], [down, up]| [low.min(down), high.max(up)]);
 
@@ -49,8 +51,8 @@ pub fn due(charter: &Charter, scores: &[f32], unknown_to: MemberSet) -> Due {
         holds_against: Some(fewest_enough.map_or(others.len(), |liars| liars.saturating_sub(1)) as u8),
         could_flip: others.iter().filter(|&member| flips(MemberSet::only(member))).collect(),
         best_status: Status::Anchored,
-        offer: offer(charter, total(MemberSet::EMPTY, 0.0, greatest_in_offer).min(risk_bounds[1]), risk),
-        passes_strict: risk_bounds[1] <= charter.cutoff,
+        offer: offer(reference, total(MemberSet::EMPTY, 0.0, greatest_in_offer).min(risk_bounds[1]), risk),
+        passes_strict: risk_bounds[1] <= cutoff,
         discounted: None,
         panels: panels.iter().map(shown).collect(),
     }

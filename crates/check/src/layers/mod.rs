@@ -4,7 +4,7 @@
 mod anchored;
 mod panels;
 
-use charter::{Charter, CustomerId, MemberId, MemberSet, TopLayer};
+use charter::{CustomerId, MemberId, MemberSet, TopLayer};
 use client::{Answer, Offer, Prediction, Status};
 
 use crate::archive::Reference;
@@ -29,21 +29,21 @@ impl Due {
     pub fn of(reference: &Reference, outputs: &[f32], customer: CustomerId, recorded: &Answer) -> Self {
         match reference.charter().top_layer {
             TopLayer::Panels => panels::due(reference, outputs, recorded.offer),
-            TopLayer::Anchored => anchored::due(reference.charter(), outputs, reference.unknown_to(customer)),
+            TopLayer::Anchored => anchored::due(reference, outputs, reference.unknown_to(customer)),
         }
     }
 }
 
-pub fn predict(charter: &Charter, risk: f64) -> Prediction {
-    if risk <= charter.cutoff { Prediction::Approve } else { Prediction::Decline }
+pub fn predict(cutoff: f64, risk: f64) -> Prediction {
+    if risk <= cutoff { Prediction::Approve } else { Prediction::Decline }
 }
 
 /// `risk` is the offer's own, and `plain_risk` the one that decides whether anything is lent.
-fn offer(Charter { policy, cutoff, .. }: &Charter, risk: f64, plain_risk: f64) -> Offer {
-    let limit = if plain_risk > *cutoff {
+fn offer(reference: &Reference, risk: f64, plain_risk: f64) -> Offer {
+    let limit = if plain_risk > reference.cutoff {
         0.0
-    } else if risk > *cutoff {
-        policy.reduced_limit
+    } else if risk > reference.cutoff {
+        reference.charter().policy.reduced_limit
     } else {
         1.0
     };

@@ -65,7 +65,7 @@ impl Heard<'_> {
         let cap = highest.min(sigmoid(logit(ceiling) + policy.max_surcharge));
         let due = bench.max(sigmoid(highest_mean - policy.max_discount)).min(cap).max(floor);
         let risk = recorded.map(|it| it.risk).filter(|it| (it - due).abs() <= OFFER_TOLERANCE).unwrap_or(due);
-        offer(self.reference.charter(), risk, bench.max(floor).min(ceiling))
+        offer(self.reference, risk, bench.max(floor).min(ceiling))
     }
 
     /// The member without which every panel approves, if the bench and some panel decline.
@@ -116,7 +116,7 @@ impl Heard<'_> {
     }
 
     fn predict(&self, risk: f64) -> Prediction {
-        predict(self.reference.charter(), risk)
+        predict(self.reference.cutoff, risk)
     }
 }
 

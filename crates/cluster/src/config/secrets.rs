@@ -79,13 +79,16 @@ pub enum Permission {
     Reports,
     /// See the console's overview: health, traffic, training and the reports' headlines.
     Overview,
+    /// Name a cut-off within the charter's `policy.cutoff_range`.
+    Cutoff,
     /// Hand in updates. It is a member's embedders that ask for this one, and they have their own file of tokens.
     Update,
 }
 
 impl Permission {
     /// All that mean something to a gateway.
-    pub const ALL: [Self; 5] = [Self::Score, Self::Explain, Self::Receipts, Self::Reports, Self::Overview];
+    pub const ALL: [Self; 6] =
+        [Self::Score, Self::Explain, Self::Receipts, Self::Reports, Self::Overview, Self::Cutoff];
 }
 
 impl fmt::Display for Permission {

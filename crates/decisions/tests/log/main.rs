@@ -661,7 +661,12 @@ async fn files_wait_for_the_store_and_a_damaged_or_unreadable_one_holds_up_no_ot
 async fn a_sample_of_recent_applicants_has_each_once_and_no_token_crowds_another_out() {
     let site = Site::new();
     let log = site.start(&[0..500, 0..20]).await;
-    let loan = Decision { token: "broker", application: vec![("amount", 900.0)], ..decision("11") };
+    let loan = Decision {
+        token: "broker",
+        application: vec![("amount", 900.0)],
+        cutoff: Some(0.2),
+        ..decision("11")
+    };
     let refused = Decision { token: "broker", risk: None, ..decision("x") };
     let superseded = Decision { application: vec![("amount", 100.0)], ..loan.clone() };
     log.record([superseded, loan, refused, Decision { token: "operator", ..decision("12") }].into_iter())
@@ -675,7 +680,11 @@ async fn a_sample_of_recent_applicants_has_each_once_and_no_token_crowds_another
     };
     let (all, few) = (sample(6, 1000).await, sample(0, 5).await);
     assert_eq!((all.len(), all["branch"].len(), &few["branch"][..]), (2, 500, &all["branch"][..5]));
-    let loan = recent::Application { customer: 11u64.into(), fields: vec![("amount".into(), 900.0)] };
+    let loan = recent::Application {
+        customer: 11u64.into(),
+        fields: vec![("amount".into(), 900.0)],
+        cutoff: Some(0.2),
+    };
     assert_eq!(few["broker"], [loan]);
     assert!(sample(7, 1000).await.is_empty());
 }

@@ -159,7 +159,7 @@ impl Edge {
             Ok(_) => self.views.settled().await,
         };
         if let Ok(scorer) = &scorer {
-            self.check_fields(&applications, scorer).inspect_err(|_| visit.note_applications(0))?;
+            self.check(&applications, scorer).inspect_err(|_| visit.note_applications(0))?;
         }
         let wants_receipt = scorer.is_ok() && applications.iter().any(|application| application.receipt);
         let mut answers = account.work(is_large(&applications), move || judge(applications, scorer)).await;
@@ -193,13 +193,11 @@ impl Edge {
         Ok(answers)
     }
 
-    fn check_fields(&self, applications: &[Application], scorer: &View) -> Result<(), Rejection> {
+    fn check(&self, applications: &[Application], scorer: &View) -> Result<(), Rejection> {
         applications.iter().enumerate().try_for_each(|(at, application)| {
-            application.check_fields(scorer.charter(), &self.node.charter).map_err(|rejection| {
-                match applications {
-                    [_] => rejection,
-                    _ => Rejection::InApplication(at, rejection.into()),
-                }
+            application.check(scorer.charter(), &self.node.charter).map_err(|rejection| match applications {
+                [_] => rejection,
+                _ => Rejection::InApplication(at, rejection.into()),
             })
         })
     }
@@ -216,12 +214,12 @@ fn pay_for(applications: &[Application], account: &Account, waiting: i64) -> Res
 
 fn judge(applications: Vec<Application>, scorer: Result<Arc<View>, Refusal>) -> Vec<Answer> {
     let answer = |application: Application| {
-        let Application { customer, explain, .. } = application;
+        let Application { customer, cutoff, explain, .. } = application;
         let answer = match &scorer {
-            Ok(scorer) => scorer.score(customer, application.field_values(scorer.charter()), explain),
+            Ok(scorer) => scorer.score(customer, application.field_values(scorer.charter()), cutoff, explain),
             Err(refusal) => Answer::refused(customer, *refusal),
         };
-        Answer { application_id: application.id, ..answer }
+        Answer { application_id: application.id, cutoff, ..answer }
     };
     applications.into_iter().map(answer).collect()
 }

@@ -30,6 +30,10 @@ pub struct Single {
     #[serde(default, deserialize_with = "strictly")]
     #[schemars(with = "Option<BTreeMap<String, Option<f64>>>")]
     application: Value,
+    /// Decides at this cut-off, which must be within the charter's `policy.cutoff_range`. The token must allow it.
+    #[serde(default)]
+    #[schemars(with = "Option<f64>", range(min = 0, max = 1))]
+    cutoff: Value,
     /// Adds what lies behind the answer. The token must allow it.
     #[serde(default)]
     #[schemars(with = "Option<bool>")]
@@ -54,6 +58,10 @@ pub struct Batch {
     #[serde(default, deserialize_with = "strictly")]
     #[schemars(with = "Option<Vec<Single>>", length(max = MAX_BATCH_CUSTOMERS), transform = without_receipts)]
     applications: Value,
+    /// The cut-off for each application that names none of its own. The token must allow it.
+    #[serde(default)]
+    #[schemars(with = "Option<f64>", range(min = 0, max = 1))]
+    cutoff: Value,
     /// Adds what lies behind every answer. The token must allow it.
     #[serde(default)]
     #[schemars(with = "Option<bool>")]
@@ -71,6 +79,8 @@ pub struct Application {
     pub id: Option<String>,
     /// The application fields by name, with NaN for a null. Only a version can say which names are right.
     pub fields: Vec<(Arc<str>, f64)>,
+    /// In place of the charter's. Only a version can say whether it is within the range.
+    pub cutoff: Option<f64>,
     pub explain: bool,
     /// Implies `explain`.
     pub receipt: bool,
@@ -78,14 +88,20 @@ pub struct Application {
 
 impl From<CustomerId> for Application {
     fn from(customer: CustomerId) -> Self {
-        Self { customer, id: None, fields: Vec::new(), explain: false, receipt: false }
+        Self { customer, id: None, fields: Vec::new(), cutoff: None, explain: false, receipt: false }
     }
 }
 
 impl Application {
-    /// Fails on a field that neither charter names. After an amendment, clients may so begin to send a
+    /// Fails on a cut-off that the served charter does not allow, or a field that neither charter names. After an amendment, clients may so begin to send a
     /// new field before the first version that reads it is served.
-    pub fn check_fields(&self, served: &Charter, latest: &Charter) -> Result<(), Rejection> {
+    pub fn check(&self, served: &Charter, latest: &Charter) -> Result<(), Rejection> {
+        if self.cutoff.is_some_and(|cutoff| !served.policy.allows_cutoff(cutoff)) {
+            return Err(served
+                .policy
+                .cutoff_range
+                .map_or(Rejection::NoCutoffRange, Rejection::CutoffOutside));
+        }
         let names = |charter: &Charter, name: &str| charter.application.iter().any(|field| field == name);
         match self.fields.iter().find(|(name, _)| !names(served, name) && !names(latest, name)) {
             Some((name, _)) => {
@@ -164,6 +180,9 @@ pub fn batch(body: &[u8], permissions: Permissions) -> Result<Vec<Application>, 
         permissions.require(Permission::Explain)?;
         applications.iter_mut().for_each(|application| application.explain = true);
     }
+    if let Some(cutoff) = cutoff(&batch.cutoff, permissions)? {
+        applications.iter_mut().for_each(|application| _ = application.cutoff.get_or_insert(cutoff));
+    }
     Ok(applications)
 }
 
@@ -201,7 +220,8 @@ impl Single {
         if explain {
             permissions.require(Permission::Explain)?;
         }
-        Ok(Application { customer, id, fields: fields(self.application)?, explain, receipt })
+        let cutoff = cutoff(&self.cutoff, permissions)?;
+        Ok(Application { customer, id, fields: fields(self.application)?, cutoff, explain, receipt })
     }
 }
 
@@ -221,6 +241,14 @@ pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Rejection> {
 
 fn customer(id: &Value) -> Option<CustomerId> {
     id.as_str()?.parse().ok()
+}
+
+fn cutoff(named: &Value, permissions: Permissions) -> Result<Option<f64>, Rejection> {
+    if named.is_null() {
+        return Ok(None);
+    }
+    permissions.require(Permission::Cutoff)?;
+    named.as_f64().filter(|cutoff| (0.0..=1.0).contains(cutoff)).map(Some).ok_or(Rejection::NotACutoff)
 }
 
 fn flag(name: &'static str, asked: &Value) -> Result<bool, Rejection> {
@@ -277,6 +305,12 @@ pub enum Rejection {
     NotANumber(String),
     #[error("`{field}` is not an application field; the charter names {known:?}")]
     UnknownField { field: String, known: Vec<String> },
+    #[error("`cutoff` must be a probability of default, such as 0.12")]
+    NotACutoff,
+    #[error("`cutoff` must be within the `policy.cutoff_range` of the served version's charter, {0:?}")]
+    CutoffOutside([f64; 2]),
+    #[error("send no `cutoff`, since the served version's charter has no `policy.cutoff_range`")]
+    NoCutoffRange,
     #[error("send either `customer_ids` or `applications`, which must be a list")]
     NotAList,
     #[error("a batch gives no `receipt`; ask for each at POST /v1/score")]

@@ -133,6 +133,7 @@ impl Examined {
 /// What the examination needs to know of the charter and the run.
 #[derive(Clone, Copy)]
 pub struct Terms {
+    /// Alerts are raised before any request, so this is the lowest that one may name.
     pub cutoff: f64,
     /// For how many versions a `replay` or an `anomaly` is raised.
     pub lifetime: u16,
@@ -142,7 +143,7 @@ pub struct Terms {
 
 impl Terms {
     pub fn new(charter: &Charter, new_towers: bool) -> Self {
-        Self { cutoff: charter.cutoff, lifetime: charter.policy.alert_versions, new_towers }
+        Self { cutoff: charter.lowest_cutoff(), lifetime: charter.policy.alert_versions, new_towers }
     }
 }
 

@@ -56,11 +56,6 @@ struct Sum {
 
 impl AnchoredRule {
     pub fn new(everyone: MemberSet, bank: MemberId, anchor: Anchor, cutoff: f64) -> Self {
-        let (mut approved, mut declined) = (-CERTAIN, CERTAIN);
-        while approved + 1 < declined {
-            let middle = approved.midpoint(declined);
-            if probability(middle) <= cutoff { approved = middle } else { declined = middle }
-        }
         Self {
             bank,
             others: everyone.without(bank),
@@ -68,8 +63,12 @@ impl AnchoredRule {
             max_fall: fixed(anchor.max_fall),
             max_rise: fixed(anchor.max_rise),
             max_offer_rise: fixed(anchor.max_offer_rise),
-            edge: approved,
+            edge: edge(cutoff),
         }
+    }
+
+    pub(crate) fn at(&self, cutoff: f64) -> Self {
+        Self { edge: edge(cutoff), ..self.clone() }
     }
 
     /// The verdict to serve. There is none if two members are missing.
@@ -169,6 +168,19 @@ impl AnchoredRule {
             [low.min(risk - term - self.max_fall), high.max(risk - term + self.max_rise)]
         })
     }
+}
+
+/// The greatest log-odds whose probability is at most the cut-off. A request may name its own, so the search starts near.
+fn edge(cutoff: f64) -> Fixed {
+    let approves = |log_odds| probability(log_odds) <= cutoff;
+    let near = fixed(libm::log(cutoff / (1.0 - cutoff)));
+    let mut approved = if approves(near - 2) { near - 2 } else { -CERTAIN };
+    let mut declined = if approves(near + 2) { CERTAIN } else { near + 2 };
+    while approved + 1 < declined {
+        let middle = approved.midpoint(declined);
+        if approves(middle) { approved = middle } else { declined = middle }
+    }
+    approved
 }
 
 fn fixed(log_odds: f64) -> Fixed {

@@ -3,7 +3,7 @@
 mod anchored;
 mod panels;
 
-use charter::MemberSet;
+use charter::{MemberSet, Panel};
 
 pub use self::{
     anchored::{Anchored, AnchoredRule},
@@ -78,6 +78,29 @@ impl Verdict {
 /// towards approval. Whatever is not finite therefore counts as certain default.
 pub fn widen(risk: f32) -> f64 {
     if risk.is_finite() { risk.into() } else { 1.0 }
+}
+
+/// Some of the panels, by their positions.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PanelSet(u32);
+
+impl PanelSet {
+    pub fn of(panels: &[Panel], is_in: impl Fn(Panel) -> bool) -> Self {
+        Self(panels.iter().enumerate().map(|(at, &panel)| u32::from(is_in(panel)) << at).sum())
+    }
+
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    /// In rising order.
+    pub fn iter(mut self) -> impl Iterator<Item = usize> + Clone {
+        std::iter::from_fn(move || {
+            let lowest = (self.0 != 0).then_some(self.0.trailing_zeros())?;
+            self.0 &= self.0 - 1;
+            Some(lowest as usize)
+        })
+    }
 }
 
 /// The least and the greatest of some risks.

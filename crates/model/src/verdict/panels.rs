@@ -1,8 +1,9 @@
 //! From the panels' probabilities to an answer that no single member can steer.
 
-use charter::{MemberId, MemberSet, Panel};
+use arrayvec::ArrayVec;
+use charter::{MAX_MEMBERS, MemberId, MemberSet, Panel};
 
-use super::{Prediction, Standing, Verdict, range, widen};
+use super::{PanelSet, Prediction, Standing, Verdict, range, widen};
 use crate::alerts::Alerts;
 
 /// Proof that no one member could have changed a prediction. Only [`PanelRule::full`] makes one.
@@ -15,14 +16,18 @@ pub struct PanelRule {
     cutoff: f64,
     bench: usize,
     /// For each member, the positions of the panels that it cannot touch.
-    absent_from: Vec<Vec<usize>>,
+    absent_from: ArrayVec<PanelSet, MAX_MEMBERS>,
 }
 
 impl PanelRule {
     pub fn new(everyone: MemberSet, cutoff: f64) -> Self {
         let panels: Vec<Panel> = everyone.panels();
-        let absent = |member| (0..panels.len()).filter(|&at| !panels[at].contains(member)).collect();
+        let absent = |member| PanelSet::of(&panels, |panel| !panel.contains(member));
         Self { cutoff, bench: panels.len(), absent_from: everyone.iter().map(absent).collect() }
+    }
+
+    pub(crate) fn at(&self, cutoff: f64) -> Self {
+        Self { cutoff, ..self.clone() }
     }
 
     /// The verdict to serve. There is none if two members are missing.
@@ -36,7 +41,7 @@ impl PanelRule {
         let mut bounds = [f64::MAX, f64::MIN];
         let mut could_flip = MemberSet::EMPTY;
         for (member, panels) in (0..).map(MemberId).zip(&self.absent_from) {
-            let [least, greatest] = range(panels.iter().map(|&at| widen(risks[at])));
+            let [least, greatest] = range(panels.iter().map(|at| widen(risks[at])));
             floor = floor.max(least);
             ceiling = ceiling.min(greatest);
             bounds = [bounds[0].min(least), bounds[1].max(greatest)];

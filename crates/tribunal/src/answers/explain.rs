@@ -23,6 +23,9 @@ pub struct Explain {
     logged: Logged,
     #[command(flatten)]
     terms: LoanTerms,
+    /// Decide at this cut-off, within the charter's `policy.cutoff_range`
+    #[arg(long, value_name = "P", value_parser = crate::common::share, conflicts_with = "Logged")]
+    cutoff: Option<f64>,
 }
 
 impl Explain {
@@ -33,7 +36,11 @@ impl Explain {
             let (answer, ..) = self.logged.recompute(&self.target.cluster).await?;
             return self.target.print(&answer, InWords(&answer));
         };
-        let application = Application { application: fields.as_ref(), ..Application::new(customer, true) };
+        let application = Application {
+            application: fields.as_ref(),
+            cutoff: self.cutoff,
+            ..Application::new(customer, true)
+        };
         let answer = Client::new(self.target.cluster.gateways()?)?.decide(&application).await?;
         if let Some(reason) = &answer.reason {
             anyhow::bail!("customer {customer} was refused: {reason}");
@@ -63,6 +70,9 @@ impl fmt::Display for InWords<'_> {
         let [version, revision] = [self.0.version, self.0.revision].map(Option::unwrap_or_default);
         writeln!(f, "customer {customer_id}, version {version}, revision {revision}: {action} ({status})")?;
         writeln!(f, "risk {risk:.1}%, from a typical customer's {base:.1}%")?;
+        if let Some(cutoff) = self.0.cutoff {
+            writeln!(f, "cut-off {cutoff}, which the request named")?;
+        }
         if let Some(offer) = self.0.offer {
             let [risk, limit] = [offer.risk, offer.limit].map(|share| 100.0 * share);
             writeln!(f, "offer: {limit:.0}% of the amount, at a cautious risk of {risk:.1}%")?;

@@ -112,6 +112,9 @@ impl Releasing {
 struct Notice {
     customer_id: String,
     version: Option<u64>,
+    /// If the request named one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cutoff: Option<f64>,
     action: Action,
     reasons: Vec<Reason>,
 }
@@ -153,8 +156,8 @@ impl Writing {
             releases.push(release);
         }
         let reasons = rank(&answer, &releases, &holders).into_iter().take(self.most).collect();
-        let Answer { customer_id, version, action, .. } = answer;
-        let notice = Notice { customer_id, version, action, reasons };
+        let Answer { customer_id, version, cutoff, action, .. } = answer;
+        let notice = Notice { customer_id, version, cutoff, action, reasons };
         self.target.print(&notice, &notice)
     }
 }

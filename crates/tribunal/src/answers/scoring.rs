@@ -17,6 +17,9 @@ pub struct Score {
     customers: Vec<CustomerId>,
     #[command(flatten)]
     terms: LoanTerms,
+    /// Decide at this cut-off, within the charter's `policy.cutoff_range`
+    #[arg(long, value_name = "P", value_parser = crate::common::share)]
+    cutoff: Option<f64>,
     // This shows which panels dissent. It is off by default, since it lengthens every answer, by an amount that was
     // not measured. Turn it on to look into a flagged answer. See `journal/explanations.md`.
     /// Add each panel's risk
@@ -35,6 +38,7 @@ impl Score {
         let fields = self.terms.fields();
         let apply = |customer| Application {
             application: fields.as_ref(),
+            cutoff: self.cutoff,
             ..Application::new(customer, self.explain)
         };
         let applications: Vec<_> = self.customers.into_iter().map(apply).collect();

@@ -64,7 +64,11 @@ async fn outside_tools_get_what_the_documents_say() {
 #[tokio::test]
 async fn python_reads_anchored_answers_and_reproduces_their_risks() {
     let (python, weights) = (cluster::blocking(Python::fetch).await.unwrap(), tempfile::tempdir().unwrap());
-    let consortium = Consortium::under(small_world(), &[ANCHORED, "privacy.label_epsilon = 4"]).await;
+    let consortium = Consortium::under(
+        small_world(),
+        &[ANCHORED, "privacy.label_epsilon = 4", "policy.cutoff_range = [0.05, 0.3]"],
+    )
+    .await;
     consortium.train().await;
     success(consortium.command(&["heads", "--out", text(&weights.path().join("heads.safetensors"))]).await);
     for trainer in consortium.nodes("-trainer-0") {

@@ -3,15 +3,17 @@
 use std::sync::Arc;
 
 use charter::{CustomerId, MAX_FIELDS};
+use cluster::config::Permission;
 
 use super::Failure;
 use crate::{
-    edge::request::{self, Application, Rejection},
+    edge::request::{self, Application, Permissions, Rejection},
     limits::MAX_BATCH_CUSTOMERS,
 };
 
 pub const NAME: &str = "customer_id";
 pub const APPLICATION_ID: &str = "application_id";
+pub const CUTOFF: &str = "cutoff";
 
 #[derive(Clone, Copy)]
 pub enum Datatype {
@@ -30,7 +32,7 @@ pub struct Input {
 pub struct Sorted<'a, T> {
     pub customers: &'a T,
     pub application_ids: Option<&'a T>,
-    /// One for each application field that is sent.
+    /// One for each application field that is sent, and for the cut-offs.
     pub fields: Vec<&'a T>,
 }
 
@@ -40,11 +42,11 @@ pub fn sort<T>(inputs: &[T], name: impl Fn(&T) -> &str) -> Result<Sorted<'_, T>,
         inputs.iter().filter(|&input| ![NAME, APPLICATION_ID].contains(&name(input))).collect();
     let repeats = |at: usize| inputs[..at].iter().any(|earlier| name(earlier) == name(&inputs[at]));
     match named(NAME) {
-        Some(customers) if fields.len() <= MAX_FIELDS && !(0..inputs.len()).any(repeats) => {
+        Some(customers) if fields.len() <= MAX_FIELDS + 1 && !(0..inputs.len()).any(repeats) => {
             Ok(Sorted { customers, application_ids: named(APPLICATION_ID), fields })
         }
         _ => Err(Failure::malformed(format!(
-            "send one input called `{NAME}`, and at most one for `{APPLICATION_ID}` and for each application field"
+            "send one input called `{NAME}`, and at most one for `{APPLICATION_ID}`, for `{CUTOFF}` and for each application field"
         ))),
     }
 }
@@ -63,7 +65,7 @@ pub fn add_field(
     let name: Arc<str> = request::shortened(name).into();
     let misshapen = || {
         Failure::malformed(format!(
-            "the input `{name}` is taken for an application field, so it must be FP64, FP32, INT64 or INT32, \
+            "the input `{name}` is taken for an application field or a cut-off, so it must be FP64, FP32, INT64 or INT32, \
              with one finite number for each customer"
         ))
     };
@@ -80,6 +82,18 @@ pub fn add_field(
         application.fields.push((name.clone(), value));
     }
     if values.next().is_none() { Ok(()) } else { Err(misshapen()) }
+}
+
+/// Takes the cut-offs out of the fields, among which they were read. NaN stands for the charter's.
+pub fn take_cutoffs(applications: &mut [Application], permissions: Permissions) -> Result<(), Rejection> {
+    // Every row has the same fields.
+    let place = applications.first().and_then(|it| it.fields.iter().position(|(name, _)| **name == *CUTOFF));
+    let Some(place) = place else { return Ok(()) };
+    for application in applications {
+        application.cutoff = Some(application.fields.remove(place).1).filter(|cutoff| !cutoff.is_nan());
+        application.cutoff.map_or(Ok(()), |_| permissions.require(Permission::Cutoff))?;
+    }
+    Ok(())
 }
 
 /// Gives each application its ID from a tensor of this datatype. The empty string stands for no ID, and

@@ -12,6 +12,7 @@ use axum::http::StatusCode;
 use bundle::Bundle;
 use bytes::Bytes;
 use charter::Version;
+use cluster::config::Permission;
 
 use self::output::{Output, Tensor};
 use super::{
@@ -104,14 +105,19 @@ impl Call {
         mut share: Share,
         encode: impl FnOnce(Reply) -> Result<(T, Vec<u8>), Failure> + Send + 'static,
     ) -> Result<(T, Bytes), Failure> {
-        let Self { model, applications, outputs } = self;
+        let Self { model, mut applications, outputs } = self;
         let resolved = model.resolve(edge).await.inspect_err(|failure| {
             // The client is not to blame for a gateway that has no version.
             if matches!(failure, Failure::Refused(_)) {
                 visit.note_applications(applications.len());
             }
         });
-        let (resolved, is_large) = (resolved?.version(), is_large(&applications));
+        let served = resolved?;
+        // A charter with no range of cut-offs may have given that name to a field.
+        if !served.charter.application.iter().any(|field| field == input::CUTOFF) {
+            input::take_cutoffs(&mut applications, visit.authorize(Permission::Score)?.permissions)?;
+        }
+        let (resolved, is_large) = (served.version(), is_large(&applications));
         let id_bytes: usize = applications.iter().flat_map(|it| &it.id).map(|id| 2 * id.len()).sum();
         share.grow(applications.len() * ANSWER_BYTES + id_bytes)?;
         let answers = edge.score(applications, visit).await?;

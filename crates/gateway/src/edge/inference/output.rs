@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// A tensor has no nulls or lists. Null is the empty string, NaN or 0, and a list is joined with commas.
-pub const ALL: [Output; 15] = [
+pub const ALL: [Output; 16] = [
     Output::text("status", |answer| answer.status().name().into()),
     Output::text("prediction", |answer| answer.prediction().unwrap_or_default().into()),
     Output::text("action", |answer| answer.action().name().into()),
@@ -27,6 +27,7 @@ pub const ALL: [Output; 15] = [
     Output { name: "revision", field: Field::Count(|answer| Some(answer.terms()?.revision.0)) },
     Output { name: "holds_against", field: Field::Count(|answer| answer.holds_against().map(u64::from)) },
     Output::text("decision_id", |answer| answer.decision_id.map(|id| id.to_string()).unwrap_or_default()),
+    Output { name: "cutoff", field: Field::Number(|answer| answer.cutoff) },
 ];
 
 #[derive(Clone, Copy)]

@@ -50,7 +50,7 @@ pub fn routes() -> Router<Arc<Edge>> {
 pub struct InferRequest {
     id: Option<String>,
     parameters: Option<Parameters>,
-    #[schemars(length(min = 1, max = 2 + MAX_FIELDS))]
+    #[schemars(length(min = 1, max = 3 + MAX_FIELDS))]
     inputs: Vec<InputJson>,
     /// Each at most once. To name none is to ask for all.
     outputs: Option<Vec<RequestedOutput>>,
@@ -59,7 +59,7 @@ pub struct InferRequest {
 #[derive(Deserialize, JsonSchema)]
 #[schemars(rename = "Input")]
 struct InputJson {
-    /// `customer_id`, `application_id`, or one of the charter's application fields.
+    /// `customer_id`, `application_id`, `cutoff`, or one of the charter's application fields.
     #[schemars(extend("examples" = [input::NAME, input::APPLICATION_ID]))]
     name: String,
     #[schemars(extend("enum" = ["BYTES", "INT64", "UINT64", "INT32", "FP32", "FP64"]))]

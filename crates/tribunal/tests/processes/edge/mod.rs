@@ -1,6 +1,7 @@
 //! What the nodes do with callers who are unwelcome, slow, too many, or malicious.
 
 mod connections;
+mod cutoffs;
 mod floods;
 mod mutations;
 mod overload;

@@ -111,7 +111,7 @@ async fn tokens_rotate_without_a_restart() {
 
 #[tokio::test]
 async fn each_route_needs_its_own_permissions_and_no_others() {
-    use Permission::{Explain, Overview, Receipts, Reports, Score};
+    use Permission::{Cutoff, Explain, Overview, Receipts, Reports, Score};
     let consortium = untrained(false).await;
     // One token for every set of permissions, which the bits of its number spell.
     let token = |set: usize| Token {
@@ -125,7 +125,7 @@ async fn each_route_needs_its_own_permissions_and_no_others() {
     let old = consortium.client();
     eventually("the file is read", async || status(&old, "/v1/score", "".into()).await == 401).await;
 
-    let routes: [(&str, &str, &[Permission]); 13] = [
+    let routes: [(&str, &str, &[Permission]); 16] = [
         ("POST /v1/score", r#"{"customer_id": "1"}"#, &[Score]),
         ("POST /v1/score", r#"{"customer_id": "1", "explain": true}"#, &[Score, Explain]),
         ("POST /v1/score", r#"{"customer_id": "1", "receipt": true}"#, &[Score, Explain, Receipts]),
@@ -140,6 +140,13 @@ async fn each_route_needs_its_own_permissions_and_no_others() {
             "POST /v1/score/batch",
             r#"{"applications": [{"customer_id": "1", "explain": true}]}"#,
             &[Score, Explain],
+        ),
+        ("POST /v1/score", r#"{"customer_id": "1", "cutoff": 0.2}"#, &[Score, Cutoff]),
+        ("POST /v1/score/batch", r#"{"customer_ids": ["1"], "cutoff": 0.2}"#, &[Score, Cutoff]),
+        (
+            "POST /v1/score/batch",
+            r#"{"applications": [{"customer_id": "1", "cutoff": 0.2}]}"#,
+            &[Score, Cutoff],
         ),
         ("POST /v2/models/tribunal/infer", "{}", &[Score]),
         ("GET /v2/models/tribunal", "", &[Score]),
