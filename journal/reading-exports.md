@@ -60,3 +60,18 @@ Sorting a graded file keeps every ID and grade in memory.
 ## What is left
 
 A file that swaps day and month cannot be noticed if none of its days is above 12. Nor can a misspelt name in a small update of a column with a long tail. Units such as `12 kg`, months in other languages and two-digit years are named, and not read.
+
+## A second attempt, with fresh files
+
+One table of ten columns was saved in some 140 ways, as pandas, R, Excel, Access, psql, sqlcmd and Spark write it, before the code was read. Each went through `grade fit`, `grade apply` and `update`, and was compared with the clean file's grades and risks.
+Outcomes, groups and labels were saved in up to 19 ways each. These were misread with no message:
+
+| file | what happened | now |
+|---|---|---|
+| An update with -1 for true, `1.250` for 1250 between commas, or a year in a column of dates | 5, 20 and 20 of 40 risks were wrong. | The bins keep the sample's range, and numbers far outside it are named. |
+| Excel's accounting style, whose zero is a dash | Zeros were read as missing. | They are zeros. |
+| `Totals (3000)` or `3000 rows` as a last ID, and IDs as `="42"` or beside a tab or a no-break space | A graded file got those customers. | They are named. |
+| A flag that drove the grade | Its exposure was given as 0, so `--max-exposure` did not bound it. | Whether a cell is null counts. |
+| Labels of which a third had other forms of ID | The grader learned from the rest. | It says how many matched nobody. |
+
+One check of the range covers the first three, and cents for euros too. It warns and does not refuse, because an honest outlier has the same bytes. A run's whole table is spared it: that is compared with the last night's, and would otherwise warn of any column that grows.

@@ -8,12 +8,9 @@ use charter::CustomerKey;
 use crate::{
     DataError, Doubt, LABEL_COLUMN, Preprocessing, Problem, Source,
     ingest::transpose,
-    preprocessing::Binner,
+    preprocessing::{Binner, Extent},
     source::{Batch, id_form::without_fraction},
 };
-
-/// A file with fewer rows may be a selection that happens to hold only rare codes.
-const MIN_ROWS_OF_NUMBERS: u64 = 1000;
 
 /// Consecutive rows of a file.
 pub struct Binned {
@@ -41,7 +38,7 @@ impl Source {
         preprocessing: &Preprocessing,
         visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
     ) -> Result<Vec<Doubt>, DataError> {
-        self.bin_each(preprocessing, MIN_ROWS_OF_NUMBERS, visit)
+        self.bin_each(preprocessing, Extent::Unknown, visit)
     }
 
     /// The same for a file that is known to be a whole table, however few its rows.
@@ -50,22 +47,21 @@ impl Source {
         preprocessing: &Preprocessing,
         visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
     ) -> Result<Vec<Doubt>, DataError> {
-        self.bin_each(preprocessing, 0, visit)
+        self.bin_each(preprocessing, Extent::WholeTable, visit)
     }
 
-    /// `min_rows` is for [`Binner::finish`].
     fn bin_each(
         &self,
         preprocessing: &Preprocessing,
-        min_rows: u64,
+        extent: Extent,
         mut visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
     ) -> Result<Vec<Doubt>, DataError> {
-        let mut binner = Binner::new(preprocessing);
+        let mut binner = Binner::new(preprocessing, extent);
         self.scan(&preprocessing.columns().collect::<Vec<_>>(), |batch| {
             let columns = binner.bin(&batch).map_err(|problem| self.error(problem))?;
             visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), batch })
         })?;
-        binner.finish(&self.id_column(), min_rows).map_err(|problem| self.error(problem))
+        binner.finish(&self.id_column()).map_err(|problem| self.error(problem))
     }
 
     /// A random sample of the file's customers, in the order of their keys: those whose keys are lowest.

@@ -31,12 +31,14 @@ pub(crate) enum Concern {
     NewColumn,
     #[error("has values that the model was not trained on and cannot tell apart, in row {row} or later")]
     UnknownValues { row: u64 },
+    #[error("has numbers far outside those that the model was trained on, first in row {row}")]
+    FarOut { row: u64 },
     #[error("spells a category otherwise than the model was trained on, in row {row}")]
     NearMiss { row: u64 },
     #[error("all but copies the label, and so is probably not known when a customer applies")]
     CopiesLabel,
     #[error(
-        "has IDs that are padded, or written as fractions or in thousands, first in row {row}, and these may match nobody"
+        "has IDs that are padded or quoted, or written as fractions or in thousands, first in row {row}, and these may match nobody"
     )]
     FormattedIds { row: u64 },
     #[error("has a word for an ID in row {row}, unlike the other rows, so that may be no customer")]
@@ -82,6 +84,7 @@ impl Doubt {
             Concern::UnknownValues { .. } | Concern::NearMiss { .. } => {
                 "spell them as the table did or, if they are new, train afresh"
             }
+            Concern::FarOut { .. } => "check that they have the table's unit, decimal mark and codes",
             Concern::CopiesLabel => "remove the column, unless it was recorded before the loan was made",
             Concern::FormattedIds { .. } => {
                 "export them as the bank writes them, or add a line such as `id_form = { remove = \" ,\", integers = true }` \

@@ -4,7 +4,11 @@ use std::collections::BTreeMap;
 
 use charter::CustomerId;
 
-use crate::{DataError, Preprocessing, RowBinner, Rows, Source, preprocessing::Binner, source::Cells};
+use crate::{
+    DataError, Preprocessing, RowBinner, Rows, Source,
+    preprocessing::{Binner, Extent},
+    source::Cells,
+};
 
 /// One customer's row of a member's file, in the order of [`Preprocessing::columns`].
 pub struct Record {
@@ -39,7 +43,7 @@ impl Record {
     ) -> Result<BTreeMap<CustomerId, Self>, DataError> {
         let mut wanted: Vec<_> = customers.iter().map(CustomerId::key).collect();
         wanted.sort_unstable();
-        let (mut binner, mut records) = (Binner::new(preprocessing), BTreeMap::new());
+        let (mut binner, mut records) = (Binner::new(preprocessing, Extent::WholeTable), BTreeMap::new());
         source.scan(&preprocessing.columns().collect::<Vec<_>>(), |batch| {
             let found =
                 batch.ids.keys.iter().enumerate().filter(|(_, key)| wanted.binary_search(key).is_ok());

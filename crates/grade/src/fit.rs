@@ -40,6 +40,8 @@ pub struct Findings {
     /// In standard deviations of the score.
     pub band_width: f32,
     pub labelled_rows: usize,
+    /// The labels that were read, but whose customers have no record in the table.
+    pub unmatched_labels: usize,
     pub warnings: Vec<String>,
 }
 
@@ -93,6 +95,7 @@ pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grade
         exposure,
         band_width: grader.bands.width,
         labelled_rows: lesson.labels.len(),
+        unmatched_labels: lesson.unmatched,
         warnings,
     };
     Ok((grader, findings))
@@ -120,6 +123,7 @@ fn known_groups(table: &Source, earlier: &[Grader], customers: &[CustomerKey]) -
 struct Lesson {
     tower: LoneTower,
     labels: Vec<bool>,
+    unmatched: usize,
     epsilon: Epsilon,
     /// Each fold's scores, from a tower that had not met its labels. Row `n` is in fold `n % FOLDS`.
     folds: Vec<Vec<f32>>,
@@ -136,6 +140,7 @@ fn learn(
     let (customers, labels): (Vec<_>, Vec<_>) =
         labels.sample_labels(sample::most_rows(width))?.into_iter().unzip();
     let (cells, _) = sample::cells(table, preprocessing, &customers)?;
+    let offered = labels.len();
     let all = cells.chunks(width).zip(customers).zip(labels);
     let held =
         all.filter(|((row, _), _)| has_record(row)).map(|((row, key), label)| (row, key.prefix(), label));
@@ -171,6 +176,7 @@ fn learn(
     Ok(Lesson {
         tower: tower_without(None),
         folds: (0..FOLDS).map(scores_of).collect(),
+        unmatched: offered - labels.len(),
         labels,
         epsilon,
         warnings,

@@ -301,3 +301,15 @@ fn bad_input_is_refused_with_its_cause() {
     let error = grader.apply(&member.table().without(|column| column == "late"), Vec::new()).unwrap_err();
     assert!(error.to_string().contains("`late` is gone"));
 }
+
+#[test]
+fn a_flag_that_drives_the_grade_is_exposed_and_unmatched_labels_are_counted() {
+    let member = Member::new();
+    let line =
+        |(id, it): (usize, &Person)| format!("{id},{},{}\n", if it.late > 1.0 { "Y" } else { "" }, it.height);
+    let table =
+        member.file("table.csv", "bankrupt,height", member.people.iter().enumerate().skip(100).map(line));
+    let (_, findings) = grade::fit(table, &member.labels(|it| it.defaults), &PLAIN).unwrap();
+    assert!(findings.exposure["bankrupt"] > 0.9, "{findings:?}");
+    assert_eq!(findings.unmatched_labels, 100);
+}

@@ -143,6 +143,12 @@ impl Fit {
         let Findings { auc, auc_without_limit, exposure, band_width, labelled_rows, .. } = findings;
         let mut text =
             format!("From {labelled_rows} labelled rows, the grades have an AUC of about {auc:.3}.\n");
+        if let count @ 1.. = findings.unmatched_labels {
+            writeln!(
+                text,
+                "{count} more labels matched no record. If they should, check that both files write their IDs alike."
+            )?;
+        }
         if self.max_exposure.is_some() {
             writeln!(
                 text,

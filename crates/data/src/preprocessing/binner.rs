@@ -21,7 +21,18 @@ use crate::{
 pub(crate) struct Binner<'a> {
     columns: Vec<ColumnBinner<'a>>,
     ids: IdTally,
+    extent: Extent,
 }
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Extent {
+    WholeTable,
+    /// It may be a selection of rows, which says little of its table's columns.
+    Unknown,
+}
+
+/// A file with fewer rows may be a selection that happens to hold only rare codes.
+const MIN_TABLE_ROWS: u64 = 1000;
 
 struct ColumnBinner<'a> {
     column: &'a Column,
@@ -32,27 +43,28 @@ struct ColumnBinner<'a> {
 }
 
 impl<'a> Binner<'a> {
-    pub fn new(preprocessing: &'a Preprocessing) -> Self {
+    pub fn new(preprocessing: &'a Preprocessing, extent: Extent) -> Self {
         let start =
             |column| ColumnBinner { column, index: OnceLock::new(), notation: None, tally: Tally::default() };
-        Self { columns: preprocessing.columns.iter().map(start).collect(), ids: IdTally::default() }
+        Self { columns: preprocessing.columns.iter().map(start).collect(), ids: IdTally::default(), extent }
     }
 
     /// The bytes of each column of a batch that was read by [`Preprocessing::columns`].
     pub fn bin(&mut self, batch: &Batch) -> Result<Vec<Vec<u8>>, Problem> {
         let first_row = batch.row_number(0);
         let columns = self.columns.par_iter_mut().zip(&batch.columns).map(|(binner, cells)| {
-            binner.bin(cells, first_row).map_err(|refusal| binner.column.problem(refusal, first_row))
+            binner
+                .bin(cells, first_row, self.extent)
+                .map_err(|refusal| binner.column.problem(refusal, first_row))
         });
         let note_ids = || batch.ids.text.iter().flatten().for_each(|id| self.ids.add(id));
         // Collected twice, so that the error is the first column's whichever thread finishes first.
         rayon::join(|| columns.collect::<Vec<_>>(), note_ids).0.into_iter().collect()
     }
 
-    /// A file of under `min_rows` may be a selection, which says little of its table's columns.
-    pub fn finish(self, id_column: &str, min_rows: u64) -> Result<Vec<Doubt>, Problem> {
+    pub fn finish(self, id_column: &str) -> Result<Vec<Doubt>, Problem> {
         let mut doubts: Vec<_> = self.ids.concerns().map(|concern| concern.about(id_column)).collect();
-        let is_table = self.ids.rows >= min_rows;
+        let is_table = self.extent == Extent::WholeTable || self.ids.rows >= MIN_TABLE_ROWS;
         for ColumnBinner { column, tally, .. } in self.columns {
             if let Some(row) = tally.turned_into_numbers(column).filter(|_| is_table) {
                 return Err(column.problem(Refusal::Kind(0), row));
@@ -65,7 +77,7 @@ impl<'a> Binner<'a> {
 }
 
 impl ColumnBinner<'_> {
-    fn bin(&mut self, cells: &Cells, first_row: u64) -> Result<Vec<u8>, Refusal> {
+    fn bin(&mut self, cells: &Cells, first_row: u64, extent: Extent) -> Result<Vec<u8>, Refusal> {
         let (bytes, numbers) = self.column.read(cells, &self.index, false, self.notation)?;
         if let Some(numbers) = &numbers {
             self.notation = Some(numbers.notation);
@@ -79,7 +91,10 @@ impl ColumnBinner<'_> {
                 return Err(Refusal::Scale(rescaled[0]));
             }
         }
-        self.tally.add(self.column, cells, (&bytes, numbers.as_ref()), first_row);
+        // A whole table's numbers are compared with the last table's instead.
+        if extent != Extent::WholeTable || !self.column.is_scored() {
+            self.tally.add(self.column, cells, (&bytes, numbers.as_ref()), first_row);
+        }
         Ok(bytes)
     }
 }
@@ -149,7 +164,7 @@ impl RowBinner {
         let (mut tallies, mut ids) = (vec![Tally::default(); self.indexes.len()], IdTally::default());
         for rows in pieces {
             for ((column, index, cells), tally) in self.columns(rows).zip(&mut tallies) {
-                if let Some(cells) = cells.filter(|_| !column.is_scored())
+                if let Some(cells) = cells
                     && let Ok((bytes, numbers)) = column.read(&cells, index, false, None)
                 {
                     tally.add(column, &cells, (&bytes, numbers.as_ref()), ids.rows + 1);

@@ -45,6 +45,9 @@ pub(crate) struct Column {
     /// Its one number, if it had no other.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) only: Option<f64>,
+    /// The least and the greatest of its sampled numbers, dates aside. Bins from before release 5.0.0 do not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    range: Option<[f64; 2]>,
 }
 
 /// The position of the first cell that a column cannot take, and why not.
@@ -77,6 +80,7 @@ impl Column {
             notation: has_numbers.then(|| sample.shown_notation()),
             percentages: sample.are_percentages(),
             only: sample.numbers.as_ref().and_then(only),
+            range: has_numbers.then_some(sample.range),
             bins: match sample.numbers {
                 _ if present == 0 => Bins::Nothing,
                 Some(numbers) => Bins::Numbers(NumberBins::fit(numbers)),
@@ -192,6 +196,19 @@ impl Column {
         }
         let has_sign = |at| text.as_ref().is_some_and(|text| text.value(at).contains(&b'%'));
         (0..cells.len()).filter(|&at| numbers.values[at].abs() > 0.0 && has_sign(at) != expected).collect()
+    }
+
+    /// Which numbers lie so far outside the table's that they are likely to mean something else: -1 for true, a year
+    /// for a date, or `1.250` for 1250.
+    pub(super) fn far_out(&self, numbers: &Numbers) -> impl Iterator<Item = bool> + Clone {
+        let is_far = |number: f64| {
+            self.range.is_some_and(|[low, high]| {
+                let span = high - low;
+                !(low..=high).contains(&number.clamp(f64::MIN, f64::MAX))
+                    && (number <= low - span || number >= high + span || 0.0 < number && number < low / 10.0)
+            })
+        };
+        numbers.values.iter().enumerate().map(move |(at, &number)| !numbers.is_time(at) && is_far(number))
     }
 
     /// `first_row` is the number of the row at position 0.

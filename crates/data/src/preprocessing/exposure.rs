@@ -3,7 +3,7 @@
 use charter::{CustomerKey, Input};
 use rayon::prelude::*;
 
-use super::{Bins, MISSING, Preprocessing};
+use super::{Bins, MISSING, Preprocessing, has_record};
 use crate::{DataError, Source};
 
 /// Neighbouring columns share a cache line, so one task counts them together.
@@ -49,17 +49,20 @@ impl Preprocessing {
     /// R² of the best possible guess from the group alone, so no decoder can do better on these rows.
     ///
     /// A number is taken both as its bin's mean and as its normal score, since a skewed column gives away more of the
-    /// first, and one with a heavy tail more of the second. Each category counts as a column of its own. The most
-    /// exposed of these gives the figure. Null cells are left out. `cells` has a row for each of `groups`.
+    /// first, and one with a heavy tail more of the second. Each category counts as a column of its own, and so does
+    /// whether the cell is null. The most exposed of these gives the figure. Rows that are all null are left out, since
+    /// the bank is told of those outright. `cells` has a row for each of `groups`.
     pub fn exposure(&self, cells: &[u8], groups: &[impl Ord + Sync], means: &BinMeans) -> Vec<f64> {
-        let mut order: Vec<_> = (0..groups.len()).collect();
+        let width = self.columns.len();
+        let mut order =
+            Vec::from_iter((0..groups.len()).filter(|row| has_record(&cells[row * width..][..width])));
         order.par_sort_by_key(|&row| &groups[row]);
         let tasks = self.columns.par_chunks(COLUMNS_PER_TASK).enumerate().map(|(task, columns)| {
             let columns = columns.iter().zip(&means.0[task * COLUMNS_PER_TASK..]);
             let mut splits: Vec<_> = columns.map(|(column, means)| Split::new(&column.bins, means)).collect();
             for group in order.chunk_by(|&a, &b| groups[a] == groups[b]) {
                 for row in group {
-                    let cells = &cells[row * self.columns.len() + task * COLUMNS_PER_TASK..];
+                    let cells = &cells[row * width + task * COLUMNS_PER_TASK..];
                     splits.iter_mut().zip(cells).for_each(|(split, &cell)| split.add(cell));
                 }
                 splits.iter_mut().for_each(Split::end_group);
@@ -87,9 +90,15 @@ fn standardise(bins: &[Mean; 256]) -> [f64; 256] {
 struct Split<'a> {
     /// `None` for a column of categories.
     means: Option<&'a [f64; 256]>,
+    /// Two variables for a column of numbers. For categories, one for each byte that has been met.
+    values: Variance,
+    nulls: Variance,
+}
+
+#[derive(Default)]
+struct Variance {
     rows: f64,
     rows_in_group: f64,
-    /// Two for a column of numbers. For categories, one for each byte that has been met.
     variables: Vec<Sums>,
 }
 
@@ -105,21 +114,34 @@ struct Sums {
 impl<'a> Split<'a> {
     fn new(bins: &Bins, means: &'a [f64; 256]) -> Self {
         let means = matches!(bins, Bins::Numbers(_)).then_some(means);
-        Self { means, rows: 0.0, rows_in_group: 0.0, variables: Vec::new() }
+        Self { means, values: Variance::default(), nulls: Variance::default() }
     }
 
     fn add(&mut self, cell: u8) {
+        self.nulls.add_to(0, f64::from(cell == MISSING));
+        self.nulls.rows_in_group += 1.0;
         match self.means {
             _ if cell == MISSING => return,
             Some(means) => {
-                self.add_to(0, f64::from(Input(cell as i8).value()));
-                self.add_to(1, means[usize::from(cell)]);
+                self.values.add_to(0, f64::from(Input(cell as i8).value()));
+                self.values.add_to(1, means[usize::from(cell)]);
             }
-            None => self.add_to(usize::from(cell), 1.0),
+            None => self.values.add_to(usize::from(cell), 1.0),
         }
-        self.rows_in_group += 1.0;
+        self.values.rows_in_group += 1.0;
     }
 
+    fn end_group(&mut self) {
+        self.values.end_group();
+        self.nulls.end_group();
+    }
+
+    fn exposure(&self) -> f64 {
+        self.values.exposure().max(self.nulls.exposure())
+    }
+}
+
+impl Variance {
     fn add_to(&mut self, variable: usize, value: f64) {
         if self.variables.len() <= variable {
             self.variables.resize(variable + 1, Sums::default());

@@ -20,8 +20,9 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use self::numbers::NumberBins;
+pub use self::{binner::RowBinner, exposure::BinMeans};
 pub(crate) use self::{
-    binner::Binner,
+    binner::{Binner, Extent},
     categories::{CategoryBins, OTHER},
     column::Column,
     layout::Layout,
@@ -29,7 +30,6 @@ pub(crate) use self::{
     movement::Cohort,
     sample::{ColumnSample, SAMPLE_ROWS, Sample},
 };
-pub use self::{binner::RowBinner, exposure::BinMeans};
 use crate::{DataError, Source, source::find_columns};
 
 /// The byte of a null in any column, and so of every column of a customer that the member lacks.

@@ -57,6 +57,8 @@ pub(crate) struct ColumnSample {
     bare_numbers: Vec<f64>,
     /// The least and the greatest of them all.
     bare_range: [f64; 2],
+    /// The same for the sampled numbers that are no times.
+    pub(super) range: [f64; 2],
     numbers_present: Presence,
     names_present: Presence,
 }
@@ -79,6 +81,7 @@ impl Sample {
         let empty = ColumnSample {
             numbers: Some(Vec::new()),
             bare_range: [f64::MAX, f64::MIN],
+            range: [f64::MAX, f64::MIN],
             ..Default::default()
         };
         Self { rows: 0, columns: vec![empty; columns], has_whole_ids: true }
@@ -209,7 +212,14 @@ impl ColumnSample {
     fn keep(&mut self, hash: u64, number: f64, is_time: bool, kept: &mut Vec<f64>) {
         self.numbers_present.add(hash);
         kept.push(number);
-        if is_time { self.times += 1 } else { note_distinct(&mut self.plain_numbers, number) }
+        if is_time {
+            self.times += 1;
+        } else {
+            note_distinct(&mut self.plain_numbers, number);
+            // JSON has no infinities, and adding zero turns -0 into 0.
+            let finite = number.clamp(f64::MIN, f64::MAX) + 0.0;
+            self.range = [self.range[0].min(finite), self.range[1].max(finite)];
+        }
     }
 
     fn decide(&mut self) {

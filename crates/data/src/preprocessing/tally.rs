@@ -15,7 +15,7 @@ use crate::{
 /// names are tried in other spellings.
 const ENOUGH_WORDS: u64 = 1000;
 
-/// The tally of one column. A column of numbers that vary needs none.
+/// The tally of one column.
 #[derive(Clone, Default)]
 pub(super) struct Tally {
     rows: u64,
@@ -39,9 +39,6 @@ impl Tally {
         (bytes, numbers): (&[u8], Option<&Numbers>),
         first_row: u64,
     ) {
-        if column.is_scored() {
-            return;
-        }
         self.rows += bytes.len() as u64;
         self.values += bytes.iter().filter(|&&byte| byte != MISSING).count() as u64;
         match (&column.bins, numbers) {
@@ -53,6 +50,7 @@ impl Tally {
                 }
                 self.mixture.add(cells, first_row);
             }
+            (_, Some(numbers)) if column.is_scored() => self.note_unknown(column.far_out(numbers), first_row),
             (_, Some(Numbers { values, .. })) => {
                 self.first_number = self.first_number.or(values.iter().copied().find(|it| !it.is_nan()));
                 let known = column.only.or(self.first_number);
@@ -113,6 +111,9 @@ impl Tally {
     /// What these rows have that the bins' table did not.
     pub fn novelty(&self, column: &Column) -> Option<Concern> {
         let row = self.first_unknown?;
+        if column.is_scored() {
+            return (self.unknown > self.values / 100).then_some(Concern::FarOut { row });
+        }
         let expected = column.categories().map_or(0.0, |bins| bins.expected_others(self.rows, self.values));
         // Four standard deviations of a Poisson count. So if the table had no rare names, one is enough.
         let is_novel = self.unknown as f64 > expected + 4.0 * expected.sqrt();
@@ -179,7 +180,7 @@ impl Mixture {
 pub(super) struct IdTally {
     pub rows: u64,
     first_formatted: Option<u64>,
-    /// The IDs that have no digit, and the row of the last.
+    /// The IDs that are words, and the row of the last.
     words: u64,
     last_word: Option<u64>,
 }
@@ -190,7 +191,7 @@ impl IdTally {
         if self.first_formatted.is_none() && id_form::looks_formatted(id) {
             self.first_formatted = Some(self.rows);
         }
-        if !id_form::has_digit(id.as_bytes()) && !id.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+        if id_form::is_words(id.as_bytes()) && !id.bytes().all(|byte| byte.is_ascii_hexdigit()) {
             (self.words, self.last_word) = (self.words + 1, Some(self.rows));
         }
     }

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use super::{
     BATCH_ROWS, Cells, Reader,
     header::{self, CsvLayout},
-    id_form::{has_digit, is_name, says_total},
+    id_form::{is_name, is_words, says_total},
     storage::Window,
 };
 use crate::Problem;
@@ -187,12 +187,6 @@ fn swallowed_rows(record: &ByteRecord, delimiter: u8) -> impl Iterator<Item = Ve
     let spans_lines = text.contains(&b'\n') || text.contains(&b'\r');
     let cells = record.iter().enumerate().take(if spans_lines { record.len() } else { 0 });
     cells.filter_map(rows_in).flatten().filter(|row| row.len() == record.len())
-}
-
-/// Whether it is more like a line of an address than like an ID.
-fn is_words(id: &[u8]) -> bool {
-    let id = id.trim_ascii();
-    id.contains(&b' ') || !id.is_empty() && !has_digit(id)
 }
 
 /// Tells a cell of several lines from several rows. An address can have the shape of rows, so such a cell is read if

@@ -3,11 +3,12 @@
 use serde::{Deserialize, Serialize};
 
 /// What the ID's cell holds in a row of totals, by its [`charter::column_key`].
-const TOTALS: [&str; 19] = [
+const TOTALS: [&str; 20] = [
     "total",
     "totals",
     "grandtotal",
     "subtotal",
+    "totalresult",
     "sum",
     "summe",
     "gesamt",
@@ -86,14 +87,21 @@ pub(super) fn has_lost_digits(id: &str) -> bool {
         && rest.iter().skip(1).all(u8::is_ascii_digit)
 }
 
-/// Whether it looks as if a program had formatted it: padded, with a fraction, or in thousands.
+/// Whether it looks as if a program had formatted it: padded, quoted, with a fraction, or in thousands.
 pub(crate) fn looks_formatted(id: &str) -> bool {
-    matches!(id.as_bytes(), [b' ' | b'\'', ..] | [.., b' '])
+    id.starts_with(['\'', '"', '=', '\u{feff}'])
+        || id.trim().len() < id.len()
         || without_fraction(id).is_some()
         || matches!(id.as_bytes(), [.., b',', _, _, _]) && id.split(',').all(is_digits)
 }
 
-pub(crate) fn has_digit(id: &[u8]) -> bool {
+/// Whether it is more like a note, or a line of an address, than like an ID.
+pub(crate) fn is_words(id: &[u8]) -> bool {
+    let id = id.trim_ascii();
+    id.contains(&b' ') || !id.is_empty() && !has_digit(id)
+}
+
+fn has_digit(id: &[u8]) -> bool {
     id.iter().any(u8::is_ascii_digit)
 }
 

@@ -17,6 +17,8 @@ pub(crate) const NO_NUMBER: [&str; 17] = [
     "na", "n/a", "n.a.", "#n/a", "#na", "<na>", "nat", "null", "(null)", "none", "nil", "missing", "unknown",
     "?", "-", ".", "",
 ];
+/// How Excel saves a zero in its accounting and comma styles. With a currency it is as in `$-` or `- €`.
+const ACCOUNTANTS_ZERO: &[u8] = b" -   ";
 const CURRENCIES: [char; 5] = ['$', '€', '£', '¥', '₹'];
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -83,7 +85,11 @@ impl Notation {
         {
             return if number.is_nan() { Value::Null } else { Value::Number(number) };
         }
-        if NULLS.contains(&text.as_bytes()) { Value::Null } else { self.read_formatted(&in_ascii(text)) }
+        match cell {
+            ACCOUNTANTS_ZERO => Value::Number(0.0),
+            _ if NULLS.contains(&text.as_bytes()) => Value::Null,
+            _ => self.read_formatted(&in_ascii(text)),
+        }
     }
 
     fn read_formatted(&mut self, text: &str) -> Value {
@@ -93,6 +99,7 @@ impl Notation {
             return match ["false", "true"].into_iter().position(is) {
                 Some(truth) => Value::Number(truth as f64),
                 None if NO_NUMBER.into_iter().any(is) => Value::Null,
+                None if is_dash_with_currency(text) => Value::Number(0.0),
                 None => Value::Word,
             };
         }
@@ -105,6 +112,11 @@ impl Notation {
             .or_else(|| either(&mut self.order, [DateOrder::DayFirst, DateOrder::MonthFirst], date))
             .unwrap_or(Value::Word)
     }
+}
+
+fn is_dash_with_currency(text: &str) -> bool {
+    let after = || text.strip_suffix(CURRENCIES)?.strip_suffix(' ');
+    text.strip_prefix(CURRENCIES).or_else(after).is_some_and(|rest| rest.trim() == "-")
 }
 
 /// Reads a cell in the known way, or else in both. If only one of those works, that way is known from then on.

@@ -10,7 +10,7 @@ use charter::Row;
 use super::{Batch, FileIds, Kind, LABEL_COLUMN, Source, id_form::loosely, take_within};
 use crate::{
     CustomerList, DataError, Doubt, Preprocessing, Problem,
-    preprocessing::{Binner, Column, ColumnSample, SAMPLE_ROWS, Sample},
+    preprocessing::{Binner, Column, ColumnSample, Extent, SAMPLE_ROWS, Sample},
 };
 
 /// So many of the roster's unmatched customers are sought under other forms of their IDs.
@@ -107,10 +107,11 @@ impl Source {
         let outlines: BTreeMap<_, _> = names.iter().copied().zip(outlines).collect();
         let fitted = Preprocessing::of(sample, &names, is_label_holder);
 
-        let (mut binner, names) = (Binner::new(&fitted), Vec::from_iter(fitted.columns()));
+        let (mut binner, names) =
+            (Binner::new(&fitted, Extent::WholeTable), Vec::from_iter(fitted.columns()));
         let (checked_rows, _) =
             self.scan_until(&names, deadline, rows, |batch| binner.bin(batch).map(drop))?;
-        let doubts = binner.finish(self.description.id(), 0).map_err(|problem| self.error(problem))?;
+        let doubts = binner.finish(self.description.id()).map_err(|problem| self.error(problem))?;
 
         let [repaid, defaulted] = outcomes;
         let label = match is_label_holder {

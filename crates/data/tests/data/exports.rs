@@ -441,3 +441,37 @@ fn a_deleted_row_withdraws_its_record() {
     assert_refused(update(&table, "customer_id,x,__deleted\n0,2,31337\n"), &["`__deleted`, row 1"]);
     assert!(update(&table, "customer_id,x,Op\n0,2,D\n").unwrap().1.contains("`Op` may mark deleted rows"));
 }
+
+#[test]
+fn an_update_with_numbers_far_outside_the_tables_names_the_column() {
+    for (table, usual, far) in [
+        (cycling(&["True", "False"]), "1", "-1"),
+        (cycling(&["250", "1250", "9750"]), "12000", "1.250"),
+        (cycling(&["19.99", "250.5"]), "0", "1999"),
+        (cycling(&["1961-03-14", "2004-01-31"]), "2090-01-01", "1984"),
+        (cycling(&["1961-03-14", "2004-01-31", "0"]), "0", "1984"),
+    ] {
+        assert_eq!([usual, ""].map(|cell| update_cell(&table, cell).unwrap().1), ["", ""]);
+        assert!(update_cell(&table, far).unwrap().1.contains("`x` has numbers far outside"), "{far}");
+    }
+    assert_eq!(update_cell(&cycling(&["1", "2", "inf"]), "inf").unwrap().1, "");
+}
+
+#[test]
+fn an_accountants_dash_is_zero_and_a_bare_one_is_missing() {
+    let table = cycling(&["0", "15", "90"]);
+    let cell = |text| update_cell(&table, text).unwrap();
+    for dash in [" -   ", " $-   ", " -   € "] {
+        assert_eq!(cell(dash), cell("0"), "{dash}");
+    }
+    assert_eq!(cell("-").0, [MISSING]);
+}
+
+#[test]
+fn ids_that_a_program_has_wrapped_and_footers_with_digits_are_named() {
+    let table = cycling(&["1", "2"]);
+    for id in ["=\"9\"", "9\u{a0}", "\t9", "Totals (9)", "9 rows"] {
+        let rows = format!("{}{id},1\n", text(',', 8, |_| "1".into()));
+        assert!(update(&table, rows).unwrap().1.contains("row 9"), "{id}");
+    }
+}

@@ -1,17 +1,19 @@
 //! Counting the trainings of a member's towers against the yearly limit in its consent.
 //!
-//! The count is in the member's store, so that all of its trainers share it. It bounds only what an honest bank learns,
-//! since one that cheats can read a column in a single training.
+//! The count is in the member's store, so that all of its trainers share it, and on each trainer's disk, so that it
+//! outlives a restore of the store. It bounds only what an honest bank learns, since one
+//! that cheats can read a column in a single training.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    path::Path,
     time::{Duration, SystemTime},
 };
 
 use charter::Digest;
 use cluster::{
     config::Trainings,
-    store::{Store, StoreError, unless_lost},
+    store::{Series, Store, StoreConfig, StoreError, unless_lost},
     wire,
 };
 use serde::{Deserialize, Serialize};
@@ -21,6 +23,8 @@ use crate::error::TrainerError;
 
 /// A series of [`Note`]s, numbered by the Unix time in seconds. Like the bank's knowledge, they outlive every run.
 const NOTES: &str = "sealed/trainings";
+/// How soon a standby's disk learns of a training, and a restored store gets its notes back.
+const LEVEL_EVERY: Duration = Duration::from_secs(10);
 
 /// A training has one from before its first step, and one from after its last.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -33,9 +37,16 @@ struct Note {
     towers: Option<Digest>,
 }
 
+/// The member's [`Note`]s: all that either its store or this trainer's disk has.
+#[derive(Clone)]
+pub struct TrainingNotes {
+    shared: Series,
+    own: Series,
+}
+
 /// One training's claim on the limit.
 pub struct Allowance {
-    store: Store,
+    notes: TrainingNotes,
     limit: u32,
     now: Duration,
     /// Of all that the member knows the training to depend on.
@@ -56,7 +67,7 @@ impl Session {
             material.epochs,
         );
         Ok(is_raw(&material.preprocessing).then(|| Allowance {
-            store: self.store().clone(),
+            notes: self.home.trainings.clone(),
             limit,
             now: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
             inputs: Digest::of_json(&inputs),
@@ -66,10 +77,61 @@ impl Session {
     }
 }
 
+impl TrainingNotes {
+    pub fn open(store: &Store, data_dir: &Path) -> anyhow::Result<Self> {
+        let disk = Store::open(&StoreConfig::folder(&data_dir.join("consent")))?;
+        Ok(Self { shared: store.series(NOTES), own: disk.series(NOTES) })
+    }
+
+    pub async fn keep_level(&self) {
+        loop {
+            if let Err(error) = self.level().await {
+                tracing::debug!("cannot compare the count of trainings with the store's yet: {error}");
+            }
+            tokio::time::sleep(LEVEL_EVERY).await;
+        }
+    }
+
+    /// Gives each side what only the other has. The disk is only a second copy, so its faults stop no run.
+    async fn level(&self) -> Result<(), StoreError> {
+        let warn =
+            |error: &StoreError| tracing::warn!("this disk cannot keep the count of trainings: {error}");
+        let (shared, own) =
+            (self.shared.list().await?, self.own.list().await.inspect_err(warn).unwrap_or_default());
+        for &(seconds, digest) in own.iter().filter(|note| !shared.contains(note)) {
+            match self.own.load(seconds, digest).await {
+                Ok(json) => _ = self.shared.save(seconds, json).await?,
+                Err(_) => self.shared.note(seconds, digest).await?,
+            }
+        }
+        for &(seconds, digest) in shared.iter().filter(|note| !own.contains(note)) {
+            if let Some(json) = unless_lost(self.shared.load(seconds, digest).await)? {
+                _ = self.own.save(seconds, json).await.inspect_err(warn);
+            }
+        }
+        Ok(())
+    }
+
+    /// Each with its time. A damaged one stands for a training of its own.
+    async fn all(&self) -> Result<Vec<(Duration, Note)>, StoreError> {
+        self.level().await?;
+        let mut notes = Vec::new();
+        for (seconds, digest) in self.shared.list().await? {
+            let json = unless_lost(self.shared.load(seconds, digest).await)?;
+            let note = json.and_then(|json| wire::document(&json).ok());
+            notes.push((
+                Duration::from_secs(seconds),
+                note.unwrap_or(Note { inputs: digest, ..Note::default() }),
+            ));
+        }
+        Ok(notes)
+    }
+}
+
 impl Allowance {
     /// Counts a training that is about to begin or resume, or refuses it.
     pub async fn begin(&self) -> Result<(), TrainerError> {
-        let notes = self.notes().await?;
+        let notes = self.notes.all().await?;
         let year = self.year(&notes);
         // Inputs that have led to different towers are no longer taken for a retry's.
         if year.results.get(&self.inputs).is_some_and(|towers| towers.len() <= 1) {
@@ -84,7 +146,7 @@ impl Allowance {
 
     /// Notes the towers that a training has ended with. A retry that ends with new ones then counts after all.
     pub async fn end(&self, towers: Digest) -> Result<(), StoreError> {
-        let year = self.year(&self.notes().await?);
+        let year = self.year(&self.notes.all().await?);
         if year.results.get(&self.inputs).is_some_and(|known| known.contains(&towers)) {
             return Ok(());
         }
@@ -96,21 +158,8 @@ impl Allowance {
     }
 
     async fn keep(&self, note: Note) -> Result<(), StoreError> {
-        self.store.series(NOTES).save(self.now.as_secs(), wire::json(&note)).await.map(drop)
-    }
-
-    /// Each with its time. A damaged one stands for a training of its own.
-    async fn notes(&self) -> Result<Vec<(Duration, Note)>, StoreError> {
-        let (series, mut notes) = (self.store.series(NOTES), Vec::new());
-        for (seconds, digest) in series.list().await? {
-            let json = unless_lost(series.load(seconds, digest).await)?;
-            let note = json.and_then(|json| wire::document(&json).ok());
-            notes.push((
-                Duration::from_secs(seconds),
-                note.unwrap_or(Note { inputs: digest, ..Note::default() }),
-            ));
-        }
-        Ok(notes)
+        self.notes.shared.save(self.now.as_secs(), wire::json(&note)).await?;
+        self.notes.level().await
     }
 
     /// A note from the future counts too, so that a clock which goes back frees nothing.
@@ -142,9 +191,22 @@ impl Year {
 
 #[cfg(test)]
 mod tests {
-    use cluster::store::StoreConfig;
-
     use super::*;
+
+    fn notes_in(folder: &Path, store: &str, disk: &str) -> TrainingNotes {
+        let store = Store::open(&StoreConfig::folder(&folder.join(store))).unwrap();
+        TrainingNotes::open(&store, &folder.join(disk)).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_standbys_disk_alone_puts_the_count_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let notes = |store, disk| notes_in(folder.path(), store, disk);
+        notes("store", "active").shared.save(1, wire::json(&Note::default())).await.unwrap();
+        notes("store", "standby").level().await.unwrap();
+        notes("restored", "standby").level().await.unwrap();
+        assert_eq!(notes("restored", "empty").all().await.unwrap().len(), 1);
+    }
 
     /// Whether each of these trainings is allowed, at two a year. Each has its day, the number of amendments so far,
     /// its data, and the towers that it ends with, if it ends.
@@ -153,7 +215,7 @@ mod tests {
         let mut allowed = [false; N];
         for ((day, amendments, data, towers), is_allowed) in trainings.into_iter().zip(&mut allowed) {
             let allowance = Allowance {
-                store: Store::open(&StoreConfig::folder(folder.path())).unwrap(),
+                notes: notes_in(folder.path(), "store", "disk"),
                 limit: 2,
                 now: Duration::from_hours(24) * day,
                 inputs: Digest::of_json(&(amendments, data)),

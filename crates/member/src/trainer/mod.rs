@@ -24,7 +24,7 @@ use charter::{Role, Row, RunId, Secret, Term, Version};
 use cluster::{
     LastRun, Node, blocking,
     cache::Cache,
-    config::{self, Consent, TrainerConfig},
+    config::{self, Consent, TrainerConfig, Trainings},
     folders::Retirement,
     net, on_own_thread,
     store::Store,
@@ -40,6 +40,7 @@ use tokio::{
 use tonic::{Request, Response, Status, Streaming, service::Routes};
 
 use self::{
+    allowance::TrainingNotes,
     ingest::Storing,
     reading::{Reader, Wanted},
     session::Session,
@@ -68,6 +69,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         data: config.data,
         consent: Consent::in_force(config.consent, &node.charter, node.identity.name()),
         secret: config::read_secret(&config.secret)?,
+        trainings: TrainingNotes::open(&store, &node.data_dir)?,
         cache: node.cache_of(store)?,
         quota_bytes,
         max_input_mb: config.max_roster_mb,
@@ -112,8 +114,14 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         node.stopping.run_until_cancelled(on_own_thread(keep_tidy(archive, told))).await;
         Ok(())
     };
+    let count = async {
+        if matches!(home.consent.trainings_a_year, Trainings::AtMost(_)) {
+            node.stopping.run_until_cancelled(home.trainings.keep_level()).await;
+        }
+        Ok(())
+    };
     tokio::select! {
-        ended = async { tokio::try_join!(serve, enlist, tidy, convert) } => Ok(ended.map(drop)?),
+        ended = async { tokio::try_join!(serve, enlist, tidy, convert, count) } => Ok(ended.map(drop)?),
         never = last_run.keep() => match never {},
     }
 }
@@ -133,6 +141,7 @@ struct Home {
     node: Arc<Node>,
     data: PathBuf,
     consent: Consent,
+    trainings: TrainingNotes,
     secret: Secret,
     cache: Cache,
     /// The store's quota, which bounds the copies on this disk too.

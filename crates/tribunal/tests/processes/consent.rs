@@ -80,6 +80,9 @@ async fn trainings_beyond_the_yearly_limit_halt_but_retries_refits_and_amendment
     fs::remove_dir_all(&consortium.nodes("telecom-trainer")[0].data_dir).unwrap();
     consortium.start("telecom-trainer");
     assert_fails_naming(train(&consortium, "2").await, &refusal);
+    // As after a restore to a backup from before the training.
+    fs::remove_dir_all(consortium.cluster.dir.join("stores/telecom/sealed/trainings")).unwrap();
+    assert_fails_naming(train(&consortium, "2").await, &refusal);
     for free in
         [&["train", "--epochs", "1"][..], &["refresh", "--refit"], &["rollback"], &["train", "--epochs", "1"]]
     {
