@@ -46,13 +46,15 @@ pub(crate) fn dead_rows(index: &Index, needs: &Needs, waits: &Waits, customer: &
     let is_served = |row: &&LoggedRow| needs.served.contains_row(row.batch, row.row);
     let served = Vec::from_iter(rows.iter().filter(is_served));
 
-    // A submission's first copy is never skipped, so whatever comes later, the winner is the last of those or follows it.
+    // A submission's first copy is never skipped unless it is undated. So whatever comes later, the winner is the last
+    // of those or follows it.
     let mut submissions = HashSet::new();
     let originals = Vec::from_iter(rows.iter().filter(|row| submissions.insert(row.submission)));
-    let last_original = originals.iter().copied().rfind(is_served);
+    let last_original = originals.iter().copied().rfind(|row| is_served(row) && row.undated_from.is_none());
     let (replaced, candidates) =
         served.split_at(served.iter().position(|&row| Some(row) == last_original).unwrap_or(0));
-    let has_repeat = originals.len() < rows.len();
+    // The rule reads all of such a customer's rows to find the winner.
+    let has_repeat = originals.len() < rows.len() || history.has_a_contested_repair();
 
     // Elsewhere than at the bank, a run keeps a customer who is off the roster only because the log has their row.
     let is_settled = needs.tables.iter().all(|table| {

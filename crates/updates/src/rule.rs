@@ -3,6 +3,8 @@
 //! Embedders, runs and `reasons` all call it. It reads no file and no clock, and it does not matter in which order the
 //! batches arrived, so a restore cannot change an answer once the same batches are back.
 
+use std::ops::RangeInclusive;
+
 use charter::{BatchId, CustomerKey, ErasureBounds, Life, LogCursor, Register, StreamId, StreamMark};
 use serde::{Deserialize, Serialize};
 
@@ -16,18 +18,22 @@ pub trait Logged {
     fn is_copy_of(&self, other: &Self) -> bool;
     /// A repair has handed it in, in place of a batch that was lost.
     fn is_repaired(&self) -> bool;
-    /// A repair has handed it in without its first position, so it may be older than its position says.
-    fn is_undated(&self) -> bool;
+    /// If a repair has handed it in without its first position, the lowest that this can have been. Its own is the highest.
+    fn undated_from(&self) -> Option<u64>;
+    /// Whether both came in the same bytes, under whatever IDs.
+    fn has_body_of(&self, other: &Self) -> bool;
     /// It says that the member has no record.
     fn is_withdrawal(&self) -> bool;
 }
 
-/// What the rule must know of the batches. It asks only about a customer who has two copies of one submission.
+/// What the rule must know of the batches. It asks only about a customer who has a repeated or an undated row.
 pub trait Batches {
     /// Whether the writer of `batch` had seen `other`. No batch has seen itself.
     fn has_seen(&self, batch: BatchId, other: BatchId) -> bool;
     /// Whether a note says that a journal has put this batch back.
     fn was_put_back(&self, batch: BatchId) -> bool;
+    /// From the lowest to the highest position that is still missing of this loss, unless all of it has come back.
+    fn still_lost(&self, loss: RangeInclusive<u64>) -> Option<RangeInclusive<u64>>;
 }
 
 /// The submissions that a table was exported after.
@@ -87,8 +93,16 @@ pub enum Hold {
 pub enum Verdict {
     Good,
     Ended,
-    /// It crossed an erasure, and nobody can tell which came first.
+    /// It crossed an erasure, or is undated and has met a lost row, and nobody can tell which came first.
     Withheld,
+}
+
+/// Where an undated row stands against the last of its customer's rows that has come back from the same loss.
+#[derive(PartialEq)]
+enum Standing {
+    Newer,
+    NoNewer,
+    Unknown,
 }
 
 /// What a member gives for a customer.
@@ -145,21 +159,24 @@ impl<'a, R: Logged> History<'a, R> {
         }
     }
 
-    /// The last row, less the repeats of a submission that had already taken effect.
+    /// The last row, less the repeats of a submission that had already taken effect, and repairs that have been overtaken.
     pub fn winner(&self, table: &Contains) -> Option<&'a R> {
-        (0..self.rows.len()).rfind(|&at| !self.is_spent_repeat(at, table)).map(|at| self.rows[at])
+        let counts = |&at: &usize| {
+            !self.is_spent_repeat(at, table) && self.standing(self.rows[at]) != Standing::NoNewer
+        };
+        (0..self.rows.len()).rfind(counts).map(|at| self.rows[at])
     }
 
     /// It judges the submission, so every copy gets the same verdict.
     pub fn judge(&self, row: &R) -> Verdict {
         let follows = |copy: &R, erasure: &ErasureBounds| {
-            !copy.is_undated() && erasure.after.is_some_and(|after| copy.position() > after)
+            copy.undated_from().is_none() && erasure.after.is_some_and(|after| copy.position() > after)
         };
         let follows_all = |copy| self.erasures.iter().all(|erasure| follows(copy, erasure));
         if self.copies(row).all(|copy| copy.life() == self.life)
             || !self.erasures.is_empty() && self.copies(row).all(follows_all)
         {
-            Verdict::Good
+            if self.standing(row) == Standing::Unknown { Verdict::Withheld } else { Verdict::Good }
         } else if self.copies(row).any(|copy| self.erasures.iter().any(|it| copy.position() <= it.ends)) {
             Verdict::Ended
         } else {
@@ -183,6 +200,37 @@ impl<'a, R: Logged> History<'a, R> {
         self.rows
             .iter()
             .any(|row| !row.is_withdrawal() && self.is_in(table, row) && self.judge(row) == Verdict::Good)
+    }
+
+    /// Whether an undated row has met one from the loss that it makes up for.
+    pub fn has_a_contested_repair(&self) -> bool {
+        self.rows.iter().any(|row| self.rivals(row).next().is_some())
+    }
+
+    /// The rows that have come back from the loss for which this one was handed in undated.
+    fn rivals(&self, row: &R) -> impl Iterator<Item = &'a R> {
+        let loss = row.undated_from().map(|first| first..=row.position());
+        loss.into_iter().flat_map(|loss| {
+            self.rows
+                .iter()
+                .copied()
+                .filter(move |it| it.undated_from().is_none() && loss.contains(&it.position()))
+        })
+    }
+
+    /// An undated row is from a file that has come back, or else from the part of the loss that is still missing.
+    fn standing(&self, row: &R) -> Standing {
+        let Some((first, last)) = row.undated_from().zip(self.rivals(row).last()) else {
+            return Standing::Newer;
+        };
+        match self.batches.still_lost(first..=row.position()) {
+            Some(lost) if *lost.end() > last.position() && !last.has_body_of(row) => {
+                let may_be_older =
+                    *lost.start() < last.position() || self.rivals(row).any(|it| it.has_body_of(row));
+                if may_be_older { Standing::Unknown } else { Standing::Newer }
+            }
+            _ => Standing::NoNewer,
+        }
     }
 
     fn copies(&self, row: &R) -> impl Iterator<Item = &'a R> {
@@ -237,8 +285,11 @@ mod tests {
         fn is_repaired(&self) -> bool {
             self.is_undated
         }
-        fn is_undated(&self) -> bool {
-            self.is_undated
+        fn undated_from(&self) -> Option<u64> {
+            self.is_undated.then_some(100)
+        }
+        fn has_body_of(&self, other: &Self) -> bool {
+            self.submission.eq_ignore_ascii_case(&other.submission)
         }
         fn is_withdrawal(&self) -> bool {
             self.submission == 'W'
@@ -250,6 +301,7 @@ mod tests {
     struct Payroll {
         saw: Vec<(u64, u64)>,
         put_back: Vec<u64>,
+        lost: Option<RangeInclusive<u64>>,
         register: Register,
     }
 
@@ -259,6 +311,9 @@ mod tests {
         }
         fn was_put_back(&self, batch: BatchId) -> bool {
             self.put_back.contains(&batch.number)
+        }
+        fn still_lost(&self, _: RangeInclusive<u64>) -> Option<RangeInclusive<u64>> {
+            self.lost.clone()
         }
     }
 
@@ -311,6 +366,21 @@ mod tests {
         assert_eq!(payroll.gives(&retried, 0, Hold::Nothing), "NoRecord");
         payroll.erase(600, None);
         assert_eq!(payroll.gives(&[Sent { life, ..sent('A', 900) }], 0, Hold::Nothing), "Withheld");
+    }
+
+    /// The loss is from 100 to 900. A small letter is a repair's copy of the file with that capital.
+    #[test]
+    fn an_undated_repair_outranks_a_lost_row_only_if_it_must_be_newer() {
+        let gives = |file, lost| {
+            let rows =
+                [sent('O', 50), sent('A', 200), sent('B', 300), Sent { is_undated: true, ..sent(file, 900) }];
+            Payroll { lost, ..Payroll::default() }.gives(&rows, 0, Hold::Speaks)
+        };
+        let each = |lost: Option<RangeInclusive<u64>>| ['a', 'b', 'c'].map(|file| gives(file, lost.clone()));
+        assert_eq!(each(None), ["B"; 3]);
+        assert_eq!(each(Some(100..=150)), ["B"; 3]);
+        assert_eq!(each(Some(301..=900)), ["Withheld", "B", "c"]);
+        assert_eq!(each(Some(100..=900)), ["Withheld", "B", "Withheld"]);
     }
 
     /// U105 and U121.

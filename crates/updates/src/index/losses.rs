@@ -166,6 +166,17 @@ impl Index {
         heads.flat_map(|head| head.contents()).flat_map(Content::customers)
     }
 
+    /// Those whose undated rows may stand otherwise now that these batches are back.
+    pub(crate) fn repaired_for(&self, batches: &BatchSet) -> impl Iterator<Item = charter::CustomerKey> {
+        let found = batches.positions().into_iter();
+        let heads = found.flat_map(|found| {
+            self.heads
+                .values()
+                .filter(move |it| it.head.repairs_from.is_some_and(|first| first <= found.last))
+        });
+        heads.flat_map(|held| held.head.rows()).map(|row| row.customer)
+    }
+
     pub(crate) fn unnoted(&mut self) -> &mut BatchSet {
         &mut self.losses.unnoted
     }

@@ -7,6 +7,7 @@ mod losses;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
+    ops::RangeInclusive,
     sync::Arc,
     time::Duration,
 };
@@ -84,13 +85,15 @@ pub struct LoggedRow {
     pub customer: CustomerKey,
     /// The same in every copy of a submission, within one customer's history.
     pub submission: Digest,
+    pub body: Digest,
     pub position: u64,
     pub batch: BatchId,
     /// For [`LogCursor::contains_row`].
     pub row: u32,
     pub life: Life,
     pub is_repaired: bool,
-    pub is_undated: bool,
+    /// See [`rule::Logged::undated_from`].
+    pub undated_from: Option<u64>,
     /// An earlier release had dropped it. Only [`crate::LogView::of_customers`] shows such rows.
     pub is_retired: bool,
     pub kind: RowKind,
@@ -99,18 +102,19 @@ pub struct LoggedRow {
 }
 
 impl LoggedRow {
-    fn new(batch: BatchId, list: &RowList, row: &RowHead) -> Self {
+    fn new(head: &Head, list: &RowList, row: &RowHead) -> Self {
         let Receipt { id, body, position, .. } = list.receipt;
         let name = [&id.unwrap_or_default().0[..], &body.0, &position.to_be_bytes()].concat();
         Self {
             customer: row.customer,
             submission: Digest::of(&name),
+            body,
             position,
-            batch,
+            batch: head.id,
             row: row.offset,
             life: row.life,
             is_repaired: list.is_repaired,
-            is_undated: list.is_undated,
+            undated_from: list.is_undated.then(|| head.repairs_from.unwrap_or(position)),
             is_retired: row.is_retired,
             kind: row.kind,
             is_thinned: row.is_thinned,
@@ -175,9 +179,9 @@ impl Index {
         let places = self.places_from(customer.prefix()).take_while(|it| it.key_prefix == customer.prefix());
         let rows = places.filter_map(|place| self.row(place)).filter(|(_, _, row)| row.customer == *customer);
         let mut rows = Vec::from_iter(rows);
-        rows.sort_by_key(|(batch, list, _)| (list.receipt.position, *batch));
+        rows.sort_by_key(|(head, list, _)| (list.receipt.position, head.id));
         let mut history =
-            Vec::from_iter(rows.iter().map(|&(batch, list, row)| LoggedRow::new(batch, list, row)));
+            Vec::from_iter(rows.iter().map(|&(head, list, row)| LoggedRow::new(head, list, row)));
         if rows.len() > 1 {
             let mut last_uses = HashMap::new();
             for (at, (_, list, _)) in rows.iter().enumerate() {
@@ -246,9 +250,10 @@ impl Index {
         self.places.range(Place { key_prefix, ..Place::default() }..)
     }
 
-    fn row(&self, place: &Place) -> Option<(BatchId, &RowList, &RowHead)> {
+    fn row(&self, place: &Place) -> Option<(&Head, &RowList, &RowHead)> {
         let batch = BatchId { stream: self.streams[place.stream as usize], number: place.number };
-        self.heads.get(&batch)?.head.row(place.offset).map(|(list, row)| (batch, list, row))
+        let head = &*self.heads.get(&batch)?.head;
+        head.row(place.offset).map(|(list, row)| (head, list, row))
     }
 
     fn place(&mut self, batch: BatchId, customer: &CustomerKey, offset: u32) -> Place {
@@ -371,6 +376,14 @@ impl rule::Batches for Index {
     fn was_put_back(&self, batch: BatchId) -> bool {
         self.losses.put_back.contains(batch)
     }
+
+    fn still_lost(&self, loss: RangeInclusive<u64>) -> Option<RangeInclusive<u64>> {
+        // A later loss in a stream that had long been idle may span these positions too.
+        let lost = Vec::from_iter(self.write_offs().into_iter().map(|it| it.batches));
+        let spans = lost.iter().chain([self.gaps()]).flat_map(BatchSet::spans);
+        let own = BatchSet::from_iter(spans.filter(|span| loss.contains(&span.through.position)));
+        own.positions().map(|it| it.first..=it.last)
+    }
 }
 
 impl rule::Logged for LoggedRow {
@@ -394,8 +407,12 @@ impl rule::Logged for LoggedRow {
         self.is_repaired
     }
 
-    fn is_undated(&self) -> bool {
-        self.is_undated
+    fn undated_from(&self) -> Option<u64> {
+        self.undated_from
+    }
+
+    fn has_body_of(&self, other: &Self) -> bool {
+        self.body == other.body
     }
 
     fn is_withdrawal(&self) -> bool {

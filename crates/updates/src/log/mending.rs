@@ -29,7 +29,8 @@ impl UpdateLog {
         let notes = {
             let index = self.index();
             let turned_up = index.turned_up();
-            let mut notes = found(&turned_up, false, index.customers_in(&turned_up).collect());
+            let customers = index.customers_in(&turned_up).chain(index.repaired_for(&turned_up));
+            let mut notes = found(&turned_up, false, customers.collect());
             let erasures = index.unstored_erasures().cloned();
             notes.extend(erasures.map(|erasure| Content::Erasure { receipt: None, erasure }));
             (!notes.is_empty() || !writer.owed.is_empty() || index.needs_an_empty_batch()).then_some(notes)

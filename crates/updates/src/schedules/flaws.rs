@@ -1,5 +1,7 @@
 //! Shortcuts that look safe. Each is planted in what the shipped code is handed, and the invariants must catch it.
 
+use std::ops::RangeInclusive;
+
 use charter::{BatchId, Register};
 
 use super::world::{Answer, BANK, Customer, KEYS, NAMES, Party, World};
@@ -196,6 +198,10 @@ impl Batches for Told<'_> {
             Some(Flaw::NoNote) => false,
             _ => self.index.was_put_back(batch),
         }
+    }
+
+    fn still_lost(&self, loss: RangeInclusive<u64>) -> Option<RangeInclusive<u64>> {
+        self.index.still_lost(loss)
     }
 }
 

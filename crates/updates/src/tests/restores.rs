@@ -196,3 +196,32 @@ async fn a_journal_that_is_damaged_or_torn_gives_what_is_left_and_shows_the_loss
     assert_eq!(log.index().gap(), Some(Loss { first: positions[0] + 1, last: positions[1] }));
     assert_eq!(served(&log, "cat").await, Some(positions[2]));
 }
+
+#[tokio::test]
+async fn an_undated_repair_is_judged_again_as_each_part_of_its_loss_turns_up() {
+    let member = Member::default();
+    let (writer, empty) = (member.embedder().await, member.backup());
+    let monday = send(&writer, rows("ann,1")).await;
+    let until_monday = member.backup();
+    let tuesday = send(&writer, rows("ann,2")).await;
+    let until_tuesday = member.backup();
+    send(&writer, rows("bob,3")).await;
+    let whole = member.backup();
+
+    member.restore(&empty);
+    let log = member.embedder().await;
+    log.show(&cursor(&writer));
+    log.look().await.unwrap();
+    let loss = log.index().gap().unwrap();
+    let file = Submission::of_rows(Digest::of(b"repair"), Digest::of(b"ann,1"), &pieces("ann,1"));
+    send(&log, file.repaired_at(loss.last, true)).await;
+    log.write_off(loss, false).await.unwrap();
+    assert_eq!(served(&log, "ann").await, Some(loss.last));
+
+    for (backup, expected) in [(until_monday, Some(monday)), (until_tuesday, None), (whole, Some(tuesday))] {
+        let before = cursor(&log);
+        member.copy_in(&backup);
+        assert_eq!(served(&log, "ann").await, expected);
+        assert!(log.index().outside(&before).any(|step| step.customers().contains(&key("ann"))));
+    }
+}

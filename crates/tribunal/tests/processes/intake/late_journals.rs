@@ -154,3 +154,32 @@ async fn an_embedder_that_started_after_a_row_was_replaced_puts_it_back_for_its_
     consortium.ready("payroll-embedder-1").await;
     assert_eq!(consortium.payrolls_reasons(safe, &options).await, reasons);
 }
+
+#[tokio::test]
+async fn a_repair_with_no_positions_does_not_outrank_a_later_row_that_a_journal_brings_back() {
+    let mut consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let customer = consortium.customers().into_iter().find(|it| ![safe, risky].contains(it)).unwrap();
+    consortium.update_with("bank", customer, customer).await;
+    consortium.leave_the_first_alone().await;
+    let monday = consortium.lend("bank", &[(customer, safe)]);
+    success(consortium.command(&["update", "--member", "bank", text(&monday)]).await);
+    consortium.update_with("bank", customer, risky).await;
+
+    consortium.kill(EMBEDDERS[0]).await;
+    Damage::Old.befall(&consortium.cluster.store("bank").join("updates")).unwrap();
+    consortium.start(EMBEDDERS[1]);
+    consortium.noticed_loss("bank").await;
+    success(consortium.command(&[&REPAIR[..5], &[text(&monday)]].concat()).await);
+    consortium.update_with("bank", safe, safe).await;
+    let held = consortium.held_from("bank").await;
+    assert_eq!(held[&customer.key()], held[&safe.key()]);
+
+    consortium.bring_back(EMBEDDERS[0]).await;
+    for _ in 0..2 {
+        let held = consortium.held_from("bank").await;
+        assert_eq!(held[&customer.key()], held[&risky.key()], "the repair outranks a later row");
+        success(consortium.command(&["refresh"]).await);
+    }
+}
