@@ -57,6 +57,7 @@ pub struct Snapshot {
 /// What all the snapshots of a version share.
 struct Changed {
     numbering: u64,
+    bank: MemberId,
     cells: Cells,
     /// Added customers are found by their whole key. The roster's salt is public by then, so an attacker could have
     /// prepared two IDs that share a fingerprint.
@@ -93,9 +94,21 @@ impl Snapshot {
         self.behind.contains(self.bundle.charter.bank())
     }
 
-    /// `None` for a customer who is unknown, which includes one who has been erased.
+    /// `None` for a customer who is unknown, which includes one whom the bank has erased, or whose record it has withdrawn.
     pub fn row(&self, customer: CustomerId) -> Option<Row> {
-        self.row_of_key(customer.key())
+        self.row_of_key(customer.key()).filter(|&row| !self.is_withdrawn_by_the_bank(row))
+    }
+
+    /// Such a customer keeps their place, since the other members' seals are for it, and the bank may send a row again.
+    fn is_withdrawn_by_the_bank(&self, row: Row) -> bool {
+        let bank = self.changes.bank;
+        let is_withdrawn = |_, value: &[u8]| {
+            let change = self.change_in((row, bank.0), value);
+            change.position.is_none() && !is_withheld(change.embedding)
+        };
+        self.changed_rows[bank.index()] > 0
+            && !self.lacks_positions
+            && self.newest((row, bank.0), is_withdrawn) == Some(true)
     }
 
     /// How many rows there are, with those of added and erased customers.
@@ -206,6 +219,7 @@ impl Snapshot {
         let (rows, contents) = (bundle.roster.len(), &bundle.publication.manifest.contents);
         let changes = Changed {
             numbering: NUMBERINGS.fetch_add(1, Relaxed),
+            bank: bundle.charter.bank(),
             cells: Cells::new(
                 rows,
                 (POSITION_BYTES + bundle.embedding_bytes()).max(bundle.layout.alert_bytes()),

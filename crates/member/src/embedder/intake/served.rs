@@ -161,8 +161,13 @@ impl Intake {
             let lacking = home.with_index(changes.additions(0..changes.len()), |index, addition| {
                 let rows = index.history(&addition.key);
                 let history = home.history(index, &addition.key, &rows);
+                // The table lacks a row that it is said to contain. Its export may only have left the customer out.
+                let is_dropped =
+                    |row: &LoggedRow| !row.is_withdrawal() && row.position <= table.contains.stated;
                 let is_lacking = match home.contribution(index, &table, &addition.key, &rows) {
-                    Contribution::NoRecord => !history.has_a_good_row(),
+                    Contribution::NoRecord => {
+                        !history.has_a_good_row() || history.winner(&table.contains).is_some_and(is_dropped)
+                    }
                     contribution => matches!(contribution, Contribution::Withheld),
                 };
                 is_lacking.then_some(addition.customer)

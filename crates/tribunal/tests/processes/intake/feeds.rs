@@ -4,14 +4,11 @@ use client::Status;
 
 use super::*;
 
-/// The bank's row for this customer is all null, and the other members' are those of customer 7.
-const WITHOUT_DEBT: u64 = 7 + 2 * 11;
 const HEADERS: [(&str, &str); 3] = [("bank", "debt,default"), ("insurer", "claims"), ("telecom", "plan")];
 
 fn write_table(data: &std::path::Path, member: &str, deleted: &[u64]) {
     let row = |id: u64| {
         let cells = match member {
-            "bank" if id == WITHOUT_DEBT => ",".into(),
             "bank" => format!("{},{}", id % 101, u8::from(id.is_multiple_of(6))),
             "insurer" => (id % 11).to_string(),
             _ => ["prepaid", "contract"][id as usize % 2].into(),
@@ -57,6 +54,14 @@ async fn a_deleted_row_withdraws_a_record_and_never_adds_a_customer() {
     success(consortium.command(&["erase", "8"]).await);
     update("bank", "customer_id,__deleted\n7,true\n8,true\n9000,true\n").await;
 
+    // The bank's withdrawal is no erasure, so the others' sealed rows count again with its next row.
+    let before = consortium.ask_each(9.into()).await.remove(0).panels;
+    update("bank", "customer_id,__deleted\n9,true\n").await;
+    let asked = consortium.client().post(0, "/v1/score", r#"{"customer_id": "9"}"#.into()).await;
+    assert_eq!(asked.unwrap().0, 404);
+    update("bank", "customer_id,debt\n9,9\n").await;
+    assert!(consortium.ask_each(9.into()).await.iter().all(|it| it.panels.is_some() && it.panels == before));
+
     // It holds at once, under tables from before the feed, and under tables from after it.
     for night in 0..3 {
         if night == 2 {
@@ -67,15 +72,42 @@ async fn a_deleted_row_withdraws_a_record_and_never_adds_a_customer() {
             success(consortium.command(&["refresh"]).await);
         }
         assert!(are_alike().await, "night {night}");
-        let is_withdrawn = match night {
-            2 => is_unknown(7).await,
-            _ => consortium.are_alike(7.into(), WITHOUT_DEBT.into()).await,
-        };
-        assert!(is_withdrawn, "night {night}");
-        for id in [8, 9000] {
+        for id in [7, 8, 9000] {
             assert!(is_unknown(id).await, "{id} in night {night}");
         }
     }
     update("bank", "customer_id,debt\n7,7\n").await;
     eventually("the customer is back", async || !is_unknown(7).await).await;
+}
+
+/// The table is the newer of the two by its owner's word, so the record has been deleted since the update.
+#[tokio::test]
+async fn an_added_customer_whom_a_later_table_lacks_has_no_record_and_is_listed_again() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [donor, other] = consortium.opposites().await;
+    let [dropped, unsent]: [CustomerId; 2] = ["dropped", "unsent"].map(|it| it.parse().unwrap());
+    for customer in [dropped, unsent] {
+        consortium.update_with("bank", customer, donor).await;
+    }
+    let earlier = consortium.send_row("payroll", other, other).await;
+    let position = consortium.send_row("payroll", dropped, donor).await;
+    consortium.export("payroll", &[(other, other)]);
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["contains_updates"]);
+
+    let has_no_record = async || {
+        let held = consortium.held_from("payroll").await;
+        held[&dropped.key()] == held[&unsent.key()]
+    };
+    assert!(!has_no_record().await);
+    for (stated, listed) in [(earlier, &[unsent][..]), (position, &[dropped, unsent])] {
+        consortium.state_position("payroll", stated);
+        success(consortium.command(&["refresh"]).await);
+        assert_eq!(has_no_record().await, stated == position);
+        let mut found = consortium.intake("payroll").new_customers().await.unwrap();
+        found.sort_by_key(ToString::to_string);
+        assert_eq!(found, listed);
+    }
+    consortium.update_with("payroll", dropped, donor).await;
+    assert!(!has_no_record().await);
 }
