@@ -14,6 +14,7 @@ use futures::future::select_ok;
 use tokio::time::{sleep, timeout};
 
 const PATIENCE: Duration = Duration::from_secs(2);
+/// For each kilobyte of the request, so that a member's embedders stay within its quota of bytes.
 const RETRY: Duration = Duration::from_millis(100);
 /// Repeated so that a ledger that has lost the entry gets it back, and as a sign of life.
 const REMINDER: Duration = Duration::from_secs(2);
@@ -55,7 +56,9 @@ impl Enlistment {
     ) -> Infallible {
         let mut failing = false;
         loop {
-            match self.tell(false, stays_json()).await {
+            let stays_json = stays_json();
+            let retry = RETRY * (1 + stays_json.len() as u32 / 1024);
+            match self.tell(false, stays_json).await {
                 Ok(reply) => {
                     failing = false;
                     on_enlisted(reply);
@@ -65,7 +68,7 @@ impl Enlistment {
                 }
                 Err(_) => {}
             }
-            sleep(if failing { RETRY } else { REMINDER }).await;
+            sleep(if failing { retry } else { REMINDER }).await;
         }
     }
 

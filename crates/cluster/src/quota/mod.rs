@@ -51,7 +51,7 @@ impl Quota {
         connections: 128,
         calls_in_flight: 256,
         calls: Rate::per_second(400),
-        message_bytes: 2 << 10,
+        message_bytes: commit::presence::Stays::MAX_BYTES + (2 << 10),
         window_bytes: 64 << 10,
         bytes: Rate::per_second(256 << 10),
         reply_bytes: Rate::per_second(256 << 10),

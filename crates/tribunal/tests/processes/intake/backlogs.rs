@@ -297,3 +297,41 @@ async fn a_new_gateway_does_not_trust_an_embedder_that_has_seen_less_than_one_th
     outage.end().unwrap();
     eventually("payroll is back", async || consortium.lacks(changed, &[], true).await).await;
 }
+
+#[tokio::test]
+async fn a_log_with_more_streams_than_a_cursor_lists_is_served_listed_and_rolled_back() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let (customers, [safe, risky]) = (consortium.customers(), consortium.opposites().await);
+    let mut others = customers.into_iter().filter(|it| ![safe, risky].contains(it));
+    let changed = Vec::from_iter(others.by_ref().take(charter::LogCursor::MAX_STREAMS + 3));
+    for &customer in &changed {
+        consortium.kill("embedder").await;
+        consortium.start("embedder");
+        consortium.ready("embedder").await;
+        futures::future::join_all(MEMBERS.map(|member| consortium.update_with(member, customer, risky)))
+            .await;
+    }
+    let floors = consortium.operator().head().await.unwrap().summary.floors;
+    assert!(floors.values().flat_map(|it| it.iter()).all(|it| it.omitted() > 0));
+
+    let erased = others.next().unwrap();
+    for command in [&["refresh"][..], &["erase", erased.as_str()], &["rollback"]] {
+        success(consortium.command(command).await);
+    }
+    for &customer in &changed {
+        assert!(consortium.are_alike(customer, risky).await);
+    }
+    assert!(consortium.lacks(erased, &[], false).await);
+
+    consortium.kill("coordinator").await;
+    consortium
+        .intake("payroll")
+        .update("waiting", consortium.lent("payroll", &[(safe, risky)]))
+        .await
+        .unwrap();
+    eventually("payroll is missing for that customer alone", async || {
+        consortium.lacks(safe, &["payroll"], true).await && consortium.lacks(changed[0], &[], true).await
+    })
+    .await;
+}
