@@ -10,15 +10,14 @@ The fix of [N10](N10-alerts-forgot-updates.md) had left this, and a developer sh
 A changed row then takes over any higher peak from before that revision, and the new entry records it, as for any inherited peak. Without a loss nothing is recalled, so no other alert changes.
 That also keeps a peak from which the row had yet to fall when the entries were lost, which the copy in memory did not. That copy stays, for a leader whose disk is broken.
 
-**What remains.** If the coordinator that leads has lost its disk together with the entries, it has no copy, and logs the loss as an error. A standby may have one, but coordinators do not call each other,
-and a peak can be written only in the entry that has its row, so the leader would have to wait for a standby that may be dead. `lost_entries_end_no_alert_if_only_the_standbys_disk_has_the_peaks` is expected to fail.
-The same holds if that coordinator was down while the peaks were raised, and for the peaks of a version that is no longer kept ([N48](N48-a-rollback-without-a-member-ended-its-alerts.md)).
+**The rest of the fix.** The leader may have lost its disk too, or been down, while a standby has the peaks. So each coordinator puts its file in the bank's store when it starts and after a loss, under a keyed hash, and copies the others' to its disk (`handover.rs`).
+If a row has already been served without its peak, the leader writes an entry that has only alerts. Nothing waits for a standby, and one that starts late still counts, until the next version is made.
+Collecting all the updates anew would have needed no such entry, but would have ended the receipts of every answer since the loss.
 
 **What failed.** In one attempt, each coordinator put the peaks that it recalled in the bank's store, and the leader read them there before each entry. The alert still ended in that test, and in two more: one in which payroll stayed up, and one in which the standby started after payroll's rows were served. Each was run once, and the attempt was undone.
 Nothing in it made the leader wait, and members send their rows again at once, while a standby must first load the version and hear of the loss. A wait would lengthen every restore, and would still miss a standby that starts later.
-A whole fix therefore needs a new kind of entry, which raises an alert on a row that is already served, and the handed peaks would have to be signed, or any writer to the store could force referrals. That has not been built.
 
-**Tests.** `intake::memory::lost_entries_end_no_alert_even_if_every_coordinator_restarts` was seen to fail without the fix. A test in `peaks.rs` covers the file, and its torn end.
+**Tests.** `intake::memory::lost_entries_end_no_alert_even_if_every_coordinator_restarts` was seen to fail without the fix. A test in `peaks.rs` covers the file, and its torn end. Three more in `intake::memory` have the peaks only at a standby.
 
 **Cost.** 19 bytes on each coordinator's disk for each peak that rises, and for each member at each addition, until the version after next. A thread writes and syncs them, and no entry waits for that.
 A version's first entry under each leader, and the first after a loss, wait for the file to be read, or 20 s if the disk hangs.

@@ -11,7 +11,7 @@ The member's rows take them over, and the entry records that. A run that begins 
 
 **A gap behind the fix.** A run, or a coordinator that restarted, could read only the versions that the charter keeps. So more rollbacks than `keep_versions`, all within one absence, still ended an alert.
 Each coordinator now also writes the peaks that a rollback's version is owed to a file beside that version's own peaks, and whoever reads a replaced version reads that file too. A rollback always leaves the version that it replaces among the kept, so each hands the peaks on to the next.
-They are gone only if the leader's disk lacks that file, because the disk was lost or that coordinator was down at the time. That is what is left of [N47](N47-a-restart-and-a-loss-ended-an-alert.md).
+If the leader's disk lacks that file, a standby hands it over ([N47](N47-a-restart-and-a-loss-ended-an-alert.md)).
 
 **Tests.** `intake::memory::a_rollback_without_a_member_ends_none_of_its_alerts`, and the four that follow it, were seen to fail without the fix.
 

@@ -9,15 +9,11 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 
 | bug | what is left |
 |---|---|
-| N47 | Lost entries, or a version that is no longer kept, end a `replay` if the leader's disk lacks the peaks too, although a standby's has them. |
 | L26 | Since the fix of L25, a mirror that never heard of a stream leaves it `unclosed` if the gateway's disk is lost. |
 | R26 | An embedder that both of the bank's records have forgotten has no say at a new gateway, if none of its peers ever heard of it. |
 
 Testers read these leads from the code, or saw them only in passing, and had no time to follow them:
 
-- More than 16 writers may misorder a fork ([U39](U39-clocks-ordered-a-journals-entries.md)).
-- A recovery may still go unmarked if sweeps had removed every lost entry (U72). By reading, that cannot lose data.
-- A repair's `--returned` has no positions, so a member that missed the lost erasure may keep its rows from before (U106).
 - A return that the bank's repair left to its table, or handed in without `--first-at`, may add the customer on an older row than the table's, until the next version (U107).
 - One charged batch of calls to `Enlist` may cause eight times as many writes to the bank's store as before, and a crashed process's late first call may keep a retired address listed (R40).
 - A word for null that is shaped like a date may count as one (D58).

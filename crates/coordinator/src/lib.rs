@@ -74,9 +74,9 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
     let ledger = Ledger::connect(&config.ledger, &node.identity)?;
     let directory = Directory { ledger: ledger.clone(), charter: node.charter.clone() };
     let cache = node.cache(&config.store)?;
+    let secret = config::read_secret(&config.secret)?;
     let hub = Arc::new(Hub {
         data: config.data,
-        secret: config::read_secret(&config.secret)?,
         ledger,
         directory: directory.clone(),
         metrics: Metrics::new(&node),
@@ -92,7 +92,8 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         vouched_at: parking_lot::Mutex::default(),
         bank_alone: BankAlone::default(),
         model_kept: Notify::new(),
-        overlay: Overlay::new(&node, cache.store())?,
+        overlay: Overlay::new(&node, cache.store(), &secret)?,
+        secret,
         cache,
         node: node.clone(),
     });
@@ -114,6 +115,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         never = rollout::follow_floors(&hub) => match never {},
         never = hub.spent.keep() => match never {},
         never = overlay::follow(&hub) => match never {},
+        never = overlay::handover::keep(&hub) => match never {},
         never = reach::keep(&hub) => match never {},
         never = reach::watch_store(&hub) => match never {},
         never = rollout::witness_founding(&hub) => match never {},

@@ -318,17 +318,15 @@ fn check(
             if let Some(member) = member {
                 *cursors.get_mut(member.index()).filter(|it| **it == changes.changes.since)? =
                     changes.changes.until.clone();
-                for wire::InheritedPeak { row, peak, outlasts_ending } in part.peaks {
-                    changes.changes.rows.binary_search(&Row(row)).ok()?;
-                    peaks.push((
-                        member,
-                        Row(row),
-                        Inherited { peak: peak.try_into().ok()?, outlasts_ending },
-                    ));
-                }
             }
             let known = added.len();
             added.extend(base.additions(&changes.changes.roster_changes));
+            for wire::InheritedPeak { member: named, row, peak, outlasts_ending } in part.peaks {
+                let owner = member.or(named.try_into().ok().map(MemberId));
+                let owner = owner.filter(|it| it.index() < cursors.len())?;
+                base.customers([added, &[]])(Row(row))?;
+                peaks.push((owner, Row(row), Inherited { peak: peak.try_into().ok()?, outlasts_ending }));
+            }
             signed.push((member, changes, known));
         }
         let (revision, behind, cursors) =

@@ -226,6 +226,19 @@ impl<C> Sequencer<C> {
     /// The next entry, if there is anything to write. It must go to the store only if its name is free. Then call
     /// [`Self::on_written`], or if the name was taken, start afresh with a new sequencer.
     pub fn draft(&mut self) -> Option<Draft<C>> {
+        self.next_entry(false)
+    }
+
+    /// The same, for a leader that has alerts of its own to write.
+    pub fn draft_even_if_empty(&mut self) -> Option<Draft<C>> {
+        self.next_entry(true)
+    }
+
+    pub fn has_replies(&self) -> bool {
+        !self.replies.is_empty()
+    }
+
+    fn next_entry(&mut self, may_be_empty: bool) -> Option<Draft<C>> {
         // Another leader has written under a later record than this one knows.
         if self.writing.is_some() || self.wanted.record < self.head.summary.record {
             return None;
@@ -248,7 +261,7 @@ impl<C> Sequencer<C> {
             offers.extend(self.take(&member, reply, &mut summary, revision));
         }
         self.raise_floors(&mut summary);
-        if !is_claim && summary == self.head.summary {
+        if !is_claim && !may_be_empty && summary == self.head.summary {
             return None;
         }
         summary.record = self.wanted.record;

@@ -5,6 +5,7 @@
 
 mod asker;
 mod erasures;
+pub mod handover;
 pub mod peaks;
 pub mod recall;
 pub mod replaced;
@@ -22,7 +23,7 @@ use bundle::{
     changes::{MAX_ROWS, VerifiedChanges},
     entries::{ReadError, Reader, Shelf, bank_keys},
 };
-use charter::{Charter, Contents, PublicKey, Version};
+use charter::{Charter, Contents, PublicKey, Secret, Version};
 use cluster::{
     Node,
     cache::Cache,
@@ -33,7 +34,7 @@ use cluster::{
 };
 use commit::{
     Outcome, PresentKeys,
-    overlay::{Head, Sequencer, Summary, Wanted},
+    overlay::{Head, Origin, Sequencer, Summary, Wanted},
 };
 use control::{
     clock,
@@ -45,7 +46,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::{asker::Asker, replica::Replica};
+use self::{asker::Asker, handover::Handover, replica::Replica};
 pub use self::{erasures::Erasures, track::Track};
 use super::{
     Hub,
@@ -67,6 +68,7 @@ pub struct Overlay {
     /// It holds the bundles of the wanted versions.
     pub cache: Cache,
     pub erasures: Arc<Erasures>,
+    handover: Handover,
     /// The leader holds the lock for as long as it leads.
     replica: Mutex<Replica>,
     stint: parking_lot::Mutex<Weak<Stint>>,
@@ -106,7 +108,7 @@ enum Setback {
 }
 
 impl Overlay {
-    pub fn new(node: &Node, store: &Store) -> std::io::Result<Self> {
+    pub fn new(node: &Node, store: &Store, secret: &Secret) -> std::io::Result<Self> {
         // The runs' cache is emptied as each run ends, and a standby's never is.
         let cache = Cache::open(&node.data_dir.join("versions"), store.clone())?;
         let erasures = Arc::new(Erasures::new(node.charter.clone()));
@@ -114,6 +116,7 @@ impl Overlay {
             cache: cache.clone(),
             replica: Replica::new(cache, node.charter.clone(), peaks::folder(node), erasures.clone()).into(),
             erasures,
+            handover: Handover::new(node, store, secret),
             stint: Weak::new().into(),
             waiting_since: Weak::new().into(),
         })
@@ -398,7 +401,9 @@ impl Stint {
         if !self.state.borrow().may_write {
             return Ok(None);
         }
-        let Some(draft) = self.consult(Sequencer::draft) else { return Ok(None) };
+        let has_late_peaks = self.find_late_peaks(replica).await;
+        let draft = if has_late_peaks { Sequencer::draft_even_if_empty } else { Sequencer::draft };
+        let Some(draft) = self.consult(draft) else { return Ok(None) };
         let rows =
             draft.offers.iter().flat_map(|offer| &offer.changes).map(|changes| changes.rows.len()).sum();
         let entry = replica.examine(draft, hub.secret.clone()).await;
@@ -416,6 +421,18 @@ impl Stint {
         hub.metrics.revision.set(entry.head.revision.0 as i64);
         self.state.send_modify(|state| state.sequencer.on_written(entry.head.digest));
         Ok(Some(rows))
+    }
+
+    /// Rows that are being sent again are examined with all that other coordinators have handed over by now.
+    async fn find_late_peaks(&self, replica: &mut Replica) -> bool {
+        let (hub, record, head) = (&self.leader.hub, self.leader.record(), self.head());
+        if let Some(active) = &record.serving.active
+            && self.state.borrow().sequencer.has_replies()
+            && !head.summary.behind(&Origin::of(active, &hub.charter().label_holder)).is_empty()
+        {
+            timeout(LOOK_EVERY, hub.overlay.handover.take(active)).await.ok();
+        }
+        replica.find_late_peaks(&head, hub.overlay.handover.files_taken()).await
     }
 
     /// Writes the head to the ledger. `looked` holds the time of the last read and the revision of the head's key, or

@@ -2,6 +2,8 @@
 //!
 //! If the bank's store loses entries, the members send only their latest rows again. Without the peaks that those rows
 //! have fallen from, a `replay` would end. The file has a thread of its own, so a disk that fails holds up no update.
+//!
+//! Beside it lie the peaks that the version is owed, and [other coordinators' files](super::handover). All count alike.
 
 use std::{
     collections::BTreeMap,
@@ -32,6 +34,9 @@ const QUEUE: usize = 4096;
 const PATIENCE: Duration = Duration::from_secs(20);
 const HEADER_BYTES: usize = 32 + 8 + 8;
 const RISE_BYTES: usize = 1 + 8 + 8 + 2;
+/// The extensions of a version's own file, and of what [`keep_owed`] writes.
+pub const OWN: &str = "";
+pub const OWED: &str = "owed";
 
 /// Whose a peak is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,7 +81,7 @@ pub type PeaksFor = (Arc<Peaks>, MemberSet);
 pub struct PeakFile {
     requests: SyncSender<Request>,
     /// The last answer of [`Self::lost_before`].
-    lost: Mutex<Option<(Revision, Arc<Peaks>)>>,
+    lost: Mutex<Option<(Revision, usize, Arc<Peaks>)>>,
 }
 
 enum Request {
@@ -85,13 +90,13 @@ enum Request {
 }
 
 impl PeakFile {
-    /// Also deletes the files of versions before the `oldest`. A restore may give a number to another `manifest`.
-    pub fn open(folder: &Path, (version, manifest): (Version, Digest), oldest: Version) -> Self {
-        let (path, (requests, inbox)) = (path(folder, version, manifest), mpsc::sync_channel(QUEUE));
+    /// Also deletes the files of versions before the `oldest`. See [`name`].
+    pub fn open(folder: &Path, name: &str, oldest: Version) -> Self {
+        let (path, (requests, inbox)) = (folder.join(name), mpsc::sync_channel(QUEUE));
         let folder = folder.to_owned();
         thread::spawn(move || {
-            if let Err(error) = make_room(&folder, oldest).and_then(|()| serve(path, &inbox)) {
-                tracing::warn!(%error, %version, "cannot keep the alerts' peaks on this disk");
+            if let Err(error) = make_room(&folder, oldest).and_then(|()| serve(&path, &inbox)) {
+                tracing::warn!(%error, "cannot keep the alerts' peaks on this disk");
             }
         });
         Self { requests, lost: Mutex::default() }
@@ -104,16 +109,16 @@ impl PeakFile {
     }
 
     /// The peaks from before the revision at which the version's entries now begin. There are none unless entries have
-    /// been lost. This blocks.
-    pub fn lost_before(&self, first: Revision) -> Arc<Peaks> {
+    /// been lost. The disk is read again whenever either number has changed. This blocks.
+    pub fn lost_before(&self, first: Revision, files_taken: usize) -> Arc<Peaks> {
         let mut lost = self.lost.lock();
-        lost.take_if(|(asked, _)| *asked != first);
+        lost.take_if(|it| (it.0, it.1) != (first, files_taken));
         let recall = || {
             let (reply, answer) = mpsc::channel();
             self.requests.try_send(Request::Recall(first, reply)).ok();
-            (first, answer.recv_timeout(PATIENCE).unwrap_or_default().into())
+            (first, files_taken, answer.recv_timeout(PATIENCE).unwrap_or_default().into())
         };
-        lost.get_or_insert_with(recall).1.clone()
+        lost.get_or_insert_with(recall).2.clone()
     }
 }
 
@@ -121,46 +126,62 @@ pub fn folder(node: &Node) -> PathBuf {
     node.data_dir.join("peaks")
 }
 
-fn path(folder: &Path, version: Version, manifest: Digest) -> PathBuf {
-    folder.join(format!("{version}-{manifest}"))
+/// Of a version's own file. A restore may give its number to another manifest.
+pub fn name(publication: &Publication) -> String {
+    format!("{}-{}", publication.version, publication.manifest.digest())
 }
 
-/// The peaks that a version's file has from before this revision, for those who do not have it open.
+pub fn version_in(name: &str) -> Option<Version> {
+    name.split('-').next()?.parse().ok().map(Version)
+}
+
+/// The peaks that a version's files have from before this revision, for those who do not have them open.
 pub async fn read(folder: &Path, publication: &Publication, before: Revision) -> Peaks {
-    read_file(path(folder, publication.version, publication.manifest.digest()), before).await
+    let path = folder.join(name(publication));
+    on_disk(move || recall(&path, before)).await.unwrap_or_default()
+}
+
+/// The bytes of one of a version's files, which are none if it is absent.
+pub async fn records_of(folder: &Path, publication: &Publication, extension: &str) -> io::Result<Vec<u8>> {
+    let path = folder.join(name(publication)).with_extension(extension);
+    on_disk(move || if path.exists() { fs::read(path) } else { Ok(Vec::new()) }).await
+}
+
+pub async fn keep_copy(
+    folder: &Path,
+    publication: &Publication,
+    extension: &str,
+    records: Vec<u8>,
+) -> io::Result<()> {
+    let path = folder.join(name(publication)).with_extension(extension);
+    on_disk(move || replace(&path, &records)).await
 }
 
 /// Keeps the peaks that a rollback's version has yet to take over, since it may be kept for longer than the versions
 /// that they come from. The first copy stays, and nothing waits for it.
-pub fn keep_owed(folder: &Path, publication: &Publication, peaks: Arc<Peaks>) {
-    let path = owed_path(folder, publication);
-    let write = move || {
-        if path.exists() {
-            return Ok(());
+pub fn keep_owed(folder: &Path, publication: &Publication, (peaks, members): PeaksFor) {
+    let path = folder.join(name(publication)).with_extension(OWED);
+    thread::spawn(move || {
+        let owed = peaks.iter().filter(|(of, _)| members.contains(of.member)).map(|(&of, &peak)| (of, peak));
+        if !path.exists()
+            && let Err(error) = replace(&path, &record(Revision(0), &Vec::from_iter(owed)))
+        {
+            tracing::warn!(%error, "cannot keep the alerts' peaks on this disk");
         }
-        let draft = path.with_extension("draft");
-        let mut file = File::create(&draft)?;
-        file.write_all(&record(Revision(0), &Vec::from_iter(peaks.iter().map(|(&of, &peak)| (of, peak)))))?;
-        file.sync_data()?;
-        fs::rename(draft, path)
-    };
-    thread::spawn(|| {
-        write().inspect_err(|error| tracing::warn!(%error, "cannot keep the alerts' peaks on this disk"))
     });
 }
 
-/// What [`keep_owed`] has kept for this version, if anything.
-pub async fn read_owed(folder: &Path, publication: &Publication) -> Peaks {
-    read_file(owed_path(folder, publication), Revision(u64::MAX)).await
+fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let folder = path.parent().unwrap_or(path);
+    fs::create_dir_all(folder)?;
+    let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+    draft.write_all(bytes)?;
+    draft.as_file().sync_data()?;
+    Ok(draft.persist(path).map(drop)?)
 }
 
-fn owed_path(folder: &Path, publication: &Publication) -> PathBuf {
-    path(folder, publication.version, publication.manifest.digest()).with_extension("owed")
-}
-
-async fn read_file(path: PathBuf, before: Revision) -> Peaks {
-    let read = blocking(move || recall(&File::open(path)?, before));
-    timeout(PATIENCE, read).await.ok().and_then(Result::ok).unwrap_or_default()
+async fn on_disk<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
+    timeout(PATIENCE, blocking(work)).await?
 }
 
 /// A member's peaks in all the lives that a customer has had.
@@ -179,8 +200,8 @@ pub fn merge(peaks: &mut Peaks, more: impl IntoIterator<Item = Rise>) {
 fn make_room(folder: &Path, oldest: Version) -> io::Result<()> {
     fs::create_dir_all(folder)?;
     for file in fs::read_dir(folder)?.flatten() {
-        let version = file.file_name().to_str().and_then(|name| name.split('-').next()?.parse().ok());
-        if version.is_some_and(|number| Version(number) < oldest) {
+        let version = file.file_name().to_str().and_then(version_in);
+        if version.is_some_and(|version| version < oldest) {
             fs::remove_file(file.path()).ok();
         }
     }
@@ -188,7 +209,7 @@ fn make_room(folder: &Path, oldest: Version) -> io::Result<()> {
 }
 
 /// The file is a row of records: a digest of the rest, a revision, the number of rises, and the rises.
-fn serve(path: PathBuf, inbox: &Receiver<Request>) -> io::Result<()> {
+fn serve(path: &Path, inbox: &Receiver<Request>) -> io::Result<()> {
     let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
     let (mut end, mut last) = (0, Revision(0));
     for (revision, rises) in records(&file)? {
@@ -207,7 +228,7 @@ fn serve(path: PathBuf, inbox: &Receiver<Request>) -> io::Result<()> {
                         Err(error) => tracing::warn!(%error, "cannot keep the alerts' peaks on this disk"),
                     }
                 }
-                Request::Recall(first, reply) => _ = reply.send(recall(&file, first)?),
+                Request::Recall(first, reply) => _ = reply.send(recall(path, first)?),
             }
         }
         file.sync_data().ok();
@@ -237,13 +258,18 @@ fn records(mut file: &File) -> io::Result<impl Iterator<Item = (Revision, Vec<u8
     }))
 }
 
-fn recall(file: &File, first: Revision) -> io::Result<Peaks> {
+/// From a version's own file, and all that lie beside it.
+fn recall(own: &Path, first: Revision) -> io::Result<Peaks> {
     let mut peaks = Peaks::new();
-    for (_, rises) in records(file)?.take_while(|&(revision, _)| revision < first) {
-        for &[member, numbers @ .., low, high] in rises.as_chunks::<RISE_BYTES>().0 {
-            let [stable, life] = [0, 1].map(|at| u64::from_le_bytes(numbers.as_chunks().0[at]));
-            let owner = Owner { member: MemberId(member), stable, life: LifeTag(life) };
-            merge(&mut peaks, [(owner, Steps::from_le_bytes([low, high]))]);
+    let paths = fs::read_dir(own.parent().unwrap_or(own))?.flatten().map(|file| file.path());
+    for path in paths.filter(|path| path.file_stem() == own.file_name()) {
+        let file = File::open(path)?;
+        for (_, rises) in records(&file)?.take_while(|&(revision, _)| revision < first) {
+            for &[member, numbers @ .., low, high] in rises.as_chunks::<RISE_BYTES>().0 {
+                let [stable, life] = [0, 1].map(|at| u64::from_le_bytes(numbers.as_chunks().0[at]));
+                let owner = Owner { member: MemberId(member), stable, life: LifeTag(life) };
+                merge(&mut peaks, [(owner, Steps::from_le_bytes([low, high]))]);
+            }
         }
     }
     Ok(peaks)
@@ -252,26 +278,24 @@ fn recall(file: &File, first: Revision) -> io::Result<Peaks> {
 #[test]
 fn only_the_peaks_from_before_a_loss_are_recalled_and_a_torn_end_costs_no_others() {
     let (folder, member) = (tempfile::tempdir().unwrap(), MemberId(1));
-    let open = |version, oldest| {
-        PeakFile::open(folder.path(), (Version(version), Digest::default()), Version(oldest))
-    };
+    let open = |version, oldest| PeakFile::open(folder.path(), &format!("{version}-a"), Version(oldest));
     let rise = |stable, peak| (Owner { member, stable, life: LifeTag::of(Life::EMPTY) }, peak);
     let peaks = |all: &[(u64, Steps)]| Peaks::from_iter(all.iter().map(|&(key, peak)| rise(key, peak)));
     let file = open(1, 1);
     file.note(Revision(3), vec![rise(7, 40), rise(8, -5)]);
     file.note(Revision(4), vec![rise(8, -2), rise(7, 30)]);
     file.note(Revision(5), vec![rise(9, 1)]);
-    assert_eq!(*file.lost_before(Revision(3)), peaks(&[]));
-    assert_eq!(*file.lost_before(Revision(4)), peaks(&[(7, 40), (8, -5)]));
+    assert_eq!(*file.lost_before(Revision(3), 0), peaks(&[]));
+    assert_eq!(*file.lost_before(Revision(4), 0), peaks(&[(7, 40), (8, -5)]));
     drop(file);
 
-    let path = folder.path().join(format!("1-{}", Digest::default()));
+    let path = folder.path().join("1-a");
     let bytes = fs::read(&path).unwrap();
     fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
     let file = open(1, 1);
     file.note(Revision(3), vec![rise(8, 5)]);
     file.note(Revision(6), vec![rise(10, 2)]);
-    assert_eq!(*file.lost_before(Revision(9)), peaks(&[(7, 40), (8, -2), (10, 2)]));
-    assert_eq!(*open(2, 2).lost_before(Revision(9)), peaks(&[]));
+    assert_eq!(*file.lost_before(Revision(9), 0), peaks(&[(7, 40), (8, -2), (10, 2)]));
+    assert_eq!(*open(2, 2).lost_before(Revision(9), 0), peaks(&[]));
     assert!(!path.exists());
 }

@@ -49,7 +49,6 @@ pub async fn peaks_of(
     }
     let first = head.summary.firsts.get(&version).copied().filter(|_| track.is_some());
     let mut found = peaks::read(folder, publication, first.unwrap_or(Revision(u64::MAX))).await;
-    peaks::merge(&mut found, peaks::read_owed(folder, publication).await);
     match track {
         Some(track) => peaks::merge(&mut found, blocking(move || track.leapt_from()).await),
         None => {
@@ -122,7 +121,7 @@ impl Replaced {
         }
         let is_complete = !self.owed.is_empty() && self.versions.values().all(Option::is_none);
         if is_complete && self.kept_for.replace(active.version) != Some(active.version) {
-            peaks::keep_owed(folder, active, self.peaks.clone());
+            peaks::keep_owed(folder, active, (self.peaks.clone(), self.owed));
         }
     }
 

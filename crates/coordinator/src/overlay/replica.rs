@@ -13,7 +13,7 @@ use std::{
 
 use bundle::{
     changes::VerifiedChanges,
-    entries::{ReadError, Reader, Stored},
+    entries::{Peak, ReadError, Reader, Stored},
 };
 use charter::{Charter, MemberSet, Publication, Revision, Secret, Version};
 use cluster::{blocking, cache::Cache};
@@ -27,7 +27,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     Erasures, Track,
-    peaks::PeakFile,
+    peaks::{self, PeakFile},
     replaced::{self, Replaced},
 };
 
@@ -59,6 +59,10 @@ struct Following {
     applied: Revision,
     /// Whether the track may hold changes that are in no entry, or half applied. They cannot be taken out again.
     in_doubt: bool,
+    /// [`Handover::files_taken`](super::handover::Handover::files_taken), when `late` was last sought.
+    files_taken: usize,
+    /// For the next entry: lost peaks that have turned up after their rows were sent again.
+    late: Vec<Peak>,
 }
 
 impl Replica {
@@ -144,7 +148,7 @@ impl Replica {
         let needed = || record.serving.wanted().chain(replaced::by_rollbacks(record));
         self.peak_files.entry(version).or_insert_with(|| {
             let oldest = needed().map(|it| it.version).fold(version, Version::min);
-            PeakFile::open(&self.peak_folder, (version, publication.manifest.digest()), oldest).into()
+            PeakFile::open(&self.peak_folder, &peaks::name(publication), oldest).into()
         });
         let (loading, _) = self.loading.entry(version).or_insert_with(|| {
             self.cache.keep_only(needed().map(|it| bundle::folder(it.manifest.contents.run)).collect());
@@ -172,9 +176,30 @@ impl Replica {
             let reader = Reader::new(self.cache.store(), track.base.clone());
             self.loaded.insert(
                 version,
-                Following { track: track.into(), reader, applied: Revision(0), in_doubt: false },
+                Following {
+                    track: track.into(),
+                    reader,
+                    applied: Revision(0),
+                    in_doubt: false,
+                    files_taken: 0,
+                    late: Vec::new(),
+                },
             );
         }
+    }
+
+    /// Returns whether another coordinator has handed over peaks that call for an entry.
+    pub async fn find_late_peaks(&mut self, head: &Head, files_taken: usize) -> bool {
+        for (version, following) in self.loaded.iter_mut().filter(|(_, it)| it.files_taken != files_taken) {
+            if let Some(&first) = head.summary.firsts.get(version) {
+                let (track, file) = (following.track.clone(), self.peak_files[version].clone());
+                let erasures = self.erasures.clone();
+                following.late =
+                    blocking(move || track.missed(&file.lost_before(first, files_taken), &erasures)).await;
+            }
+            following.files_taken = files_taken;
+        }
+        self.loaded.values().any(|following| !following.late.is_empty())
     }
 
     /// Puts the draft's changes through the alerts, and signs the entry. The replica is then of no more use,
@@ -188,24 +213,35 @@ impl Replica {
             let mut changes: Vec<_> =
                 offers.filter_map(|offer| Some((offer.question.member, offer.changes.clone()?))).collect();
             changes.sort_by_key(|&(member, _)| member != following.track.base.origin.bank);
-            if !changes.is_empty() {
+            if !changes.is_empty() || !following.late.is_empty() {
                 (following.applied, following.in_doubt) = (revision, true);
                 let first = summary.firsts.get(version).copied().unwrap_or(revision);
                 let file = self.peak_files[version].clone();
                 let owed = self.replaced.owed_to(*version, self.is_rollback);
-                batches.push((following.track.clone(), changes, earlier.clone(), (file, first), owed));
+                let lost = (file, first, following.files_taken);
+                let news = (changes, mem::take(&mut following.late));
+                batches.push((following.track.clone(), news, earlier.clone(), lost, owed));
             }
             earlier.push(following.track.clone());
         }
         let (is_rollback, erasures) = (self.is_rollback, self.erasures.clone());
         blocking(move || {
-            let parts = batches.iter().flat_map(|(track, changes, earlier, (file, first), owed)| {
-                let lost = [(file.lost_before(*first), MemberSet::all(track.signed.len())), owed.clone()];
-                let (parts, rises) =
-                    track.examine(revision, changes, (earlier, &lost, is_rollback), &erasures, &secret);
-                file.note(revision, rises);
-                parts
-            });
+            let parts =
+                batches.iter().flat_map(|(track, (changes, late), earlier, (file, first, taken), owed)| {
+                    let lost = [
+                        (file.lost_before(*first, *taken), MemberSet::all(track.signed.len())),
+                        owed.clone(),
+                    ];
+                    let (parts, rises) = track.examine(
+                        revision,
+                        (changes, late),
+                        (earlier, &lost, is_rollback),
+                        &erasures,
+                        &secret,
+                    );
+                    file.note(revision, rises);
+                    parts
+                });
             Stored::sign((revision, previous), summary, parts.collect(), &secret)
         })
         .await

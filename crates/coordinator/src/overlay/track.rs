@@ -23,7 +23,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::{
     Erasures,
-    peaks::{self, LifeTag, Owner, PeaksFor, Rise},
+    peaks::{self, LifeTag, Owner, Peaks, PeaksFor, Rise},
 };
 use crate::{
     alert_history::{self, SealedLives},
@@ -211,14 +211,12 @@ impl Track {
     /// higher than the present ones.
     fn recalled(
         &self,
-        changes: &[(MemberId, VerifiedChanges)],
+        rows: impl Iterator<Item = (MemberId, Row)>,
         lost: &[PeaksFor],
         erasures: &Erasures,
     ) -> Vec<Peak> {
         let (watch, tally) = (self.watch.lock(), self.tally());
         let customers = self.base.customers([&tally.added, &[]]);
-        let rows =
-            changes.iter().flat_map(|(member, changes)| changes.rows.iter().map(|&row| (*member, row)));
         let recall = |(member, row)| {
             let (customer, lost) = (customers(row)?, lost.iter().filter(|it| it.1.contains(member)));
             let found = lost.flat_map(|(peaks, _)| peaks::of(peaks, member, customer.stable()));
@@ -231,6 +229,18 @@ impl Track {
             ))
         };
         rows.filter_map(recall).collect()
+    }
+
+    /// Those of these lost peaks that [`Self::recalled`] would have given, had they been at hand when their rows came.
+    pub(super) fn missed(&self, lost: &Arc<Peaks>, erasures: &Erasures) -> Vec<Peak> {
+        let changed = {
+            let (watch, tally) = (self.watch.lock(), self.tally());
+            let rows = lost.keys().flat_map(|owner| {
+                self.places(&tally, owner.stable).into_values().map(|row| (owner.member, row))
+            });
+            BTreeSet::from_iter(rows.filter(|&(member, row)| watch.is_changed(member, row)))
+        };
+        self.recalled(changed.into_iter(), &[(lost.clone(), MemberSet::all(self.signed.len()))], erasures)
     }
 
     pub fn tally(&self) -> RwLockReadGuard<'_, Tally> {
@@ -298,23 +308,26 @@ impl Track {
     }
 
     /// This version's parts of a new entry. `earlier` has the active version, if this one is rolling out, and any track
-    /// whose entries are lost. `lost` is for [`Self::recalled`].
+    /// whose entries are lost. `lost` is for [`Self::recalled`], and `late` is from [`Self::missed`].
     pub(super) fn examine(
         &self,
         revision: Revision,
-        changes: &[(MemberId, VerifiedChanges)],
+        (changes, late): (&[(MemberId, VerifiedChanges)], &[Peak]),
         (earlier, lost, is_rollback): (&[Arc<Self>], &[PeaksFor], bool),
         erasures: &Erasures,
         secret: &Secret,
     ) -> (Vec<wire::EntryPart>, Vec<Rise>) {
-        let (mut touched, mut rises) = self.apply(changes, &[]);
+        let (mut touched, mut rises) = self.apply(changes, late);
+        touched.extend(late.iter().map(|&(_, row, _)| row));
         // A track that has been set aside as lost stays loaded until the next `follow`.
         let earlier = earlier.iter().filter(|earlier| !std::ptr::eq(Arc::as_ptr(earlier), self));
         let mut peaks = Vec::from_iter(
             earlier.flat_map(|earlier| self.inheritance(changes, earlier, is_rollback, erasures)),
         );
         rises.extend(self.apply(&[], &peaks).1);
-        let recalled = self.recalled(changes, lost, erasures);
+        let rows =
+            changes.iter().flat_map(|(member, changes)| changes.rows.iter().map(|&row| (*member, row)));
+        let recalled = self.recalled(rows, lost, erasures);
         rises.extend(self.apply(&[], &recalled).1);
         peaks.extend(recalled);
         touched.sort_unstable();
@@ -324,17 +337,21 @@ impl Track {
             touched.into_iter().map(|row| (row, watch.alerts(row), tally.bases.of(row))).collect();
         let alerts =
             self.base.sign_alerts(revision, &alerts, self.base.customers([&tally.added, &[]]), secret);
+        let mut alerts = alerts.expect("only verified rows are touched");
+        let sent = |&(member, row, Inherited { peak, outlasts_ending }): &Peak| wire::InheritedPeak {
+            member: member.0.into(),
+            row: row.0,
+            peak: peak.into(),
+            outlasts_ending,
+        };
+        if let Some(first) = alerts.first_mut() {
+            first.peaks = late.iter().map(sent).collect();
+        }
         let part = |(member, changes): &(MemberId, VerifiedChanges)| wire::EntryPart {
             member: Some(member.0.into()),
             changes: Some(changes.signed().into()),
-            peaks: (peaks.iter().filter(|(of, ..)| of == member))
-                .map(|&(_, row, Inherited { peak, outlasts_ending })| wire::InheritedPeak {
-                    row: row.0,
-                    peak: peak.into(),
-                    outlasts_ending,
-                })
-                .collect(),
+            peaks: peaks.iter().filter(|(of, ..)| of == member).map(sent).collect(),
         };
-        (changes.iter().map(part).chain(alerts.expect("only verified rows are touched")).collect(), rises)
+        (changes.iter().map(part).chain(alerts).collect(), rises)
     }
 }

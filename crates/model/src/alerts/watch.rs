@@ -227,6 +227,10 @@ impl Watch {
         }
     }
 
+    pub fn is_changed(&self, id: MemberId, row: Row) -> bool {
+        self.pasts[id.index()].changed.holds(row.0 as usize)
+    }
+
     /// What the member's updates have said of each row that they changed, for [`History::take_in`].
     pub fn traces(&self, id: MemberId) -> impl Iterator<Item = (Row, Trace)> {
         let (member, past) = (&self.members[id.index()], &self.pasts[id.index()]);

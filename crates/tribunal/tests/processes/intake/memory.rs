@@ -491,10 +491,9 @@ async fn lost_entries_end_no_alert_even_if_every_coordinator_restarts() {
     assert!(consortium.has_a_replay(leaper).await, "the next version has not heard of it");
 }
 
-/// What is left of N47, a known issue. The standby has the peaks, and is up before payroll sends its rows again.
-#[tokio::test]
-#[should_panic(expected = "the alert has ended")]
-async fn lost_entries_end_no_alert_if_only_the_standbys_disk_has_the_peaks() {
+/// Payroll leaps, the entries are lost, and so are the peaks of the coordinator that then leads. Payroll's embedders are
+/// down, and so is the other coordinator, whose name is returned.
+async fn with_the_peaks_only_at_a_standby() -> (Consortium, [CustomerId; 2], String) {
     let mut consortium =
         Consortium::up_with(world(), |it| it.amendments.push("privacy.label_epsilon = 'off'".into())).await;
     consortium.train().await;
@@ -503,20 +502,68 @@ async fn lost_entries_end_no_alert_if_only_the_standbys_disk_has_the_peaks() {
     consortium.update_with("payroll", leaper, leaper).await;
     assert!(consortium.has_a_replay(leaper).await);
 
-    let former = consortium.leader().await;
-    let other = consortium.nodes("coordinator").into_iter().find(|it| it.name != former.name).unwrap();
+    let standby = consortium.leader().await.name;
     consortium.stop("coordinator").await;
     consortium.kill("payroll-embedder").await;
     fs::remove_dir_all(consortium.cluster.store("bank").join("overlay/entries")).unwrap();
-    fs::remove_dir_all(other.data_dir.join("peaks")).ok();
-    consortium.start(&other.name);
-    consortium.leader().await;
-    consortium.start(&former.name);
+    consortium.lead_with_no_peaks(&standby).await;
+    (consortium, [leaper, honest], standby)
+}
+
+impl Consortium {
+    async fn lead_with_no_peaks(&mut self, standby: &str) {
+        let other = self.nodes("coordinator").into_iter().find(|it| it.name != standby).unwrap();
+        fs::remove_dir_all(other.data_dir.join("peaks")).ok();
+        fs::remove_dir_all(self.cluster.store("bank").join("handed-peaks")).ok();
+        self.start(&other.name);
+        self.leader().await;
+    }
+}
+
+/// N47.
+#[tokio::test]
+async fn lost_entries_end_no_alert_if_only_the_standbys_disk_has_the_peaks() {
+    let (mut consortium, customers, standby) = with_the_peaks_only_at_a_standby().await;
+    consortium.start(&standby);
     consortium.ready("coordinator").await;
+    consortium.start("payroll-embedder");
+    consortium.payroll_returns_to_its_alert(customers).await;
+}
+
+/// N47.
+#[tokio::test]
+async fn a_standby_that_returns_after_the_rows_brings_their_alert_back() {
+    let (mut consortium, [leaper, honest], standby) = with_the_peaks_only_at_a_standby().await;
     consortium.start("payroll-embedder");
     consortium.ready("payroll-embedder").await;
     consortium.update_with("payroll", honest, honest).await;
-    // On a busy machine the standby may take over, and an alert that it has kept shows no fix.
-    let has_led = consortium.leader().await.name == other.name;
-    assert!(has_led && consortium.has_a_replay(leaper).await, "the alert has ended");
+    assert!(!consortium.has_a_replay(leaper).await, "some running node had the peak");
+    consortium.start(&standby);
+    eventually("the alert is back", async || consortium.has_a_replay(leaper).await).await;
+    success(consortium.command(&["score", "--receipt", leaper.as_str()]).await);
+    success(consortium.command(&["refresh"]).await);
+    consortium.payroll_returns_to_its_alert([leaper, honest]).await;
+}
+
+/// N47.
+#[tokio::test]
+async fn a_standby_hands_over_the_peaks_of_a_version_that_is_no_longer_kept() {
+    let terms = ["privacy.label_epsilon = 'off'", "keep_versions = 1"].map(String::from);
+    let mut consortium = Consortium::up_with(world(), |it| it.amendments.extend(terms)).await;
+    consortium.train().await;
+    success(consortium.command(&["refresh"]).await);
+    let ([leaper, honest, _], risky) = consortium.safe_and_risky().await;
+    consortium.update_with("payroll", leaper, risky).await;
+    consortium.update_with("payroll", leaper, leaper).await;
+    consortium.kill("payroll-embedder").await;
+    for version in ["1", "2"] {
+        success(consortium.command(&["rollback", "--to", version]).await);
+    }
+    let standby = consortium.leader().await.name;
+    consortium.stop("coordinator").await;
+    consortium.lead_with_no_peaks(&standby).await;
+    consortium.start(&standby);
+    consortium.ready("coordinator").await;
+    consortium.start("payroll-embedder");
+    consortium.payroll_returns_to_its_alert([leaper, honest]).await;
 }
