@@ -70,7 +70,7 @@ def assert_same(result, answers, outputs=OUTPUTS):
     assert len(field(result, "outputs")) == len(outputs)
     answers = [it | {f"offer_{name}": value for name, value in (it["offer"] or {}).items()} for it in answers]
     spelt = {
-        **dict.fromkeys(["risk", "offer_risk", "offer_limit"], lambda it: np.nan if it is None else it),
+        **dict.fromkeys(["risk", "offer_risk", "offer_limit", "cutoff"], lambda it: np.nan if it is None else it),
         "risk_bounds": lambda bounds: bounds or [np.nan, np.nan],
         "revision": int,
         "holds_against": lambda count: count or 0,
