@@ -206,6 +206,12 @@ pub enum Problem {
     UnlistedLabel { column: String, row: u64 },
     #[error("has no column `{0}`; an update replaces whole rows, so give every column of the table")]
     NotWhole(String),
+    #[error(
+        "row {row} has no `{column}`; an update replaces whole rows, so give every column, with null for an empty one"
+    )]
+    PartialRow { column: String, row: u64 },
+    #[error("row {row} is not a JSON object in UTF-8; write one whole object on each line")]
+    NotJson { row: u64 },
     #[error("column `{0}` is gone, but the model was trained on it; restore it, or train afresh")]
     ColumnGone(String),
     #[error(

@@ -14,7 +14,7 @@ use charter::CustomerId;
 
 use crate::{
     DataError, ID_COLUMN, Problem, RowBinner, Source,
-    source::{Cells, DecimalMark, Notation, find_columns},
+    source::{Batch, Cells, DecimalMark, Notation, find_columns},
 };
 
 /// The key, among a column's metadata, that says that its cells are text, and gives their [`Notation`] as JSON.
@@ -34,7 +34,7 @@ pub struct Rows(RecordBatch);
 
 impl Source {
     /// Every row, in pieces of at most `piece_rows`. It fails unless `binner` can read them all, and each
-    /// customer has only one. Columns that `binner` does not know are kept for later versions.
+    /// customer has only one, except in NDJSON. Columns that `binner` does not know are kept for later versions.
     pub fn whole_rows(
         &self,
         is_label_holder: bool,
@@ -49,7 +49,17 @@ impl Source {
         let mut notations = vec![None; binner.preprocessing.columns().len()];
         // A batch of wide rows ends early, so each piece is gathered from as many batches as it takes to fill it.
         let (mut pieces, mut room, mut bytes) = (Vec::<Vec<RecordBatch>>::new(), 0, 0);
-        source.scan_distinct(&names, |batch| {
+        let last_rows = match self.gaps_of_feed() {
+            Some(gaps) => {
+                let unread = binner.preprocessing.unread(&Vec::from_iter(gaps.keys().map(String::as_str)));
+                if let Some((column, &row)) = gaps.iter().find(|it| !unread.contains(&it.0.as_str())) {
+                    return Err(self.error(Problem::PartialRow { column: column.clone(), row }));
+                }
+                Some(source.last_rows()?)
+            }
+            None => None,
+        };
+        let mut take = |batch: &Batch| {
             let withdrawn = batch.deleted.clone().map(|it| Cells::Typed(Arc::new(BooleanArray::from(it))));
             let customers = Cells::Typed(Arc::new(batch.ids.text.clone()));
             let ours = withdrawn.iter().map(|cells| (WITHDRAWN, cells)).chain([(ID_COLUMN, &customers)]);
@@ -58,6 +68,13 @@ impl Source {
             let schema = Schema::new(fields).with_metadata([(NO_BARE_SECONDS, "typed")]);
             let rows = Rows(RecordBatch::try_new(schema.into(), columns).map_err(|_| Problem::Corrupt)?);
             binner.check(&rows, batch.row_number(0), &mut notations)?;
+            let rows = match &last_rows {
+                Some(last) => {
+                    let is_last = |(at, key)| last.get(key) == Some(&batch.row_number(at));
+                    rows.filter(&Vec::from_iter(batch.ids.keys.iter().enumerate().map(is_last)))
+                }
+                None => rows,
+            };
             bytes += rows.0.get_array_memory_size() + rows.len() * size_of::<charter::CustomerKey>();
             if bytes > MAX_MEGABYTES << 20 {
                 return Err(Problem::TooMany { what: "megabytes of cells", limit: MAX_MEGABYTES });
@@ -73,7 +90,11 @@ impl Source {
                 (start, room) = (start + taken, room - taken);
             }
             Ok(())
-        })?;
+        };
+        match last_rows {
+            Some(_) => source.scan(&names, |batch| take(&batch).map_err(|problem| self.error(problem)))?,
+            None => _ = source.scan_distinct(&names, take)?,
+        }
         let join = |parts: Vec<RecordBatch>| {
             concat_batches(parts[0].schema_ref(), &parts).and_then(|it| Rows(it).settled(binner, &notations))
         };

@@ -49,7 +49,7 @@ pub struct Update {
     /// Whose rows these are
     #[arg(long)]
     member: String,
-    /// Whole rows, shaped like the member's table, as Parquet or CSV. Give - for standard input
+    /// Whole rows, shaped like the member's table, as Parquet, CSV or NDJSON. Give - for standard input
     file: PathBuf,
 }
 
@@ -105,6 +105,11 @@ impl Submitting {
         };
         let intake = intake.made_after(made_after);
         let Accepted { rows, position, unknown, warnings, .. } = send(&intake, &id).await?;
+        if rows == 0 {
+            let nothing =
+                json!({ "revision": 0, "rows": 0, "position": position, "unknown": [], "unmatched": 0 });
+            return print(self.json, &nothing, "there were no rows, so nothing has changed");
+        }
         warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
         for customer in &unknown {
             eprintln!(

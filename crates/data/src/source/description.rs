@@ -17,8 +17,9 @@ use super::{
     Cells, Misfit, Source,
     dates::DateOrder,
     deletions::marks_deletions,
+    feed::Feed,
     id_form::IdForm,
-    notation::DecimalMark,
+    notation::{DecimalMark, has_two_meanings},
     parts::Format,
     storage::{self, Storage},
 };
@@ -201,16 +202,20 @@ impl Description {
     }
 
     pub fn open_in(self, storage: Arc<dyn Storage>) -> Result<Source, DataError> {
-        let (path, source) = (self.source.clone(), Source::open(self, storage)?);
+        let (path, source) = (self.source.clone(), Source::open(self, storage, None)?);
         // A misspelt name would leave in the very column that the owner meant to keep out.
         source.ignored_in_vain().map_or(Ok(()), |column| Err(Problem::NothingToIgnore(column).at(&path)))?;
         Ok(source)
     }
 
-    /// Reads a few more rows, as Parquet or CSV, that are shaped like this table. They need not have the
+    /// Reads a few more rows, as Parquet, CSV or NDJSON, that are shaped like this table. They need not have the
     /// ignored columns, and may also be plain, with `customer_id` and commas. Errors call them `name`.
     pub fn open_rows(&self, name: &Path, rows: Bytes) -> Result<Source, DataError> {
-        let open = |like: Self| Source::open(Self { source: name.into(), ..like }, Arc::new(rows.clone()));
+        let feed = Feed::read(self, &rows).transpose().map_err(|problem| problem.at(name))?;
+        let header = feed.map(|feed| (feed.names(), Format::Feed(feed.into())));
+        let open = |like: Self| {
+            Source::open(Self { source: name.into(), ..like }, Arc::new(rows.clone()), header.clone())
+        };
         // The table's decimal mark goes with its delimiter, even if only its extension gives that.
         let is_tsv = self.source.extension().is_some_and(|it| it.eq_ignore_ascii_case("tsv"));
         let mut csv = Dialect { delimiter: self.csv.delimiter.or(is_tsv.then_some('\t')), ..self.csv };
@@ -352,10 +357,6 @@ fn without_empty_fraction(code: &str) -> &str {
 
 /// Whether this is CSV with a cell such as `1.250`.
 fn has_point_or_thousands(rows: &[u8]) -> bool {
-    let has_two_meanings = |cell: &str| {
-        let [point, comma] = [DecimalMark::Point, DecimalMark::Comma].map(|mark| mark.parse(cell.trim()));
-        cell.contains('.') && point.zip(comma).is_some_and(|(point, comma)| point != comma)
-    };
     let lines = csv::ReaderBuilder::new().has_headers(false).flexible(true).from_reader(rows);
     let has_one = |line: csv::ByteRecord| line.iter().flat_map(str::from_utf8).any(has_two_meanings);
     !rows.starts_with(b"PAR1") && lines.into_byte_records().map_while(Result::ok).any(has_one)

@@ -6,6 +6,7 @@ mod csv;
 mod dates;
 mod deletions;
 mod description;
+mod feed;
 mod header;
 pub(crate) mod id_form;
 mod ids;
@@ -19,7 +20,7 @@ mod survey;
 mod world;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     fs, io,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
@@ -47,7 +48,7 @@ use self::{
     deletions::marks_deletions,
     description::ContainsUpdates,
     ids::Ids,
-    parts::{Format, Part, Schema},
+    parts::{Format, Header, Part, Schema},
 };
 use crate::{CustomerList, DataError, HISTORY, ID_COLUMN, Kind, LABEL_COLUMN, Problem, Roster};
 
@@ -73,6 +74,8 @@ pub struct Source {
     description: Description,
     storage: Arc<dyn Storage>,
     files: Vec<Entry>,
+    /// The header of a table that is one file. Those of a folder may be too many to keep.
+    header: OnceLock<Header>,
     /// For each file. A CSV file's is known once it has been read.
     rows: Vec<OnceLock<u64>>,
     /// The name that each column has here, with the name that it has in the files.
@@ -141,10 +144,16 @@ impl Source {
         Description::at(path)?.open()
     }
 
-    fn open(description: Description, storage: Arc<dyn Storage>) -> Result<Self, DataError> {
+    fn open(
+        description: Description,
+        storage: Arc<dyn Storage>,
+        header: Option<Header>,
+    ) -> Result<Self, DataError> {
         let files = parts::list(&*storage).map_err(|problem| problem.at(&description.source))?;
         let (rows, (columns, ignored)) = (vec![OnceLock::new(); files.len()], Default::default());
-        let mut source = Self { description, storage, files, rows, columns, ignored, mixes_ids: false };
+        let header = header.map(OnceLock::from).unwrap_or_default();
+        let mut source =
+            Self { description, storage, files, header, rows, columns, ignored, mixes_ids: false };
         let schema = source.unless_changed(source.schema())?;
         source.mixes_ids = schema.id_types.len() > 1;
         for name in schema.kinds.into_keys() {
@@ -180,7 +189,8 @@ impl Source {
     }
 
     fn part(&self, file: usize) -> Result<Part, DataError> {
-        let part = Part::open(&self.description, &self.storage, &self.files[file]);
+        let known = if self.files.len() == 1 { &self.header } else { &OnceLock::new() };
+        let part = Part::open(&self.description, &self.storage, &self.files[file], known);
         part.map_err(|problem| self.error_in(file, problem))
     }
 
@@ -271,6 +281,21 @@ impl Source {
         source
     }
 
+    /// If it is NDJSON, the columns that some of its live lines lack, each with the first of those.
+    pub(crate) fn gaps_of_feed(&self) -> Option<&BTreeMap<String, u64>> {
+        if let (_, Format::Feed(feed)) = self.header.get()? { Some(&feed.partial) } else { None }
+    }
+
+    /// The number of each customer's last row. That is the one which counts in NDJSON.
+    pub(crate) fn last_rows(&self) -> Result<HashMap<CustomerKey, u64>, DataError> {
+        let mut last = HashMap::new();
+        self.scan(&[], |batch| {
+            last.extend(batch.ids.keys.into_iter().zip(batch.first_row..));
+            Ok(())
+        })?;
+        Ok(last)
+    }
+
     /// The column in which a change feed marks the rows that it has deleted.
     pub(crate) fn deletion_mark(&self) -> Option<&str> {
         self.columns.keys().map(String::as_str).find(|name| marks_deletions(name))
@@ -300,7 +325,10 @@ impl Source {
 
     /// Deleted rows count too.
     pub fn count_rows(&self) -> Result<usize, DataError> {
-        Ok(self.scan_distinct(&[], |_| Ok(()))?.0.len())
+        match self.gaps_of_feed() {
+            Some(_) => Ok(self.last_rows()?.len()),
+            None => Ok(self.scan_distinct(&[], |_| Ok(()))?.0.len()),
+        }
     }
 
     /// Gives `visit` each row's customer, and a way to read the named columns' cells as text, by their
@@ -440,7 +468,7 @@ impl Source {
                     }
                 }
                 Format::World(recipe) => recipe.pick(&part.stored(&in_files), rows, visit_all),
-                Format::Csv(_) | Format::Parquet(_) => {
+                Format::Csv(_) | Format::Feed(_) | Format::Parquet(_) => {
                     return self.scan(names, |batch| {
                         visit(
                             &batch.columns,

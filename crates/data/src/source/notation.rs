@@ -176,6 +176,12 @@ impl DecimalMark {
     }
 }
 
+/// Whether it is like `1.250`.
+pub(super) fn has_two_meanings(cell: &str) -> bool {
+    let [point, comma] = [DecimalMark::Point, DecimalMark::Comma].map(|mark| mark.parse(cell.trim()));
+    cell.contains('.') && point.zip(comma).is_some_and(|(point, comma)| point != comma)
+}
+
 /// The cell without its padding, unless it is one of CSV's spellings of null.
 pub(crate) fn unless_null(cell: &[u8]) -> Option<&[u8]> {
     Some(cell.trim_ascii()).filter(|cell| !NULLS.contains(cell))

@@ -24,7 +24,7 @@ use crate::Problem;
 
 type Builder = ParquetRecordBatchReaderBuilder<Window>;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Footer(ArrowReaderMetadata);
 
 impl Footer {

@@ -5,7 +5,7 @@ use std::{
     io::Read,
     iter,
     path::Path,
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use arrow_array::BinaryArray;
@@ -16,6 +16,7 @@ use unicode_normalization::UnicodeNormalization;
 use super::{
     Cells, Description, Kind, MAX_COLUMNS, Notation, Reader,
     csv::CsvReader,
+    feed::Feed,
     find_columns,
     header::CsvLayout,
     parquet::Footer,
@@ -130,17 +131,34 @@ pub(super) struct Part {
     partition: Vec<(String, Vec<u8>)>,
 }
 
+/// A file's own names for its columns, and how to read it.
+pub(super) type Header = (Vec<String>, Format);
+
+#[derive(Clone)]
 pub(super) enum Format {
     Parquet(Footer),
     Csv(CsvLayout),
-    World(Box<Recipe>),
+    Feed(Arc<Feed>),
+    World(Arc<Recipe>),
 }
 
 impl Part {
-    pub fn open(table: &Description, storage: &Arc<dyn Storage>, entry: &Entry) -> Result<Self, Problem> {
+    /// It reads the header into `known`, unless that has it already.
+    pub fn open(
+        table: &Description,
+        storage: &Arc<dyn Storage>,
+        entry: &Entry,
+        known: &OnceLock<Header>,
+    ) -> Result<Self, Problem> {
         let file = Window::new(storage.clone(), entry.clone());
         let path = if entry.name.is_empty() { &table.source } else { Path::new(&entry.name) };
-        let (names, format) = header(table, path, &file).map_err(|problem| file.blame(problem))?;
+        let (names, format) = match known.get() {
+            Some(known) => known.clone(),
+            None => {
+                let read = header(table, path, &file).map_err(|problem| file.blame(problem))?;
+                known.get_or_init(|| read).clone()
+            }
+        };
         let value = |text| percent_decode_str(if text == NULL_PARTITION { "" } else { text });
         let pairs = entry.name.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
         let pairs =
@@ -216,6 +234,7 @@ impl Part {
             &Format::Csv(layout) => {
                 Box::new(CsvReader::open(&self.file, layout, &columns)?.with_ids_in(self.id_column))
             }
+            Format::Feed(feed) => Box::new(feed.reader(columns)),
             Format::World(recipe) => Box::new(recipe.reader(columns)),
         })
     }

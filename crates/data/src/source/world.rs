@@ -57,7 +57,7 @@ impl Recipe {
     }
 }
 
-struct Batches<I>(I);
+pub(super) struct Batches<I>(pub I);
 
 impl<I: Iterator<Item = Vec<Cells>> + Send> Reader for Batches<I> {
     fn read(&mut self, _first_row: u64) -> Result<Option<Vec<Cells>>, Problem> {

@@ -475,3 +475,37 @@ fn ids_that_a_program_has_wrapped_and_footers_with_digits_are_named() {
         assert!(update(&table, rows).unwrap().1.contains("row 9"), "{id}");
     }
 }
+
+#[test]
+fn ndjson_gives_the_cells_that_csv_does_and_a_customers_last_line_counts() {
+    let table = cycling(&["1.125", "2.5", "3"]);
+    let feed = r#"{"customer_id": 1, "x": 3, "__op": "c", "source": {"lsn": 5}}
+        {"x": 1.125, "customer_id": 18446744073709551615, "__deleted": "false"}
+
+        {"customer_id": "2", "x": "2.5"}
+        {"customer_id": 3, "x": 3}
+        {"customer_id": 3, "__deleted": true}
+        null
+        {"customer_id": 1.0, "x": null}"#;
+    let csv = "customer_id,x\n18446744073709551615,1.125\n2,2.5\n3,\n1,\n";
+    assert_eq!(update(&table, feed).unwrap(), update(&table, csv).unwrap());
+    let rows = take(&table, &RowBinner::new(table.fit().unwrap()), feed).unwrap().remove(0);
+    assert_eq!(Vec::from_iter(rows.customers()), [u64::MAX, 2, 3, 1].map(Into::into));
+    assert_eq!(rows.withdrawn(), [false, false, true, false]);
+}
+
+#[test]
+fn a_bad_line_of_ndjson_is_refused_by_its_row() {
+    let table = cycling(&["1", "2"]);
+    for (line, phrases) in [
+        (r#"{"customer_id": 2}"#, &["row 2", "`x`"][..]),
+        (r#"{"x": 1}"#, &["row 2", "`customer_id`"]),
+        (r#"{"customer_id": 2, "x": "a31337"}"#, &["row 2", "`x`"]),
+        (r#"{"customer_id": 2, "x": [31337]}"#, &["row 2", "`x`"]),
+        (r#"{"customer_id": 2, "x": 1, "x": 2}"#, &["more than one", "`x`"]),
+        (r#"{"customer_id": 2, "x": 1, "__deleted": 31337}"#, &["row 2", "deleted"]),
+        (r#"{"customer_id": 2, "x": 31337"#, &["row 2", "JSON"]),
+    ] {
+        assert_refused(update(&table, format!("{{\"customer_id\": 1, \"x\": 1}}\n{line}")), phrases);
+    }
+}

@@ -26,6 +26,10 @@ const EXPORT_AFRESH: &str =
 impl Intake {
     pub async fn take_rows(&self, posted: Posted<'_>) -> Result<Value, Refusal> {
         let is_repair = posted.repair_after.is_some();
+        // A feed may have had nothing to say, and the log needs no entry for that.
+        if !is_repair && posted.body.trim_ascii().is_empty() {
+            return Ok(json!({ "rows": 0, "position": self.position().await?["position"] }));
+        }
         let version = match self.home.served_version() {
             Some(version) => version,
             None if is_repair => {

@@ -51,6 +51,12 @@ async fn a_deleted_row_withdraws_a_record_and_never_adds_a_customer() {
             .await
             .contains("warning")
     );
+    let [live, gone] =
+        [r#"{"customer_id": 1, "plan": "contract"}"#, r#"{"customer_id": 1, "__deleted": "true"}"#];
+    update("telecom", &format!("{gone}\n{live}\n")).await;
+    assert!(!are_alike().await);
+    update("telecom", &format!("{live}\n{gone}\n")).await;
+    update("telecom", "").await;
     success(consortium.command(&["erase", "8"]).await);
     update("bank", "customer_id,__deleted\n7,true\n8,true\n9000,true\n").await;
 

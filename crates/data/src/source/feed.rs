@@ -1,0 +1,149 @@
+//! An update as NDJSON: one flat object for each line, as change feeds write them.
+//!
+//! Every value is kept as it was written, and then means what it would in CSV. So no long ID passes through a float.
+
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    fmt,
+};
+
+use arrow_array::{
+    BinaryArray,
+    builder::{ArrayBuilder, BinaryBuilder},
+};
+use serde::{
+    Deserializer,
+    de::{MapAccess, Visitor},
+};
+use serde_json::value::RawValue;
+
+use super::{
+    BATCH_ROWS, Cells, DecimalMark, Description, MAX_COLUMNS, Misfit, Notation, Reader,
+    deletions::marks_deletions, notation::has_two_meanings, world::Batches,
+};
+use crate::Problem;
+
+/// A cell that no line has takes memory too, so a few wide lines among many narrow ones could fill it.
+const MAX_CELLS: usize = 1 << 27;
+
+pub(super) struct Feed {
+    columns: BTreeMap<String, BinaryArray>,
+    /// The columns that some live lines lack, each with the first of those. They count as absent, since a feed that
+    /// sends only what has changed would otherwise turn the rest into nulls.
+    pub partial: BTreeMap<String, u64>,
+    rows: usize,
+    notation: Notation,
+}
+
+#[derive(Default)]
+struct Column {
+    cells: BinaryBuilder,
+}
+
+impl Column {
+    /// A null stands for a line that lacks the column. JSON's own null is an empty cell.
+    fn pad_to(&mut self, rows: usize) -> &mut BinaryBuilder {
+        self.cells.append_nulls(rows - self.cells.len());
+        &mut self.cells
+    }
+}
+
+impl Feed {
+    /// `None` if the bytes are not JSON at all.
+    pub fn read(table: &Description, bytes: &[u8]) -> Option<Result<Self, Problem>> {
+        let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
+        // Kafka follows each deletion with a bare null.
+        let lines = text.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii);
+        let mut lines = lines.filter(|line| !matches!(*line, b"" | b"null")).peekable();
+        let is_json = lines.peek()?.strip_prefix(b"{")?.trim_ascii().starts_with(b"\"");
+        is_json.then(|| Self::of(table, lines))
+    }
+
+    fn of<'a>(table: &Description, lines: impl Iterator<Item = &'a [u8]>) -> Result<Self, Problem> {
+        let (mut columns, mut rows) = (BTreeMap::<String, Column>::new(), 0);
+        for line in lines {
+            let row = rows as u64 + 1;
+            let mut json = serde_json::Deserializer::from_slice(line);
+            let members = json.deserialize_map(Members).and_then(|members| json.end().map(|()| members));
+            for (name, value) in members.map_err(|_| Problem::NotJson { row })? {
+                let cell = match value.get() {
+                    "null" => String::new(),
+                    quoted if quoted.starts_with('"') => {
+                        let text: String =
+                            serde_json::from_str(quoted).map_err(|_| Problem::NotJson { row })?;
+                        if table.csv.decimal == Some(DecimalMark::Comma) && has_two_meanings(&text) {
+                            return Err(Problem::Ambiguous { column: name, row });
+                        }
+                        text
+                    }
+                    bare => bare.into(),
+                };
+                match columns.entry(name) {
+                    Entry::Occupied(column) if column.get().cells.len() > rows => {
+                        return Err(Problem::DuplicateColumn(column.key().clone()));
+                    }
+                    column => column.or_default().pad_to(rows).append_value(cell),
+                }
+                if columns.len() > MAX_COLUMNS + table.ignore.len() {
+                    return Err(Problem::TooMany { what: "columns", limit: MAX_COLUMNS });
+                }
+            }
+            rows += 1;
+            if rows * columns.len() > MAX_CELLS {
+                return Err(Problem::TooMany { what: "cells", limit: MAX_CELLS });
+            }
+        }
+        let finish = |(name, mut column): (_, Column)| (name, column.pad_to(rows).finish());
+        let notation = Notation { order: table.csv.dates, ..Notation::POINT };
+        Self { columns: columns.into_iter().map(finish).collect(), partial: BTreeMap::new(), rows, notation }
+            .without_partial_columns(table)
+    }
+
+    fn without_partial_columns(mut self, table: &Description) -> Result<Self, Problem> {
+        let deleted = match self.columns.iter().find(|(name, _)| marks_deletions(name)) {
+            Some((name, marks)) => Cells::Text(marks.clone(), self.notation)
+                .deletions()
+                .map_err(|Misfit(at)| Problem::BadDeletion { column: name.clone(), row: at as u64 + 1 })?,
+            None => vec![false; self.rows],
+        };
+        // A line with no ID is refused by its row later.
+        let features =
+            self.columns.iter().filter(|it| charter::column_key(it.0) != charter::column_key(table.id()));
+        for (name, cells) in features {
+            let lacking =
+                cells.iter().zip(&deleted).position(|(cell, is_deleted)| cell.is_none() && !is_deleted);
+            self.partial.extend(lacking.map(|at| (name.clone(), at as u64 + 1)));
+        }
+        self.columns.retain(|name, _| !self.partial.contains_key(name) || marks_deletions(name));
+        Ok(self)
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        self.columns.keys().cloned().collect()
+    }
+
+    pub fn reader(&self, columns: Vec<usize>) -> impl Reader {
+        let all = Vec::from_iter(self.columns.values());
+        Batches((0..self.rows).step_by(BATCH_ROWS).map(move |start| {
+            let rows = start..self.rows.min(start + BATCH_ROWS);
+            let cells =
+                |&at: &usize| BinaryArray::from_iter_values(rows.clone().map(|row| all[at].value(row)));
+            columns.iter().map(|at| Cells::Text(cells(at), self.notation)).collect()
+        }))
+    }
+}
+
+/// Reads an object as a list. A map would hide a name that comes twice.
+struct Members;
+
+impl<'a> Visitor<'a> for Members {
+    type Value = Vec<(String, &'a RawValue)>;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<M: MapAccess<'a>>(self, mut map: M) -> Result<Self::Value, M::Error> {
+        std::iter::from_fn(|| map.next_entry().transpose()).take(2 * MAX_COLUMNS).collect()
+    }
+}
