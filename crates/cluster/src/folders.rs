@@ -42,8 +42,19 @@ pub fn exported_labels(run: RunId) -> String {
 
 /// The kinds of [`sealed`] objects that a member gives its reasons from. They outlast their run's
 /// [`Retirement`], and the member deletes them in its own time.
-pub const ARCHIVED_KINDS: [&str; 10] =
-    ["listing", "lives", "nulls", "patch", "preprocessing", "roster", "source", "table", "towers", "waiting"];
+pub const ARCHIVED_KINDS: [&str; 11] = [
+    "given",
+    "listing",
+    "lives",
+    "nulls",
+    "patch",
+    "preprocessing",
+    "roster",
+    "source",
+    "table",
+    "towers",
+    "waiting",
+];
 
 /// One party's checkpoints of a run.
 #[derive(Clone)]

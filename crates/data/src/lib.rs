@@ -30,7 +30,7 @@ pub use binned::Binned;
 pub use customer_list::{CustomerList, CustomerListBuilder};
 pub use doubt::Doubt;
 pub use error::{DataError, Problem};
-pub use ingest::SortedFile;
+pub use ingest::{KeyedRows, SortedFile};
 pub use labelled::Labelled;
 pub use loan_terms::{FieldProfile, LoanTerms};
 pub use packing::Packing;

@@ -38,26 +38,40 @@ impl Packing {
         Self { row_bytes: columns.iter().map(|it| it.bits as usize).sum::<usize>().div_ceil(8), columns }
     }
 
+    pub fn columns(&self) -> usize {
+        self.columns.len()
+    }
+
+    pub fn row_bytes(&self) -> usize {
+        self.row_bytes
+    }
+
     pub fn pack(&self, shard: &Bytes) -> Result<Bytes, DataError> {
         let ([rows, width], cells) = SHARD.read(shard)?;
         let mut packed = Vec::with_capacity(rows * self.row_bytes);
         for row in cells.chunks_exact(width.max(1)) {
-            let (mut word, mut filled) = (0u64, 0);
-            for (&cell, codes) in row.iter().zip(&self.columns) {
-                let code = codes.of_cell[usize::from(cell)];
-                if codes.cells[usize::from(code)] != cell {
-                    return Err(SHARD.damaged("it was binned otherwise"));
-                }
-                word |= u64::from(code) << filled;
-                filled += codes.bits;
-                if filled >= 32 {
-                    packed.extend((word as u32).to_le_bytes());
-                    (word, filled) = (word >> 32, filled - 32);
-                }
-            }
-            packed.extend(&word.to_le_bytes()[..filled.div_ceil(8) as usize]);
+            self.pack_row(row, &mut packed)?;
         }
         PACKED.write(&[rows, self.row_bytes], &packed)
+    }
+
+    /// Appends [`Self::row_bytes`] bytes.
+    pub fn pack_row(&self, row: &[u8], packed: &mut Vec<u8>) -> Result<(), DataError> {
+        let (mut word, mut filled) = (0u64, 0);
+        for (&cell, codes) in row.iter().zip(&self.columns) {
+            let code = codes.of_cell[usize::from(cell)];
+            if codes.cells[usize::from(code)] != cell {
+                return Err(SHARD.damaged("it was binned otherwise"));
+            }
+            word |= u64::from(code) << filled;
+            filled += codes.bits;
+            if filled >= 32 {
+                packed.extend((word as u32).to_le_bytes());
+                (word, filled) = (word >> 32, filled - 32);
+            }
+        }
+        packed.extend(&word.to_le_bytes()[..filled.div_ceil(8) as usize]);
+        Ok(())
     }
 
     pub fn unpack(&self, file: &Bytes) -> Result<Bytes, DataError> {
@@ -67,15 +81,19 @@ impl Packing {
         }
         let mut cells = Vec::with_capacity(rows * self.columns.len());
         for row in 0..rows {
-            let (row, mut start) = (&packed[row * row_bytes..][..row_bytes], 0);
-            let byte = |at: usize| row.get(at).map_or(0, |&byte| usize::from(byte));
-            cells.extend(self.columns.iter().map(|codes| {
-                let pair = byte(start / 8) | byte(start / 8 + 1) << 8;
-                let code = (pair >> (start % 8)) & ((1 << codes.bits) - 1);
-                start += codes.bits as usize;
-                codes.cells[code]
-            }));
+            cells.extend(self.unpack_row(&packed[row * row_bytes..][..row_bytes]));
         }
         SHARD.write(&[rows, self.columns.len()], &cells)
+    }
+
+    pub fn unpack_row(&self, row: &[u8]) -> impl Iterator<Item = u8> {
+        let mut start = 0;
+        let byte = |at: usize| row.get(at).map_or(0, |&byte| usize::from(byte));
+        self.columns.iter().map(move |codes| {
+            let pair = byte(start / 8) | byte(start / 8 + 1) << 8;
+            let code = (pair >> (start % 8)) & ((1 << codes.bits) - 1);
+            start += codes.bits as usize;
+            codes.cells[code]
+        })
     }
 }

@@ -13,6 +13,7 @@ mod nulls;
 mod precision;
 pub mod reasons;
 mod signed;
+mod strangers;
 pub mod trainer;
 mod upgrade;
 mod waiting;

@@ -2,6 +2,7 @@
 //!
 //! The shards have only the roster's rows. But if the table contains an update for a customer whom the bank adds later,
 //! the table's row is the newer. So the run keeps what the table says of each customer who has a row waiting in the log.
+//! Those are held in memory. Everyone else's rows are among the [`strangers`](crate::strangers).
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -40,6 +41,7 @@ pub struct Waiting {
     #[serde(skip)]
     kept: HashMap<CustomerKey, KeptRow>,
     strangers: Option<Vec<u32>>,
+    keeps_strangers: bool,
     /// Only in an earlier format: the updates that were lost when the table was read, whose customers were not kept.
     #[serde(skip_serializing)]
     lost: Vec<Loss>,
@@ -76,7 +78,7 @@ pub async fn table_with_bank(
     let columns = wire::document::<Preprocessing>(&preprocessing)?.columns().len();
     let former = formerly_contained(contents, member);
     // Earlier releases stored nothing for the bank, or for a table that contained no update.
-    let Waiting { contains, kept, strangers, lost } = match &former {
+    let Waiting { contains, kept, strangers, keeps_strangers, lost } = match &former {
         Some(contains) if is_banks || *contains == Contains::NOTHING => Waiting::default(),
         _ => Waiting::load(store, table, columns).await?,
     };
@@ -91,7 +93,15 @@ pub async fn table_with_bank(
         }
         (None, None) => RosterLives::Listed(Lives::default()),
     };
-    Ok(VersionTable { contains: former.unwrap_or(contains), roster, lives, kept, strangers, is_banks })
+    Ok(VersionTable {
+        contains: former.unwrap_or(contains),
+        roster,
+        lives,
+        kept,
+        strangers,
+        keeps_strangers,
+        is_banks,
+    })
 }
 
 /// What the member's table in a version contains, unless the store has lost that.
@@ -118,10 +128,17 @@ impl Waiting {
         contains: Contains,
         roster: &Roster,
         lives: &Lives,
+        keeps_strangers: bool,
     ) -> Result<Self, DataError> {
         let strangers = file.strangers(roster, LISTED_STRANGERS);
         let strangers = strangers.map(|all| BTreeSet::from_iter(all.iter().map(hint)).into_iter().collect());
-        Ok(Self { contains, kept: log.kept_rows(file, roster, lives)?, strangers, lost: Vec::new() })
+        Ok(Self {
+            contains,
+            kept: log.kept_rows(file, roster, lives)?,
+            strangers,
+            keeps_strangers,
+            lost: Vec::new(),
+        })
     }
 
     /// One line of JSON comes first. Each customer then has a key, a life, a byte that says whether cells follow, and those.

@@ -68,7 +68,7 @@ pub(crate) fn dead_rows(index: &Index, needs: &Needs, waits: &Waits, customer: &
     let outranks_a_table = |row| {
         needs.tables.iter().any(|table| {
             table.hold(customer, register) == Hold::Speaks
-                && table.kept.get(customer).is_some_and(|kept| kept.cells.is_some())
+                && table.may_keep_a_row(customer)
                 && !history.is_in(&table.contains, row)
         })
     };

@@ -5,7 +5,10 @@ use std::collections::HashMap;
 use charter::{CustomerKey, Life, Lives, Register, Row};
 use data::Roster;
 
-use crate::rule::{Contains, History, Hold, Logged, Value};
+use crate::{
+    WriteOff,
+    rule::{Contains, History, Hold, Logged, Value},
+};
 
 pub struct VersionTable {
     pub contains: Contains,
@@ -15,6 +18,8 @@ pub struct VersionTable {
     pub kept: HashMap<CustomerKey, KeptRow>,
     /// The [`hint`]s of the table's customers who are not on the roster, in rising order. `None` stands for anyone.
     pub strangers: Option<Vec<u32>>,
+    /// The store has the rows of all of those who were never erased. Runs before 5.0.0 kept none, and the bank has none.
+    pub keeps_strangers: bool,
     pub is_banks: bool,
 }
 
@@ -45,6 +50,8 @@ pub enum Given<'a, R> {
     Sealed(Row),
     /// The table's cells for a customer who is not sealed.
     Kept(&'a [u8]),
+    /// Whatever the store has for this customer among the table's strangers, which may be no record.
+    Stranger,
     Row(&'a R),
     NoRecord,
     Withheld,
@@ -62,14 +69,26 @@ impl VersionTable {
             || self.strangers.as_ref().is_none_or(|hints| hints.binary_search(&hint(customer)).is_ok())
     }
 
+    /// For a customer who is not sealed: whether the run may have kept a row, and not its absence.
+    pub fn may_keep_a_row(&self, customer: &CustomerKey) -> bool {
+        let as_a_stranger = || self.keeps_strangers && self.may_have(customer);
+        self.kept.get(customer).map_or_else(as_a_stranger, |kept| kept.cells.is_some())
+    }
+
+    /// Whether the table contains these lost batches.
+    pub fn makes_up_for(&self, lost: &WriteOff) -> bool {
+        lost.loss.last <= self.contains.stated || self.contains.compared.covers(&lost.batches.cursor())
+    }
+
     pub fn hold(&self, customer: &CustomerKey, register: &Register) -> Hold {
         if self.sealed_row(customer, register).is_some() {
             return Hold::Speaks;
         }
         let (life, kept) = (register.life(customer), self.kept.get(customer));
         // The bank's table has no row for anyone whom it leaves off the roster, unless they stood erased.
+        let speaks_for_all = self.is_banks || self.keeps_strangers;
         let is_kept = match self.lives {
-            RosterLives::Listed(_) => kept.map_or(self.is_banks && life.is_empty(), |it| it.life == life),
+            RosterLives::Listed(_) => kept.map_or(speaks_for_all && life.is_empty(), |it| it.life == life),
             RosterLives::Unlisted { .. } => kept.is_some() || self.is_banks,
         };
         match is_kept {
@@ -92,7 +111,10 @@ impl VersionTable {
             }
             (hold, _) => history.value(&self.contains, hold),
         };
-        let kept = || self.kept.get(customer)?.cells.as_deref().map(Given::Kept);
+        let kept = || match self.kept.get(customer) {
+            Some(kept) => kept.cells.as_deref().map(Given::Kept),
+            None => self.may_keep_a_row(customer).then_some(Given::Stranger),
+        };
         match value {
             Value::Table => self
                 .sealed_row(customer, register)

@@ -26,7 +26,7 @@ pub use self::{
     snapshot::{Sample, Snapshot},
     whole::TableId,
 };
-use crate::signed;
+use crate::{signed, strangers::given};
 
 /// For each version that the bank no longer keeps, the time at which this member first heard so.
 const RETIRED: &str = "retired";
@@ -70,6 +70,9 @@ impl Archive {
                 Err(error) if is_lost(&error) => tracing::debug!(run = pair[0].run.0, %error, "no patch"),
                 made => made?,
             }
+        }
+        for &table in &tables {
+            given::tidy(&self.store, table).await?;
         }
         self.sweep(kept, tables).await.map(drop)
     }
@@ -117,7 +120,8 @@ impl Archive {
     /// Deletes what neither these tables need, nor those that they lean on. Returns the whole ones, oldest first.
     async fn sweep(&self, kept: &Kept, mut tables: BTreeSet<TableId>) -> Result<Vec<TableId>> {
         let signed = tables.iter().flat_map(|table| {
-            ["lives", "nulls", "preprocessing", "source", "towers", "waiting"].map(|kind| (table.run, kind))
+            ["given", "lives", "nulls", "preprocessing", "source", "towers", "waiting"]
+                .map(|kind| (table.run, kind))
         });
         let (mut needed, mut whole) = (BTreeSet::from_iter(signed), Vec::new());
         while let Some(table) = tables.pop_first() {

@@ -20,7 +20,7 @@ pub struct Snapshot {
     /// The member's place in this version.
     pub member: MemberId,
     pub store: Store,
-    table: TableId,
+    pub table: TableId,
     pub version: Version,
     pub contents: Contents,
 }

@@ -13,6 +13,7 @@ mod gateways;
 mod intake;
 mod lack;
 mod mirror;
+mod newcomers;
 mod pings;
 mod sealed;
 mod stay;

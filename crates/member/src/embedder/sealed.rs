@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use updates::version_table::VersionTable;
 
-use crate::{nulls, signed, waiting};
+use super::newcomers::Newcomers;
+use crate::{archive::TableId, nulls, signed, waiting};
 
 /// The active version, the next, and the one that a slow gateway may still name.
 const LOADED_VERSIONS: usize = 3;
@@ -22,6 +23,7 @@ pub struct Sealed {
     pub highest_position: u64,
     pub binner: RowBinner,
     pub embedding_bytes: usize,
+    pub newcomers: Newcomers,
     /// See [`nulls`].
     nulls_through: u64,
     towers: Towers,
@@ -122,12 +124,15 @@ impl Versions {
             load("preprocessing", contents.preprocessing[member.index()]),
             nulls::accepted_through(store, contents.run),
         )?;
+        let (store, table) = (store.clone(), TableId::of(&contents, &self.member));
         blocking(move || {
+            let binner = RowBinner::new(wire::document(&preprocessing)?);
             let layout = Layout::of(&Charter::from_toml(&String::from_utf8_lossy(&charter))?);
             Ok(Arc::new(Sealed {
                 highest_position: contents.positions[member.index()],
                 contents,
-                binner: RowBinner::new(wire::document(&preprocessing)?),
+                newcomers: Newcomers::new(store, table, binner.preprocessing.clone()),
+                binner,
                 embedding_bytes: layout.embedding_bytes(member),
                 nulls_through,
                 towers: Towers::from_bytes(&layout, member, &towers)?,

@@ -1,6 +1,6 @@
 //! Finding the very row that a version scored.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use charter::{
@@ -17,7 +17,9 @@ use updates::{
 
 use crate::{
     archive::{Sample, Snapshot},
-    nulls, signed, waiting,
+    nulls, signed,
+    strangers::{Found, Strangers, given},
+    waiting,
 };
 
 /// Which row some reasons are for.
@@ -61,6 +63,7 @@ struct Finder<'a> {
     /// Its roster has only those customers.
     table: VersionTable,
     log: LogView,
+    strangers: Found,
 }
 
 impl Snapshot {
@@ -95,6 +98,21 @@ impl Snapshot {
         );
         Ok((rows, finder.sample.peers()))
     }
+
+    /// What the table says of people who are not on its roster. Once the version has gone, only notes remain.
+    async fn strangers(&self, mut wanted: HashSet<CustomerKey>) -> Result<Found> {
+        let (Self { store, table, preprocessing, .. }, mut found) = (self, Found::new());
+        if !wanted.is_empty()
+            && let Some(strangers) = Strangers::open(store, *table, preprocessing).await?
+        {
+            found = strangers.find(&Vec::from_iter(wanted.iter().copied())).await?;
+            wanted.retain(|it| !found.contains_key(it));
+        }
+        if !wanted.is_empty() {
+            found.extend(given::find(store, *table, preprocessing, &wanted).await?);
+        }
+        Ok(found)
+    }
 }
 
 impl<'a> Finder<'a> {
@@ -111,7 +129,14 @@ impl<'a> Finder<'a> {
         };
         let log =
             LogView::of_customers(store, &customers.iter().map(CustomerId::key).collect(), lowest).await?;
-        Ok(Self { snapshot, member, bank, sample, table, log })
+        let is_stranger = |key: &CustomerKey| {
+            table.roster.row_of_key(key).is_none()
+                && !table.kept.contains_key(key)
+                && table.may_keep_a_row(key)
+        };
+        let strangers =
+            snapshot.strangers(customers.iter().map(CustomerId::key).filter(is_stranger).collect());
+        Ok(Self { strangers: strangers.await?, snapshot, member, bank, sample, table, log })
     }
 
     fn at(&self, customer: CustomerId, position: Option<u64>) -> Result<Origin> {
@@ -215,7 +240,10 @@ impl<'a> Finder<'a> {
         rows.retain(counts);
         let history = History::new(&key, &rows, &*index, register, self.member);
         let (origin, known_through) = match self.table.value(&key, &history, register) {
-            Given::Sealed(_) | Given::Kept(_) => (Origin::Table, self.table.contains.highest_position()),
+            Given::Stranger if !data::has_record(self.cells_in_table(customer)?) => (Origin::NoRecord, 0),
+            Given::Sealed(_) | Given::Kept(_) | Given::Stranger => {
+                (Origin::Table, self.table.contains.highest_position())
+            }
             Given::Row(&row) => (Origin::Update(row), row.position),
             Given::NoRecord => (Origin::NoRecord, 0),
             Given::Withheld => bail!(
@@ -242,16 +270,25 @@ impl<'a> Finder<'a> {
     ) -> Result<ScoredRow> {
         let (position, cells, update) = match origin {
             Origin::NoRecord => (None, vec![MISSING; self.snapshot.preprocessing.columns().len()], None),
-            Origin::Table => {
-                let kept = self.table.kept.get(&customer.key()).and_then(|it| it.cells.as_deref());
-                (Some(0), kept.map_or_else(|| self.sample.cells_of(customer), Ok)?.to_vec(), None)
-            }
+            Origin::Table => (Some(0), self.cells_in_table(customer)?.to_vec(), None),
             Origin::Update(row) => {
                 let record = self.read(customer, row).await?;
                 (Some(row.position), record.cells.clone(), Some(record))
             }
         };
         Ok(ScoredRow { cells, cited: Cited { position, as_of }, update })
+    }
+
+    fn cells_in_table(&self, customer: CustomerId) -> Result<&[u8]> {
+        let key = customer.key();
+        let kept = self.table.kept.get(&key).and_then(|it| it.cells.as_ref());
+        match kept.or(self.strangers.get(&key)) {
+            Some(cells) => Ok(cells),
+            None if self.table.may_keep_a_row(&key) => self.sample.cells_of(customer).context(
+                "the store has no note of what the table said of them; if the bank added them, restore it from a backup",
+            ),
+            None => self.sample.cells_of(customer),
+        }
     }
 
     async fn read(&self, customer: CustomerId, row: LoggedRow) -> Result<Record> {

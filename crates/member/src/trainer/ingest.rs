@@ -31,6 +31,7 @@ use crate::{
     error::TrainerError,
     listing::{Listing, Part},
     nulls, signed,
+    strangers::{Strangers, Volumes},
     waiting::Waiting,
 };
 
@@ -201,9 +202,11 @@ impl Session {
         }
         let folder = self.current_folder();
         let stored = self.store().list(&folder).await?;
+        let id = TableId { run: self.run, listing: ingested.table };
         Ok(current.shards.iter().all(|shard| stored.binary_search(&format!("{folder}/{shard}")).is_ok())
             && load("preprocessing", preprocessing).await?.is_some()
-            && Waiting::is_stored(self.store(), TableId { run: self.run, listing: ingested.table }).await?
+            && Waiting::is_stored(self.store(), id).await?
+            && (!self.keeps_strangers() || Strangers::are_stored(self.store(), id).await?)
             && load("roster", current.roster).await?.is_some())
     }
 
@@ -242,7 +245,8 @@ impl Session {
         }
         let log = self.home.read_log().await?;
         self.require_readable_updates(order, &preprocessing, &log, &contains).await?;
-        let (current, waiting) = self.waiting(current, order, log, contains.clone()).await?;
+        let (current, waiting) = self.waiting(current, order, log.clone(), contains.clone()).await?;
+        let (current, strangers) = self.strangers(current, order.roster, log, &preprocessing).await?;
         let cache = self.home.cache.for_shards(&preprocessing);
         let (current, mut doubts) = self.shard(current, order.roster, (&cache, &folders[0])).await?;
         let history = match history.zip(order.history) {
@@ -266,6 +270,9 @@ impl Session {
         let table = save("listing", listing.clone()).await?;
         let id = TableId { run: self.run, listing: table };
         self.store().save(&id.sources(), wire::json(&source)).await?;
+        if let Some(strangers) = strangers {
+            strangers.file_under(self.store(), id).await?;
+        }
         waiting.save(self.store(), id).await?;
         self.store().save(&self.listing_folder(), listing).await?;
         let doubts = warning.into_iter().chain(doubts.iter().map(Doubt::to_string)).collect();
@@ -327,15 +334,47 @@ impl Session {
             (Roster::from_bytes(self.input(order.roster).await?)?, self.keep_lives(order).await?);
         let must_agree =
             self.member() == self.charter().bank() && (table != Contains::NOTHING || !lives.is_empty());
+        let keeps_strangers = self.keeps_strangers();
         blocking(move || {
             let agrees = || log.agrees_with(&roster, &lives, &file, &table).map_err(TableError::Lost);
             if must_agree && !agrees()? {
                 return Err(TrainerError::TwoReadings);
             }
-            let waiting = Waiting::of(&log, &file, table, &roster, &lives)?;
+            let waiting = Waiting::of(&log, &file, table, &roster, &lives, keeps_strangers)?;
             Ok((file, waiting))
         })
         .await
+    }
+
+    /// The bank's table is the roster, less those who are erased.
+    fn keeps_strangers(&self) -> bool {
+        self.member() != self.charter().bank()
+    }
+
+    /// Stores the rows of the people whom the bank may yet add.
+    async fn strangers(
+        &self,
+        file: SortedFile,
+        roster: Digest,
+        log: MembersLog,
+        preprocessing: &Preprocessing,
+    ) -> Result<(SortedFile, Option<Volumes>), TrainerError> {
+        if !self.keeps_strangers() {
+            return Ok((file, None));
+        }
+        let roster = Roster::from_bytes(self.input(roster).await?)?;
+        let (cancel, (sender, mut pieces)) = (CancelOnDrop::default(), mpsc::channel(1));
+        let cancelled = cancel.0.clone();
+        let pick = blocking(move || {
+            let erased = log.ever_erased();
+            let emit = |piece| sender.blocking_send(piece).map_err(|_| io::ErrorKind::Interrupted.into());
+            file.emit_strangers(&roster, |it| erased.contains(it), &cancelled, emit)?;
+            Ok::<_, TrainerError>(file)
+        });
+        let pieces = stream::poll_fn(move |context| pieces.poll_recv(context));
+        let pieces = pieces.inspect(|_| self.home.note_headway()).boxed();
+        let save = Strangers::save(self.store(), self.run, preprocessing, pieces);
+        tokio::try_join!(pick, save.map_ok(Some).err_into())
     }
 
     async fn keep_lives(&self, order: &Order) -> Result<Lives, TrainerError> {

@@ -27,7 +27,7 @@ pub enum Export {
     Customers(customers::Customers),
     /// At the bank: write the noisy labels that training uses, for a member to fit a grader to
     Labels(labels::Labels),
-    /// At a member: print the IDs that the bank has added, and for which it has handed in no row
+    /// At a member: print the IDs that the bank has added, and for which neither its table nor its updates have a row
     NewCustomers(updates::NewCustomers),
     /// At the bank: write what a member needs for `reasons`, once for each version
     Slopes(reasons::Slopes),

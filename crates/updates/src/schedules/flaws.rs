@@ -221,7 +221,7 @@ pub fn value(world: &World, index: &Index, party: Party, customer: Customer, row
     }
     match table.value(key, &history, index.register()) {
         Given::Row(row) => Answer::Row(*row),
-        Given::Sealed(_) | Given::Kept(_) => Answer::Table,
+        Given::Sealed(_) | Given::Kept(_) | Given::Stranger => Answer::Table,
         Given::NoRecord => Answer::NoRecord,
         Given::Withheld => Answer::Withheld,
     }

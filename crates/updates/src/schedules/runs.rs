@@ -83,6 +83,7 @@ fn shipped(
         lives: RosterLives::Listed(lives),
         kept: kept.iter().map(|it: (&Customer, &Life)| row(it)).collect(),
         strangers: None,
+        keeps_strangers: false,
         is_banks: party == BANK,
     }
 }
@@ -128,9 +129,13 @@ impl World {
                 is_kept.then_some((customer, history.life()))
             };
             let kept = HashMap::from_iter((0..KEYS.len()).filter_map(keep));
-            let shipped = shipped(party, contains, &roster, lives.clone(), &kept).into();
+            let mut shipped = shipped(party, contains, &roster, lives.clone(), &kept);
+            if keeps_everyone && party == MEMBER {
+                shipped.keeps_strangers = true;
+                shipped.kept.retain(|_, row| !row.life.is_empty());
+            }
             let kept = kept.into_iter().filter(|&(it, life)| life == register.life(&KEYS[it])).map(|it| it.0);
-            Table { shipped, truth, kept: kept.chain(roster.clone()).collect() }
+            Table { shipped: shipped.into(), truth, kept: kept.chain(roster.clone()).collect() }
         };
         Some(Version { made: self.now, tables: [BANK, MEMBER].map(table), roster, in_file, register })
     }

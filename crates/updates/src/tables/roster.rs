@@ -58,6 +58,11 @@ impl MembersLog {
             && !lives.iter().any(is_premature))
     }
 
+    /// Everyone whom the bank has erased, even if they have returned.
+    pub fn ever_erased(&self) -> HashSet<CustomerKey> {
+        self.view.index().register().customers().copied().collect()
+    }
+
     /// What the file says of each customer who has a good row in the log, and will not be sealed.
     pub fn kept_rows(
         &self,

@@ -20,6 +20,8 @@ use super::{Barred, Draft, MAX_ROSTER_CHANGES};
 
 /// A reply takes at most this many submissions, since each may need a read from the store.
 const REPLY_STEPS: usize = 512;
+/// Likewise for added customers who are looked up in the table.
+const REPLY_STRANGERS: usize = 1024;
 /// Additions leave the rest of a version's room to erasures, even if two embedders have each let in all that fits.
 const MAX_WITH_ADDITIONS: usize = MAX_ROSTER_CHANGES / 16 * 15;
 
@@ -96,12 +98,9 @@ impl Draft<'_> {
     }
 
     fn require_no_loss_left_to_a_later_table(&self) -> Result<()> {
-        let contains = &self.table.contains;
         for write_off in self.home.log.index().write_offs().into_iter().filter(|it| it.in_table) {
-            let has_rows = write_off.loss.last <= contains.stated
-                || [&self.since, &contains.compared]
-                    .into_iter()
-                    .any(|it| it.covers(&write_off.batches.cursor()));
+            let has_rows =
+                self.table.makes_up_for(&write_off) || self.since.covers(&write_off.batches.cursor());
             ensure!(has_rows, Barred::LeftToTable(write_off.loss));
         }
         Ok(())
@@ -226,7 +225,9 @@ impl Draft<'_> {
 
     fn take_roster_changes(&self, reach: &mut Reach) {
         let changes = &self.followed.roster_changes;
-        let places = reach.answered..changes.len().min(reach.answered + self.limit / 2);
+        let mut places = reach.answered..changes.len().min(reach.answered + self.limit / 2);
+        let mut looked_up = changes.additions(places.clone()).filter(|it| self.table.may_keep_a_row(&it.key));
+        places.end = looked_up.nth(REPLY_STRANGERS).map_or(places.end, |it| it.place);
         let uncertain = self.home.with_index(changes.additions(places.clone()), |index, addition| {
             let gap = index.gap().filter(|_| !self.is_certain(index, &addition.key, &reach.until))?;
             Some((addition.place, gap))

@@ -27,12 +27,31 @@ struct Line {
 impl Draft<'_> {
     /// Gives nothing if the cursor has not moved.
     pub async fn sign(&mut self, reach: &Reach, decisions: Vec<Decision>) -> Result<Option<wire::Changes>> {
+        let decisions = self.look_up_strangers(decisions).await?;
         let found = self.fetch(&decisions).await?;
         let held = self.followed.roster_changes.len();
         let signed = self.apply(decisions, found).and_then(|(made, lines)| self.embed(reach, made, &lines));
         // The bank's new roster changes may never be committed. If they are, the coordinator relays them back.
         self.followed.roster_changes.truncate(held);
         signed
+    }
+
+    /// Replaces each [`Contribution::Stranger`] by what the table says, unless the store has lost that.
+    async fn look_up_strangers(&self, mut decisions: Vec<Decision>) -> Result<Vec<Decision>> {
+        let stranger = |decision: &Decision| match *decision {
+            Decision::Give(row, Contribution::Stranger(customer)) => Some((row, customer)),
+            _ => None,
+        };
+        let wanted = Vec::from_iter(decisions.iter().filter_map(stranger).map(|(_, customer)| customer));
+        let mut found = self.sealed.newcomers.give(&wanted).await?;
+        for decision in &mut decisions {
+            let Some((row, customer)) = stranger(decision) else { continue };
+            let Some(cells) = found.remove(&customer) else { continue };
+            let said =
+                if data::has_record(&cells) { Contribution::Kept(cells) } else { Contribution::NoRecord };
+            *decision = Decision::Give(row, said);
+        }
+        Ok(decisions)
     }
 
     async fn fetch(&self, decisions: &[Decision]) -> Result<Found> {
@@ -88,7 +107,7 @@ impl Draft<'_> {
             Contribution::Kept(cells) => Line { cells: Some(cells), position: TABLE },
             Contribution::Sealed => Line { cells: None, position: TABLE },
             Contribution::NoRecord => Line { cells: Some(self.nulls()), position: None },
-            Contribution::Withheld => Line { cells: None, position: None },
+            Contribution::Withheld | Contribution::Stranger(_) => Line { cells: None, position: None },
         }
     }
 

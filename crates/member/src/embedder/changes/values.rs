@@ -19,6 +19,8 @@ pub enum Contribution {
     Logged(LoggedRow),
     /// The cells that the run kept from the table, for a customer who is not sealed.
     Kept(Vec<u8>),
+    /// What the table says of someone who was never on the roster. It has yet to be read from the store.
+    Stranger(CustomerKey),
     /// The embedding that the version sealed.
     Sealed,
     NoRecord,
@@ -72,12 +74,15 @@ impl Home {
                 && index.write_offs().iter().any(|it| it.in_table)
                 && table.may_have(customer)
         };
+        // A later table has the lost rows, and so may have a newer one than this.
+        let may_be_outdated = || index.write_offs().iter().any(|it| it.in_table && !table.makes_up_for(it));
         match table.value(customer, &history, index.register()) {
             Given::Row(row) => Contribution::Logged(*row),
             Given::Kept(cells) => Contribution::Kept(cells.to_vec()),
             Given::Sealed(_) => Contribution::Sealed,
             Given::NoRecord if !may_be_lost() => Contribution::NoRecord,
-            Given::NoRecord | Given::Withheld => Contribution::Withheld,
+            Given::Stranger if !may_be_outdated() => Contribution::Stranger(*customer),
+            Given::NoRecord | Given::Stranger | Given::Withheld => Contribution::Withheld,
         }
     }
 }

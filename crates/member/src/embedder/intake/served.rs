@@ -148,14 +148,14 @@ impl Intake {
         self.home.log.look().await.map_err(unavailable)?;
         let not_asked = || unavailable("the coordinator is not asking this embedder");
         let version = self.home.told.lock().await.active().ok_or_else(not_asked)?.signed.clone();
-        let (_, table) = self.home.versions.with_table(&version).await.map_err(unavailable)?;
+        let (sealed, table) = self.home.versions.with_table(&version).await.map_err(unavailable)?;
         let home = self.home.clone();
         if home.is_bank {
             let withheld = blocking(move || home.withheld_winners(&table)).await;
             return Ok(json!({ "customer_ids": self.ids_of(&withheld, None).await.map_err(unavailable)? }));
         }
         let told = home.told.clone().lock_owned().await;
-        blocking(move || {
+        let doubtful = blocking(move || {
             let changes =
                 &told.active().filter(|it| it.signed == version).ok_or_else(not_asked)?.roster_changes;
             let lacking = home.with_index(changes.additions(0..changes.len()), |index, addition| {
@@ -164,17 +164,26 @@ impl Intake {
                 // The table lacks a row that it is said to contain. Its export may only have left the customer out.
                 let is_dropped =
                     |row: &LoggedRow| !row.is_withdrawal() && row.position <= table.contains.stated;
-                let is_lacking = match home.contribution(index, &table, &addition.key, &rows) {
-                    Contribution::NoRecord => {
-                        !history.has_a_good_row() || history.winner(&table.contains).is_some_and(is_dropped)
-                    }
-                    contribution => matches!(contribution, Contribution::Withheld),
+                let is_unexplained =
+                    || !history.has_a_good_row() || history.winner(&table.contains).is_some_and(is_dropped);
+                let unless_in_table = match home.contribution(index, &table, &addition.key, &rows) {
+                    Contribution::Stranger(key) => Some(key),
+                    Contribution::NoRecord if is_unexplained() => None,
+                    Contribution::Withheld => None,
+                    _ => return None,
                 };
-                is_lacking.then_some(addition.customer)
+                Some((addition.customer.to_owned(), unless_in_table))
             });
-            Ok(json!({ "customer_ids": Vec::from_iter(lacking) }))
-        })
-        .await
+            Ok::<_, Refusal>(Vec::from_iter(lacking))
+        });
+        let (doubtful, mut lacking) = (doubtful.await?, Vec::new());
+        for some in doubtful.chunks(data::SHARD_ROWS) {
+            let strangers = Vec::from_iter(some.iter().filter_map(|&(_, key)| key));
+            let found = sealed.newcomers.find(&strangers).await.map_err(unavailable)?;
+            let is_in_table = |key| found.get(&key).is_some_and(|cells| data::has_record(cells));
+            lacking.extend(some.iter().filter(|(_, key)| !key.is_some_and(is_in_table)).map(|(id, _)| id));
+        }
+        Ok(json!({ "customer_ids": lacking }))
     }
 }
 

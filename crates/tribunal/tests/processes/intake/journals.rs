@@ -477,11 +477,10 @@ async fn an_added_customer_whose_row_was_left_to_the_table_is_not_scored_on_null
         consortium.is_scored_in_full(unlisted).await
     })
     .await;
-    assert!(consortium.ask_each(added).await.iter().all(|it| it.missing == ["payroll"]));
+    assert!(consortium.is_scored_in_full(added).await);
 
     let listed = success(consortium.command(&["export", "new-customers", "--member", "payroll"]).await);
-    assert!(listed.lines().any(|it| it == added.as_str()), "{listed}");
-    consortium.update_with("payroll", added, risky).await;
+    assert_eq!(listed.trim(), unlisted.as_str());
     let held = consortium.held_from("payroll").await;
     assert_eq!(held[&added.key()], held[&risky.key()]);
 }

@@ -10,6 +10,7 @@ mod hidden_losses;
 mod journals;
 mod late_journals;
 mod memory;
+mod newcomers;
 mod nights;
 mod old_stores;
 mod reasons;

@@ -423,6 +423,14 @@ async fn a_table_that_is_read_before_lost_updates_are_put_back_is_not_outranked_
     assert_eq!(held[&customer.key()], held[&risky.key()]);
 }
 
+impl Consortium {
+    async fn assert_payroll_holds_alike(&self, newcomer: CustomerId, donor: CustomerId) {
+        assert!(!self.is_withheld_by("payroll", newcomer).await);
+        let held = self.held_from("payroll").await;
+        assert_eq!(held[&newcomer.key()], held[&donor.key()], "the table has replaced that row");
+    }
+}
+
 #[tokio::test]
 async fn a_row_that_is_put_back_after_the_table_was_read_does_not_outrank_it_for_a_new_customer() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
@@ -449,9 +457,8 @@ async fn a_row_that_is_put_back_after_the_table_was_read_does_not_outrank_it_for
     consortium.lose_journals("payroll");
     fs::rename(journal.with_extension("away"), &journal).unwrap();
     consortium.start("payroll-embedder");
-    // The run could not keep the table's row, so payroll is missing for them until the next.
     consortium.update_with("payroll", risky, risky).await;
-    assert!(consortium.is_withheld_by("payroll", newcomer).await, "the table has replaced that row");
+    consortium.assert_payroll_holds_alike(newcomer, risky).await;
     success(consortium.command(&["refresh"]).await);
     consortium.update_with("payroll", safe, safe).await;
     let held = consortium.held_from("payroll").await;
@@ -490,7 +497,7 @@ async fn a_run_that_begins_just_after_a_members_store_is_put_back_ends_by_itself
         eventually("the run ends", async || run.is_finished()).await;
         success(run.await.unwrap());
         consortium.update_with("payroll", safe, safe).await;
-        assert!(consortium.is_withheld_by("payroll", newcomer).await, "the table has replaced that row");
+        consortium.assert_payroll_holds_alike(newcomer, risky).await;
 
         // This time they are awake, and the run waits for them.
         consortium.signal("payroll-embedder", Signal::STOP);

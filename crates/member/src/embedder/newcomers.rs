@@ -1,0 +1,67 @@
+//! Answering from the member's table for people whom the bank has added since it was read.
+
+use anyhow::{Result, ensure};
+use charter::CustomerKey;
+use cluster::store::Store;
+use data::Preprocessing;
+use tokio::sync::{Mutex, OnceCell};
+
+use super::lack::LACKS_THE_VERSION;
+use crate::{
+    archive::TableId,
+    strangers::{Found, Strangers, given::Notebook},
+    waiting::Waiting,
+};
+
+/// For one version. It reads nothing until the bank adds someone whom the table may have.
+pub struct Newcomers {
+    store: Store,
+    table: TableId,
+    preprocessing: Preprocessing,
+    strangers: OnceCell<Strangers>,
+    notebook: OnceCell<Mutex<Notebook>>,
+}
+
+impl Newcomers {
+    pub fn new(store: Store, table: TableId, preprocessing: Preprocessing) -> Self {
+        Self { store, table, preprocessing, strangers: OnceCell::new(), notebook: OnceCell::new() }
+    }
+
+    /// The same as [`Self::find`], for rows that the bank is to hear of.
+    pub async fn give(&self, customers: &[CustomerKey]) -> Result<Found> {
+        let found = self.find(customers).await?;
+        if !found.is_empty() {
+            let open = Notebook::open(&self.store, self.table, &self.preprocessing);
+            let notebook = self.notebook.get_or_try_init(async || open.await.map(Mutex::new)).await?;
+            notebook.lock().await.note(&found).await?;
+        }
+        Ok(found)
+    }
+
+    /// The customers must be distinct. A damaged object costs only its own, and holds up nobody else's answer.
+    pub async fn find(&self, customers: &[CustomerKey]) -> Result<Found> {
+        if customers.is_empty() {
+            return Ok(Found::new());
+        }
+        if !self.strangers.initialized()
+            && let Some(strangers) = Strangers::open(&self.store, self.table, &self.preprocessing).await?
+        {
+            self.strangers.set(strangers).ok();
+        }
+        let found = match self.strangers.get() {
+            Some(strangers) => strangers.find(customers).await?,
+            None => Found::new(),
+        };
+        if found.len() < customers.len() {
+            // A store that is only unmounted will have them again, and an answer is never taken back.
+            ensure!(Waiting::is_stored(&self.store, self.table).await?, LACKS_THE_VERSION);
+            tracing::warn!(
+                "the store has lost or damaged what the table of run {} says of {} new customers; hand in their rows, \
+                 or run `refresh`",
+                self.table.run,
+                customers.len() - found.len()
+            );
+        }
+        Ok(found)
+    }
+}

@@ -1,0 +1,127 @@
+//! Notes of what a table said of the strangers whom the bank has added. Each row is noted before the bank hears of it, so
+//! a member can give its reasons long after the other strangers' rows have gone.
+//!
+//! A note is one page of rows, named `NOTE/ROWS-DIGEST`. Additions may come one at a time, so an embedder writes its
+//! open note again with each, and deletes the shorter edition.
+
+use std::collections::{BTreeMap, HashSet};
+
+use anyhow::{Result, ensure};
+use charter::{CustomerKey, Digest};
+use cluster::{
+    folders,
+    store::{Store, StoreError},
+};
+use data::{Packing, Preprocessing};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::{Found, PARALLEL_READS, volume};
+use crate::archive::TableId;
+
+const NOTE_ROWS: usize = 512;
+/// This bounds what the bank can make a member store. It is room for twice the additions that a version can have.
+const MAX_NOTES: usize = 16_384;
+
+/// One embedder's writing of the notes for one table.
+pub struct Notebook {
+    store: Store,
+    table: TableId,
+    packing: Packing,
+    noted: HashSet<CustomerKey>,
+    /// Those of other embedders count too, as far as they were there at the start.
+    notes: usize,
+    open: Option<OpenNote>,
+}
+
+struct OpenNote {
+    number: u64,
+    page: Vec<u8>,
+}
+
+impl Notebook {
+    pub async fn open(store: &Store, table: TableId, preprocessing: &Preprocessing) -> Result<Self> {
+        let (notes, packing) = (editions(store, table).await?.len(), Packing::of(preprocessing));
+        Ok(Self { store: store.clone(), table, packing, noted: HashSet::new(), notes, open: None })
+    }
+
+    /// When this returns, the rows are durable.
+    pub async fn note(&mut self, rows: &Found) -> Result<()> {
+        let new = Vec::from_iter(rows.keys().copied().filter(|it| !self.noted.contains(it)));
+        let mut rest = &new[..];
+        while !rest.is_empty() {
+            let (number, mut page) = match &self.open {
+                Some(note) => (note.number, note.page.clone()),
+                None => {
+                    ensure!(
+                        self.notes < MAX_NOTES,
+                        "it has answered for too many new customers; run `refresh`"
+                    );
+                    (getrandom::u64()?, Vec::new())
+                }
+            };
+            let room = NOTE_ROWS - volume::rows(&page, &self.packing).len();
+            let (taken, later) = rest.split_at(room.min(rest.len()));
+            taken.iter().for_each(|it| volume::write_row(it, &rows[it], &self.packing, &mut page));
+            let note = OpenNote { number, page };
+            self.store.put(&self.name(&note), note.page.clone().into()).await?;
+            self.noted.extend(taken);
+            match std::mem::replace(&mut self.open, (taken.len() < room).then_some(note)) {
+                // If this fails, `tidy` does it.
+                Some(shorter) => _ = self.store.delete(&self.name(&shorter)).await,
+                None => self.notes += 1,
+            }
+            rest = later;
+        }
+        Ok(())
+    }
+
+    fn name(&self, OpenNote { number, page }: &OpenNote) -> String {
+        let rows = volume::rows(page, &self.packing).len();
+        format!("{}/{number:016x}/{rows:04}-{}", folder(self.table), Digest::of(page))
+    }
+}
+
+/// It reads every note.
+pub async fn find(
+    store: &Store,
+    table: TableId,
+    preprocessing: &Preprocessing,
+    customers: &HashSet<CustomerKey>,
+) -> Result<Found, StoreError> {
+    let (packing, mut found) = (Packing::of(preprocessing), Found::new());
+    let read = |name: String| async move {
+        let page = store.get(&name).await?;
+        Ok::<_, StoreError>(page.filter(|it| name.ends_with(&Digest::of(it).to_string())).unwrap_or_default())
+    };
+    let latest = editions(store, table).await?.into_iter().filter_map(|mut it| it.pop());
+    let mut pages = stream::iter(latest).map(read).buffer_unordered(PARALLEL_READS);
+    while let Some(page) = pages.try_next().await? {
+        let wanted = volume::rows(&page, &packing).filter(|(customer, _)| customers.contains(customer));
+        found.extend(wanted.map(|(customer, row)| (customer, packing.unpack_row(row).collect())));
+    }
+    Ok(found)
+}
+
+/// Deletes the shorter editions that a crash or a backup has left.
+pub async fn tidy(store: &Store, table: TableId) -> Result<(), StoreError> {
+    for mut names in editions(store, table).await? {
+        names.pop();
+        for name in names {
+            store.delete(&name).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Of each note, with the longest last.
+async fn editions(store: &Store, table: TableId) -> Result<Vec<Vec<String>>, StoreError> {
+    let mut notes = BTreeMap::<_, Vec<_>>::new();
+    for name in store.list(&folder(table)).await? {
+        notes.entry(name.rsplit_once('/').map(|(note, _)| note.to_owned())).or_default().push(name);
+    }
+    Ok(notes.into_values().collect())
+}
+
+fn folder(TableId { run, listing }: TableId) -> String {
+    format!("{}/{listing}", folders::sealed(run, "given"))
+}
