@@ -68,6 +68,10 @@ pub(crate) enum Content {
         batches: BatchSet,
         in_table: bool,
     },
+    /// These lost batches were in [streams of notes](crate::numbering::has_only_notes), so nobody need repair them.
+    Lapsed {
+        batches: BatchSet,
+    },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -156,7 +160,7 @@ impl Content {
         match self {
             Self::Erasure { erasure, .. } => &erasure.customers,
             Self::Found { customers, .. } => customers,
-            Self::Rows(_) | Self::WrittenOff { .. } => &[],
+            Self::Rows(_) | Self::WrittenOff { .. } | Self::Lapsed { .. } => &[],
         }
     }
 
@@ -164,7 +168,7 @@ impl Content {
         match self {
             Self::Rows(list) => Some(&list.receipt),
             Self::Erasure { receipt, .. } => receipt.as_ref(),
-            Self::Found { .. } | Self::WrittenOff { .. } => None,
+            Self::Found { .. } | Self::WrittenOff { .. } | Self::Lapsed { .. } => None,
         }
     }
 }

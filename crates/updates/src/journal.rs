@@ -37,7 +37,7 @@ pub(crate) struct Journal {
     last_file: u64,
     /// If the last file may be added to: when it was begun, and when it got its last [`Note`].
     filling: Option<(Duration, Duration)>,
-    /// Every batch that it has ever had. Their names outlast them, so that their loss is still noticed.
+    /// Every batch that it has ever had or missed. Their names outlast them, so that their loss is still noticed.
     named: LogCursor,
     /// The batches that are too old to be copied again.
     pub expired: BatchSet,
@@ -107,6 +107,14 @@ impl Journal {
 
     pub fn named(&self) -> &LogCursor {
         &self.named
+    }
+
+    /// Remembers that these batches have existed, if the disk allows.
+    pub async fn name(&mut self, batches: &LogCursor) {
+        if !self.named.covers(batches) {
+            self.named = self.named.union(batches);
+            self.append(Vec::new()).await.ok();
+        }
     }
 
     /// Which of these it should have, and has not.

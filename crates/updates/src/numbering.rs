@@ -19,6 +19,14 @@ const HIGHEST_BELIEVED: u64 = 1 << 52;
 /// A position's low bits are its process's lane, so that two embedders seldom give out the same one.
 const LANES: u64 = 16;
 const RIVAL_STREAMS: usize = 8;
+/// The highest bits of the random number, in a stream of notes and in no other.
+pub(crate) const NOTES: u64 = 0xff << 56;
+
+/// A member other than the bank writes its notes, and its copies of the bank's erasures, in streams apart from its
+/// submissions. All of those can be made again, so the name of a lost batch shows that no update went with it.
+pub(crate) fn has_only_notes(stream: StreamId) -> bool {
+    stream.random >= NOTES
+}
 
 /// The highest position that a word from outside may name. The log numbers above whatever it has believed, or the end of
 /// a made-up loss would outrank every later row. So the bound must keep ahead of a log that a thief has pushed up to it.

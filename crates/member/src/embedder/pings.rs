@@ -90,7 +90,7 @@ impl Home {
     pub fn believe(&self, shown: &CursorSet) {
         for cursor in shown.iter() {
             // Nearly every cursor is known already, and checking a signature costs more than the rest of a ping.
-            let is_known = self.log.index().cursor().covers(&LogCursor::new(cursor.marks(), 0));
+            let is_known = self.log.index().has_named(cursor);
             if !is_known && cursor.is_believed_by(&self.key) {
                 self.log.show(cursor);
             }

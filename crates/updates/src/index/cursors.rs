@@ -8,6 +8,7 @@ use super::{Held, Index};
 use crate::{
     BatchSet,
     batch::{Content, Head, Part},
+    numbering::NOTES,
 };
 
 /// A short cursor lists this many streams for having the highest positions. The number is fixed, so that the position
@@ -73,7 +74,7 @@ impl<'a> Step<'a> {
         let head = &self.held.head;
         let rows = self.part.filter(|_| !self.ends_batch).map(|part| part.end);
         exact.advance(head.id.stream, StreamMark { rows, ..head.span().through.mark() });
-        if let Some(Content::WrittenOff { batches, .. }) = self.content() {
+        if let Some(Content::WrittenOff { batches, .. } | Content::Lapsed { batches }) = self.content() {
             *exact = exact.union(&batches.cursor());
         }
     }
@@ -111,6 +112,23 @@ impl Index {
     /// Whether the bank would take a batch for covered that no later one has seen.
     pub(crate) fn needs_an_empty_batch(&self) -> bool {
         self.named.marks().len() > LogCursor::MAX_STREAMS && self.seen().marks().len() > NEWEST_STREAMS
+    }
+
+    /// Whether a short cursor has left out streams that are not known of here, as when the batches that named them are lost.
+    pub(crate) fn lacks_names(&self) -> bool {
+        let reaching = self.named.marks().filter(|(_, mark)| mark.position >= self.omitted_by_others);
+        self.omitted_by_others > 0
+            && (self.named.marks().len() <= LogCursor::MAX_STREAMS || reaching.count() <= NEWEST_STREAMS)
+    }
+
+    /// Once such a loss is written off, this log's cursors must omit as much, or they would never cover the floor again.
+    /// So it names streams of notes in their place, which the next look lets lapse.
+    pub(crate) fn stand_in_for_lost_names(&mut self) {
+        let (first_position, mut random) = (self.omitted_by_others, NOTES);
+        while self.lacks_names() {
+            self.named.advance(StreamId { first_position, random }, StreamMark::whole(1, first_position));
+            random += 1;
+        }
     }
 
     fn shorten_to(&self, exact: &LogCursor, most: usize) -> LogCursor {

@@ -8,6 +8,7 @@ use super::{Index, LoggedRow};
 use crate::{
     BatchSet, Loss,
     batch::{Content, Head, Keep, Part},
+    numbering::has_only_notes,
 };
 
 /// Batches that the operator has given up, and that have not turned up since.
@@ -25,6 +26,7 @@ pub struct WriteOff {
 #[derive(Clone, Copy, PartialEq)]
 enum Note {
     WrittenOff { in_table: bool },
+    Lapsed,
     PutBack,
     TurnedUp,
 }
@@ -36,6 +38,10 @@ pub(super) struct Losses {
     /// Those of them that the journal has.
     at_hand: BatchSet,
     gaps: BatchSet,
+    /// Those that would be gaps, but held only notes.
+    lapsing: BatchSet,
+    /// See [`Index::lacks_names`]. Even notes may then have been all that named some lost submissions.
+    lacks_names: bool,
     /// By position, batch and offset.
     notes: BTreeMap<(u64, BatchId, u32), (Note, BatchSet)>,
     pub written_off: BatchSet,
@@ -54,6 +60,7 @@ impl Losses {
     pub fn read(&mut self, head: &Head, part: &Part) {
         let (note, batches) = match &part.content {
             Content::WrittenOff { batches, in_table } => (Note::WrittenOff { in_table: *in_table }, batches),
+            Content::Lapsed { batches } => (Note::Lapsed, batches),
             Content::Found { batches, by_journal: true, .. } => (Note::PutBack, batches),
             Content::Found { batches, .. } => (Note::TurnedUp, batches),
             Content::Erasure { erasure, .. } if !self.unstored.is_empty() => {
@@ -67,7 +74,7 @@ impl Losses {
     }
 
     pub fn note_stored(&mut self, batches: &BatchSet) {
-        for set in [&mut self.absent, &mut self.at_hand, &mut self.gaps] {
+        for set in [&mut self.absent, &mut self.at_hand, &mut self.gaps, &mut self.lapsing] {
             *set = set.without(batches);
         }
     }
@@ -77,7 +84,7 @@ impl Losses {
         (self.written_off, self.put_back) = Default::default();
         for (note, batches) in self.notes.values() {
             match note {
-                Note::WrittenOff { .. } => self.written_off.add(batches),
+                Note::WrittenOff { .. } | Note::Lapsed => self.written_off.add(batches),
                 Note::PutBack => self.put_back.add(batches),
                 Note::TurnedUp => self.written_off = self.written_off.without(batches),
             }
@@ -86,7 +93,9 @@ impl Losses {
     }
 
     fn find_gaps(&mut self) {
-        self.gaps = self.absent.without(&self.at_hand).without(&self.written_off);
+        let lost = self.absent.without(&self.at_hand).without(&self.written_off);
+        self.lapsing = lost.spans().filter(|span| has_only_notes(span.stream) && !self.lacks_names).collect();
+        self.gaps = lost.without(&self.lapsing);
     }
 }
 
@@ -96,13 +105,22 @@ impl Index {
         &self.losses.gaps
     }
 
+    /// If names have been lost too, it reaches back to the last batch that is held.
     pub fn gap(&self) -> Option<Loss> {
-        self.gaps().positions()
+        let Loss { first, last } = self.gaps().positions()?;
+        let after_held =
+            || self.held.spans().map(|it| it.through.position + 1).filter(|&it| it <= first).max();
+        Some(Loss { first: if self.losses.lacks_names { after_held().unwrap_or(1) } else { first }, last })
     }
 
     /// The least exact cursor that covers the gaps.
     pub fn gap_cursor(&self) -> LogCursor {
         self.gaps().cursor()
+    }
+
+    /// The same, with what is known of streams whose names may be lost.
+    pub(crate) fn names_of_gaps(&self) -> LogCursor {
+        LogCursor::new(self.gap_cursor().marks(), if self.lacks_names() { self.omitted_by_others } else { 0 })
     }
 
     /// Whether there is no gap, and nothing waits to be put back.
@@ -148,6 +166,10 @@ impl Index {
         &self.losses.absent
     }
 
+    pub(crate) fn lapsing(&self) -> &BatchSet {
+        &self.losses.lapsing
+    }
+
     pub(crate) fn to_put_back(&self) -> &BatchSet {
         &self.losses.at_hand
     }
@@ -186,7 +208,7 @@ impl Index {
     pub(crate) fn note_absent(&mut self, absent: BatchSet, journal: &BatchSet) {
         let vanished = absent.without(journal).among(&self.held);
         self.losses.at_hand = absent.among(journal);
-        self.losses.absent = absent;
+        (self.losses.absent, self.losses.lacks_names) = (absent, self.lacks_names());
         self.losses.find_gaps();
         if vanished.is_empty() {
             return;

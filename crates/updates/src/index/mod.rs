@@ -32,6 +32,8 @@ use crate::{
 pub struct Index {
     /// Every batch that is known of. It is exact.
     named: LogCursor,
+    /// The highest position that a short cursor has left out.
+    omitted_by_others: u64,
     /// The batches that have been read. One that has no head holds nothing that can change an answer.
     held: BatchSet,
     heads: BTreeMap<BatchId, Held>,
@@ -264,7 +266,17 @@ impl Index {
         Place { key_prefix: customer.prefix(), number: batch.number, stream, offset }
     }
 
+    pub(crate) fn is_banks(&self) -> bool {
+        self.is_bank
+    }
+
+    /// Whether this cursor shows nothing new.
+    pub fn has_named(&self, cursor: &LogCursor) -> bool {
+        cursor.omitted() <= self.omitted_by_others && self.named.covers(&LogCursor::new(cursor.marks(), 0))
+    }
+
     pub(crate) fn name(&mut self, cursor: &LogCursor) {
+        self.omitted_by_others = self.omitted_by_others.max(cursor.omitted());
         for (stream, mark) in cursor.marks() {
             self.named.advance(stream, charter::StreamMark { rows: None, ..mark });
         }

@@ -8,12 +8,12 @@ use futures::future::try_join_all;
 
 use super::{UpdateLog, Writer, joining::LOOSE_BATCHES};
 use crate::{
-    BatchSet, Loss, PART_ROWS,
+    BatchSet, Index, Loss, PART_ROWS,
     batch::Content,
     pack::{Encoded, Pack, decode, encode},
     reader::Depth,
     rule::Batches,
-    shelf::{self, CALLS, OWED},
+    shelf::{self, CALLS, MISSED, OWED},
 };
 
 impl UpdateLog {
@@ -26,11 +26,19 @@ impl UpdateLog {
             self.follow(Depth::Thorough).await?;
             ensure!(self.index().to_put_back().is_empty(), "the member's store is still losing updates");
         }
+        self.name_gaps(writer).await?;
+        let is_short_of_names = |index: &Index| index.lacks_names() && index.accounts_for(index.cursor());
+        if is_short_of_names(&self.index()) {
+            self.reader.index.write().stand_in_for_lost_names();
+            self.follow(Depth::Thorough).await?;
+        }
         let notes = {
             let index = self.index();
             let turned_up = index.turned_up();
             let customers = index.customers_in(&turned_up).chain(index.repaired_for(&turned_up));
             let mut notes = found(&turned_up, false, customers.collect());
+            let lapsing = Some(index.lapsing()).filter(|it| !it.is_empty());
+            notes.extend(lapsing.map(|batches| Content::Lapsed { batches: batches.clone() }));
             let erasures = index.unstored_erasures().cloned();
             notes.extend(erasures.map(|erasure| Content::Erasure { receipt: None, erasure }));
             (!notes.is_empty() || !writer.owed.is_empty() || index.needs_an_empty_batch()).then_some(notes)
@@ -39,6 +47,27 @@ impl UpdateLog {
             Some(notes) => self.note(writer, &notes).await.map(drop),
             None => Ok(()),
         }
+    }
+
+    /// Whoever showed a lost batch's name may forget it, and so may this process. It is no batch that keeps the name,
+    /// since the other embedders would miss that if this is the wrong store.
+    async fn name_gaps(&self, writer: &mut Writer) -> Result<()> {
+        let gaps = self.index().names_of_gaps();
+        if gaps.is_empty() {
+            return Ok(());
+        }
+        if let Ok(mut journal) = self.journal.try_lock() {
+            journal.name(&gaps).await;
+        }
+        let own = || (format!("{MISSED}/{:016x}", self.clock.random()), <_>::default());
+        let (object, named) = writer.missed.get_or_insert_with(own);
+        let is_mounted = (self.guard.lock())();
+        if !named.covers(&gaps) && is_mounted.await {
+            let all = named.union(&gaps);
+            self.reader.store.put(object, encode(&all)).await?;
+            *named = all;
+        }
+        Ok(())
     }
 
     /// Writes these with the notes that are owed. It returns `false` instead if the store seems not to be mounted.

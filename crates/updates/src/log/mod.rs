@@ -29,7 +29,7 @@ use crate::{
     Appended, BatchSet, Clock, Fetched, Index, LoggedRow, Loss, Submission, Surroundings,
     batch::{Batch, Content, RowHead},
     journal::Journal,
-    numbering::{Draft, Start, StreamEnd, highest_shown},
+    numbering::{Draft, NOTES, Start, StreamEnd, has_only_notes, highest_shown},
     pack::{Encoded, Pack},
     reader::{Depth, Reader},
     shelf::{self, ATTEMPTS, KEEPS_CHANGING},
@@ -79,11 +79,14 @@ struct Writer {
     /// its stream, and may land whenever it likes.
     stream: Option<StreamEnd>,
     repairs: Option<StreamEnd>,
+    notes: Option<StreamEnd>,
     /// See [`Start::given`].
     given: u64,
     /// The notes for what was put back while the store seemed not to be mounted, by their names in the store.
     owed: BTreeMap<String, Vec<Content>>,
     has_read_owed: bool,
+    /// The object in which this process names the gaps, and what it has named there.
+    missed: Option<(String, LogCursor)>,
 }
 
 impl UpdateLog {
@@ -128,7 +131,8 @@ impl UpdateLog {
         if cursor.position() <= highest_shown(self.clock.unix_us()) {
             self.number_above(cursor.position());
             let mut shown = self.shown.lock();
-            cursor.marks().for_each(|(stream, mark)| shown.advance(stream, mark));
+            *shown =
+                LogCursor::new(shown.marks().chain(cursor.marks()), shown.omitted().max(cursor.omitted()));
         }
     }
 
@@ -172,7 +176,7 @@ impl UpdateLog {
         }
         let (number, began) = (self.looks_begun.fetch_add(1, SeqCst) + 1, self.clock.uptime());
         let shown = std::mem::take(&mut *self.shown.lock());
-        if !self.index().cursor().covers(&shown) {
+        if !self.index().has_named(&shown) {
             self.reader.index.write().name(&shown);
         }
         let (held, last_look) = (self.index().held().clone(), *self.followed.lock());
@@ -273,14 +277,24 @@ impl UpdateLog {
 
     fn start(&self, writer: &Writer, unix_us: u64, is_repair: bool) -> Start {
         let end = if is_repair { writer.repairs.clone() } else { writer.stream.clone() };
-        Start { end, unix_us, told: self.told.load(SeqCst), given: writer.given, random: self.clock.random() }
+        Start {
+            end,
+            unix_us,
+            told: self.told.load(SeqCst),
+            given: writer.given,
+            random: self.clock.random() % NOTES,
+        }
     }
 
     /// Stores a batch that acknowledges no submission, and so can do without the journal.
     async fn commit(&self, writer: &mut Writer, contents: Vec<Content>) -> Result<()> {
         let batch = {
             let index = self.index();
-            let mut draft = Draft::new(&index, self.start(writer, self.clock.unix_us(), false));
+            let mut start = self.start(writer, self.clock.unix_us(), false);
+            if !index.is_banks() {
+                (start.end, start.random) = (writer.notes.clone(), start.random | NOTES);
+            }
+            let mut draft = Draft::new(&index, start);
             contents.into_iter().for_each(|content| draft.add(content));
             draft.finish(None)
         };
@@ -292,7 +306,11 @@ impl UpdateLog {
     async fn put(&self, writer: &mut Writer, batch: Batch) -> Result<()> {
         let end = StreamEnd::of(&batch.head);
         writer.given = batch.head.position;
-        let stream = if batch.head.repairs_from.is_some() { &mut writer.repairs } else { &mut writer.stream };
+        let stream = match batch.head.repairs_from {
+            Some(_) => &mut writer.repairs,
+            None if has_only_notes(batch.head.id.stream) => &mut writer.notes,
+            None => &mut writer.stream,
+        };
         *stream = None;
         let object = Encoded::of(Pack::of([batch])).await;
         let name = shelf::write(&*self.reader.store, &object).await?;

@@ -137,7 +137,7 @@ pub const FLAWS: &[(Flaw, &str)] = &[
     ),
     (
         Flaw::HighestEnds,
-        "send B1 442; leap B0 95; send B1 394; erase B1 460; retry B0 182; step B1 403; finish B0 490; send B0 772",
+        "erase B0 0; finish B0 1; send M0 0; finish M0 1; collect M0 0; hide B0 0; retry B1 0; finish B1 1",
     ),
     (
         Flaw::NoHandBack,

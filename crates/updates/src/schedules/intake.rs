@@ -235,6 +235,13 @@ impl World {
                 it.was_repaired = true;
             }
         }
+        // The operator gives up the positions that are reported, which may have batches whose very names are lost.
+        let (log, batches) = (self.embedders[at].log(), &self.oracle.batches[party]);
+        let (reported, named) = (log.index().gap(), log.index().cursor().clone());
+        let nameless = self.oracle.batches_that(party, |it| {
+            !named.contains(it) && reported.is_some_and(|loss| loss.contains(batches[&it].head.position))
+        });
+        self.oracle.given_up.extend(nameless.into_iter().filter(|_| log.index().lacks_names()));
         let repair = async |log: &crate::UpdateLog| {
             log.append(&files).await?;
             log.write_off(Loss { first: 0, last: u64::MAX }, false).await

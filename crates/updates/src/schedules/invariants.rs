@@ -206,7 +206,8 @@ impl Check<'_> {
             let is_excused = self.is_an_orphan(source)
                 || self.world.oracle.has_wrong_clocks && self.party == MEMBER && was_unserved;
             need(!source.was_acked_before(erasure.sent) || is_excused, invariant, "a row outlasted it")?;
-            let knew = row.life == hub.register.life(&row.customer)
+            let written = &self.world.oracle.batches[self.party][&row.batch].head;
+            let knew = written.row(row.row).unwrap().1.life == hub.register.life(&row.customer)
                 && self.world.has_erasure(&hub.register, erasure);
             need(self.party != BANK || knew, invariant, "a row that knew nothing of it undid it")?;
         }
@@ -271,7 +272,12 @@ impl Check<'_> {
     fn not_undone(&self, row: &Sent) -> Outcome {
         let (table, acked) = (&self.world.hub.version.tables[self.party], row.acked.unwrap());
         let (stated, compared) = (table.shipped.contains.stated, &table.truth.compared);
-        let may_follow = |it: &&Sent| !it.was_acked_before(row.sent) || it.was_blind || !(self.counts)(it);
+        // An erasure that was taken a second time counts from its first copy again, once that is back.
+        let is_back = |it: &Sent| {
+            it.was_taken_for_new && it.copies.is_subset(self.held) && !self.world.oracle.has_wrong_clocks
+        };
+        let may_follow =
+            |it: &&Sent| !it.was_acked_before(row.sent) || it.was_blind && !is_back(it) || !(self.counts)(it);
         let may_be_erased = self.erasures.iter().any(may_follow);
         match (self.given, self.source) {
             (_, Some(source)) if std::ptr::eq(source, row) => {

@@ -119,6 +119,13 @@ fn an_erased_row_stays_out_once_the_banks_table_contains_the_return() {
 }
 
 #[test]
+fn a_member_catches_up_after_losing_more_streams_than_its_floor_lists() {
+    let story =
+        "churn M0 0; churn M1 0; churn M0 0; collect M0 0; old_store M0 0; old_disk M1 0; old_disk M0 0";
+    run(&Schedule::parse(story), None).unwrap();
+}
+
+#[test]
 fn a_row_counts_that_follows_a_return_which_its_member_has_yet_to_hear_of() {
     let comeback = "erase B0 0; finish B0 1; collect B0 0; send B0 0; finish B0 1; collect B0 0";
     let told = tell(&format!("{comeback}; send M0 0; finish M0 1"));

@@ -190,6 +190,12 @@ impl Oracle {
                 Content::WrittenOff { batches, .. } => {
                     self.given_up.extend(self.batches_that(party, |batch| batches.contains(batch)));
                 }
+                Content::Lapsed { batches } => {
+                    let has_no_submission =
+                        |batch| self.batches[party][&batch].submissions().next().is_none();
+                    self.given_up
+                        .extend(self.batches_that(party, |it| batches.contains(it) && has_no_submission(it)));
+                }
                 Content::Found { .. } => self.count(Event::PutBack),
                 Content::Rows(_) => {}
             }

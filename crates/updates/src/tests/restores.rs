@@ -225,3 +225,41 @@ async fn an_undated_repair_is_judged_again_as_each_part_of_its_loss_turns_up() {
         assert!(log.index().outside(&before).any(|step| step.customers().contains(&key("ann"))));
     }
 }
+
+#[tokio::test]
+async fn a_gap_outlasts_all_who_showed_it_while_the_store_or_the_disk_does() {
+    let (member, disk) = (Member::default(), Arc::default());
+    let (writer, empty) = (member.embedder().await, member.backup());
+    send(&writer, rows("ann,1")).await;
+    member.restore(&empty);
+    let log = member.on(&disk).await;
+    log.show(&cursor(&writer));
+    log.look().await.unwrap();
+    let gap = Some(log.index().gap().unwrap());
+    assert_eq!(member.embedder().await.index().gap(), gap);
+    assert_eq!(member.view().await.index().gap(), gap);
+    member.restore(&empty);
+    assert_eq!(member.on(&disk).await.index().gap(), gap);
+}
+
+#[tokio::test]
+async fn a_lost_copy_of_an_erasure_needs_a_repair_only_at_the_bank() {
+    for is_bank in [false, true] {
+        let member = Member { is_bank, ..Member::default() };
+        let (mut log, empty) = (member.embedder().await, member.backup());
+        log.store_erasures(vec![sign(Digest::default(), vec![key("ann")], 0)]).await.unwrap();
+        for _ in 0..2 {
+            let floor = cursor(&log);
+            member.restore(&empty);
+            log = member.embedder().await;
+            log.show(&floor);
+            log.look().await.unwrap();
+            let (index, mut reached) = (log.index(), LogCursor::EMPTY);
+            index.outside(&LogCursor::EMPTY).for_each(|step| step.advance(&mut reached));
+            assert_eq!(
+                [index.gap().is_some(), !reached.covers(&floor), index.ids_lost_through() > 0],
+                [is_bank; 3]
+            );
+        }
+    }
+}

@@ -183,3 +183,18 @@ async fn a_repair_with_no_positions_does_not_outrank_a_later_row_that_a_journal_
         success(consortium.command(&["refresh"]).await);
     }
 }
+
+#[tokio::test]
+async fn a_member_that_has_lost_only_its_copies_of_erasures_needs_no_repair() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [first, second] = consortium.customers().as_chunks().0[0];
+    success(consortium.command(&["erase", first.as_str()]).await);
+    disk::snapshot(&consortium.cluster.store("telecom").join("updates")).unwrap();
+    success(consortium.command(&["erase", second.as_str()]).await);
+    consortium.put_back("telecom", false).await;
+    consortium.update_with("bank", second, second).await;
+    success(consortium.command(&["refresh"]).await);
+    assert_eq!(consortium.intake("telecom").lost().await.unwrap(), None);
+    assert!(consortium.lacks(second, &[], true).await && consortium.lacks(first, &[], false).await);
+}
