@@ -2,7 +2,10 @@
 //! silent is simply made again at the next embedder.
 
 use std::{
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -16,7 +19,10 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Gateways, Http, endpoint::Endpoint};
+use crate::{
+    Gateways, Http,
+    endpoint::{Endpoint, Lane},
+};
 
 /// An embedder refuses a larger body.
 pub const MAX_UPDATE_BYTES: usize = 256 << 20;
@@ -28,9 +34,17 @@ const ROUND_PAUSE: Duration = Duration::from_millis(200);
 const PERSISTENCE: Duration = Duration::from_secs(60);
 /// A call that has failed for this long says why, since that is more than an embedder's restart.
 const QUIET_FOR: Duration = Duration::from_secs(3);
+/// A connection that has been idle for longer is not used again, since something on the way may have forgotten it.
+const IDLE_FOR: Duration = Duration::from_secs(2);
+
+struct Embedder {
+    endpoint: Endpoint,
+    /// The longest idle first.
+    idle: Mutex<Vec<(Instant, Lane)>>,
+}
 
 pub struct Intake {
-    embedders: Vec<Endpoint>,
+    embedders: Vec<Embedder>,
     /// The one that answered last.
     preferred: AtomicUsize,
     made_after: Option<u64>,
@@ -116,6 +130,8 @@ impl<'a> Call<'a> {
 impl Intake {
     pub fn new(urls: Vec<String>, token: String, authority_pem: Option<String>) -> Result<Self> {
         let embedders = Endpoint::all(&Gateways { urls, token, authority_pem }, Http::One)?;
+        let embedders =
+            embedders.into_iter().map(|endpoint| Embedder { endpoint, idle: Mutex::default() }).collect();
         Ok(Self { embedders, preferred: 0.into(), made_after: None, tell: |_| {} })
     }
 
@@ -283,7 +299,7 @@ impl Intake {
                     },
                     Err(error) => format!("{error:#}"),
                 };
-                failures.push(format!("{}: {failure}", embedder.url));
+                failures.push(format!("{}: {failure}", embedder.endpoint.url));
             }
             if began.elapsed() > QUIET_FOR && !std::mem::replace(&mut has_told, true) {
                 (self.tell)(&failures.join("; "));
@@ -310,16 +326,39 @@ fn erasures(customers: &[CustomerId]) -> String {
 }
 
 async fn attempt(
-    embedder: &Endpoint,
+    embedder: &Embedder,
     path: &str,
     headers: HeaderMap,
     body: Option<Bytes>,
 ) -> Result<(StatusCode, Value)> {
     let method = if body.is_some() { Method::POST } else { Method::GET };
-    let mut request = embedder.request(method, path.parse()?, body.unwrap_or_default());
-    request.headers_mut().remove(header::CONTENT_TYPE);
-    request.headers_mut().extend(headers);
-    let mut connection = embedder.connect().await?.remove(0);
-    let (head, reply) = connection.send(request).await?.into_parts();
-    Ok((head.status, serde_json::from_slice(&reply.collect().await?.to_bytes())?))
+    let exchange = async |mut connection: Lane| {
+        let mut request =
+            embedder.endpoint.request(method.clone(), path.parse()?, body.clone().unwrap_or_default());
+        request.headers_mut().remove(header::CONTENT_TYPE);
+        request.headers_mut().extend(headers.clone());
+        let (head, reply) = connection.send(request).await?.into_parts();
+        let reply = serde_json::from_slice(&reply.collect().await?.to_bytes())?;
+        if head.status.is_success() {
+            embedder.idle().push((Instant::now(), connection));
+        }
+        anyhow::Ok((head.status, reply))
+    };
+    let idle = embedder.idle().pop();
+    // The embedder may have closed it since.
+    if let Some((_, connection)) = idle
+        && let Ok(reply) = exchange(connection).await
+    {
+        return Ok(reply);
+    }
+    exchange(embedder.endpoint.connect().await?.remove(0)).await
+}
+
+impl Embedder {
+    fn idle(&self) -> std::sync::MutexGuard<'_, Vec<(Instant, Lane)>> {
+        let mut idle = self.idle.lock().expect("no holder panics");
+        let stale = idle.partition_point(|(since, _)| since.elapsed() > IDLE_FOR);
+        idle.drain(..stale);
+        idle
+    }
 }

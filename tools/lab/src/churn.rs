@@ -52,24 +52,26 @@ struct Timed {
     served: Duration,
 }
 
-/// `dir` is a trial cluster's folder, whose data must be this world's.
-pub async fn run(dir: &Path, world: World, pace: Pace) -> Result<Report> {
-    let intakes = world.members().map(|member| local::intake_in(dir, member).map(Arc::new));
+/// `dir` is a trial cluster's folder, whose data must be this world's. Every member sends rows, unless `only` names one.
+pub async fn run(dir: &Path, world: World, pace: Pace, only: Option<&str>) -> Result<Report> {
+    let members = world.members().enumerate().filter(|&(_, name)| only.is_none_or(|only| only == name));
+    let intakes = members.map(|(at, name)| Ok((at, Arc::new(local::intake_in(dir, name)?))));
     let (intakes, world) = (intakes.collect::<Result<Vec<_>>>()?, Arc::new(world));
+    anyhow::ensure!(!intakes.is_empty(), "the world has no such member");
     let gap = Duration::from_millis(pace.every_ms.max(1)) / intakes.len() as u32;
     let rows_by = |turn: u32| (pace.rate as f64 * (gap * turn).as_secs_f64()) as usize;
     let (began, mut rng, mut tasks) =
         (Instant::now(), ChaCha8Rng::from_seed(local::random()?), JoinSet::new());
 
     for turn in (0..).take_while(|&turn| gap * turn < Duration::from_secs(pace.seconds)) {
-        let (due, member, roster) = (began + gap * turn, turn as usize % intakes.len(), world.roster());
+        let (due, roster) = (began + gap * turn, world.roster());
+        let (member, intake) = intakes[turn as usize % intakes.len()].clone();
         let customers = (roster.end - roster.start) as usize;
         let chosen = index::sample(&mut rng, customers, customers.min(rows_by(turn + 1) - rows_by(turn)));
         let indices = Vec::from_iter(chosen.into_iter().map(|at| roster.start + at as u64));
         if !indices.is_empty() {
             sleep_until(due).await;
-            let submission =
-                submit(intakes[member].clone(), world.clone(), member, indices, rng.next_u64(), due);
+            let submission = submit(intake, world.clone(), member, indices, rng.next_u64(), due);
             tasks.spawn(timeout(PATIENCE, submission));
         }
     }
@@ -106,7 +108,7 @@ async fn submit(
 }
 
 impl Times {
-    fn of(mut times: Vec<Duration>) -> Self {
+    pub(crate) fn of(mut times: Vec<Duration>) -> Self {
         times.sort_unstable();
         let at = |percent: usize| {
             times.get((times.len() * percent).div_ceil(100).saturating_sub(1)).map_or(0, Duration::as_millis)

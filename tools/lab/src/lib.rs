@@ -4,6 +4,7 @@
 pub mod attack;
 pub mod campaign;
 pub mod churn;
+pub mod feed;
 pub mod flood;
 pub mod forger;
 mod imposter;

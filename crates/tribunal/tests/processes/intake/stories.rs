@@ -111,8 +111,9 @@ async fn rows_change_customers_come_and_go_and_every_version_follows() {
     );
 
     let pace = Pace { rate: 500, seconds: 2, every_ms: 200 };
-    let report =
-        lab::churn::run(&consortium.cluster.dir, synth::World::new(world()).unwrap(), pace).await.unwrap();
+    let report = lab::churn::run(&consortium.cluster.dir, synth::World::new(world()).unwrap(), pace, None)
+        .await
+        .unwrap();
     assert!(report.failed == 0 && report.rows.abs_diff(1000) <= 1, "{report:?}");
 }
 

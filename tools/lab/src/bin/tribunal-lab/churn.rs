@@ -1,4 +1,4 @@
-//! `tribunal-lab churn`.
+//! `tribunal-lab churn` and `feed`.
 
 use std::{fs, path::PathBuf};
 
@@ -15,6 +15,9 @@ pub struct Churn {
     dir: PathBuf,
     #[command(flatten)]
     pace: Pace,
+    /// Only this member sends rows
+    #[arg(long)]
+    member: Option<String>,
     /// One of the files that `tribunal synth --streamed` wrote. For any other world, repeat the options of `synth`
     #[arg(long, value_name = "FILE")]
     world: Option<PathBuf>,
@@ -30,9 +33,17 @@ impl Churn {
             }
             None => self.settings.context("give --world, or the options that `tribunal synth` was given")?,
         };
-        let report = lab::churn::run(&self.dir, World::new(settings)?, self.pace).await?;
+        let report =
+            lab::churn::run(&self.dir, World::new(settings)?, self.pace, self.member.as_deref()).await?;
         println!("{}", serde_json::to_string(&report)?);
         anyhow::ensure!(report.failed == 0, "{} submissions were not served", report.failed);
         Ok(())
     }
+}
+
+pub async fn feed(feed: lab::feed::Feed) -> anyhow::Result<()> {
+    let report = feed.run().await?;
+    println!("{}", serde_json::to_string(&report)?);
+    anyhow::ensure!(report.failed + report.wrong == 0, "some submissions were not served as they were sent");
+    Ok(())
 }

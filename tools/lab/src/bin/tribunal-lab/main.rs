@@ -30,6 +30,8 @@ enum Command {
     Strike(strike::Strike),
     /// Hand in changed rows for every member at a steady rate, and time them until every gateway serves them
     Churn(churn::Churn),
+    /// The same for one member's feed of single rows, whose embeddings it then checks
+    Feed(lab::feed::Feed),
     /// Flood one node of a running trial cluster, using another member's keys
     Flood(flood::Flood),
     /// Train a running trial cluster once, and write down every embedding and gradient that crosses the wire
@@ -69,6 +71,7 @@ async fn main() {
         Command::Campaign(campaign) => campaign.run().await,
         Command::Strike(strike) => strike.run().await,
         Command::Churn(churn) => churn.run().await,
+        Command::Feed(feed) => churn::feed(feed).await,
         Command::Flood(flood) => flood.run().await,
         Command::Record(record) => record.run().await,
         Command::Hijack(hijack) => hijack.run().await,
