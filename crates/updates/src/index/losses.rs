@@ -118,9 +118,12 @@ impl Index {
         self.gaps().cursor()
     }
 
-    /// The same, with what is known of streams whose names may be lost.
+    /// The same, with what is known of streams whose names may be lost. Release 4's positions are left out, since they
+    /// need no signature, and the bank could make them up.
     pub(crate) fn names_of_gaps(&self) -> LogCursor {
-        LogCursor::new(self.gap_cursor().marks(), if self.lacks_names() { self.omitted_by_others } else { 0 })
+        let gaps = self.gap_cursor();
+        let signed = gaps.marks().filter(|&(stream, _)| stream != charter::StreamId::CONVERTED);
+        LogCursor::new(signed, if self.lacks_names() { self.omitted_by_others } else { 0 })
     }
 
     /// Whether there is no gap, and nothing waits to be put back.

@@ -147,10 +147,12 @@ async fn a_repair_brings_back_no_row_from_before_an_erasure() {
     consortium.update_with("payroll", other, other).await;
     consortium.state_position("bank", 0);
     for is_last in [false, true] {
-        for customer in [in_doubt, last] {
-            assert!(consortium.lacks(customer, &["payroll"], true).await, "an erased row is back");
-            assert_fails_naming(consortium.ask_for_reasons("payroll", customer, &[]).await, &["withheld"]);
-        }
+        assert!(consortium.is_withheld_by("payroll", in_doubt).await, "an erased row is back");
+        assert_fails_naming(consortium.ask_for_reasons("payroll", in_doubt, &[]).await, &["withheld"]);
+        // Every lost update had been served before this erasure, so there is no doubt.
+        assert!(consortium.lacks(last, &[], true).await);
+        let held = consortium.held_from("payroll").await;
+        assert_eq!(held[&last.key()], held[&CustomerKey::of("marker")], "an erased row is back");
         assert_eq!(consortium.payrolls_part(later).await, consortium.payrolls_part(risky).await);
         if !is_last {
             success(consortium.command(&["refresh"]).await);
