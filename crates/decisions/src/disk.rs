@@ -1,9 +1,59 @@
 //! How much of a node's disk the log may take.
 
-use std::{io, path::Path};
+use std::{
+    fs, io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
+
+use crate::segment;
 
 /// A mirror leaves this much for the rest of its embedder, or a twentieth of a smaller disk.
 const RESERVED_BYTES: u64 = 256 << 20;
+/// A node begins no segment while it holds this much in others. Its copies then go no faster than it converts them.
+const MAX_SEGMENT_BYTES: u64 = 2 << 30;
+const ROOM_POLL: Duration = Duration::from_millis(50);
+
+/// Where a node keeps all its segments.
+pub struct Disk {
+    root: PathBuf,
+    keeps_a_reserve: bool,
+}
+
+impl Disk {
+    pub fn of_a_gateway(root: &Path) -> Self {
+        Self { root: root.into(), keeps_a_reserve: false }
+    }
+
+    pub fn of_a_mirror(root: &Path) -> Self {
+        Self { root: root.into(), keeps_a_reserve: true }
+    }
+
+    /// Makes this folder, and writes and syncs as much there as a new segment would.
+    pub fn try_out(&self, folder: &Path) -> io::Result<()> {
+        segment::make_folder(folder)?;
+        self.wait_for_room()?;
+        let file = tempfile::tempfile_in(folder)?;
+        file.write_all_at(&segment::ZEROS, 0)?;
+        file.sync_data()
+    }
+
+    pub fn wait_for_room(&self) -> io::Result<()> {
+        while bytes_in(&self.root) > MAX_SEGMENT_BYTES {
+            thread::sleep(ROOM_POLL);
+        }
+        if self.keeps_a_reserve { check_room(&self.root) } else { Ok(()) }
+    }
+}
+
+fn bytes_in(folder: &Path) -> u64 {
+    let size = |entry: fs::DirEntry| {
+        entry.metadata().map_or(0, |found| if found.is_dir() { bytes_in(&entry.path()) } else { found.len() })
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
+}
 
 /// The bytes that are free on this folder's disk, and all that it has.
 pub fn room(folder: &Path) -> io::Result<(u64, u64)> {

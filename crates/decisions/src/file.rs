@@ -9,7 +9,7 @@
 //! Readers of Parquet folders skip names that begin with an underscore. The digests mean that no file
 //! can replace another, and that one which is sent twice is still there once.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::ops::Range;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -24,10 +24,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Decision,
+    closing::Closing,
     columns::{self, Rows},
     segment::Contents,
     signing::{self, Proof},
-    stream::{Seat, Stream},
+    stream::Stream,
 };
 
 pub const FOLDER: &str = "decisions";
@@ -36,42 +37,11 @@ const PREVIOUS: &str = "tribunal.previous";
 /// Rows are turned into columns this many at a time, which stay in the processor's cache.
 const TABLE_ROWS: usize = 2048;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Closing {
-    pub decisions: u64,
-    /// The digest of the last file.
-    pub last: Option<Digest>,
-    /// The stream was not closed by its writer, but read back from the disk after a crash or a failed write.
-    pub recovered: bool,
-    /// It is from a mirror that lost its gateway, and that may have missed the last groups.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub seat: Option<Seat>,
-}
-
 #[derive(Serialize, Deserialize)]
 struct SignedClosing {
     #[serde(flatten)]
     closing: Closing,
     proof: Option<Proof>,
-}
-
-impl Closing {
-    /// The record that says where a stream ended, if `all` of its records prove that. An answer is on its gateway's
-    /// disk and on any one mirror's, so that takes a copy which cannot have missed a group, or else every mirror's.
-    /// One that counts fewer decisions than were `logged` has missed some, whatever it says.
-    pub fn proven(all: &[Self], logged: u64) -> Option<Self> {
-        let seats = || all.iter().filter_map(|it| it.seat);
-        let heard = BTreeSet::from_iter(seats().map(|seat| seat.number));
-        let is_proven = all.iter().any(|it| it.seat.is_none() && it.decisions >= logged)
-            || seats().map(|seat| seat.of).max().is_some_and(|of| heard.into_iter().eq(0..of));
-        let longest = all.iter().max_by_key(|it| (it.decisions, !it.recovered, it.last.is_some()));
-        longest.copied().filter(|_| is_proven)
-    }
-
-    fn statement(&self) -> Digest {
-        let statement = ("closing", self.decisions, self.last, self.recovered);
-        self.seat.map_or_else(|| Digest::of_json(&statement), |seat| Digest::of_json(&(statement, seat)))
-    }
 }
 
 pub struct File {

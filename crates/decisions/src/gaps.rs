@@ -5,7 +5,7 @@ use std::{fmt, ops::Range};
 use charter::Digest;
 use serde::Serialize;
 
-use crate::{file::Closing, stream::Stream};
+use crate::{closing::Closing, stream::Stream};
 
 /// How much of the log a search could vouch for.
 #[derive(Debug, Default, Serialize)]
@@ -147,7 +147,7 @@ impl fmt::Display for Gap {
             ),
             Loss::Unclosed => write!(
                 f,
-                "it has no closing record from its gateway or from all its mirrors, so any decisions from \
+                "too few of its gateway and mirrors have said where it ended, so any decisions from \
                  number {from} on are missing; starting those nodes on the disks that have survived recovers \
                  them, and if the day was deleted on purpose, `--since` leaves it out"
             ),

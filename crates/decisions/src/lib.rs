@@ -2,19 +2,19 @@
 //!
 //! A decision takes these steps, one module each:
 //!
-//! 1. `log`: the thread that made it adds it to a group, and holds the answer back.
-//! 2. `writer`: one thread sends all the waiting groups to the gateway's `mirrors`. Once any one [`Mirror`] has synced
-//!    them, it appends them to a `segment` on the gateway's disk, and syncs that. Only then may the answers leave.
-//!    The gateway and every mirror take the remaining steps, each by itself.
+//! 1. `records`: the thread that made it adds it to a group, and holds the answer back.
+//! 2. `sequencer`: the group goes down the `lines` to the gateway's own disk and to every [`Mirror`], where a `writer`
+//!    appends it to a `segment`. Once any two have synced it, the answers may leave.
 //! 3. `converter`: each finished segment becomes a Parquet `file`, which names the digest of the one before.
-//!    The stream's own key signs it (`signing`).
+//!    The stream's own key signs it (`signing`). The first copy does that, and the others only if it fails to.
 //! 4. `outbox`: the file waits on the disk until the bank's store takes it. It is then kept among the `sent`, in
 //!    case the store loses it.
 //! 5. `joiner`: the mirrors replace the store's small files with `joined` ones, so that it does not run out of names.
 //!
 //! Decisions are numbered within a [`Stream`], and the [`index`] names every stream. A [`Search`] reads them back,
-//! and states every [`Gap`].
+//! and states every [`Gap`]. `closing` has the rule for where a stream ended.
 
+mod closing;
 mod columns;
 mod converter;
 mod disk;
@@ -24,16 +24,18 @@ mod id;
 pub mod index;
 mod joined;
 mod joiner;
+mod lanes;
+mod lines;
 mod log;
 mod mirror;
-mod mirrors;
 mod outbox;
 pub mod recent;
+mod records;
 mod repeats;
 mod search;
 mod segment;
 mod sent;
-mod shared;
+mod sequencer;
 mod signing;
 mod stream;
 mod writer;
@@ -44,10 +46,10 @@ pub use file::folder;
 pub use gaps::{Coverage, Gap, Loss};
 pub use id::DecisionId;
 pub use joiner::Joiner;
-pub use log::Log;
+pub use lines::{Entries, Lines, Progress};
+pub use log::{Log, Settings};
 pub use mirror::Mirror;
-pub use mirrors::{Entries, Mirrors};
 pub use outbox::Counts;
 pub use search::{Search, Witnessed, count, has_arrived};
-pub use shared::{Progress, Settings, Unavailable};
+pub use records::{Records, Ticket, Unavailable};
 pub use stream::{Origin, Stream};

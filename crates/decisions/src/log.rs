@@ -1,171 +1,222 @@
-//! Group commit, as the threads that answer clients see it.
-//!
-//! Each thread encodes its decisions into a group of its own. The first decision of a group starts one
-//! task on that thread, which asks the writer to sync the group and then wakes every answer in it. So
-//! a group costs one timer and one wake-up from another thread, however many answers it holds.
+//! The log as a gateway sees it, and its two threads: one writes the gateway's own copy, and one keeps the time.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed, mpsc},
+    io,
+    path::PathBuf,
+    sync::{
+        Arc,
+        mpsc::{self, RecvTimeoutError},
+    },
     thread,
+    time::{Duration, Instant},
 };
 
+use chrono::{DateTime, Utc};
 use cluster::store::Store;
-use rayon::ThreadPool;
-use thread_local::ThreadLocal;
 use tokio::{
-    sync::{oneshot, watch},
-    task::yield_now,
+    sync::{Notify, watch},
     time::timeout,
 };
+use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Decision, DecisionId, Mirrors,
-    converter::{self, Converter, RESCAN},
+    Decision, DecisionId,
+    converter::{Converter, RESCAN},
+    disk::Disk,
+    lanes::Lanes,
+    lines::{Lines, Progress},
     outbox::{Counts, Outbox},
-    shared::{Group, Lane, Outcome, Progress, Settings, Shared, Unavailable},
-    stream::Stream,
-    writer::{Request, Writer},
+    records::{Group, Records, Ticket, Unavailable},
+    stream::{Origin, Stream},
+    writer::Writer,
 };
 
-/// Room for about 150 decisions.
-const GROUP_BYTES: usize = 16 << 10;
-/// A group of this many is handed over without waiting for the thread to run out of requests, so that the
-/// thread has work to do while the disk syncs. With fewer, the extra syncs cost more than that saves.
-const EARLY_ROWS: u32 = 128;
+/// How often waits are timed, and an idle disk is checked.
+const TICK: Duration = Duration::from_millis(50);
+/// How long after a failure the gateway's disk is tried again. Each return costs a stream, so while the mirrors are
+/// enough, that doubles up to the second figure, until the disk has lasted for the third.
+const RETRY: Duration = Duration::from_secs(1);
+const LONGEST_RETRY: Duration = Duration::from_secs(16);
+const TRUSTED_AFTER: Duration = Duration::from_secs(60);
+
+#[derive(Clone)]
+pub struct Settings {
+    /// For the segments.
+    pub folder: PathBuf,
+    /// For the files that the store has yet to take.
+    pub outbox: PathBuf,
+    pub origin: Origin,
+    /// How often a segment is finished and sent to the store.
+    pub file_every: Duration,
+    /// How long an answer may wait for two copies, and any copy may take.
+    pub timeout: Duration,
+    pub clock: fn() -> DateTime<Utc>,
+    pub counts: Counts,
+}
 
 pub struct Log {
-    shared: Arc<Shared>,
-    lanes: ThreadLocal<Arc<Lane>>,
-    requests: mpsc::Sender<Request>,
-    outbox: Outbox,
-    converting: Arc<ThreadPool>,
+    own: OwnDisk,
+    lanes: Lanes,
+    latest: watch::Receiver<Option<Stream>>,
+    converter: Converter,
+    /// The gateway's own copy has ended for good.
+    stopped: CancellationToken,
+    /// Dropping it stops the clock.
+    _ticking: mpsc::Sender<()>,
+}
+
+#[derive(Clone)]
+struct OwnDisk {
+    folder: PathBuf,
+    lines: Lines,
+    segment_finished: Arc<Notify>,
 }
 
 impl Log {
-    /// Starts the writer. Nothing is recorded until one of its [`Self::mirrors`] is fed, and nothing
-    /// reaches the store unless [`Self::ship`] is running.
+    /// Nothing is recorded until one of its [`Self::lines`] is fed, and nothing reaches the store unless
+    /// [`Self::ship`] is running.
     pub async fn open(settings: Settings, store: Store) -> anyhow::Result<Self> {
-        let outbox = Outbox::open(&settings.outbox, store, settings.counts.clone()).await?;
-        let (writable, expects_a_mirror, mirrors, stream, progress, segment_finished, stopped) =
-            Default::default();
-        let shared = Arc::new(Shared {
-            settings,
-            writable,
-            expects_a_mirror,
-            mirrors,
-            stream,
-            progress,
-            segment_finished,
-            stopped,
-        });
-        let (requests, received) = mpsc::channel();
-        let (writer, stopped) = (Writer::new(shared.clone()), shared.stopped.clone());
+        let converter = Converter::new(Outbox::open(&settings.outbox, store, settings.counts.clone()).await?)?;
+        let (folder, tick) = (settings.folder.clone(), TICK.min(settings.timeout / 4));
+        let ((announcer, latest), (_ticking, dropped)) = (watch::channel(None), mpsc::channel());
+        let lines = Lines::new(settings, announcer.clone());
+        let own = OwnDisk { folder, lines: lines.clone(), segment_finished: Arc::default() };
+        let (lanes, stopped) = (Lanes::default(), CancellationToken::new());
+        let log = Self { own: own.clone(), lanes, latest, converter, stopped: stopped.clone(), _ticking };
         thread::Builder::new().name("decision-log".into()).spawn(move || {
-            let _stopped = stopped.drop_guard();
-            writer.run(&received);
+            let _until_the_copy_ends = (announcer, stopped.drop_guard());
+            own.keep_writing();
         })?;
-        Ok(Self { shared, lanes: ThreadLocal::new(), requests, outbox, converting: converter::pool()? })
+        thread::Builder::new().name("decision-clock".into()).spawn(move || {
+            let mut last = Instant::now();
+            while dropped.recv_timeout(tick) == Err(RecvTimeoutError::Timeout) {
+                // A pause of this process is not held against the copies, whose replies it has yet to read.
+                let elapsed = std::mem::replace(&mut last, Instant::now()).elapsed().min(3 * tick);
+                lines.run(|sequencer, world| sequencer.tick(elapsed, world));
+            }
+        })?;
+        Ok(log)
     }
 
-    /// Succeeds once the decisions are synced to this disk and a mirror's. After an error their answers must not
-    /// be sent, though they may still turn up in the log. Returns the ID of the first, which the others follow.
+    /// Sends the records to every copy, and never waits. Tickets that succeed do so in the order of these calls.
+    pub fn append(&self, records: &Records) -> Ticket {
+        append(&self.own.lines, records)
+    }
+
+    /// Appends the decisions together with those of the other tasks that are ready on this thread.
     pub async fn record<'a>(
         &self,
         decisions: impl Iterator<Item = Decision<'a>>,
     ) -> Result<DecisionId, Unavailable> {
-        if !self.is_writable() && !self.shared.expects_a_mirror.load(Relaxed) {
-            return Err(Unavailable);
-        }
-        let (outcome, before) = {
-            let lane = self.lanes.get_or_default();
-            let mut group = lane.lock();
-            let group = group.get_or_insert_with(|| self.begin_group(lane.clone()));
-            let before = group.rows;
-            decisions.for_each(|decision| group.add(&decision));
-            if before < EARLY_ROWS && group.rows >= EARLY_ROWS {
-                self.requests.send(Request::Sync(lane.clone())).ok();
-            }
-            (group.outcome.clone(), before)
-        };
-        outcome.wait().await.map(|first| first.after(before.into()))
-    }
-
-    fn begin_group(&self, lane: Arc<Lane>) -> Group {
-        let (outcome, (synced, reply)) = (Arc::new(Outcome::new()), oneshot::channel());
-        let (shared, requests, settled) = (self.shared.clone(), self.requests.clone(), outcome.clone());
-        tokio::spawn(async move {
-            // Requests that have already arrived on this thread join the group first.
-            yield_now().await;
-            if reply.is_empty() && requests.send(Request::Sync(lane.clone())).is_err() {
-                // The writer has gone, so nothing else would end the wait.
-                lane.take();
-            }
-            let waited = timeout(shared.settings.timeout, reply).await;
-            if waited.is_err() {
-                shared.expects_a_mirror.store(false, Relaxed);
-                if shared.writable.swap(false, Relaxed) {
-                    tracing::error!(
-                        "the disk or its mirrors are not answering, so every application is refused"
-                    );
-                }
-            }
-            settled.set(waited.ok().and_then(Result::ok).ok_or(Unavailable)).ok();
-        });
-        Group { rows: 0, decisions: Vec::with_capacity(GROUP_BYTES), cuts: Vec::new(), synced, outcome }
+        self.lanes.record(&self.own.lines, decisions).await
     }
 
     pub fn counts(&self) -> &Counts {
-        &self.shared.settings.counts
+        &self.converter.outbox.counts
     }
 
-    pub fn mirrors(&self) -> Mirrors {
-        self.shared.mirrors.clone()
+    pub fn lines(&self) -> Lines {
+        self.own.lines.clone()
     }
 
-    /// False from a write that failed or took too long until the disk works again, and while there is no mirror.
+    /// Whether two disks work, of this gateway's and its mirrors'.
     pub fn is_writable(&self) -> bool {
-        self.shared.writable.load(Relaxed)
+        self.own.lines.are_enough()
     }
 
-    /// The last stream that was begun here and at a mirror.
+    /// The last stream that all its copies have begun.
     pub fn stream(&self) -> watch::Receiver<Option<Stream>> {
-        self.shared.stream.subscribe()
+        self.latest.clone()
     }
 
     /// The open stream, and before it those that have ended and are not [forgotten](Self::forget).
     pub fn progress(&self) -> Vec<Progress> {
-        self.shared.progress.lock().clone()
+        self.own.lines.progress(|all| all.clone())
     }
 
     /// Call this once the stream's final count is known elsewhere.
     pub fn forget(&self, stream: &Stream) {
-        self.shared.progress.lock().retain(|it| it.stream != *stream);
+        self.own.lines.progress(|all| all.retain(|it| it.stream != *stream));
     }
 
     /// How far into a stream the store has been given its decisions.
     pub async fn stored(&self, stream: &Stream) -> u64 {
-        self.outbox.stored.lock().await.get(stream).copied().unwrap_or_default()
+        self.converter.outbox.stored.lock().await.get(stream).copied().unwrap_or_default()
     }
 
     /// Moves finished segments to the store, those of earlier processes too. Returns once the log has
     /// been closed, and what is left has been offered to the store.
     pub async fn ship(&self) {
-        let Settings { folder, counts, .. } = &self.shared.settings;
-        let converter = Converter { folder, outbox: &self.outbox, counts, pool: self.converting.clone() };
+        let convert = || self.converter.convert_finished(&self.own.folder, false);
         let converting = async {
             loop {
-                converter.convert_finished().await;
-                let finished = timeout(RESCAN, self.shared.segment_finished.notified());
-                if self.shared.stopped.run_until_cancelled(finished).await.is_none() {
-                    break converter.convert_finished().await;
+                convert().await;
+                let finished = timeout(RESCAN, self.own.segment_finished.notified());
+                if self.stopped.run_until_cancelled(finished).await.is_none() {
+                    break convert().await;
                 }
             }
         };
-        self.outbox.send_during(converting).await;
+        self.converter.outbox.send_during(converting).await;
     }
 
     /// Ends the stream after the groups that are being synced. Later decisions get an error.
     pub fn close(&self) {
-        self.requests.send(Request::Close).ok();
+        self.own.lines.close();
+    }
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        self.own.lines.abandon();
+    }
+}
+
+pub fn append(lines: &Lines, records: &Records) -> Ticket {
+    let (group, ticket) = Group::of(records);
+    let (rows, bytes) = (group.rows, group.bytes.len() as u64);
+    lines.run(|sequencer, world| sequencer.append(group, rows, bytes, world));
+    ticket
+}
+
+impl OwnDisk {
+    fn keep_writing(&self) {
+        let mut pause = RETRY;
+        while !self.lines.is_closed() {
+            let began = Instant::now();
+            let Err(error) = self.write() else { return };
+            tracing::error!(%error, folder = %self.folder.display(), "cannot write the decision log to this disk");
+            if began.elapsed() > TRUSTED_AFTER {
+                pause = RETRY;
+            }
+            let failed = Instant::now();
+            while failed.elapsed() < if self.lines.are_enough() { pause } else { RETRY } && !self.lines.is_closed() {
+                thread::sleep(TICK);
+            }
+            pause = LONGEST_RETRY.min(pause * 2);
+        }
+    }
+
+    /// Succeeds once the log has been closed.
+    fn write(&self) -> io::Result<()> {
+        let disk = Disk::of_a_gateway(&self.folder);
+        let mut writer = Writer::new(disk, self.folder.clone(), self.segment_finished.clone())?;
+        let Some((line, steps)) = self.lines.add_own_disk() else { return Ok(()) };
+        loop {
+            let first = match steps.recv_timeout(2 * TICK) {
+                Err(RecvTimeoutError::Disconnected) if self.lines.is_closed() => return Ok(()),
+                Err(RecvTimeoutError::Disconnected) => return Err(io::Error::other("it is too slow")),
+                first => first.ok(),
+            };
+            let steps = Vec::from_iter(first.into_iter().chain(steps.try_iter()));
+            let last = steps.last().map(|&(number, _)| number);
+            if let Err(error) = writer.append(steps.into_iter().map(|(_, step)| step)) {
+                self.lines.run(|sequencer, world| sequencer.lose_line(line, world));
+                return Err(error);
+            }
+            if let Some(number) = last {
+                self.lines.run(|sequencer, world| sequencer.synced(line, number, world));
+            }
+        }
     }
 }

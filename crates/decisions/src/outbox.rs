@@ -39,7 +39,7 @@ pub struct Outbox {
     disk: Store,
     pub sent: Sent,
     pub store: Store,
-    counts: Counts,
+    pub counts: Counts,
     posted: Notify,
     /// Files that need no sending but could not be deleted, as on a disk that has turned read-only.
     undeleted: Mutex<BTreeSet<String>>,

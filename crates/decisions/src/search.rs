@@ -19,8 +19,9 @@ use serde_json::{Map, Value};
 
 use crate::{
     DecisionId,
+    closing::Closing,
     columns::{self, APPLICATION_ID, CUSTOMER_ID, Logged},
-    file::{self, Closing, FOLDER, File, Kind, Name},
+    file::{self, FOLDER, File, Kind, Name},
     gaps::{Chain, Coverage, Gap, Loss},
     index,
     joined::Shelf,

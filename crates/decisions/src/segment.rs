@@ -7,7 +7,7 @@
 
 use std::{
     fs::{self, File, Metadata},
-    io::{self, Write},
+    io,
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     time::SystemTime,
@@ -15,25 +15,27 @@ use std::{
 
 use charter::Secret;
 use serde::{Deserialize, Serialize};
-use serde_bytes::Bytes;
 
-use crate::stream::{Origin, Seat, Stream};
+use crate::{
+    closing::{FormerSeat, Standing},
+    stream::{Origin, Stream},
+};
 
 pub const EXTENSION: &str = "msgpack";
 /// Where a segment is written until it has its header and its lock.
 const DRAFT: &str = ".draft";
 /// No header is longer.
-const HEADER_BYTES: usize = 8 << 10;
-static ZEROS: [u8; 256 << 10] = [0; _];
+pub const HEADER_BYTES: usize = 8 << 10;
+pub static ZEROS: [u8; 256 << 10] = [0; _];
 
 #[derive(Serialize, Deserialize)]
 enum Entry {
-    /// The secret signs the stream's files. Release 1.0 wrote none. Only a mirror has a seat.
+    /// The secret signs the stream's files. Release 1.0 wrote none.
     Header(
         Origin,
         Identity,
         #[serde(default)] Option<Secret>,
-        #[serde(default, skip_serializing_if = "Option::is_none")] Option<Seat>,
+        #[serde(default, skip_serializing_if = "Option::is_none")] Option<FormerSeat>,
     ),
     Group {
         unix_us: i64,
@@ -42,8 +44,18 @@ enum Entry {
     /// The stream goes on in another segment, which was on the disk before this was written.
     Continued,
     Closed,
-    /// Replaces the header's.
-    Seat(Option<Seat>),
+    /// Until release 5, this replaced the header's.
+    Seat(Option<FormerSeat>),
+    /// Since release 5, one follows the header, and a later one replaces it.
+    Standing(Standing),
+}
+
+/// What each of a copy's segments begins with.
+pub struct Header {
+    pub stream: Stream,
+    pub origin: Origin,
+    pub secret: Secret,
+    pub standing: Standing,
 }
 
 /// Tells a file from a copy of it, which may lack its last entries.
@@ -66,59 +78,68 @@ pub struct Segment {
     /// Where the entries end, and where the zeros after them end.
     length: u64,
     zeroed: u64,
-    /// Kept between writes for the sake of their memory.
-    payload: Vec<u8>,
-    frame: Vec<u8>,
+    /// The entries that have been added since the last sync.
+    unwritten: Vec<u8>,
+    /// Kept between entries for the sake of its memory.
+    entry: Vec<u8>,
 }
 
 impl Segment {
-    pub fn create(
-        folder: &Path,
-        stream: &Stream,
-        first: u64,
-        origin: &Origin,
-        secret: &Secret,
-        seat: Option<Seat>,
-    ) -> io::Result<Self> {
-        let (draft, path) = (folder.join(DRAFT), folder.join(format!("{stream}.{first:012}.{EXTENSION}")));
-        let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&draft)?;
+    /// No reader finds it until it is [named](Self::name).
+    pub fn draft(folder: &Path, header: &Header) -> io::Result<Self> {
+        let path = folder.join(DRAFT);
+        let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&path)?;
         file.try_lock()?;
         file.set_len(0)?;
         let identity = Identity::of(&file.metadata()?);
-        let (payload, frame) = Default::default();
-        let mut segment = Self { path: draft, file, identity, length: 0, zeroed: 0, payload, frame };
-        segment.append(&Entry::Header(origin.clone(), identity, Some(secret.clone()), seat))?;
-        fs::rename(&segment.path, &path)?;
-        File::open(folder)?.sync_all()?;
-        segment.path = path;
+        let (unwritten, entry) = Default::default();
+        let mut segment = Self { path, file, identity, length: 0, zeroed: 0, unwritten, entry };
+        segment.add(&Entry::Header(header.origin.clone(), identity, Some(header.secret.clone()), None), &[])?;
+        segment.add_standing(header.standing)?;
         Ok(segment)
     }
 
-    /// The decisions are already encoded. They would not survive a loss of power until [`Self::sync`].
-    pub fn write_group<'a>(
-        &mut self,
-        unix_us: i64,
-        rows: u32,
-        decisions: impl IntoIterator<Item = &'a [u8]>,
-    ) -> io::Result<()> {
-        self.write(&Entry::Group { unix_us, rows }, decisions)
+    /// The name would not survive a loss of power until the folder has been synced.
+    pub fn name(&mut self, stream: &Stream, first: u64) -> io::Result<()> {
+        let path = self.path.with_file_name(format!("{stream}.{first:012}.{EXTENSION}"));
+        fs::rename(&self.path, &path)?;
+        self.path = path;
+        Ok(())
     }
 
+    /// The decisions are already encoded.
+    pub fn add_group(&mut self, unix_us: i64, rows: u32, decisions: &[u8]) -> io::Result<()> {
+        self.add(&Entry::Group { unix_us, rows }, decisions)
+    }
+
+    pub fn add_standing(&mut self, standing: Standing) -> io::Result<()> {
+        self.add(&Entry::Standing(standing), &[])
+    }
+
+    pub fn add_continued(&mut self) -> io::Result<()> {
+        self.add(&Entry::Continued, &[])
+    }
+
+    pub fn add_closed(&mut self) -> io::Result<()> {
+        self.add(&Entry::Closed, &[])
+    }
+
+    pub fn is_dirty(&self) -> bool {
+        !self.unwritten.is_empty()
+    }
+
+    /// Writes all that has been added, so that it would survive a loss of power.
     pub fn sync(&mut self) -> io::Result<()> {
-        self.file.sync_data()?;
-        self.check_in_place()
-    }
-
-    pub fn change_seat(&mut self, seat: Option<Seat>) -> io::Result<()> {
-        self.append(&Entry::Seat(seat))
-    }
-
-    pub fn mark_continued(mut self) -> io::Result<()> {
-        self.append(&Entry::Continued)
-    }
-
-    pub fn mark_closed(mut self) -> io::Result<()> {
-        self.append(&Entry::Closed)
+        // The zeros go first, so that a full disk leaves no entry half written.
+        let end = self.length + self.unwritten.len() as u64;
+        while self.zeroed <= end {
+            self.file.write_all_at(&ZEROS, self.zeroed)?;
+            self.zeroed += ZEROS.len() as u64;
+        }
+        self.file.write_all_at(&self.unwritten, self.length)?;
+        self.length = end;
+        self.unwritten.clear();
+        self.file.sync_data()
     }
 
     /// Writes to a deleted file succeed, so success alone does not show that a restart would find them.
@@ -129,27 +150,15 @@ impl Segment {
         }
     }
 
-    fn append(&mut self, entry: &Entry) -> io::Result<()> {
-        self.write(entry, [])?;
-        self.sync()
-    }
-
-    fn write<'a>(&mut self, entry: &Entry, rest: impl IntoIterator<Item = &'a [u8]>) -> io::Result<()> {
-        self.payload.clear();
-        rmp_serde::encode::write(&mut self.payload, entry).map_err(io::Error::other)?;
-        rest.into_iter().try_for_each(|bytes| self.payload.write_all(bytes))?;
-        self.frame.clear();
-        let pair = (crc32fast::hash(&self.payload), Bytes::new(&self.payload));
-        rmp_serde::encode::write(&mut self.frame, &pair).map_err(io::Error::other)?;
-
-        // The zeros go first, so that a full disk leaves no entry half written.
-        let end = self.length + self.frame.len() as u64;
-        while self.zeroed <= end {
-            self.file.write_all_at(&ZEROS, self.zeroed)?;
-            self.zeroed += ZEROS.len() as u64;
-        }
-        self.file.write_all_at(&self.frame, self.length)?;
-        self.length = end;
+    fn add(&mut self, entry: &Entry, rest: &[u8]) -> io::Result<()> {
+        self.entry.clear();
+        rmp_serde::encode::write(&mut self.entry, entry).map_err(io::Error::other)?;
+        let (parts, mut checksum) = ([&self.entry[..], rest], crc32fast::Hasher::new());
+        parts.iter().for_each(|part| checksum.update(part));
+        rmp::encode::write_array_len(&mut self.unwritten, 2)?;
+        rmp::encode::write_uint(&mut self.unwritten, checksum.finalize().into())?;
+        rmp::encode::write_bin_len(&mut self.unwritten, (self.entry.len() + rest.len()) as u32)?;
+        parts.iter().for_each(|part| self.unwritten.extend_from_slice(part));
         Ok(())
     }
 }
@@ -169,13 +178,6 @@ pub fn make_folder(folder: &Path) -> io::Result<()> {
     folder.ancestors().skip(1).take(3).try_for_each(sync)
 }
 
-/// Writes and syncs as much as a new segment would.
-pub fn try_disk(folder: &Path) -> io::Result<()> {
-    let draft = File::options().write(true).create_new(true).mode(0o600).open(folder.join(DRAFT))?;
-    draft.write_all_at(&ZEROS, 0)?;
-    draft.sync_data()
-}
-
 /// Nobody may be writing to it.
 pub fn remove_folder_if_empty(folder: &Path) {
     fs::remove_file(folder.join(DRAFT)).ok();
@@ -186,8 +188,7 @@ pub fn remove_folder_if_empty(folder: &Path) {
 pub struct Contents<'a> {
     pub origin: Origin,
     pub secret: Option<Secret>,
-    /// It is there if this copy may lack answers that another mirror synced.
-    pub seat: Option<Seat>,
+    pub standing: Standing,
     pub groups: Vec<Group<'a>>,
     pub end: End,
 }
@@ -198,7 +199,7 @@ pub struct Group<'a> {
     pub decisions: &'a [u8],
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum End {
     Continued,
     Closed,
@@ -215,20 +216,21 @@ impl<'a> Contents<'a> {
         let mut contents = Self {
             origin: Origin::default(),
             secret: None,
-            seat: None,
+            standing: Standing::Former(None),
             groups: Vec::new(),
             end: End::Damaged,
         };
         let Some((Entry::Header(origin, written, secret, seat), _)) = take_entry(&mut bytes) else {
             return contents;
         };
-        (contents.origin, contents.secret, contents.seat) = (origin, secret, seat);
+        (contents.origin, contents.secret, contents.standing) = (origin, secret, Standing::Former(seat));
         contents.end = loop {
             match take_entry(&mut bytes) {
                 Some((Entry::Group { unix_us, rows }, decisions)) => {
                     contents.groups.push(Group { unix_us, rows, decisions });
                 }
-                Some((Entry::Seat(seat), _)) => contents.seat = seat,
+                Some((Entry::Seat(seat), _)) => contents.standing = Standing::Former(seat),
+                Some((Entry::Standing(standing), _)) => contents.standing = standing,
                 Some((Entry::Continued, _)) => break End::Continued,
                 Some((Entry::Closed, _)) => break End::Closed,
                 None if !bytes.is_empty() && bytes.iter().all(|&byte| byte == 0) => {
@@ -280,10 +282,11 @@ mod tests {
         let identity = Identity { inode: 1, created: None };
         let header = Earlier::Header(Origin::default(), identity, Some(Secret::new([7; _])));
         let payload = rmp_serde::to_vec(&header).unwrap();
-        let mut bytes = rmp_serde::to_vec(&(crc32fast::hash(&payload), Bytes::new(&payload))).unwrap();
+        let mut bytes = rmp_serde::to_vec(&(crc32fast::hash(&payload), serde_bytes::Bytes::new(&payload))).unwrap();
         bytes.push(0);
         let contents = Contents::read(&bytes, identity);
-        assert!(contents.end == End::Interrupted && contents.secret.is_some() && contents.seat.is_none());
+        assert!(contents.end == End::Interrupted && contents.secret.is_some());
+        assert_eq!(contents.standing, Standing::Former(None));
     }
 
     #[test]
@@ -291,10 +294,11 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let origin = Origin { gateway: "gateway".into(), members: Vec::new() };
         let (stream, secret) = Stream::new(&origin.gateway, chrono::Utc::now()).unwrap();
-        let segment = Segment::create(folder.path(), &stream, 0, &origin, &secret, None).unwrap();
+        let header = Header { stream, origin, secret, standing: Standing::Begun };
+        let segment = Segment::draft(folder.path(), &header).unwrap();
         let (reader, _copy) = (File::open(&segment.path).unwrap(), segment.file.try_clone().unwrap());
         reader.try_lock_shared().unwrap_err();
-        segment.mark_closed().unwrap();
+        drop(segment);
         reader.try_lock_shared().unwrap();
     }
 }

@@ -72,6 +72,14 @@ impl Sent {
         }
     }
 
+    /// Keeps a file that another node has sent.
+    pub async fn add(&self, file: File) -> Result<(), StoreError> {
+        self.disk.put(&file.name, file.bytes).await?;
+        let (kept, clock) = (self.dir.join(&file.name), self.clock.clone());
+        blocking(move || clock.date(&kept)).await;
+        Ok(())
+    }
+
     /// Keeps a joined file in place of those that it holds, for now as the newest of all. Returns its true date, which is
     /// that of the last of those.
     pub async fn replace(&self, held: &[String], joined: File) -> anyhow::Result<SystemTime> {
@@ -83,9 +91,7 @@ impl Sent {
             io::Result::Ok(dates.max().unwrap_or_else(|| clock.read() - UNKNOWN_AGE))
         })
         .await?;
-        self.disk.put(&joined.name, joined.bytes).await?;
-        let (kept, clock) = (self.dir.join(&joined.name), self.clock.clone());
-        blocking(move || clock.date(&kept)).await;
+        self.add(joined).await?;
         for name in held {
             self.disk.delete(name).await.ok();
         }

@@ -1,6 +1,6 @@
 //! A stream is an unbroken run of decisions from one gateway process, numbered from 0.
 //!
-//! A process begins a new stream when it starts, after a write has failed, when a mirror comes or goes, and at
+//! A process begins a new stream when it starts, when its own disk or a mirror comes or goes, and at
 //! midnight UTC. So a day's folder in the store can be checked, exported or deleted without reference to any other.
 
 use std::{fmt, io, str::FromStr};
@@ -28,13 +28,6 @@ pub struct Origin {
     pub gateway: String,
     /// The members' names, in the charter's order.
     pub members: Vec<String>,
-}
-
-/// Which of a stream's mirrors holds a copy, and how many it knows the stream to have.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Seat {
-    pub number: u32,
-    pub of: u32,
 }
 
 #[derive(Debug, thiserror::Error)]

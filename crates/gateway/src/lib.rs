@@ -72,7 +72,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     let members = Arc::new(Members::new(node.clone(), metrics.clone()));
     // This outlives the rest, so that the mirrors hear that the stream was closed.
     let mut mirroring =
-        AbortOnDropHandle::new(tokio::spawn(mirroring::keep(node.clone(), members.clone(), log.mirrors())));
+        AbortOnDropHandle::new(tokio::spawn(mirroring::keep(node.clone(), members.clone(), log.lines())));
     let versions =
         Versions::new(node.clone(), ledger.clone(), cache, members.clone(), metrics.clone(), &limits);
     let versions = Arc::new(versions?);

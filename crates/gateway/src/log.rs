@@ -15,7 +15,7 @@ use cluster::{
     store::{Store, StoreConfig},
 };
 use control::ledger::streams::{self, Note};
-use decisions::{Counts, Mirrors, Origin, Progress, Settings, Stream};
+use decisions::{Counts, Lines, Origin, Progress, Settings, Stream};
 use tokio::{task::JoinHandle, time::timeout};
 
 use super::answer::{Answer, Refusal};
@@ -45,7 +45,7 @@ impl Log {
                 stored: node.register("decisions_stored", "Answers logged in the bank's store", stored),
                 waiting: node.register("decisions_waiting", "Answers that wait in the outbox", waiting),
                 damaged: node.register("decision_files_damaged", "Log files damaged on this disk", damaged),
-                syncs: node.register("decision_syncs", "Groups of answers synced to this disk", syncs),
+                syncs: node.register("decision_syncs", "Syncs that have released answers", syncs),
             },
         };
         let log = Arc::new(decisions::Log::open(settings, store.clone()).await?);
@@ -61,8 +61,8 @@ impl Log {
         self.log.counts().waiting.get()
     }
 
-    pub fn mirrors(&self) -> Mirrors {
-        self.log.mirrors()
+    pub fn lines(&self) -> Lines {
+        self.log.lines()
     }
 
     /// Returns once the answers may be sent: either they are on two nodes' disks, or they have become refusals.

@@ -1,11 +1,11 @@
-//! Keeps a call open to each of the bank's embedders, which hold the second copy of the decision log.
+//! Keeps a call open to each of the bank's embedders, which hold further copies of the decision log.
 //! It has a connection of its own, so that no ping waits behind decisions.
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use charter::Role;
 use cluster::{Node, net, wire::mirror::mirror_client::MirrorClient};
-use decisions::Mirrors;
+use decisions::Lines;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
@@ -14,9 +14,11 @@ use tonic::{Code, Status};
 use crate::{limits, presence::Members};
 
 /// The embedders are those that the gateway pings, so it finds them just as well while the ledger is away.
-pub async fn keep(node: Arc<Node>, members: Arc<Members>, mirrors: Mirrors) -> Infallible {
+pub async fn keep(node: Arc<Node>, members: Arc<Members>, lines: Lines) -> Infallible {
     let help = "The bank's embedders that hold a copy of what this gateway logs";
     let count = node.register("decision_mirrors", help, Gauge::<i64>::default());
+    let help = "Whether this gateway's own disk holds a copy of what it logs";
+    let own_copy = node.register("decision_own_copy", help, Gauge::<i64>::default());
     let mut calls = BTreeMap::<String, AbortOnDropHandle<()>>::new();
     loop {
         let addresses = members.embedders(node.charter.bank());
@@ -26,16 +28,17 @@ pub async fn keep(node: Arc<Node>, members: Arc<Members>, mirrors: Mirrors) -> I
                 AbortOnDropHandle::new(tokio::spawn(keep_calling(
                     node.clone(),
                     address.clone(),
-                    mirrors.clone(),
+                    lines.clone(),
                 )))
             });
         }
-        count.set(mirrors.count() as i64);
+        count.set(lines.mirrors() as i64);
+        own_copy.set(lines.have_own_disk().into());
         sleep(limits::MIRRORS_REFRESH).await;
     }
 }
 
-async fn keep_calling(node: Arc<Node>, address: String, mirrors: Mirrors) {
+async fn keep_calling(node: Arc<Node>, address: String, lines: Lines) {
     let mut pause = limits::REDIAL_AFTER;
     loop {
         let Ok(channel) = net::channel(&node.identity, &address, node.bank(Role::Embedder)) else {
@@ -43,7 +46,7 @@ async fn keep_calling(node: Arc<Node>, address: String, mirrors: Mirrors) {
         };
         let (mut client, began) = (MirrorClient::new(channel), Instant::now());
         let call = |entries| async move { Ok(client.keep(entries).await?.into_inner()) };
-        let ended = mirrors.feed(call).await;
+        let ended = lines.feed(call).await;
         if began.elapsed() > limits::MIRROR_TRUSTED_AFTER {
             pause = limits::REDIAL_AFTER;
         }
@@ -55,7 +58,7 @@ async fn keep_calling(node: Arc<Node>, address: String, mirrors: Mirrors) {
                     "an embedder is not mirroring the log: {}",
                     cluster::explain(&failure)
                 );
-                rest(pause, &failure, || mirrors.count()).await;
+                rest(pause, &failure, || lines.are_enough()).await;
                 pause = limits::MIRROR_LONGEST_RETRY.min(pause * 2);
             }
             _ => sleep_until(began + limits::REDIAL_AFTER).await,
@@ -63,12 +66,12 @@ async fn keep_calling(node: Arc<Node>, address: String, mirrors: Mirrors) {
     }
 }
 
-/// A gateway with no mirror refuses everything, so it does not wait out the pause for one that only fell silent.
+/// A gateway with too few copies refuses everything, so it does not wait out the pause for a mirror that only fell silent.
 /// That one cannot be dialled too often, since each silence takes a while.
-async fn rest(pause: Duration, failure: &Status, mirrors: impl Fn() -> usize) {
+async fn rest(pause: Duration, failure: &Status, has_enough: impl Fn() -> bool) {
     let end = Instant::now() + pause;
     sleep(limits::REDIAL_AFTER).await;
-    while Instant::now() < end && (failure.code() != Code::DeadlineExceeded || mirrors() > 0) {
+    while Instant::now() < end && (failure.code() != Code::DeadlineExceeded || has_enough()) {
         sleep(limits::MIRRORS_REFRESH).await;
     }
 }
@@ -93,7 +96,7 @@ mod tests {
             (Code::ResourceExhausted, Duration::ZERO, pause),
         ] {
             let began = Instant::now();
-            rest(pause, &Status::new(code, ""), || usize::from(began.elapsed() < other_lasts)).await;
+            rest(pause, &Status::new(code, ""), || began.elapsed() < other_lasts).await;
             assert!(began.elapsed().abs_diff(rests) <= limits::MIRRORS_REFRESH, "{code} {other_lasts:?}");
         }
     }

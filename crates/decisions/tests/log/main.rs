@@ -74,12 +74,12 @@ impl Site {
     /// its disk were lost each time, so that the gateway's own copy has to do.
     async fn start(&self, groups: &[Range<u64>]) -> Log {
         let log = Log::open(self.settings.clone(), self.store.clone()).await.unwrap();
-        let mirrors = log.mirrors();
+        let lines = log.lines();
         let forgetful = |entries: decisions::Entries| {
             let numbers = futures::stream::iter([0]).chain(entries.map(|entry| entry.number));
             ready(Ok(numbers.map(|number| Ok(Synced { number, leaving: false }))))
         };
-        tokio::spawn(async move { mirrors.feed(forgetful).await });
+        tokio::spawn(async move { lines.feed(forgetful).await });
         eventually(|| log.is_writable()).await;
         for group in groups {
             record(&log, group.clone()).await.unwrap();

@@ -1,6 +1,6 @@
 //! The second copy: a gateway's log joined to real mirrors, with no network between them.
 
-use cluster::wire::mirror::{Begin, Entry, entry::Step};
+use cluster::wire::mirror::{Begin, Entry, Step, step::Kind};
 use decisions::{Entries, Mirror};
 use tokio::sync::watch;
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -29,11 +29,15 @@ impl Site {
 
     async fn join_or_be_cut(&self, log: &Log, disk: &str, is_cut: bool) -> Joined {
         let (stopping, (is_frozen, frozen)) = (CancellationToken::new(), watch::channel(false));
-        let (mirror, before) = (self.mirror(disk, stopping.clone()).await, log.mirrors().count());
-        let (mirrors, called) = (log.mirrors(), mirror.clone());
+        let (mirror, before) = (self.mirror(disk, stopping.clone()).await, log.lines().mirrors());
+        let (lines, called) = (log.lines(), mirror.clone());
         let (is_cut, cut) = watch::channel(is_cut);
+        let (has_missed_one, missed) = watch::channel(false);
         let call = move |entries: Entries| {
-            let entries = entries.filter(move |_| ready(!*cut.borrow()));
+            let entries = entries.filter(move |_| {
+                has_missed_one.send_replace(*cut.borrow());
+                ready(!*cut.borrow())
+            });
             let delay = move |entry| {
                 let mut frozen = frozen.clone();
                 async move {
@@ -43,8 +47,8 @@ impl Site {
             };
             ready(called.keep(entries.then(delay)))
         };
-        let call = AbortOnDropHandle::new(tokio::spawn(async move { mirrors.feed(call).await.is_ok() }));
-        eventually(|| log.mirrors().count() > before && log.is_writable()).await;
+        let call = AbortOnDropHandle::new(tokio::spawn(async move { lines.feed(call).await.is_ok() }));
+        eventually(|| log.lines().mirrors() > before || *missed.borrow()).await;
         Joined { mirror, stopping, is_frozen, is_cut, call }
     }
 
@@ -115,7 +119,7 @@ async fn mirrors_that_freeze_leave_and_come_back_empty_cost_no_answer_and_repeat
 
         // It comes back on an empty disk, and then has to stand in for the other.
         drop(first);
-        eventually(|| log.mirrors().count() == 1).await;
+        eventually(|| log.lines().mirrors() == 1).await;
         record(&log, 4..6).await.unwrap();
         let first = site.join(&log, "wiped").await;
         record(&log, 6..8).await.unwrap();
@@ -185,9 +189,7 @@ async fn l25_a_mirror_that_is_told_of_the_end_needs_no_other() {
     assert_eq!(site.logged().await, whole(0..2));
 }
 
-/// This is a known issue.
 #[tokio::test]
-#[should_panic(expected = "a whole log has a gap")]
 async fn l26_a_mirror_that_never_heard_of_a_stream_leaves_no_gap() {
     let site = Site::with_one_segment();
     let log = site.unmirrored().await;
@@ -221,7 +223,7 @@ async fn a_mirror_refuses_a_broken_disk_and_a_name_that_leads_out_of_its_folder(
     let mirror = site.mirror("mirror", CancellationToken::new()).await;
     let accepted = async |stream: &str| {
         let begin = Begin { stream: stream.into(), secret: vec![7; 32].into(), ..Begin::default() };
-        let entry = Entry { number: 1, step: Some(Step::Begin(begin)) };
+        let entry = Entry { number: 1, steps: vec![Step { stream: 1, kind: Some(Kind::Begin(begin)) }] };
         let replies = mirror.keep(futures::stream::iter([Ok(entry)])).unwrap();
         replies.map(|reply| reply.is_ok()).collect::<Vec<_>>().await
     };

@@ -1,0 +1,362 @@
+//! Joins the [`Sequencer`] to the world: to the gateway's own disk, its [mirrors](crate::Mirror), and the tickets.
+//! Whichever thread has news runs it, under one lock, so no group waits for a thread in between.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    pin::{Pin, pin},
+    sync::{Arc, mpsc},
+    task::{Context, Poll, Waker},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use charter::Secret;
+use chrono::{DateTime, NaiveDate, NaiveTime, TimeDelta, Utc};
+use cluster::wire::mirror::{self, Entry, Synced, step::Kind};
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+use tonic::Status;
+
+use crate::{
+    DecisionId, Settings,
+    records::{Group, PIECE_BYTES},
+    sequencer::{Effects, LineId, Place, Sequencer, Step},
+    stream::{Origin, Stream},
+};
+
+/// While a mirror has an entry to sync, the next is held back for up to this long, so that more groups share it.
+const ENTRY_SPACING: Duration = Duration::from_millis(2);
+/// An entry takes another step only within this size, which leaves it within a mirror's quota.
+const ENTRY_BYTES: usize = 7 * PIECE_BYTES / 2;
+/// The next day's stream is begun this long before midnight.
+const EVE: TimeDelta = TimeDelta::seconds(1);
+/// While the ledger is away, the counts of this many streams are kept for it.
+const MAX_ENDED_STREAMS: usize = 1024;
+
+/// A gateway's lines to its copies.
+#[derive(Clone)]
+pub struct Lines(Arc<Mutex<State>>);
+
+/// How far a stream has come. A count that was paired with the wrong stream would be a false gap for ever.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Progress {
+    pub stream: Stream,
+    /// How many of its decisions have had their answers released.
+    pub logged: u64,
+    /// The gateway has left the stream, so the count is final.
+    pub ended: bool,
+}
+
+/// What is sent to one mirror.
+pub struct Entries(Lines, LineId);
+
+/// A step, and the number to report once it has been synced.
+pub type Numbered = (u64, mirror::Step);
+
+struct State {
+    sequencer: Sequencer<Named, Group>,
+    world: World,
+}
+
+pub struct Named {
+    id: u64,
+    stream: Stream,
+    secret: Secret,
+    first_decision: DecisionId,
+}
+
+pub struct World {
+    settings: Settings,
+    now: DateTime<Utc>,
+    /// The last that was given to a line or a stream.
+    last_id: u64,
+    is_closed: bool,
+    own_disk: Option<(LineId, mpsc::Sender<Numbered>)>,
+    mirrors: BTreeMap<LineId, Queue>,
+    /// Oldest first: the streams whose final counts have yet to be passed on, and then the open one.
+    progress: Vec<Progress>,
+    latest: Option<watch::Sender<Option<Stream>>>,
+    /// These are told once the lock has been let go, since waking another thread takes a system call.
+    settled: Vec<(Group, Option<DecisionId>)>,
+}
+
+/// What waits to be sent to one mirror.
+struct Queue {
+    steps: VecDeque<Numbered>,
+    bytes: usize,
+    /// The number of the last entry, and when it was sent, until the mirror has synced it.
+    unsynced: Option<(u64, Instant)>,
+    waker: Option<Waker>,
+    has_ended: bool,
+    dropped: CancellationToken,
+}
+
+/// Takes a line out of use, however its call ends.
+struct Registered<'a>(&'a Lines, LineId);
+
+impl Lines {
+    pub(crate) fn new(settings: Settings, latest: watch::Sender<Option<Stream>>) -> Self {
+        let sequencer = Sequencer::new(settings.timeout, settings.file_every);
+        let (now, last_id, is_closed, own_disk, mirrors, progress, settled) = Default::default();
+        let latest = Some(latest);
+        let world = World { settings, now, last_id, is_closed, own_disk, mirrors, progress, latest, settled };
+        Self(Arc::new(Mutex::new(State { sequencer, world })))
+    }
+
+    /// Keeps one mirror supplied until its call ends. `call` is given the entries, and returns the replies.
+    pub async fn feed<Replies, Calling>(&self, call: impl FnOnce(Entries) -> Calling) -> Result<(), Status>
+    where
+        Calling: Future<Output = Result<Replies, Status>>,
+        Replies: futures::Stream<Item = Result<Synced, Status>>,
+    {
+        let dropped = CancellationToken::new();
+        let line = self.run(|_, world| world.add_queue(dropped.clone()));
+        let _registered = Registered(self, line);
+        let mut replies = pin!(call(Entries(self.clone(), line)).await?);
+        if replies.next().await.transpose()?.is_none_or(|first| first.leaving) {
+            return Ok(());
+        }
+        self.run(|sequencer, world| match world.is_closed {
+            true => world.hang_up(line, false),
+            false => sequencer.add_line(line, Place::SameSite, world),
+        });
+        let listen = async {
+            while let Some(Synced { number, leaving }) = replies.next().await.transpose()? {
+                self.run(|sequencer, world| {
+                    if let Some(queue) = world.mirrors.get_mut(&line) {
+                        queue.unsynced.take_if(|&mut (sent, _)| sent <= number);
+                    }
+                    match leaving {
+                        true => sequencer.let_go(line, world),
+                        false => sequencer.synced(line, number, world),
+                    }
+                });
+            }
+            Ok(())
+        };
+        let too_slow = || Err(Status::deadline_exceeded("it has fallen too far behind"));
+        dropped.run_until_cancelled(listen).await.unwrap_or_else(too_slow)
+    }
+
+    /// How many mirrors hold the open stream.
+    pub fn mirrors(&self) -> usize {
+        self.0.lock().sequencer.holders().filter(|&place| place != Place::OwnDisk).count()
+    }
+
+    /// Whether the gateway's own disk holds it.
+    pub fn have_own_disk(&self) -> bool {
+        self.0.lock().sequencer.holders().any(|place| place == Place::OwnDisk)
+    }
+
+    /// Whether there is an open stream, which takes two working disks.
+    pub fn are_enough(&self) -> bool {
+        self.0.lock().sequencer.is_serving()
+    }
+
+    /// `None` once the log has been closed.
+    pub(crate) fn add_own_disk(&self) -> Option<(LineId, mpsc::Receiver<Numbered>)> {
+        self.run(|sequencer, world| {
+            (!world.is_closed).then(|| {
+                let (line, (sender, steps)) = (world.new_id(), mpsc::channel());
+                world.own_disk = Some((line, sender));
+                sequencer.add_line(line, Place::OwnDisk, world);
+                (line, steps)
+            })
+        })
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.0.lock().world.is_closed
+    }
+
+    pub(crate) fn close(&self) {
+        self.run(|sequencer, world| {
+            world.is_closed = true;
+            sequencer.close(world);
+        });
+    }
+
+    /// Ends every line with no word to its copy, as a crash would.
+    pub(crate) fn abandon(&self) {
+        self.run(|sequencer, world| {
+            *sequencer = Sequencer::new(Duration::ZERO, Duration::ZERO);
+            (world.is_closed, world.own_disk, world.latest) = (true, None, None);
+            world.mirrors.values_mut().for_each(|queue| queue.has_ended = true);
+        });
+    }
+
+    pub(crate) fn progress<T>(&self, read: impl FnOnce(&mut Vec<Progress>) -> T) -> T {
+        read(&mut self.0.lock().world.progress)
+    }
+
+    pub(crate) fn run<T>(&self, news: impl FnOnce(&mut Sequencer<Named, Group>, &mut World) -> T) -> T {
+        let mut state = self.0.lock();
+        let State { sequencer, world } = &mut *state;
+        world.now = (world.settings.clock)();
+        let was_serving = sequencer.is_serving();
+        let result = news(sequencer, world);
+        let has_stopped = was_serving && !sequencer.is_serving() && !world.is_closed;
+        if world.settled.iter().any(|(_, first)| first.is_some()) {
+            world.settings.counts.syncs.inc();
+        }
+        let settled = mem::take(&mut world.settled);
+        let due = world.mirrors.values_mut().filter(|queue| queue.waker.is_some() && queue.is_due());
+        let wakers = Vec::from_iter(due.filter_map(|queue| queue.waker.take()));
+        drop(state);
+
+        wakers.into_iter().for_each(Waker::wake);
+        for (group, first) in settled {
+            first.map(|first| group.released.send(first));
+        }
+        if has_stopped {
+            tracing::error!("the decision log has no two disks to write to, so no application is answered");
+        }
+        result
+    }
+}
+
+impl World {
+    fn new_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    fn add_queue(&mut self, dropped: CancellationToken) -> LineId {
+        let (line, (steps, bytes, unsynced, waker, has_ended)) = (self.new_id(), Default::default());
+        self.mirrors.insert(line, Queue { steps, bytes, unsynced, waker, has_ended, dropped });
+        line
+    }
+
+    fn push(&mut self, line: LineId, step: Numbered) {
+        match (&self.own_disk, self.mirrors.get_mut(&line)) {
+            (_, Some(queue)) => {
+                queue.bytes += size(&step);
+                queue.steps.push_back(step);
+            }
+            (Some((own, sender)), None) if *own == line => _ = sender.send(step),
+            _ => {}
+        }
+    }
+}
+
+impl Effects<Named, Group> for World {
+    fn days(&self) -> (NaiveDate, NaiveDate) {
+        let now = self.now.naive_utc();
+        (now.date(), now.checked_add_signed(EVE).unwrap_or(now).date())
+    }
+
+    fn name_stream(&mut self, day: NaiveDate) -> Named {
+        let begins = self.now.max(day.and_time(NaiveTime::MIN).and_utc());
+        let (stream, secret) = Stream::new(&self.settings.origin.gateway, begins)
+            .expect("the system has a source of randomness");
+        Named { id: self.new_id(), first_decision: DecisionId::new(&stream, 0), stream, secret }
+    }
+
+    fn send(&mut self, line: LineId, number: u64, named: &Named, step: Step<&Group>) {
+        let of = |kind| mirror::Step { stream: named.id, kind: Some(kind) };
+        let kind = match step {
+            Step::Group(group) => {
+                let (unix_us, mut pieces) = (self.now.timestamp_micros(), group.pieces().peekable());
+                while let Some((rows, decisions)) = pieces.next() {
+                    // Only the last piece completes the step.
+                    let number = number - u64::from(pieces.peek().is_some());
+                    self.push(line, (number, of(Kind::Group(mirror::Group { unix_us, rows, decisions }))));
+                }
+                return;
+            }
+            Step::Begin(seat) => {
+                let Origin { gateway, members } = self.settings.origin.clone();
+                Kind::Begin(mirror::Begin {
+                    stream: named.stream.to_string(),
+                    gateway,
+                    members,
+                    secret: Bytes::copy_from_slice(named.secret.expose()),
+                    seat: seat.number,
+                    seats: seat.of.seats,
+                    far_seats: seat.of.far,
+                })
+            }
+            Step::Confirm => Kind::Confirm(true),
+            Step::Rotate => Kind::Rotate(true),
+            Step::Release => Kind::Release(true),
+            Step::Close => Kind::Close(true),
+        };
+        self.push(line, (number, of(kind)));
+    }
+
+    fn hang_up(&mut self, line: LineId, is_behind: bool) {
+        self.own_disk.take_if(|own| own.0 == line);
+        if let Some(queue) = self.mirrors.get_mut(&line) {
+            queue.has_ended = true;
+            if is_behind {
+                queue.dropped.cancel();
+            }
+        }
+    }
+
+    fn settle(&mut self, group: Group, place: Option<(&Named, u64)>) {
+        self.settled.push((group, place.map(|(named, first)| named.first_decision.after(first))));
+    }
+
+    fn progress(&mut self, Named { stream, .. }: &Named, logged: u64, ended: bool) {
+        if let Some(open) = self.progress.last_mut().filter(|last| !last.ended) {
+            return (open.logged, open.ended) = (logged, ended);
+        }
+        if self.progress.len() == MAX_ENDED_STREAMS {
+            self.progress.remove(0);
+        }
+        self.progress.push(Progress { stream: stream.clone(), logged, ended });
+        self.latest.iter().for_each(|latest| _ = latest.send_replace(Some(stream.clone())));
+    }
+}
+
+impl Queue {
+    fn is_due(&self) -> bool {
+        let is_spaced = || self.unsynced.is_none_or(|(_, sent)| sent.elapsed() >= ENTRY_SPACING);
+        self.has_ended || self.bytes >= PIECE_BYTES || (self.bytes > 0 && is_spaced())
+    }
+
+    fn take_entry(&mut self) -> Option<Entry> {
+        let (mut entry, mut bytes) = (Entry::default(), 0);
+        while let Some(step) = self.steps.pop_front_if(|step| bytes == 0 || bytes + size(step) <= ENTRY_BYTES) {
+            bytes += size(&step);
+            entry.number = step.0;
+            entry.steps.push(step.1);
+        }
+        self.bytes -= bytes;
+        self.unsynced = Some((entry.number, Instant::now()));
+        (bytes > 0).then_some(entry)
+    }
+}
+
+impl futures::Stream for Entries {
+    type Item = Entry;
+
+    fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Entry>> {
+        let mut state = self.0.0.lock();
+        let Some(queue) = state.world.mirrors.get_mut(&self.1) else { return Poll::Ready(None) };
+        if queue.is_due() {
+            return Poll::Ready(queue.take_entry());
+        }
+        queue.waker = Some(context.waker().clone());
+        Poll::Pending
+    }
+}
+
+impl Drop for Registered<'_> {
+    fn drop(&mut self) {
+        let queue = self.0.run(|sequencer, world| {
+            sequencer.lose_line(self.1, world);
+            world.mirrors.remove(&self.1)
+        });
+        queue.and_then(|queue| queue.waker).into_iter().for_each(Waker::wake);
+    }
+}
+
+/// No less than the step takes in a message, but for a beginning's names.
+fn size((_, step): &Numbered) -> usize {
+    40 + if let Some(Kind::Group(group)) = &step.kind { group.decisions.len() } else { 0 }
+}
