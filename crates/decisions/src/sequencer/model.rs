@@ -1,0 +1,365 @@
+//! A model check of [`Sequencer`], [`Closing`] and [`Chain`], as they are shipped.
+//!
+//! It visits every order of a few groups, syncs and mishaps. In each state the gateway then crashes, each copy has
+//! synced any number of steps that it had yet to report, and each disk meets every [`Fate`].
+
+use std::{
+    collections::HashSet,
+    hash::{DefaultHasher, Hash, Hasher},
+};
+
+use charter::Digest;
+
+use super::*;
+use crate::{
+    closing::{Closing, Standing},
+    gaps::{Chain, Coverage},
+    segment::End,
+};
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+const ONE_SITE: [Place; 3] = [Place::OwnDisk, Place::SameSite, Place::SameSite];
+const TWO_SITES: [Place; 3] = [Place::OwnDisk, Place::SameSite, Place::OtherSite];
+
+/// Each changes what surrounds the shipped logic, so that it acts as a mistake in it would.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Flaw {
+    ReportsBeforeSyncing,
+    OneCopyReleases,
+    BeginningNeedsOnlyTwo,
+    ConfirmationNeedsOnlyTwo,
+    UnconfirmedCopyIsSilent,
+    BackupVouches,
+    EmptyDiskVouches,
+    OneCopyCloses,
+    ShipsBeforeRelease,
+    TornCopyIsSilent,
+}
+
+#[derive(Debug, PartialEq)]
+enum Broken {
+    /// One disk, or one site, took a released decision with it.
+    Loss,
+    /// The check passes, though the store lacks a released decision.
+    SilentLoss,
+    /// The check fails, though only one disk, or one site, was harmed.
+    FalseGap,
+    /// Two lines have synced all that they were sent, and yet nothing serves, or a group waits.
+    Stuck,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    Intact,
+    /// It comes back empty, or never.
+    Lost,
+    Torn,
+    /// Its files come back as they were after so many steps.
+    Backup(usize),
+    /// So do its blocks, which no node can tell from a crash.
+    Image(usize),
+}
+
+#[derive(Clone, Hash)]
+struct State {
+    sequencer: Sequencer<usize, ()>,
+    world: World,
+    /// Those that have yet to join.
+    absent: Vec<Place>,
+    lines: LineId,
+    groups_left: u8,
+    mishaps_left: u8,
+}
+
+#[derive(Clone, Default, Hash)]
+struct World {
+    /// Day, the eve, and the next day.
+    hour: u64,
+    streams: Vec<Written>,
+    unsettled: u8,
+}
+
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+struct Written {
+    copies: Vec<Copy>,
+    released: u64,
+    is_announced: bool,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Copy {
+    line: LineId,
+    seat: Seat,
+    steps: Vec<(u64, Step<()>)>,
+    /// It has certainly synced so many.
+    synced: usize,
+}
+
+/// What the store gets from one copy.
+#[derive(Clone, Copy)]
+struct Remains {
+    fate: Fate,
+    stored: u64,
+    closing: Option<Closing>,
+}
+
+impl Effects<usize, ()> for World {
+    fn days(&self) -> (NaiveDate, NaiveDate) {
+        let day = |hour: u64| NaiveDate::default() + chrono::Days::new(hour / 2);
+        (day(self.hour), day(self.hour + 1))
+    }
+
+    fn name_stream(&mut self, _: NaiveDate) -> usize {
+        self.streams.push(Written::default());
+        self.streams.len() - 1
+    }
+
+    fn send(&mut self, line: LineId, number: u64, &stream: &usize, step: Step<&()>) {
+        let copies = &mut self.streams[stream].copies;
+        let step = match step {
+            Step::Begin(seat) => {
+                copies.push(Copy { line, seat, steps: Vec::new(), synced: 0 });
+                Step::Begin(seat)
+            }
+            Step::Confirm => Step::Confirm,
+            Step::Group(()) => Step::Group(()),
+            Step::Rotate => Step::Rotate,
+            Step::Release => Step::Release,
+            Step::Close => Step::Close,
+        };
+        copies.iter_mut().find(|copy| copy.line == line).unwrap().steps.push((number, step));
+    }
+
+    fn hang_up(&mut self, _: LineId, _: bool) {}
+
+    fn settle(&mut self, (): (), place: Option<(&usize, u64)>) {
+        self.unsettled -= 1;
+        if let Some((&stream, first)) = place {
+            assert_eq!(first, self.streams[stream].released);
+            self.streams[stream].released += 1;
+        }
+    }
+
+    fn progress(&mut self, &stream: &usize, released: u64, _: bool) {
+        assert!(released >= self.streams[stream].released);
+        (self.streams[stream].released, self.streams[stream].is_announced) = (released, true);
+    }
+}
+
+impl State {
+    fn successors(&self, flaw: Option<Flaw>) -> Vec<Self> {
+        let mut all = Vec::new();
+        let mut add = |is_mishap: bool, change: &dyn Fn(&mut Self)| {
+            if let Some(mishaps_left) = self.mishaps_left.checked_sub(is_mishap.into()) {
+                all.push(Self { mishaps_left, ..self.clone() });
+                change(all.last_mut().unwrap());
+            }
+        };
+        if self.groups_left > 0 {
+            add(false, &|it| {
+                (it.groups_left, it.world.unsettled) = (it.groups_left - 1, it.world.unsettled + 1);
+                it.sequencer.append((), 1, 1, &mut it.world);
+            });
+        }
+        if !self.absent.is_empty() {
+            add(false, &|it| {
+                it.lines += 1;
+                it.sequencer.add_line(it.lines, it.absent.remove(0), &mut it.world);
+            });
+        }
+        for line in &self.sequencer.lines.all {
+            if let Some(&(number, ..)) = line.owed.front() {
+                add(false, &|it| it.sync(line.id, number, flaw));
+            }
+            add(true, &|it| it.sequencer.let_go(line.id, &mut it.world));
+            add(true, &|it| {
+                it.absent.push(line.place);
+                it.sequencer.lose_line(line.id, &mut it.world);
+            });
+        }
+        for (elapsed, hours) in [(HURRY, 0), (TIMEOUT, 0), (Duration::ZERO, 1), (Duration::ZERO, 2)] {
+            // The eve leads to midnight with no further mishap.
+            add(self.world.hour % 2 + hours != 2 || hours == 2, &|it| {
+                it.world.hour += hours;
+                it.sequencer.tick(elapsed, &mut it.world);
+            });
+        }
+        add(true, &|it| it.sequencer.close(&mut it.world));
+        all
+    }
+
+    fn sync(&mut self, line: LineId, number: u64, flaw: Option<Flaw>) {
+        let has_it = |copy: &Copy| copy.steps.iter().position(|step| step.0 == number);
+        let stream = self.world.streams.iter_mut().find(|it| it.copies.iter().any(|it| has_it(it).is_some()));
+        let copies = &mut stream.unwrap().copies;
+        let own = copies.iter_mut().find(|copy| copy.line == line).unwrap();
+        let at = has_it(own).unwrap();
+        own.synced = at + 1;
+        let enough = match (flaw, own.steps[at].1) {
+            (Some(Flaw::OneCopyReleases), Step::Group(())) => 1,
+            (Some(Flaw::BeginningNeedsOnlyTwo), Step::Begin(_)) => 2,
+            (Some(Flaw::ConfirmationNeedsOnlyTwo), Step::Confirm) => 2,
+            _ => usize::MAX,
+        };
+        let passes_for_all = copies.iter().filter(|copy| copy.synced > at).count() >= enough;
+        let heard = copies.iter().filter(|it| it.line == line || (passes_for_all && it.synced == at));
+        for line in Vec::from_iter(heard.map(|copy| copy.line)) {
+            self.sequencer.synced(line, number, &mut self.world);
+        }
+    }
+
+    fn is_stuck(&self) -> bool {
+        let lines = &self.sequencer.lines.all;
+        let is_at_rest = lines.len() >= 2 && lines.iter().all(|line| line.owed.is_empty() && !line.is_leaving);
+        is_at_rest && (!self.sequencer.is_serving() || self.world.unsettled > 0)
+    }
+}
+
+impl Copy {
+    fn decisions(&self, steps: usize) -> u64 {
+        self.steps[..steps].iter().filter(|step| step.1 == Step::Group(())).count() as u64
+    }
+
+    fn last(&self, steps: usize, wanted: Step<()>) -> Option<usize> {
+        self.steps[..steps].iter().rposition(|step| step.1 == wanted)
+    }
+
+    fn all_remains(&self, flaw: Option<Flaw>) -> Vec<Remains> {
+        let is_early = flaw == Some(Flaw::ReportsBeforeSyncing) && self.decisions(self.synced) > 0;
+        let ships_at = if flaw == Some(Flaw::ShipsBeforeRelease) { Step::Rotate } else { Step::Release };
+        let mut all = Vec::new();
+        for steps in self.synced - usize::from(is_early)..=self.steps.len() {
+            let cut = self.last(steps, ships_at).and_then(|at| self.last(at + 1, Step::Rotate));
+            // Only a group is long enough to be torn.
+            let torn = self.steps.get(steps).filter(|step| step.1 == Step::Group(())).map(|_| Fate::Torn);
+            let older = (0..=steps).flat_map(|steps| [Fate::Backup(steps), Fate::Image(steps)]);
+            for fate in [Fate::Intact, Fate::Lost].into_iter().chain(torn).chain(older) {
+                let remains = self.remains(steps, fate, flaw);
+                let shipped = self.decisions(cut.unwrap_or(0));
+                all.extend([remains, Remains { stored: remains.stored.max(shipped), ..remains }]);
+            }
+        }
+        let mut seen = HashSet::new();
+        all.retain(|it| seen.insert((std::mem::discriminant(&it.fate), it.stored, format!("{:?}", it.closing))));
+        all
+    }
+
+    fn remains(&self, steps: usize, fate: Fate, flaw: Option<Flaw>) -> Remains {
+        let (steps, end) = match (fate, flaw) {
+            (Fate::Intact, _) => (steps, End::Interrupted),
+            (Fate::Lost, Some(Flaw::EmptyDiskVouches)) => (steps.min(2), End::Interrupted),
+            (Fate::Lost, _) => (0, End::Interrupted),
+            (Fate::Torn, _) => (steps, End::Damaged),
+            (Fate::Backup(steps), Some(Flaw::BackupVouches)) | (Fate::Image(steps), _) => (steps, End::Interrupted),
+            (Fate::Backup(steps), _) => (steps, End::Copied),
+        };
+        let end = self.last(steps, Step::Close).map_or(end, |_| End::Closed);
+        let standing = self.last(steps, Step::Confirm).map_or(Standing::Begun, |_| Standing::Confirmed(self.seat));
+        let stored = self.decisions(steps);
+        let closing = Closing::of(standing, end, stored, None).filter(|_| steps > 0);
+        let closing = match flaw {
+            Some(Flaw::OneCopyCloses) if end == End::Interrupted => closing.map(|it| Closing { copy: None, ..it }),
+            Some(Flaw::UnconfirmedCopyIsSilent) if standing == Standing::Begun => None,
+            Some(Flaw::TornCopyIsSilent) if end == End::Damaged => None,
+            _ => closing,
+        };
+        Remains { fate, stored, closing }
+    }
+}
+
+impl Written {
+    /// Judges every choice of one of each copy's remains.
+    fn judge_all(&self, choices: &[Vec<Remains>], chosen: &mut Vec<Remains>) -> Result<(), Broken> {
+        let Some(next) = choices.get(chosen.len()) else { return self.judge(chosen) };
+        for &remains in next {
+            chosen.push(remains);
+            self.judge_all(choices, chosen)?;
+            chosen.pop();
+        }
+        Ok(())
+    }
+
+    fn judge(&self, remains: &[Remains]) -> Result<(), Broken> {
+        let stored = remains.iter().map(|it| it.stored).max().unwrap();
+        let closings = Vec::from_iter(remains.iter().filter_map(|it| it.closing));
+        let passes = |logged, is_announced: bool| {
+            let (name, mut coverage) = (crate::Stream::whole_day(NaiveDate::MIN), Coverage::default());
+            let mut chain = Chain::new(&name, &mut coverage);
+            chain.add_intact(0..stored, Digest([0; _]), None);
+            chain.end(Closing::proven(&closings, logged), logged, None);
+            coverage.gaps.is_empty() || !(is_announced || stored > 0 || !closings.is_empty())
+        };
+        let (copies, harmed) = (self.copies[0].seat.of, set_of(remains.iter().map(|it| it.fate != Fate::Intact)));
+        let is_one_site = copies.far != 0 && (harmed & copies.far == 0 || harmed & !copies.far == 0);
+        let is_one_fault = harmed.count_ones() <= 1 || is_one_site;
+        // Against an image and another fault, only the ledger's count helps. Otherwise it may be as late as it likes.
+        let has_image = remains.iter().any(|it| matches!(it.fate, Fate::Image(_)));
+        let logged = if has_image { self.released } else { 0 };
+        if stored < self.released && is_one_fault {
+            Err(Broken::Loss)
+        } else if stored < self.released && passes(logged, has_image || harmed == copies.all()) {
+            Err(Broken::SilentLoss)
+        } else if is_one_fault && !(passes(0, self.is_announced) && passes(self.released, self.is_announced)) {
+            Err(Broken::FalseGap)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Returns how many states it has visited.
+fn explore(places: &[Place], groups_left: u8, mishaps_left: u8, flaw: Option<Flaw>) -> Result<usize, Broken> {
+    let (sequencer, world) = (Sequencer::new(TIMEOUT, Duration::ZERO), World::default());
+    let first = State { sequencer, world, absent: places.into(), lines: 0, groups_left, mishaps_left };
+    let (mut unvisited, mut seen, mut judged) = (vec![first], HashSet::new(), HashSet::new());
+    while let Some(state) = unvisited.pop() {
+        if state.is_stuck() {
+            return Err(Broken::Stuck);
+        }
+        unvisited.extend(state.successors(flaw).into_iter().filter(|next| seen.insert(fingerprint(next))));
+        for mut stream in state.world.streams {
+            for copy in &mut stream.copies {
+                copy.line = 0;
+                copy.steps.iter_mut().for_each(|step| step.0 = 0);
+            }
+            if judged.insert(fingerprint(&stream)) {
+                let choices = Vec::from_iter(stream.copies.iter().map(|copy| copy.all_remains(flaw)));
+                stream.judge_all(&choices, &mut Vec::new())?;
+            }
+        }
+    }
+    Ok(seen.len())
+}
+
+fn fingerprint(value: &impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+#[test]
+fn no_order_of_mishaps_loses_an_answer_hides_a_loss_or_states_a_false_gap() {
+    for (places, groups, mishaps) in [(&ONE_SITE[..], 2, 0), (&ONE_SITE[..], 1, 1), (&TWO_SITES, 1, 1), (&ONE_SITE[..2], 2, 2), (&ONE_SITE[..], 2, 1),] {
+        let began = std::time::Instant::now();
+        let states = explore(places, groups, mishaps, None).unwrap();
+        println!("{places:?}, {groups} groups, {mishaps} mishaps: {states} states {:?}", began.elapsed());
+    }
+}
+
+#[test]
+fn every_planted_flaw_is_found() {
+    for (flaw, broken) in [
+        (Flaw::ReportsBeforeSyncing, Broken::Loss),
+        (Flaw::OneCopyReleases, Broken::Loss),
+        (Flaw::BeginningNeedsOnlyTwo, Broken::FalseGap),
+        (Flaw::ConfirmationNeedsOnlyTwo, Broken::SilentLoss),
+        (Flaw::UnconfirmedCopyIsSilent, Broken::FalseGap),
+        (Flaw::BackupVouches, Broken::SilentLoss),
+        (Flaw::EmptyDiskVouches, Broken::SilentLoss),
+        (Flaw::OneCopyCloses, Broken::SilentLoss),
+        (Flaw::ShipsBeforeRelease, Broken::FalseGap),
+        (Flaw::TornCopyIsSilent, Broken::FalseGap),
+    ] {
+        assert_eq!(explore(&ONE_SITE, 2, 0, Some(flaw)), Err(broken), "{flaw:?}");
+    }
+}
