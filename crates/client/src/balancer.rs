@@ -5,6 +5,8 @@
 //! - Each gateway has a limit on requests in flight. It falls by a quarter or more when replies show a standing
 //!   queue there, and grows back when they do not, much as TCP Vegas treats its window. The queue then
 //!   stands in the client, where shedding a request costs no gateway anything.
+//! - Slow replies need not mean a queue: the gateway's disks or its mirrors may be slow. A queue grows until it
+//!   fills the limit or nears the deadline, and it shortens when the limit falls. A slow service does neither.
 //! - Second attempts draw on a budget, as in Finagle and gRPC. There is enough for all that one gateway had
 //!   in flight when it died, and after that for one call in ten.
 
@@ -50,11 +52,21 @@ struct Gateway {
     in_flight: usize,
     limit: f64,
     last_decrease: Instant,
-    /// When the present run of slow replies began.
-    slow_since: Option<Instant>,
+    slow: Option<SlowRun>,
     fastest_reply: Option<Duration>,
+    /// What a reply now takes with no queue, if sending less has shown that to be more than the fastest.
+    service_time: Duration,
     /// When it last replied, or when it was given work after having none, whichever is later.
     quiet_since: Instant,
+}
+
+/// An unbroken run of slow replies.
+struct SlowRun {
+    since: Instant,
+    /// A call has had to wait for room meanwhile.
+    has_filled_the_limit: bool,
+    /// How many were in flight when it first lowered the limit, and how long a reply then took.
+    before_decrease: Option<(usize, Duration)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,8 +84,9 @@ impl Balancer {
             in_flight: 0,
             limit: options.connections as f64,
             last_decrease: now,
-            slow_since: None,
+            slow: None,
             fastest_reply: None,
+            service_time: Duration::ZERO,
             quiet_since: now,
         };
         let credit = options.connections * CALLS_PER_RETRY;
@@ -86,6 +99,8 @@ impl Balancer {
         let chosen = self.best(&[], now)?;
         let gateway = &self.gateways[chosen];
         if gateway.in_flight as f64 >= gateway.limit {
+            let full = self.gateways.iter_mut().filter(|it| it.in_flight as f64 >= it.limit);
+            full.flat_map(|it| &mut it.slow).for_each(|slow| slow.has_filled_the_limit = true);
             return None;
         }
         self.turn = chosen + 1;
@@ -127,22 +142,7 @@ impl Balancer {
                 gateway.quiet_since = now;
                 gateway.decrease_limit(DECREASE, sent, now);
             }
-            Ending::Answered => {
-                let took = now.saturating_duration_since(sent);
-                let fastest = gateway.fastest_reply.map_or(took, |fastest| fastest.min(took));
-                (gateway.quiet_since, gateway.fastest_reply) = (now, Some(fastest));
-                let prompt = fastest + options.deadline / 5;
-                if took > prompt {
-                    // As in CoDel, only a queue that stands is overload. A burst or a stall clears by itself.
-                    if now >= *gateway.slow_since.get_or_insert(now) + options.deadline * 2 / 3 {
-                        // By Little's law, this share of the requests in flight would make replies prompt.
-                        gateway.decrease_limit(prompt.div_duration_f64(took).min(DECREASE), sent, now);
-                    }
-                } else {
-                    gateway.slow_since = None;
-                    gateway.limit = (gateway.limit + INCREASE).min(options.connections as f64);
-                }
-            }
+            Ending::Answered => gateway.hear_answer(options, sent, now),
         }
     }
 
@@ -205,6 +205,33 @@ impl Balancer {
 }
 
 impl Gateway {
+    fn hear_answer(&mut self, options: Options, sent: Instant, now: Instant) {
+        let (took, most_of_deadline) = (now.saturating_duration_since(sent), options.deadline * 2 / 3);
+        let fastest = self.fastest_reply.map_or(took, |fastest| fastest.min(took));
+        (self.quiet_since, self.fastest_reply) = (now, Some(fastest));
+        self.service_time = self.service_time.min(took);
+        let prompt = fastest.max(self.service_time) + options.deadline / 5;
+        if took <= prompt {
+            self.slow = None;
+            self.limit = (self.limit + INCREASE).min(options.connections as f64);
+            return;
+        }
+        let slow = self.slow.get_or_insert(SlowRun { since: now, has_filled_the_limit: false, before_decrease: None });
+        // As in CoDel, only a queue that stands is overload. A burst or a stall clears by itself.
+        let stands = now >= slow.since + most_of_deadline && sent >= self.last_decrease;
+        if !stands || !(slow.has_filled_the_limit || took > most_of_deadline) {
+            return;
+        }
+        let (were_in_flight, had_taken) = *slow.before_decrease.get_or_insert((self.in_flight, took));
+        if self.limit <= were_in_flight as f64 / 3.0 && took >= had_taken * 2 / 3 {
+            self.service_time = took.min(most_of_deadline);
+        }
+        if took > self.service_time + options.deadline / 5 {
+            // By Little's law, this share of the requests in flight would make replies prompt.
+            self.decrease_limit(prompt.div_duration_f64(took).min(DECREASE), sent, now);
+        }
+    }
+
     fn mark_down(&mut self, now: Instant) {
         if self.state == State::Up {
             self.state = State::Down { probe_at: now + PROBE_INTERVAL };
@@ -233,6 +260,10 @@ mod tests {
         balancer: Balancer,
         now: Instant,
         queues: Vec<VecDeque<Instant>>,
+        /// How long a reply then waits for the disks, which takes none of a gateway's capacity.
+        delay: Duration,
+        /// Those replies: when each is due, its gateway, and when its request was sent.
+        delayed: VecDeque<(Instant, usize, Instant)>,
     }
 
     impl Simulation {
@@ -243,6 +274,8 @@ mod tests {
                 balancer: Balancer::new(gateways, options, now),
                 now,
                 queues: vec![VecDeque::new(); gateways],
+                delay: Duration::ZERO,
+                delayed: VecDeque::new(),
             }
         }
 
@@ -261,11 +294,13 @@ mod tests {
                 }
                 self.now += MS;
                 for (gateway, (queue, &capacity)) in self.queues.iter_mut().zip(capacities).enumerate() {
-                    for sent in queue.drain(..capacity.min(queue.len())) {
-                        self.balancer.observe(gateway, Ending::Answered, sent, self.now);
-                        self.balancer.release(gateway);
-                        latencies.push(self.now - sent);
-                    }
+                    let served = queue.drain(..capacity.min(queue.len()));
+                    self.delayed.extend(served.map(|sent| (self.now + self.delay, gateway, sent)));
+                }
+                while let Some((_, gateway, sent)) = self.delayed.pop_front_if(|reply| reply.0 <= self.now) {
+                    self.balancer.observe(gateway, Ending::Answered, sent, self.now);
+                    self.balancer.release(gateway);
+                    latencies.push(self.now - sent);
                 }
             }
             latencies
@@ -283,6 +318,30 @@ mod tests {
         assert_eq!(within(&simulation.run(60, &[10, 10]), 150 * MS), 20_000);
         simulation.run(10, &[10, 10]);
         assert_eq!(within(&simulation.run(10, &[10, 10]), MS), 10_000);
+    }
+
+    #[test]
+    fn a_service_that_turns_slow_is_sent_everything_and_can_still_be_overloaded() {
+        for delay in [40, 60, 90] {
+            let mut simulation = Simulation::new(2);
+            simulation.run(30, &[20, 20]);
+            simulation.delay = delay * MS;
+            let latencies = [simulation.run(30, &[20, 20]), simulation.run(0, &[20, 20])].concat();
+            assert_eq!(within(&latencies, 150 * MS), 30_000);
+            simulation.run(120, &[20, 20]);
+            for _ in 0..10 {
+                assert!(within(&simulation.run(120, &[20, 20]), 150 * MS) >= 36_000, "{delay}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_service_that_takes_most_of_the_deadline_is_sent_everything_once_less_has_not_helped() {
+        let mut simulation = Simulation::new(2);
+        simulation.run(30, &[20, 20]);
+        simulation.delay = 120 * MS;
+        simulation.run_for(2000, 30, &[20, 20]);
+        assert_eq!(within(&simulation.run(30, &[20, 20]), 150 * MS), 30_000);
     }
 
     #[test]
