@@ -65,8 +65,8 @@ struct SlowRun {
     since: Instant,
     /// A call has had to wait for room meanwhile.
     has_filled_the_limit: bool,
-    /// How many were in flight when it first lowered the limit, and how long a reply then took.
-    before_decrease: Option<(usize, Duration)>,
+    /// When it first lowered the limit, how many were then in flight, and how long the last of those took.
+    before_decrease: Option<(Instant, usize, Duration)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -217,12 +217,15 @@ impl Gateway {
             return;
         }
         let slow = self.slow.get_or_insert(SlowRun { since: now, has_filled_the_limit: false, before_decrease: None });
+        if let Some((_, _, had_taken)) = slow.before_decrease.as_mut().filter(|before| sent < before.0) {
+            *had_taken = took;
+        }
         // As in CoDel, only a queue that stands is overload. A burst or a stall clears by itself.
         let stands = now >= slow.since + most_of_deadline && sent >= self.last_decrease;
         if !stands || !(slow.has_filled_the_limit || took > most_of_deadline) {
             return;
         }
-        let (were_in_flight, had_taken) = *slow.before_decrease.get_or_insert((self.in_flight, took));
+        let (_, were_in_flight, had_taken) = *slow.before_decrease.get_or_insert((now, self.in_flight, took));
         if self.limit <= were_in_flight as f64 / 3.0 && took >= had_taken * 2 / 3 {
             self.service_time = took.min(most_of_deadline);
         }

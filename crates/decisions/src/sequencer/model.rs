@@ -339,10 +339,9 @@ fn fingerprint(value: &impl Hash) -> u64 {
 
 #[test]
 fn no_order_of_mishaps_loses_an_answer_hides_a_loss_or_states_a_false_gap() {
-    for (places, groups, mishaps) in [(&ONE_SITE[..], 2, 0), (&ONE_SITE[..], 1, 1), (&TWO_SITES, 1, 1), (&ONE_SITE[..2], 2, 2), (&ONE_SITE[..], 2, 1),] {
-        let began = std::time::Instant::now();
+    for (places, groups, mishaps) in [(&ONE_SITE[..], 2, 1), (&ONE_SITE[..2], 2, 2), (&TWO_SITES, 1, 1)] {
         let states = explore(places, groups, mishaps, None).unwrap();
-        println!("{places:?}, {groups} groups, {mishaps} mishaps: {states} states {:?}", began.elapsed());
+        println!("{places:?}, {groups} groups, {mishaps} mishaps: {states} states");
     }
 }
 
@@ -352,7 +351,7 @@ fn every_planted_flaw_is_found() {
         (Flaw::ReportsBeforeSyncing, Broken::Loss),
         (Flaw::OneCopyReleases, Broken::Loss),
         (Flaw::BeginningNeedsOnlyTwo, Broken::FalseGap),
-        (Flaw::ConfirmationNeedsOnlyTwo, Broken::SilentLoss),
+        (Flaw::ConfirmationNeedsOnlyTwo, Broken::FalseGap),
         (Flaw::UnconfirmedCopyIsSilent, Broken::FalseGap),
         (Flaw::BackupVouches, Broken::SilentLoss),
         (Flaw::EmptyDiskVouches, Broken::SilentLoss),

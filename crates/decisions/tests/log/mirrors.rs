@@ -1,4 +1,4 @@
-//! The second copy: a gateway's log joined to real mirrors, with no network between them.
+//! The further copies: a gateway's log joined to real mirrors, with no network between them.
 
 use cluster::wire::mirror::{Begin, Entry, Step, step::Kind};
 use decisions::{Entries, Mirror};
@@ -165,7 +165,7 @@ async fn l25_one_of_two_mirrors_cannot_say_where_a_stream_ended() {
 }
 
 #[tokio::test]
-async fn l25_a_gateways_own_disk_says_where_a_stream_ended_without_its_mirrors() {
+async fn l25_a_gateways_own_disk_and_either_mirror_say_where_a_stream_ended() {
     let site = Site::with_one_segment();
     let _ahead = site.crash_with_a_lagging_mirror(true).await;
     let stream = Search::default().check(&site.store).await.unwrap().gaps.remove(0).stream;
@@ -202,6 +202,85 @@ async fn l26_a_mirror_that_never_heard_of_a_stream_leaves_no_gap() {
     let (rows, gaps) = site.logged().await;
     assert_eq!(rows, [0, 1]);
     assert_eq!(gaps, [], "a whole log has a gap");
+}
+
+#[tokio::test]
+async fn a_gateways_own_disk_is_only_one_of_three_copies() {
+    let site = Site::with_one_segment();
+    let log = site.unmirrored().await;
+    let (first, _second) = (site.join(&log, "first").await, site.join(&log, "second").await);
+    record(&log, 0..2).await.unwrap();
+    crash(log).await;
+    site.recover().await;
+    assert_eq!(site.logged().await, (vec![0, 1], vec![(2, None, Loss::Unclosed)]));
+    first.ship().await;
+    assert_eq!(site.logged().await, whole(0..2));
+}
+
+#[tokio::test]
+async fn two_mirrors_do_without_the_gateways_disk_until_it_works_again() {
+    let site = Site::with_one_segment();
+    let log = site.unmirrored().await;
+    let (first, second) = (site.join(&log, "first").await, site.join(&log, "second").await);
+    record(&log, 0..2).await.unwrap();
+    fs::rename(&site.settings.folder, site.path("dead")).unwrap();
+    fs::write(&site.settings.folder, "not a folder").unwrap();
+    record(&log, 2..4).await.unwrap();
+    eventually(|| !log.lines().have_own_disk()).await;
+    record(&log, 4..6).await.unwrap();
+    fs::remove_file(&site.settings.folder).unwrap();
+    eventually(|| log.lines().have_own_disk()).await;
+    record(&log, 6..8).await.unwrap();
+    crash(log).await;
+    tokio::join!(first.ship(), second.ship());
+    assert_eq!(site.logged().await, whole(0..8));
+}
+
+#[tokio::test]
+async fn a_mirror_converts_nothing_that_the_store_has_and_can_still_send_it_again() {
+    let site = Site::new();
+    let log = site.unmirrored().await;
+    let joined = site.join(&log, "mirror").await;
+    for group in [0..2, 2..4, 4..6] {
+        record(&log, group).await.unwrap();
+    }
+    stop(log).await;
+    joined.call.await.unwrap();
+    let files = site.files("store", ".parquet");
+    fs::write(&files[1], "damaged").unwrap();
+
+    let (counts, stopping) = (Counts::default(), CancellationToken::new());
+    stopping.cancel();
+    let open = async |stopping| Mirror::open(&site.path("mirror"), site.store.clone(), counts.clone(), stopping).await;
+    open(stopping).await.unwrap().ship().await;
+    assert_eq!((counts.stored.get(), site.logged().await), (2, whole(0..6)));
+
+    fs::remove_dir_all(site.path("store/decisions")).unwrap();
+    let mirror = open(CancellationToken::new()).await.unwrap();
+    tokio::select! {
+        () = mirror.ship() => unreachable!(),
+        () = eventually(|| site.files("store/decisions", "").len() == files.len() + 1) => {}
+    }
+    assert_eq!(site.logged().await, whole(0..6));
+}
+
+#[tokio::test]
+async fn groups_are_sent_without_waiting_for_earlier_ones_and_need_no_runtime() {
+    let site = Site::with_one_segment();
+    let log = site.unmirrored().await;
+    let joined = site.join(&log, "mirror").await;
+    joined.is_frozen.send_replace(true);
+    let append = |customer: &str| {
+        let mut records = decisions::Records::default();
+        (0..2).for_each(|_| records.push(&decision(customer)));
+        log.append(&records)
+    };
+    let tickets = std::thread::scope(|scope| scope.spawn(|| ["1", "2", "the third"].map(append)).join().unwrap());
+    let segment = site.files("disk", ".msgpack").remove(0);
+    eventually(|| fs::read(&segment).unwrap().windows(9).any(|it| it == b"the third")).await;
+    joined.is_frozen.send_replace(false);
+    let wait = || tickets.map(|ticket| futures::executor::block_on(ticket).unwrap().sequence);
+    assert_eq!(tokio::task::spawn_blocking(wait).await.unwrap(), [0, 2, 4]);
 }
 
 #[tokio::test]
@@ -262,7 +341,10 @@ async fn a_segment_that_is_damaged_on_one_disk_is_no_gap_whichever_chain_is_foll
     stop(log).await;
     let closing = site.files("store", "_closed").remove(0);
     fs::write(&site.files("mirror", ".msgpack")[0], "damaged").unwrap();
+    // Otherwise the mirror would take the gateway's files, and never read its own.
+    fs::rename(site.path("store/decisions"), site.path("decisions")).unwrap();
     joined.ship().await;
+    copy(&site.path("decisions"), &site.path("store"));
     assert_eq!(site.files("store", ".parquet").len(), 5, "the mirror has had to begin a chain of its own");
     assert_eq!(site.logged().await, whole(0..6));
 

@@ -273,6 +273,34 @@ async fn a_gateway_that_cannot_write_refuses_by_every_protocol_until_it_can() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_with_two_mirrors_answers_whatever_its_own_disk_does() {
+    let mut consortium = Consortium::up().await;
+    consortium.train().await;
+    let dir = consortium.cluster.dir.clone();
+    let preload = consortium.preload("faulty-disk", &format!("#define FOLDER {:?}{FAULTY_DISK}", text(&dir)));
+    consortium.kill(GATEWAY).await;
+    consortium.run_under(GATEWAY, &["env", &preload]);
+    restart(&mut consortium).await;
+
+    let (client, gateway) = (consortium.client(), consortium.nodes(GATEWAY).remove(0));
+    let has_copies = async |own| {
+        gateway.metric("tribunal_decision_own_copy").await == Some(own)
+            && gateway.metric("tribunal_decision_mirrors").await == Some(2.0)
+    };
+    let (path, body) = &requests(&consortium.customers()[0].to_string(), "A-1")[0];
+    for fault in ["failing", "full", "hung"] {
+        eventually("there are three copies", async || has_copies(1.0).await).await;
+        fs::write(dir.join(fault), "").unwrap();
+        assert_eq!(client.post(0, path, body.clone()).await.unwrap().0, 200, "{fault}");
+        eventually("the disk is left out", async || has_copies(0.0).await).await;
+        assert_eq!(client.post(0, path, body.clone()).await.unwrap().0, 200, "{fault}");
+        fs::remove_file(dir.join(fault)).unwrap();
+    }
+    eventually("the log is whole", async || coverage(&consortium).await["gaps"] == json!([])).await;
+    eventually("it has each once", async || logged(&consortium, &["--application-id", "A-1"]).await.len() == 6).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_malformed_request_is_not_logged_and_a_record_with_another_outcome_is_not_explained() {
     let consortium = serving(60_000).await;
     let (client, customer) = (consortium.client(), consortium.customers()[0]);
