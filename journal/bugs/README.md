@@ -9,7 +9,6 @@ These gaps remain behind a fix. Each has a test that is expected to fail, and a 
 
 | bug | what is left |
 |---|---|
-| L26 | Since the fix of L25, a mirror that never heard of a stream leaves it `unclosed` if the gateway's disk is lost. |
 | R26 | An embedder that both of the bank's records have forgotten has no say at a new gateway, if none of its peers ever heard of it. |
 
 Testers read these leads from the code, or saw them only in passing, and had no time to follow them:

@@ -216,7 +216,11 @@ impl Gateway {
             self.limit = (self.limit + INCREASE).min(options.connections as f64);
             return;
         }
-        let slow = self.slow.get_or_insert(SlowRun { since: now, has_filled_the_limit: false, before_decrease: None });
+        let slow = self.slow.get_or_insert(SlowRun {
+            since: now,
+            has_filled_the_limit: false,
+            before_decrease: None,
+        });
         if let Some((_, _, had_taken)) = slow.before_decrease.as_mut().filter(|before| sent < before.0) {
             *had_taken = took;
         }

@@ -105,7 +105,8 @@ impl Closing {
     pub fn proven(all: &[Self], logged: u64) -> Option<Self> {
         let longest = *all.iter().max_by_key(|it| (it.decisions, !it.recovered, it.last.is_some()))?;
         let needs_no_other = |it: &Self| it.former_seat.is_none() && it.copy.is_none();
-        let at_least = all.iter().filter(|it| it.copy.is_some()).map(|it| it.decisions).fold(logged, u64::max);
+        let at_least =
+            all.iter().filter(|it| it.copy.is_some()).map(|it| it.decisions).fold(logged, u64::max);
         let is_proven = all.iter().any(|it| needs_no_other(it) && it.decisions >= at_least)
             || Self::enough_are_whole(all, logged)
             || Self::every_former_seat_is_heard(all);

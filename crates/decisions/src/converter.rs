@@ -101,7 +101,9 @@ impl Converter {
                 match self.retire(segment, segments.get(at + 1).map(|next| next.first), &mut round).await {
                     Ok(Outcome::Done) => continue,
                     Ok(Outcome::BeingWritten) => {}
-                    Ok(Outcome::Awaited) => _ = self.awaited.lock().insert(stream.clone(), round.waiting_since),
+                    Ok(Outcome::Awaited) => {
+                        _ = self.awaited.lock().insert(stream.clone(), round.waiting_since)
+                    }
                     Err(error) => tracing::error!("cannot convert {}: {error:#}", segment.path.display()),
                 }
                 break;
@@ -141,7 +143,12 @@ impl Converter {
     }
 
     /// Keeps the store's file for the segment, if it has one that is intact and signed, and returns its digest.
-    async fn fetch(&self, Listed { stream, first, .. }: &Listed, end: u64, round: &mut Round) -> Option<Digest> {
+    async fn fetch(
+        &self,
+        Listed { stream, first, .. }: &Listed,
+        end: u64,
+        round: &mut Round,
+    ) -> Option<Digest> {
         let store = &self.outbox.store;
         // After a failure the listing stays empty, so that a silent store costs a round only one wait.
         let names = match round.stored.replace(Vec::new()) {
@@ -215,7 +222,8 @@ fn replace_with_link(Listed { stream, path, .. }: &Listed, link: Option<(u64, Di
     // The segment's bytes and its old link may go only once it cannot come back under its old name.
     fs::File::open(path.with_file_name(""))?.sync_all()?;
     link.iter().try_for_each(|link| fs::File::create(link).map(drop))?;
-    let mut old_links = beside(path, stream)?.filter(|it| it.link.is_some() && Some(&it.path) != link.as_ref());
+    let mut old_links =
+        beside(path, stream)?.filter(|it| it.link.is_some() && Some(&it.path) != link.as_ref());
     Ok(old_links.try_for_each(|old| fs::remove_file(old.path))?)
 }
 

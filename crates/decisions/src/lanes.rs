@@ -53,7 +53,8 @@ impl Lanes {
 
 impl Group {
     fn begin(lines: Lines) -> Arc<Self> {
-        let group = Arc::new(Self { stage: Stage::Filling(Records::default()).into(), outcome: SetOnce::new() });
+        let group =
+            Arc::new(Self { stage: Stage::Filling(Records::default()).into(), outcome: SetOnce::new() });
         let own = group.clone();
         tokio::spawn(async move {
             // Requests that have already arrived on this thread join the group first.

@@ -50,6 +50,6 @@ pub use lines::{Entries, Lines, Progress};
 pub use log::{Log, Settings};
 pub use mirror::Mirror;
 pub use outbox::Counts;
-pub use search::{Search, Witnessed, count, has_arrived};
 pub use records::{Records, Ticket, Unavailable};
+pub use search::{Search, Witnessed, count, has_arrived};
 pub use stream::{Origin, Stream};

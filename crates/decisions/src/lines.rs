@@ -321,7 +321,8 @@ impl Queue {
 
     fn take_entry(&mut self) -> Option<Entry> {
         let (mut entry, mut bytes) = (Entry::default(), 0);
-        while let Some(step) = self.steps.pop_front_if(|step| bytes == 0 || bytes + size(step) <= ENTRY_BYTES) {
+        while let Some(step) = self.steps.pop_front_if(|step| bytes == 0 || bytes + size(step) <= ENTRY_BYTES)
+        {
             bytes += size(&step);
             entry.number = step.0;
             entry.steps.push(step.1);

@@ -76,7 +76,8 @@ impl Log {
     /// Nothing is recorded until one of its [`Self::lines`] is fed, and nothing reaches the store unless
     /// [`Self::ship`] is running.
     pub async fn open(settings: Settings, store: Store) -> anyhow::Result<Self> {
-        let converter = Converter::new(Outbox::open(&settings.outbox, store, settings.counts.clone()).await?)?;
+        let converter =
+            Converter::new(Outbox::open(&settings.outbox, store, settings.counts.clone()).await?)?;
         let (folder, tick) = (settings.folder.clone(), TICK.min(settings.timeout / 4));
         let ((announcer, latest), (_ticking, dropped)) = (watch::channel(None), mpsc::channel());
         let lines = Lines::new(settings, announcer.clone());
@@ -190,7 +191,9 @@ impl OwnDisk {
                 pause = RETRY;
             }
             let failed = Instant::now();
-            while failed.elapsed() < if self.lines.are_enough() { pause } else { RETRY } && !self.lines.is_closed() {
+            while failed.elapsed() < if self.lines.are_enough() { pause } else { RETRY }
+                && !self.lines.is_closed()
+            {
                 thread::sleep(TICK);
             }
             pause = LONGEST_RETRY.min(pause * 2);

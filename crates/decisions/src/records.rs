@@ -63,7 +63,10 @@ impl Records {
 impl Group {
     pub fn of(Records { rows, bytes, cuts }: &Records) -> (Self, Ticket) {
         let (released, ticket) = oneshot::channel();
-        (Self { rows: *rows, bytes: Bytes::copy_from_slice(bytes), cuts: cuts.clone(), released }, Ticket(ticket))
+        (
+            Self { rows: *rows, bytes: Bytes::copy_from_slice(bytes), cuts: cuts.clone(), released },
+            Ticket(ticket),
+        )
     }
 
     /// Whole decisions, and how many they are, in pieces that fit a message.

@@ -94,7 +94,8 @@ impl Segment {
         let identity = Identity::of(&file.metadata()?);
         let (unwritten, entry) = Default::default();
         let mut segment = Self { path, file, identity, length: 0, zeroed: 0, unwritten, entry };
-        segment.add(&Entry::Header(header.origin.clone(), identity, Some(header.secret.clone()), None), &[])?;
+        segment
+            .add(&Entry::Header(header.origin.clone(), identity, Some(header.secret.clone()), None), &[])?;
         segment.add_standing(header.standing)?;
         Ok(segment)
     }
@@ -282,7 +283,8 @@ mod tests {
         let identity = Identity { inode: 1, created: None };
         let header = Earlier::Header(Origin::default(), identity, Some(Secret::new([7; _])));
         let payload = rmp_serde::to_vec(&header).unwrap();
-        let mut bytes = rmp_serde::to_vec(&(crc32fast::hash(&payload), serde_bytes::Bytes::new(&payload))).unwrap();
+        let mut bytes =
+            rmp_serde::to_vec(&(crc32fast::hash(&payload), serde_bytes::Bytes::new(&payload))).unwrap();
         bytes.push(0);
         let contents = Contents::read(&bytes, identity);
         assert!(contents.end == End::Interrupted && contents.secret.is_some());

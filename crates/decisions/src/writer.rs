@@ -3,14 +3,7 @@
 //! Whatever needs syncing is synced at the same time. So a new segment costs the answers one sync's wait more, where
 //! its header, its name, and the end of the segment before would cost four in turn.
 
-use std::{
-    collections::BTreeMap,
-    fs::File,
-    io, mem,
-    path::PathBuf,
-    sync::Arc,
-    thread,
-};
+use std::{collections::BTreeMap, fs::File, io, mem, path::PathBuf, sync::Arc, thread};
 
 use charter::Secret;
 use cluster::wire::mirror::{Begin, Group, Step, step::Kind};
@@ -54,7 +47,14 @@ impl Writer {
     /// Tries the disk first. Each line that joins costs the gateway a stream, so one that would fail must not.
     pub fn new(disk: Disk, folder: PathBuf, segment_finished: Arc<Notify>) -> io::Result<Self> {
         disk.try_out(&folder)?;
-        Ok(Self { disk, folder, open: BTreeMap::new(), finishing: Vec::new(), has_new_names: false, segment_finished })
+        Ok(Self {
+            disk,
+            folder,
+            open: BTreeMap::new(),
+            finishing: Vec::new(),
+            has_new_names: false,
+            segment_finished,
+        })
     }
 
     /// When this returns, the steps would survive a loss of power. With none, it sees that the files are still there.
@@ -126,7 +126,8 @@ impl Writer {
 
     fn sync(&mut self, others: &mut [&mut Segment]) -> io::Result<()> {
         let open = self.open.values_mut().flat_map(|it| it.held_back.iter_mut().chain([&mut it.segment]));
-        let mut segments = Vec::from_iter(others.iter_mut().map(|it| &mut **it).chain(open).chain(&mut self.finishing));
+        let mut segments =
+            Vec::from_iter(others.iter_mut().map(|it| &mut **it).chain(open).chain(&mut self.finishing));
         segments.retain(|segment| segment.is_dirty());
         let folder = mem::take(&mut self.has_new_names).then(|| File::open(&self.folder)).transpose()?;
         thread::scope(|scope| {

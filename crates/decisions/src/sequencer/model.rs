@@ -210,7 +210,8 @@ impl State {
 
     fn is_stuck(&self) -> bool {
         let lines = &self.sequencer.lines.all;
-        let is_at_rest = lines.len() >= 2 && lines.iter().all(|line| line.owed.is_empty() && !line.is_leaving);
+        let is_at_rest =
+            lines.len() >= 2 && lines.iter().all(|line| line.owed.is_empty() && !line.is_leaving);
         is_at_rest && (!self.sequencer.is_serving() || self.world.unsettled > 0)
     }
 }
@@ -240,7 +241,9 @@ impl Copy {
             }
         }
         let mut seen = HashSet::new();
-        all.retain(|it| seen.insert((std::mem::discriminant(&it.fate), it.stored, format!("{:?}", it.closing))));
+        all.retain(|it| {
+            seen.insert((std::mem::discriminant(&it.fate), it.stored, format!("{:?}", it.closing)))
+        });
         all
     }
 
@@ -250,15 +253,20 @@ impl Copy {
             (Fate::Lost, Some(Flaw::EmptyDiskVouches)) => (steps.min(2), End::Interrupted),
             (Fate::Lost, _) => (0, End::Interrupted),
             (Fate::Torn, _) => (steps, End::Damaged),
-            (Fate::Backup(steps), Some(Flaw::BackupVouches)) | (Fate::Image(steps), _) => (steps, End::Interrupted),
+            (Fate::Backup(steps), Some(Flaw::BackupVouches)) | (Fate::Image(steps), _) => {
+                (steps, End::Interrupted)
+            }
             (Fate::Backup(steps), _) => (steps, End::Copied),
         };
         let end = self.last(steps, Step::Close).map_or(end, |_| End::Closed);
-        let standing = self.last(steps, Step::Confirm).map_or(Standing::Begun, |_| Standing::Confirmed(self.seat));
+        let standing =
+            self.last(steps, Step::Confirm).map_or(Standing::Begun, |_| Standing::Confirmed(self.seat));
         let stored = self.decisions(steps);
         let closing = Closing::of(standing, end, stored, None).filter(|_| steps > 0);
         let closing = match flaw {
-            Some(Flaw::OneCopyCloses) if end == End::Interrupted => closing.map(|it| Closing { copy: None, ..it }),
+            Some(Flaw::OneCopyCloses) if end == End::Interrupted => {
+                closing.map(|it| Closing { copy: None, ..it })
+            }
             Some(Flaw::UnconfirmedCopyIsSilent) if standing == Standing::Begun => None,
             Some(Flaw::TornCopyIsSilent) if end == End::Damaged => None,
             _ => closing,
@@ -289,7 +297,8 @@ impl Written {
             chain.end(Closing::proven(&closings, logged), logged, None);
             coverage.gaps.is_empty() || !(is_announced || stored > 0 || !closings.is_empty())
         };
-        let (copies, harmed) = (self.copies[0].seat.of, set_of(remains.iter().map(|it| it.fate != Fate::Intact)));
+        let (copies, harmed) =
+            (self.copies[0].seat.of, set_of(remains.iter().map(|it| it.fate != Fate::Intact)));
         let is_one_site = copies.far != 0 && (harmed & copies.far == 0 || harmed & !copies.far == 0);
         let is_one_fault = harmed.count_ones() <= 1 || is_one_site;
         // Against an image and another fault, only the ledger's count helps. Otherwise it may be as late as it likes.
@@ -299,7 +308,8 @@ impl Written {
             Err(Broken::Loss)
         } else if stored < self.released && passes(logged, has_image || harmed == copies.all()) {
             Err(Broken::SilentLoss)
-        } else if is_one_fault && !(passes(0, self.is_announced) && passes(self.released, self.is_announced)) {
+        } else if is_one_fault && !(passes(0, self.is_announced) && passes(self.released, self.is_announced))
+        {
             Err(Broken::FalseGap)
         } else {
             Ok(())

@@ -251,7 +251,9 @@ async fn a_mirror_converts_nothing_that_the_store_has_and_can_still_send_it_agai
 
     let (counts, stopping) = (Counts::default(), CancellationToken::new());
     stopping.cancel();
-    let open = async |stopping| Mirror::open(&site.path("mirror"), site.store.clone(), counts.clone(), stopping).await;
+    let open = async |stopping| {
+        Mirror::open(&site.path("mirror"), site.store.clone(), counts.clone(), stopping).await
+    };
     open(stopping).await.unwrap().ship().await;
     assert_eq!((counts.stored.get(), site.logged().await), (2, whole(0..6)));
 
@@ -275,7 +277,8 @@ async fn groups_are_sent_without_waiting_for_earlier_ones_and_need_no_runtime() 
         (0..2).for_each(|_| records.push(&decision(customer)));
         log.append(&records)
     };
-    let tickets = std::thread::scope(|scope| scope.spawn(|| ["1", "2", "the third"].map(append)).join().unwrap());
+    let tickets =
+        std::thread::scope(|scope| scope.spawn(|| ["1", "2", "the third"].map(append)).join().unwrap());
     let segment = site.files("disk", ".msgpack").remove(0);
     eventually(|| fs::read(&segment).unwrap().windows(9).any(|it| it == b"the third")).await;
     joined.is_frozen.send_replace(false);

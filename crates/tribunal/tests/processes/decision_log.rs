@@ -297,7 +297,10 @@ async fn a_gateway_with_two_mirrors_answers_whatever_its_own_disk_does() {
         fs::remove_file(dir.join(fault)).unwrap();
     }
     eventually("the log is whole", async || coverage(&consortium).await["gaps"] == json!([])).await;
-    eventually("it has each once", async || logged(&consortium, &["--application-id", "A-1"]).await.len() == 6).await;
+    eventually("it has each once", async || {
+        logged(&consortium, &["--application-id", "A-1"]).await.len() == 6
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
