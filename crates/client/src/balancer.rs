@@ -65,8 +65,15 @@ struct SlowRun {
     since: Instant,
     /// A call has had to wait for room meanwhile.
     has_filled_the_limit: bool,
-    /// When it first lowered the limit, how many were then in flight, and how long the last of those took.
-    before_decrease: Option<(Instant, usize, Duration)>,
+    trial: Option<Trial>,
+}
+
+/// Whether sending less makes replies quicker.
+struct Trial {
+    began: Instant,
+    /// How many were then in flight, and how long the last of those took.
+    in_flight: usize,
+    took: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -216,21 +223,19 @@ impl Gateway {
             self.limit = (self.limit + INCREASE).min(options.connections as f64);
             return;
         }
-        let slow = self.slow.get_or_insert(SlowRun {
-            since: now,
-            has_filled_the_limit: false,
-            before_decrease: None,
-        });
-        if let Some((_, _, had_taken)) = slow.before_decrease.as_mut().filter(|before| sent < before.0) {
-            *had_taken = took;
+        let slow = self.slow.get_or_insert(SlowRun { since: now, has_filled_the_limit: false, trial: None });
+        if let Some(trial) = slow.trial.as_mut().filter(|trial| sent < trial.began) {
+            trial.took = took;
         }
         // As in CoDel, only a queue that stands is overload. A burst or a stall clears by itself.
         let stands = now >= slow.since + most_of_deadline && sent >= self.last_decrease;
         if !stands || !(slow.has_filled_the_limit || took > most_of_deadline) {
             return;
         }
-        let (_, were_in_flight, had_taken) = *slow.before_decrease.get_or_insert((now, self.in_flight, took));
-        if self.limit <= were_in_flight as f64 / 3.0 && took >= had_taken * 2 / 3 {
+        // If it has helped, what is left may be more of the queue or may not, so that is tried afresh.
+        slow.trial.take_if(|trial| took < trial.took * 2 / 3);
+        let trial = slow.trial.get_or_insert(Trial { began: now, in_flight: self.in_flight, took });
+        if self.limit <= trial.in_flight as f64 / 2.0 {
             self.service_time = took.min(most_of_deadline);
         }
         if took > self.service_time + options.deadline / 5 {
