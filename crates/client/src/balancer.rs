@@ -220,7 +220,9 @@ impl Gateway {
         let prompt = fastest.max(self.service_time) + options.deadline / 5;
         if took <= prompt {
             self.slow = None;
-            self.limit = (self.limit + INCREASE).min(options.connections as f64);
+            // A queue shows only a round trip later, and a long round trip leaves less of the deadline for it.
+            let increase = INCREASE.min((options.deadline / 10).div_duration_f64(took));
+            self.limit = (self.limit + increase).min(options.connections as f64);
             return;
         }
         let slow = self.slow.get_or_insert(SlowRun { since: now, has_filled_the_limit: false, trial: None });

@@ -12,7 +12,7 @@ use charter::Digest;
 
 use super::*;
 use crate::{
-    closing::{Closing, Standing},
+    closing::{Closing, Standing, Testimony},
     gaps::{Chain, Coverage},
     segment::End,
 };
@@ -265,7 +265,8 @@ impl Copy {
         let closing = Closing::of(standing, end, stored, None).filter(|_| steps > 0);
         let closing = match flaw {
             Some(Flaw::OneCopyCloses) if end == End::Interrupted => {
-                closing.map(|it| Closing { copy: None, ..it })
+                let one_of_two = Testimony::Whole(Seat { number: 0, of: Copies { seats: 2, far: 0 } });
+                closing.map(|it| Closing { copy: it.copy.and(Some(one_of_two)), ..it })
             }
             Some(Flaw::UnconfirmedCopyIsSilent) if standing == Standing::Begun => None,
             Some(Flaw::TornCopyIsSilent) if end == End::Damaged => None,
