@@ -33,6 +33,8 @@ pub enum Lie {
     Ahead,
     /// Its log of updates has come further than any clock can take it.
     Endless,
+    /// Its log has come to the last of all positions, so that no update could follow.
+    Exhausted,
     /// Its store has lost more updates than any log can have.
     Bereft,
     /// Its log has another new stream with each ping.
@@ -121,6 +123,7 @@ impl Embedder for Service {
             Some(Lie::Disowning) => reply.stands_by.fill(false),
             Some(Lie::Ahead) => reply.head_json = wire::json(&Link { height: u64::MAX, ..Link::default() }),
             Some(Lie::Endless) => reply.cursor = claim(1, (1 << 52) + (1 << 32)),
+            Some(Lie::Exhausted) => reply.cursor = claim(1, u64::MAX),
             Some(Lie::Bereft) => reply.lost = claim(1, u64::MAX),
             Some(Lie::Inventive) => reply.cursor = claim(cluster::clock::unix_us() as u64, 1),
             Some(Lie::Erasing) => {

@@ -81,6 +81,32 @@ async fn a_false_head_in_a_ping_is_not_blamed_on_the_bank_and_one_repair_mends_i
 }
 
 #[tokio::test]
+async fn a_false_head_that_no_update_could_follow_holds_up_none_and_hides_no_loss() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let liar = Liar::stand_before(&mut consortium.cluster, "payroll-embedder-0").await.unwrap();
+    let (intake, customer) = (consortium.intake("payroll"), consortium.customers()[0]);
+    liar.tell(Some(Lie::Exhausted));
+    consortium.update_with("payroll", customer, customer).await;
+    liar.tell(None);
+    assert_eq!(intake.lost().await.unwrap(), None);
+
+    // Only the gateways hear of this one.
+    consortium.kill("coordinator").await;
+    let rows = consortium.lent("payroll", &[(customer, customer)]);
+    let position = intake.update("unserved", rows).await.unwrap().position;
+    let embedder = consortium.nodes("payroll-embedder").remove(0);
+    let pings = async || embedder.metric("tribunal_embedder_pings_total").await.unwrap();
+    let before = pings().await;
+    eventually("the gateways have heard", async || pings().await > before + 20.0).await;
+    consortium.kill("payroll-embedder").await;
+    fs::remove_dir_all(consortium.cluster.store("payroll").join("updates")).unwrap();
+    consortium.lose_journals("payroll");
+    consortium.start("payroll-embedder");
+    assert_eq!(consortium.noticed_loss("payroll").await.last, position);
+}
+
+#[tokio::test]
 async fn a_false_claim_of_a_loss_ends_with_the_lie() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;

@@ -242,6 +242,8 @@ async fn a_member_under_a_restored_ledger_keeps_the_rows_that_later_versions_wer
     scene.kill("").await;
     scene.wipe("bank-");
     scene.put_the_bank_back(ledger);
+    // A tidying may have come between the last two updates and the crash.
+    fs::remove_dir_all(folder.join("updates/dead")).ok();
     scene.start("");
     scene.ready("ledger").await;
     eventually("version 1 has collected the updates", async || {
@@ -250,13 +252,17 @@ async fn a_member_under_a_restored_ledger_keeps_the_rows_that_later_versions_wer
         cursors.is_some_and(|it| it.iter().any(|cursor| cursor.log.position() >= positions[2]))
     })
     .await;
-    // An embedder tidies its log after each version.
+    // The replaced row must not be listed to go with version 1.
+    let store = Store::open(&StoreConfig::folder(&folder)).unwrap();
+    let lists = async || store.list("updates/dead").await.unwrap();
+    eventually("the row is found dead", async || !lists().await.is_empty()).await;
+    assert_eq!(lists().await, ["updates/dead/2"]);
+
     scene.kill("trainer").await;
     scene.forget_the_chain();
     scene.start("trainer");
     assert_eq!(scene.train().await.version, Version(3));
     scene.update(&file).await;
-    let store = Store::open(&StoreConfig::folder(&folder)).unwrap();
     let log = updates::LogView::of_customers(&store, &[customer.key()].into(), 0).await.unwrap();
     let replaced = log.index().history(&customer.key()).into_iter().find(|it| it.position == positions[1]);
     assert_eq!(log.rows(&[replaced.unwrap()]).await.unwrap().len(), 1);
