@@ -14,6 +14,7 @@ use updates::Submission;
 
 use super::{
     Intake,
+    repairs::ToErase,
     request::{Posted, Refusal, malformed},
 };
 
@@ -38,7 +39,7 @@ impl Intake {
         }
         self.require_fit_to_write(&posted).await?;
         let (body, parser) = (posted.body.clone(), self.parsers.clone().acquire_owned().await);
-        let (ids, mut keys, digest) = blocking(move || {
+        let (ids, keys, digest) = blocking(move || {
             let (_parser, ids) = (parser, parse(&body)?);
             let keys = Vec::from_iter(ids.iter().map(CustomerId::key));
             // Two clients may write the same list as different JSON.
@@ -48,24 +49,45 @@ impl Intake {
         .await?;
 
         let mut bounds = self.bounds_of_members().await;
-        if let Some(after) = posted.repair_after {
-            keys = self.with_nothing_after(after, keys).await?;
-            // It was first made long ago, so the rows that have been served since may be later.
-            bounds.values_mut().for_each(|it| it.ends = 0);
+        let Some(after) = posted.repair_after else {
+            let rows = keys.len();
+            let position =
+                self.commit(&posted, self.erasure([posted.id, digest], keys, bounds, None)).await?;
+            return Ok(json!({ "rows": rows, "position": position, "unknown": self.unknown(ids).await }));
+        };
+        // It was first made long ago, so the rows that have been served since may be later.
+        bounds.values_mut().for_each(|it| it.ends = 0);
+        let ToErase { standing, returned } = self.left_to_erase(after, keys).await?;
+        let (rows, mut position) =
+            (standing.len() + returned.len(), self.home.log.index().cursor().position());
+        for (id, keys, made_by) in
+            [(Digest::of(&posted.id.0), returned, Some(after)), (posted.id, standing, None)]
+        {
+            if !keys.is_empty() {
+                position =
+                    self.commit(&posted, self.erasure([id, digest], keys, bounds.clone(), made_by)).await?;
+            }
         }
-        let (rows, home) = (keys.len(), self.home.clone());
-        let sign = move |name, customers, position: u64| {
-            let mut bounds = bounds.clone();
-            bounds.values_mut().for_each(|it| it.after = it.after.map(|served| served.max(position)));
-            // A row of the bank's adds a customer again only if it knew of the erasure, whatever its position.
-            bounds.insert(home.node.identity.name().into(), ErasureBounds { ends: position, after: None });
-            Erasure::sign(name, customers, bounds, &home.secret)
-        };
-        let position = match rows {
-            0 => self.home.log.index().cursor().position(),
-            _ => self.commit(&posted, Submission::of_erasures(posted.id, digest, keys, sign)).await?,
-        };
         Ok(json!({ "rows": rows, "position": position, "unknown": self.unknown(ids).await }))
+    }
+
+    /// A row of the bank's adds a customer again only if it knew of the erasure, whatever its position. The exception is
+    /// a row above `made_by`, which is the end of the loss in which the erasure was first made.
+    fn erasure(
+        &self,
+        [id, body]: [Digest; 2],
+        customers: Vec<CustomerKey>,
+        members: BTreeMap<String, ErasureBounds>,
+        made_by: Option<u64>,
+    ) -> Submission {
+        let home = self.home.clone();
+        Submission::of_erasures(id, body, customers, move |name, customers, position| {
+            let mut bounds = members.clone();
+            bounds.values_mut().for_each(|it| it.after = it.after.map(|served| served.max(position)));
+            let own = ErasureBounds { ends: made_by.unwrap_or(position), after: made_by };
+            bounds.insert(home.node.identity.name().into(), own);
+            Erasure::sign(name, customers, bounds, &home.secret)
+        })
     }
 
     /// How far each member of the served version has been served. The pings may be old, or may not reach this embedder, so

@@ -22,6 +22,14 @@ struct Repair {
     in_table: bool,
 }
 
+/// The customers whose lost erasure a repair must make again.
+#[derive(Default)]
+pub struct ToErase {
+    pub standing: Vec<CustomerKey>,
+    /// The bank has sent a row for these since the loss. That stays, but the members' earlier rows must not.
+    pub returned: Vec<CustomerKey>,
+}
+
 impl Intake {
     pub async fn lost(&self) -> Result<Value, Refusal> {
         self.home.log.look().await.map_err(unavailable)?;
@@ -119,23 +127,28 @@ impl Intake {
         })
     }
 
-    /// A repair's erasure leaves out the customers whom the bank has added or erased since the loss.
-    pub async fn with_nothing_after(
-        &self,
-        after: u64,
-        customers: Vec<CustomerKey>,
-    ) -> Result<Vec<CustomerKey>, Refusal> {
+    /// It leaves out those who have been erased since the loss, or have returned from an erasure that the register has.
+    pub async fn left_to_erase(&self, after: u64, customers: Vec<CustomerKey>) -> Result<ToErase, Refusal> {
         let home = self.home.clone();
         home.log.look().await.map_err(unavailable)?;
-        let filter = move || {
+        let lost_from = home.log.index().gap().map(|gap| gap.first).filter(|&first| first <= after);
+        let sort = move || {
             let left = home.with_index(customers, |index, key| {
                 let erasures = index.register().bounds(&key, home.node.identity.name());
-                let has_later = index.history(&key).iter().any(|it| it.position > after)
-                    || erasures.iter().any(|it| it.ends > after);
-                (!has_later).then_some(key)
+                let last_erased = erasures.iter().map(|it| it.ends).max().unwrap_or(0);
+                let has_returned = index.history(&key).iter().any(|it| it.position > after);
+                let is_left = match has_returned {
+                    true => lost_from.is_some_and(|first| last_erased < first),
+                    false => last_erased <= after,
+                };
+                is_left.then_some((key, has_returned))
             });
-            left.collect()
+            let mut sorted = ToErase::default();
+            for (key, has_returned) in left {
+                if has_returned { &mut sorted.returned } else { &mut sorted.standing }.push(key);
+            }
+            sorted
         };
-        Ok(blocking(filter).await)
+        Ok(blocking(sort).await)
     }
 }

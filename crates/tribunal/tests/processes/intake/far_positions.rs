@@ -95,10 +95,7 @@ async fn a_false_head_that_no_update_could_follow_holds_up_none_and_hides_no_los
     consortium.kill("coordinator").await;
     let rows = consortium.lent("payroll", &[(customer, customer)]);
     let position = intake.update("unserved", rows).await.unwrap().position;
-    let embedder = consortium.nodes("payroll-embedder").remove(0);
-    let pings = async || embedder.metric("tribunal_embedder_pings_total").await.unwrap();
-    let before = pings().await;
-    eventually("the gateways have heard", async || pings().await > before + 20.0).await;
+    consortium.until_the_gateways_have_heard("payroll-embedder").await;
     consortium.kill("payroll-embedder").await;
     fs::remove_dir_all(consortium.cluster.store("payroll").join("updates")).unwrap();
     consortium.lose_journals("payroll");

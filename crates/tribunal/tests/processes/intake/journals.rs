@@ -527,10 +527,7 @@ async fn an_erasure_that_a_late_journal_puts_back_below_the_table_is_served() {
     // The gateways hear of the erasure's batch, and no member gets the erasure, which it would hand back.
     consortium.kill("coordinator").await;
     consortium.intake("bank").erase("erasure", &[erased]).await.unwrap();
-    let embedder = consortium.nodes("bank-embedder-0").remove(0);
-    let pings = async || embedder.metric("tribunal_embedder_pings_total").await.unwrap();
-    let before = pings().await;
-    eventually("the gateways have heard", async || pings().await > before + 20.0).await;
+    consortium.until_the_gateways_have_heard("bank-embedder-0").await;
 
     // The only journal that has the erasure is away until a version has been made without it.
     consortium.kill("bank-embedder-0").await;
@@ -590,6 +587,38 @@ async fn a_late_journal_gives_a_returned_customer_a_new_place_only_where_the_tab
     consortium.update_with("bank", other, other).await;
     eventually("every member has answered", async || consortium.is_scored_in_full(new).await).await;
     assert!(has_no_record(&consortium).await, "payroll's row is from before the erasure");
+}
+
+#[tokio::test]
+async fn a_repair_makes_the_erasure_of_a_customer_whom_the_bank_has_added_since_the_loss() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [returned, erased, other] = consortium.customers().as_chunks().0[0];
+    consortium.update_with("payroll", returned, other).await;
+    consortium.update_with("bank", other, other).await;
+    disk::snapshot(&consortium.cluster.store("bank").join("updates")).unwrap();
+    // The gateways hear of the erasure's batch, and no member gets the erasure, which it would hand back.
+    consortium.kill("coordinator").await;
+    consortium.intake("bank").erase("erasure", &[returned, erased]).await.unwrap();
+    consortium.until_the_gateways_have_heard("bank-embedder").await;
+    consortium.put_back("bank", false).await;
+    let intake = consortium.intake("bank").made_after(consortium.noticed_loss("bank").await.last);
+    intake.update("return", consortium.lent("bank", &[(returned, other)])).await.unwrap();
+
+    consortium.start("coordinator");
+    let repair = ["repair", "lost-updates", "--member", "bank", "--give-up"];
+    let erasures = ["--erase", returned.as_str(), "--erase", erased.as_str()];
+    success(consortium.command(&[&repair[..], &erasures].concat()).await);
+    for order in ["status", "refresh"] {
+        success(consortium.command(&[order]).await);
+        consortium.update_with("bank", other, other).await;
+        assert!(consortium.is_withheld_by("payroll", returned).await, "an erased row is back");
+        assert!(consortium.is_unknown(erased).await);
+        let held = consortium.held_from("bank").await;
+        assert_eq!(held[&returned.key()], held[&other.key()], "the repair has replaced a later row");
+    }
+    consortium.update_with("payroll", returned, other).await;
+    assert!(consortium.is_scored_in_full(returned).await);
 }
 
 #[tokio::test]

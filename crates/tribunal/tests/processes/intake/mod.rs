@@ -74,6 +74,14 @@ impl Consortium {
         updated["revision"].as_u64().unwrap()
     }
 
+    /// Waits until this embedder's replies to pings have told the gateways how far its log has come.
+    async fn until_the_gateways_have_heard(&self, embedder: &str) {
+        let embedder = self.nodes(embedder).remove(0);
+        let pings = async || embedder.metric("tribunal_embedder_pings_total").await.unwrap();
+        let before = pings().await;
+        eventually("the gateways have heard", async || pings().await > before + 20.0).await;
+    }
+
     /// Waits until the member reports a loss.
     async fn noticed_loss(&self, member: &str) -> client::Span {
         let intake = self.intake(member);
