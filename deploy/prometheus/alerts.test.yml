@@ -83,6 +83,16 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tribunal_decision_own_copy{instance="a"}', values: 1x4 0x10}
+      - {series: 'tribunal_decision_one_site{instance="b"}', values: 0x4 1x10}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="DecisionLogExposed"}', exp_samples: []}
+      - eval_time: 12m
+        expr: sum by (alertstate) (ALERTS{alertname="DecisionLogExposed"})
+        exp_samples: [{labels: '{alertstate="firing"}', value: 2}]
+
+  - interval: 1m
+    input_series:
       - {series: 'tribunal_decision_files_damaged_total', values: 0x4 100x35}
     promql_expr_test:
       - {eval_time: 4m, expr: 'ALERTS{alertname="DecisionLogDamaged"}', exp_samples: []}

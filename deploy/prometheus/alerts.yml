@@ -64,6 +64,14 @@ groups:
           summary: "{{ $labels.instance }} is not applying the updates that have been announced."
           runbook: docs/observability.md#gatewaybehind
 
+      - alert: DecisionLogExposed
+        expr: tribunal_decision_own_copy == 0 or tribunal_decision_one_site == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} logs decisions without its own disk, or without the other site."
+          runbook: docs/observability.md#decisionlogexposed
+
       - alert: DecisionLogDamaged
         expr: increase(tribunal_decision_files_damaged_total[30m]) > 0
         labels: {severity: page}

@@ -32,6 +32,7 @@ const CONTACT: Duration = Duration::from_secs(10);
 
 pub struct Node {
     pub name: String,
+    pub site: Option<String>,
     pub charter: Arc<Charter>,
     pub signed_charter: SignedCharter,
     pub identity: Identity,
@@ -50,6 +51,7 @@ pub struct Node {
 
 impl Node {
     pub fn new(config: &NodeConfig) -> anyhow::Result<Arc<Self>> {
+        anyhow::ensure!(config.site.as_deref() != Some(""), "`site` is empty: name one, or leave it out");
         let file = CharterFile::read(&config.identity.charter)?;
         let signed_charter = file.with_signatures();
         let (charter, identity) = config.identity.load_under(file)?;
@@ -85,6 +87,7 @@ impl Node {
         );
         Ok(Arc::new(Self {
             name: config.name.clone(),
+            site: config.site.clone(),
             charter,
             signed_charter,
             identity,
@@ -197,6 +200,7 @@ mod tests {
             Arc::new(Charter::new(names.into_iter().zip(&authorities).map(member).collect(), "bank", 0));
         let credentials = authorities[0].issue("gateway", Role::Gateway).unwrap();
         Arc::new(Node {
+            site: None,
             signed_charter: SignedCharter { text: String::new(), signatures: Default::default() },
             name: "gateway".into(),
             identity: Identity::new(charter.clone(), &credentials).unwrap(),

@@ -116,15 +116,15 @@ impl Lines {
         let line = self.run(|_, world| world.add_queue(dropped.clone()));
         let _registered = Registered(self, line);
         let mut replies = pin!(call(Entries(self.clone(), line)).await?);
-        if replies.next().await.transpose()?.is_none_or(|first| first.leaving) {
+        let Some(first) = replies.next().await.transpose()?.filter(|first| !first.leaving) else {
             return Ok(());
-        }
+        };
         self.run(|sequencer, world| match world.is_closed {
             true => world.hang_up(line, false),
-            false => sequencer.add_line(line, Place::SameSite, world),
+            false => sequencer.add_line(line, world.place_of(&first.site), world),
         });
         let listen = async {
-            while let Some(Synced { number, leaving }) = replies.next().await.transpose()? {
+            while let Some(Synced { number, leaving, .. }) = replies.next().await.transpose()? {
                 self.run(|sequencer, world| {
                     if let Some(queue) = world.mirrors.get_mut(&line) {
                         queue.unsynced.take_if(|&mut (sent, _)| sent <= number);
@@ -149,6 +149,13 @@ impl Lines {
     /// Whether the gateway's own disk holds it.
     pub fn have_own_disk(&self) -> bool {
         self.0.lock().sequencer.holders().any(|place| place == Place::OwnDisk)
+    }
+
+    /// On how many sites each of its decisions is, of the gateway's and any other.
+    pub fn sites(&self) -> usize {
+        let state = self.0.lock();
+        let has = |is_far| state.sequencer.holders().any(|place| (place == Place::OtherSite) == is_far);
+        usize::from(has(false)) + usize::from(has(true))
     }
 
     /// Whether there is an open stream, which takes two working disks.
@@ -222,6 +229,12 @@ impl World {
     fn new_id(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id
+    }
+
+    /// A node that names no site is taken to share the other's.
+    fn place_of(&self, site: &str) -> Place {
+        let differs = self.settings.site.as_ref().is_some_and(|own| !site.is_empty() && own != site);
+        if differs { Place::OtherSite } else { Place::SameSite }
     }
 
     fn add_queue(&mut self, dropped: CancellationToken) -> LineId {

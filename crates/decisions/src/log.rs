@@ -33,6 +33,8 @@ use crate::{
 
 /// How often waits are timed, and an idle disk is checked.
 const TICK: Duration = Duration::from_millis(50);
+/// A site's silence must be noticed within an answer's deadline.
+const SITE_TICK: Duration = Duration::from_millis(10);
 /// How long after a failure the gateway's disk is tried again. Each return costs a stream, so while the mirrors are
 /// enough, that doubles up to the second figure, until the disk has lasted for the third.
 const RETRY: Duration = Duration::from_secs(1);
@@ -46,6 +48,8 @@ pub struct Settings {
     /// For the files that the store has yet to take.
     pub outbox: PathBuf,
     pub origin: Origin,
+    /// While a mirror of another site answers, every decision has a copy on both.
+    pub site: Option<String>,
     /// How often a segment is finished and sent to the store.
     pub file_every: Duration,
     /// How long an answer may wait for two copies, and any copy may take.
@@ -78,7 +82,10 @@ impl Log {
     pub async fn open(settings: Settings, store: Store) -> anyhow::Result<Self> {
         let converter =
             Converter::new(Outbox::open(&settings.outbox, store, settings.counts.clone()).await?)?;
-        let (folder, tick) = (settings.folder.clone(), TICK.min(settings.timeout / 4));
+        let (folder, tick) = (
+            settings.folder.clone(),
+            if settings.site.is_some() { SITE_TICK } else { TICK }.min(settings.timeout / 4),
+        );
         let ((announcer, latest), (_ticking, dropped)) = (watch::channel(None), mpsc::channel());
         let lines = Lines::new(settings, announcer.clone());
         let own = OwnDisk { folder, lines: lines.clone(), segment_finished: Arc::default() };

@@ -111,7 +111,7 @@ impl Mirror {
 
         let replies = stream::unfold(replies, async |mut replies| Some((replies.recv().await?, replies)));
         let leaving = stream::once(self.stopping.clone().cancelled_owned());
-        let leaving = leaving.map(|()| Some(Ok(Synced { number: 0, leaving: true })));
+        let leaving = leaving.map(|()| Some(Ok(Synced { leaving: true, ..Synced::default() })));
         // The replies end with the copy, whether or not the mirror is stopping.
         let both = stream::select(replies.map(Some).chain(stream::iter([None])), leaving);
         Ok(both.scan((), |(), reply| ready(reply)).boxed())
@@ -171,7 +171,7 @@ impl Call {
         let mut writer = Writer::new(disk, self.folder.clone(), self.calls.segment_finished.clone())?;
         let (mut entries, mut synced) = (Vec::new(), 0);
         loop {
-            reply.blocking_send(Ok(Synced { number: synced, leaving: false })).ok();
+            reply.blocking_send(Ok(Synced { number: synced, ..Synced::default() })).ok();
             if waiting.blocking_recv_many(&mut entries, MAX_WAITING) == 0 {
                 return Ok(());
             }

@@ -100,7 +100,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         metrics: metrics.clone(),
     };
     let mut meter = Meter::new(metrics.totals(&node.charter));
-    let news = || news(&node, &versions, meter.rates(metrics.totals(&node.charter)));
+    let news = || news(&node, &versions, &log, meter.rates(metrics.totals(&node.charter)));
     tokio::select! {
         () = listener.serve(api, node.stopping.clone()) => {}
         never = versions.keep() => match never {},
@@ -118,12 +118,12 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
 }
 
 /// For the heartbeat. It takes an application's first steps, so that it needs no traffic to know of refusals.
-async fn news(node: &Node, versions: &Versions, traffic: Traffic) -> News {
+async fn news(node: &Node, versions: &Versions, log: &Log, traffic: Traffic) -> News {
     let refusal = match timeout(limits::HEARTBEAT_PIN_TIMEOUT, versions.settled()).await {
         Ok(Ok(scorer)) => scorer.why_refusing(),
         _ => Some("a gateway has yet to load the version, or to confirm it".into()),
     };
     let ready = node.readiness().is_success();
     let unready = || (!ready).then(|| "a gateway is not ready, and its log says why".into());
-    News::Gateway { ready, traffic, refusal: refusal.or_else(unready) }
+    News::Gateway { ready, traffic, refusal: refusal.or_else(unready), log_warning: log.warning(node) }
 }

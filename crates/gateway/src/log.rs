@@ -38,6 +38,7 @@ impl Log {
             folder: node.data_dir.join("decisions"),
             outbox: node.data_dir.join("outbox"),
             origin: Origin { gateway: node.name.clone(), members: node.charter.member_names() },
+            site: node.site.clone(),
             file_every: Duration::from_millis(limits.log_every_ms),
             timeout: Duration::from_millis(limits.log_timeout_ms),
             clock: || std::time::SystemTime::now().into(),
@@ -59,6 +60,17 @@ impl Log {
     /// How many decisions this disk holds for the store.
     pub fn waiting(&self) -> i64 {
         self.log.counts().waiting.get()
+    }
+
+    /// What the log lacks, although it goes on.
+    pub fn warning(&self, node: &Node) -> Option<String> {
+        let lines = self.log.lines();
+        let lacks = [
+            (node.site.is_some() && lines.sites() == 1, "its decisions are on one site only"),
+            (lines.are_enough() && !lines.have_own_disk(), "its own disk takes no decisions"),
+        ];
+        let lacks = Vec::from_iter(lacks.into_iter().filter_map(|(holds, words)| holds.then_some(words)));
+        (!lacks.is_empty()).then(|| lacks.join(", and "))
     }
 
     pub fn lines(&self) -> Lines {

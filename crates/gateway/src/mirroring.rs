@@ -19,6 +19,8 @@ pub async fn keep(node: Arc<Node>, members: Arc<Members>, lines: Lines) -> Infal
     let count = node.register("decision_mirrors", help, Gauge::<i64>::default());
     let help = "Whether this gateway's own disk holds a copy of what it logs";
     let own_copy = node.register("decision_own_copy", help, Gauge::<i64>::default());
+    let help = "1 while this gateway has a `site`, and no copy of what it logs is on another";
+    let one_site = node.register("decision_one_site", help, Gauge::<i64>::default());
     let mut calls = BTreeMap::<String, AbortOnDropHandle<()>>::new();
     loop {
         let addresses = members.embedders(node.charter.bank());
@@ -33,6 +35,7 @@ pub async fn keep(node: Arc<Node>, members: Arc<Members>, lines: Lines) -> Infal
             });
         }
         count.set(lines.mirrors() as i64);
+        one_site.set((node.site.is_some() && lines.sites() == 1).into());
         own_copy.set(lines.have_own_disk().into());
         sleep(limits::MIRRORS_REFRESH).await;
     }

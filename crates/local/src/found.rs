@@ -291,6 +291,7 @@ impl<'a> Founding<'a> {
             data_dir: self.dir.join("disks").join(&post.name),
             pid_file: Some(file.with_extension("pid")),
             threads: self.machines.is_none().then_some(threads),
+            site: None,
             identity: self.identity(&post.member, &post.name, post.role)?,
             role,
         };

@@ -38,6 +38,8 @@ pub enum News {
         traffic: Traffic,
         /// Why it would refuse every application, if it would.
         refusal: Option<String>,
+        /// Which copies its decision log is doing without.
+        log_warning: Option<String>,
     },
 }
 

@@ -19,6 +19,7 @@ struct Beat {
     revision: Revision,
     is_recent: bool,
     refusal: Option<String>,
+    log_warning: Option<String>,
 }
 
 impl Operator {
@@ -47,13 +48,19 @@ impl Operator {
         }
     }
 
+    /// By running gateway, which copies its decision log is doing without.
+    pub async fn log_warnings(&self) -> Result<BTreeMap<String, String>, LedgerError> {
+        let recent = self.gateways().await?.into_iter().filter(|(_, beat)| beat.is_recent);
+        Ok(recent.filter_map(|(name, beat)| Some((name, beat.log_warning?))).collect())
+    }
+
     async fn gateways(&self) -> Result<BTreeMap<String, Beat>, LedgerError> {
         let entries = self.ledger.list(HEARTBEATS).await?;
         let beats = entries.iter().filter_map(|entry| {
             let beat = Heartbeat::of(entry)?;
             let is_recent = beat.age() < HEARTBEAT_PATIENCE;
-            let News::Gateway { refusal, .. } = beat.news else { return None };
-            Some((beat.name, Beat { revision: entry.revision, is_recent, refusal }))
+            let News::Gateway { refusal, log_warning, .. } = beat.news else { return None };
+            Some((beat.name, Beat { revision: entry.revision, is_recent, refusal, log_warning }))
         });
         Ok(beats.collect())
     }

@@ -6,6 +6,9 @@
 //!   speak of the stream, and one that was not knows that it is empty. [`crate::closing`] rests on both.
 //! - A group goes to all of the stream's copies at once, and is released when [enough](Copies::suffice) have it.
 //! - A line that comes or goes calls for another stream, so nothing ever has to catch up.
+//! - A stream with copies on two sites needs both. If one site falls silent, its lines are dropped, and the groups in
+//!   flight make do with any two copies, as those of the next stream will. Should their site be lost too, only the
+//!   ledger can show it, and it is told this stream's final count before the next one's name.
 
 #[cfg(test)]
 mod model;
@@ -18,6 +21,8 @@ use crate::closing::{Copies, Seat};
 
 /// While no stream serves, a beginning waits this long for its slowest copy, and is then made again without it.
 const HURRY: Duration = Duration::from_millis(100);
+/// A group that two copies of one site have waits this long for the other site, which leaves it within a deadline.
+const SITE_PATIENCE: Duration = Duration::from_millis(100);
 /// For this long after the last stream has ended, groups wait for another.
 const STREAM_PATIENCE: Duration = Duration::from_secs(2);
 /// A segment with this many is finished early, which bounds the memory that converting it takes.
@@ -224,6 +229,12 @@ impl<S, G> Sequencer<S, G> {
             }
         }
         self.lines.drop_those(|line| line.owed.front().is_some_and(|owed| is_late(owed.1)), effects);
+        for stream in &self.streams {
+            let silent = stream.silent_site(now);
+            let is_silent =
+                |id| (0..).zip(&stream.seats).any(|(at, seat)| seat.0 == id && silent >> at & 1 == 1);
+            self.lines.drop_those(|line| is_silent(line.id), effects);
+        }
         self.advance(effects);
         if has_timed_out {
             self.lose_patience(effects);
@@ -420,13 +431,24 @@ impl<S, G> Stream<S, G> {
         set_of(self.seats.iter().map(|&(_, synced)| synced >= number))
     }
 
+    /// The seats of a site that alone is keeping a group waiting.
+    fn silent_site(&self, now: Duration) -> u32 {
+        let overdue = self.flying.all.front().filter(|oldest| now - oldest.since >= SITE_PATIENCE);
+        let (holders, far) = (overdue.map_or(0, |oldest| self.holders_of(oldest.number)), self.copies.far);
+        let mut sites = [far, self.copies.all() & !far].into_iter();
+        sites.find(|site| holders.count_ones() >= 2 && holders & site == 0).unwrap_or(0)
+    }
+
     /// Settles the groups that enough copies have, and those that they can no longer come to have. A refused group
     /// is not logged again in another stream, since one copy may have it, and it would then be there twice.
     fn release(&mut self, lines: &Lines, effects: &mut impl Effects<S, G>) {
         while let Some(oldest) = self.flying.all.front() {
             let holders = self.holders_of(oldest.number);
-            let is_durable = self.copies.suffice(holders);
-            if !is_durable && self.copies.suffice(holders | lines.seats_where(self, |_| true)) {
+            let possible = holders | lines.seats_where(self, |_| true);
+            let copies =
+                if self.copies.suffice(possible) { self.copies } else { Copies { far: 0, ..self.copies } };
+            let is_durable = copies.suffice(holders);
+            if !is_durable && copies.suffice(possible) {
                 break;
             }
             let Some(Pending { group, rows, .. }) = self.flying.pop() else { break };

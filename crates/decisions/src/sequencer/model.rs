@@ -84,6 +84,7 @@ struct Written {
     copies: Vec<Copy>,
     released: u64,
     is_announced: bool,
+    has_lost_a_line: bool,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -300,14 +301,17 @@ impl Written {
         };
         let (copies, harmed) =
             (self.copies[0].seat.of, set_of(remains.iter().map(|it| it.fate != Fate::Intact)));
-        let is_one_site = copies.far != 0 && (harmed & copies.far == 0 || harmed & !copies.far == 0);
+        let holders = set_of(self.copies.iter().map(|copy| copy.decisions(copy.synced) >= self.released));
+        let had_lost_a_site = self.has_lost_a_line && copies.far != 0 && !copies.suffice(holders);
+        let spares = |site: u32| harmed & site == 0 && (!had_lost_a_site || holders & site != 0);
+        let is_one_site = copies.far != 0 && (spares(copies.far) || spares(!copies.far));
         let is_one_fault = harmed.count_ones() <= 1 || is_one_site;
-        // Against an image and another fault, only the ledger's count helps. Otherwise it may be as late as it likes.
-        let has_image = remains.iter().any(|it| matches!(it.fate, Fate::Image(_)));
-        let logged = if has_image { self.released } else { 0 };
+        // After an image or a lost site, only the ledger shows a second fault. Otherwise it may know nothing.
+        let needs_the_ledger = had_lost_a_site || remains.iter().any(|it| matches!(it.fate, Fate::Image(_)));
+        let logged = if needs_the_ledger { self.released } else { 0 };
         if stored < self.released && is_one_fault {
             Err(Broken::Loss)
-        } else if stored < self.released && passes(logged, has_image || harmed == copies.all()) {
+        } else if stored < self.released && passes(logged, needs_the_ledger || harmed == copies.all()) {
             Err(Broken::SilentLoss)
         } else if is_one_fault && !(passes(0, self.is_announced) && passes(self.released, self.is_announced))
         {
@@ -330,6 +334,8 @@ fn explore(places: &[Place], groups_left: u8, mishaps_left: u8, flaw: Option<Fla
         unvisited.extend(state.successors(flaw).into_iter().filter(|next| seen.insert(fingerprint(next))));
         for mut stream in state.world.streams {
             for copy in &mut stream.copies {
+                stream.has_lost_a_line |=
+                    copy.seat.of.far != 0 && state.sequencer.lines.all.iter().all(|it| it.id != copy.line);
                 copy.line = 0;
                 copy.steps.iter_mut().for_each(|step| step.0 = 0);
             }

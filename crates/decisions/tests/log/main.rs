@@ -52,6 +52,7 @@ impl Site {
             folder: folder.path().join("disk/decisions"),
             outbox: folder.path().join("disk/outbox"),
             origin: Origin { gateway: "gateway/0".into(), members },
+            site: None,
             file_every: Duration::ZERO,
             timeout: Duration::from_secs(600),
             clock: || DateTime::from_timestamp_micros(MIDNIGHT_US).unwrap(),
@@ -77,7 +78,7 @@ impl Site {
         let lines = log.lines();
         let forgetful = |entries: decisions::Entries| {
             let numbers = futures::stream::iter([0]).chain(entries.map(|entry| entry.number));
-            ready(Ok(numbers.map(|number| Ok(Synced { number, leaving: false }))))
+            ready(Ok(numbers.map(|number| Ok(Synced { number, ..Synced::default() }))))
         };
         tokio::spawn(async move { lines.feed(forgetful).await });
         eventually(|| log.is_writable()).await;

@@ -56,6 +56,7 @@ impl Gateway {
             data_dir: folder.path().join("disk"),
             pid_file: None,
             threads: None,
+            site: None,
             identity,
             role: RoleConfig::Gateway(GatewayConfig {
                 tokens: folder.path().join("tokens.toml"),

@@ -13,7 +13,7 @@ use cluster::{
     },
 };
 use decisions::Counts;
-use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use tokio::time::sleep;
 use tonic::{Request, Response, Status, Streaming, service::Routes};
 
@@ -65,6 +65,8 @@ impl mirror_server::Mirror for Mirror {
         if Peer::of(&request)? != self.node.bank(Role::Gateway) {
             return Err(Status::permission_denied("only a gateway may ask this"));
         }
-        self.log.keep(request.into_inner()).map(Response::new)
+        let mut site = self.node.site.clone();
+        let with_site = move |reply| Synced { site: site.take().unwrap_or_default(), ..reply };
+        Ok(Response::new(self.log.keep(request.into_inner())?.map_ok(with_site).boxed()))
     }
 }

@@ -193,6 +193,10 @@ async fn status(target: &Reporting) -> anyhow::Result<()> {
     lines.extend(status.expelled.iter().map(|name| {
         format!("warning: {name} has been expelled, so answers are degraded until the next `tribunal train`.")
     }));
+    let log_warnings = operator.log_warnings().await?;
+    lines.extend(
+        log_warnings.iter().map(|(gateway, lack)| format!("warning: {gateway} answers, but {lack}.")),
+    );
     let earlier = status.rejected.as_ref().filter(|rejected| Some(rejected.run) != training.run);
     lines.extend(earlier.map(|it| format!("The candidate of run {} was rejected: {}.", it.run, it.reason)));
     let warnings = training.warning.iter().flat_map(|warning| warning.lines());
@@ -210,5 +214,6 @@ async fn status(target: &Reporting) -> anyhow::Result<()> {
     lines.retain(|line| !line.trim().is_empty());
     let mut json = serde_json::to_value(&status)?;
     json["refusing"] = refusing.into();
+    json["log_warnings"] = serde_json::to_value(log_warnings)?;
     target.print(&json, lines.join("\n"))
 }

@@ -10,7 +10,9 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 use tonic::Code;
 
-use crate::support::{Consortium, assert_fails_naming, config_of, eventually, small_world, success};
+use crate::support::{
+    Consortium, assert_fails_naming, config_of, edit_config, eventually, small_world, success,
+};
 
 const GATEWAY: &str = "bank-gateway-0";
 const MIRRORS: [&str; 2] = ["bank-embedder-0", "bank-embedder-1"];
@@ -113,6 +115,42 @@ async fn no_answer_goes_with_a_gateways_disk_although_the_store_was_down_and_eac
         consortium.command(&["decisions", "--check"]).await.status.success()
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_silent_site_costs_no_answer_and_the_gateways_own_site_takes_no_decision_with_it() {
+    let (mut consortium, mut told) = (Consortium::up().await, Vec::new());
+    for (node, site) in [(MIRRORS[0], "north"), (MIRRORS[1], "south"), (GATEWAY, "north")] {
+        consortium.stop(node).await;
+        edit_config(&consortium.nodes(node)[0], |config| config.site = Some(site.into()));
+        consortium.start(node);
+    }
+    consortium.train().await;
+    let gateway = consortium.nodes(GATEWAY).remove(0);
+    mirrored_by(&consortium, 2.0).await;
+    consortium.signal(MIRRORS[1], Signal::STOP);
+    ask(&consortium, &mut told).await;
+    eventually("the status tells", async || {
+        success(consortium.command(&["status"]).await).contains("its decisions are on one site only")
+    })
+    .await;
+    consortium.signal(MIRRORS[1], Signal::CONT);
+    eventually("each answer is logged once", async || logged(&consortium).await == told).await;
+    mirrored_by(&consortium, 2.0).await;
+    let is_whole = async || consortium.command(&["decisions", "--check"]).await.status.success();
+    eventually("the log is whole", is_whole).await;
+    assert_eq!(gateway.metric("tribunal_decision_one_site").await, Some(0.0));
+
+    // Otherwise a stall of this machine could pass for the other site's silence.
+    consortium.signal(MIRRORS[0], Signal::STOP);
+    let outage = StoreOutage::begin(&consortium.cluster.store("bank")).unwrap();
+    ask(&consortium, &mut told).await;
+    for node in [GATEWAY, MIRRORS[0]] {
+        destroy(&consortium, node).await;
+    }
+    outage.end().unwrap();
+    eventually("the other site has sent them", async || logged(&consortium).await == told).await;
+    eventually("it has closed the stream alone", is_whole).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
