@@ -19,6 +19,9 @@ use crate::{
 pub const SIGNED: &str = "signed";
 /// The bank's copies of the ledger's record, as a [`Series`].
 pub const LEDGER_COPIES: &str = "ledger";
+/// The room that the bank's embedders have claimed for additions that are under way, as empty objects named
+/// `VERSION-ROOM-ID`. No backup has them.
+pub const CLAIMS: &str = "updates/claims";
 
 /// What a run needs only until it ends.
 pub fn scratch(run: RunId, kind: &str) -> String {

@@ -182,6 +182,13 @@ impl Shelf {
         Ok(Head { revision, ..found.map(|entry| entry.head).into_iter().fold(known, Head::or_later) })
     }
 
+    /// Whether an earlier release wrote the newest entry. Those of release 1 do not verify, though nothing is lost.
+    pub async fn is_of_an_earlier_release(&self) -> Result<bool, StoreError> {
+        let Some(newest) = self.loose().await?.pop() else { return Ok(false) };
+        let entry = wire::StoredEntry::decode(self.0.get(&loose_name(newest)).await?.unwrap_or_default());
+        Ok(entry.and_then(|it| wire::EntryBody::decode(it.body)).is_ok_and(|it| !it.summary_json.is_empty()))
+    }
+
     /// One entry, loose or packed.
     pub(crate) async fn find(&self, revision: Revision) -> Result<Stored, ReadError> {
         let mut found = self.entry(revision.0).await?;

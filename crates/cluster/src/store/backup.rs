@@ -13,13 +13,14 @@ use std::{
     fs::{self, File},
     os::unix::fs::DirBuilderExt,
     path::Path,
+    time::SystemTime,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use charter::Digest;
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
 use tokio::sync::Semaphore;
 
 use super::{
@@ -46,6 +47,7 @@ struct Saved {
     bytes: u64,
     /// The store's own, by which the next backup knows that the object is unchanged.
     stamp: String,
+    written: SystemTime,
     digest: Digest,
 }
 
@@ -123,7 +125,8 @@ impl Backup {
         }
         let Some(bytes) = self.store.get(name).await? else { return Ok(None) };
         let digest = digest(bytes.clone()).await;
-        let saved = Saved { bytes: bytes.len() as u64, stamp: listed.stamp.clone(), digest };
+        let saved =
+            Saved { bytes: bytes.len() as u64, stamp: listed.stamp.clone(), written: listed.written, digest };
         match held {
             Some((same, _)) if same == digest => return Ok(Some((name.into(), saved, false))),
             Some((earlier, held)) => self.shelf.put(&format!("{EARLIER}/{earlier}"), held).await?,
@@ -140,7 +143,7 @@ async fn as_of_one_moment(store: &Store) -> Result<BTreeMap<String, Listed>> {
     let mut listed = store.survey("").await?;
     let latest = listed.values().map(|it| it.written).max();
     listed.extend(store.survey("").await?.into_iter().filter(|(_, it)| Some(it.written) <= latest));
-    listed.retain(|name, _| top_folder(name) != hold::FOLDER);
+    listed.retain(|name, _| top_folder(name) != hold::FOLDER && !name.starts_with(folders::CLAIMS));
     Ok(listed)
 }
 
@@ -150,6 +153,8 @@ pub struct Restore {
     shelf: Shelf,
     number: u64,
     objects: BTreeMap<String, Saved>,
+    /// What the store had when the restore began.
+    live: BTreeMap<String, Listed>,
     hold: Hold,
 }
 
@@ -166,7 +171,8 @@ impl Restore {
         if highest_signed(&store.list(folders::SIGNED).await?) > highest_signed(objects.keys()) {
             objects.retain(|name, _| !is_of_the_ledger(name));
         }
-        Ok(Self { store: store.clone(), shelf, number, objects, hold: store.hold().await? })
+        let live = store.survey("").await?;
+        Ok(Self { store: store.clone(), shelf, number, objects, live, hold: store.hold().await? })
     }
 
     /// What the calls of `progress` will add up to.
@@ -203,7 +209,7 @@ impl Restore {
 
     async fn put_back(&self, name: &str, saved: &Saved) -> Result<Outcome> {
         if let Some(held) = self.store.get(name).await?
-            && digest(held).await == saved.digest
+            && (self.is_a_later_note(name, saved, &held) || digest(held).await == saved.digest)
         {
             return Ok(Outcome::Present);
         }
@@ -214,6 +220,14 @@ impl Restore {
             }
         }
         Ok(Outcome::Damaged(name.into()))
+    }
+
+    /// Nodes rewrite a few small notes, such as the members' conduct, and those must not go back. They are JSON, and
+    /// not named by their digest. Any other object that differs from the backup's is damaged, or can be made again.
+    fn is_a_later_note(&self, name: &str, saved: &Saved, held: &[u8]) -> bool {
+        self.live.get(name).is_some_and(|live| live.written > saved.written)
+            && !name.contains(&saved.digest.to_string())
+            && serde_json::from_slice::<IgnoredAny>(held).is_ok()
     }
 }
 

@@ -148,3 +148,27 @@ async fn the_wrong_folder_or_member_is_refused() {
     refuses(restore(&store, out.path(), Some(2)).await.err(), "no snapshot 2");
     refuses(Restore::begin(&store, "payroll", out.path(), None).await.err(), "a backup of bank");
 }
+
+#[tokio::test]
+async fn a_restore_mends_what_is_damaged_or_older_and_keeps_a_note_that_is_later() {
+    let [dir, out] = [(); 2].map(|()| TempDir::new().unwrap());
+    let store = folder(dir.path());
+    let by_digest = format!("a/{}", charter::Digest::of(b"1"));
+    let changes = [("a/later", "2", 3), ("a/older", "0", 1), ("a/torn", "[", 3), (&by_digest, "7", 3)];
+    let write = async |name: &str, text: &'static str, day: u64| {
+        store.put(name, text.into()).await.unwrap();
+        let date = std::time::UNIX_EPOCH + std::time::Duration::from_hours(24 * day);
+        fs::File::open(dir.path().join(name)).unwrap().set_modified(date).unwrap();
+    };
+    for (name, ..) in changes {
+        write(name, "1", 2).await;
+    }
+    let mut expected = contents(&store).await;
+    back_up(&store, out.path()).await.unwrap();
+    for (name, text, day) in changes {
+        write(name, text, day).await;
+    }
+    restore(&store, out.path(), None).await.unwrap();
+    expected.insert("a/later".into(), "2".into());
+    assert_eq!(contents(&store).await, expected);
+}

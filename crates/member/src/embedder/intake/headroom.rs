@@ -17,7 +17,7 @@ use std::{
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use charter::{CustomerKey, Digest, LogCursor, Version};
-use cluster::{on_own_thread, store::Store};
+use cluster::{folders::CLAIMS, on_own_thread, store::Store};
 use tokio::sync::Mutex;
 use updates::{StepKind, Submission, version_table::VersionTable};
 
@@ -26,8 +26,6 @@ use crate::embedder::{Home, changes::MAX_ROSTER_CHANGES};
 const MAX_WITH_ADDITIONS: usize = MAX_ROSTER_CHANGES / 4 * 3;
 /// The most room that one embedder holds without a claim.
 const MAX_UNCLAIMED: usize = 1 << 16;
-/// Each claim is an empty object here, named `VERSION-ROOM-ID`.
-const CLAIMS: &str = "updates/claims";
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -138,7 +136,7 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         self.all.fetch_sub(self.own, SeqCst);
         if let Some((store, name)) = self.claim.take() {
-            tokio::spawn(async move { store.delete(&name).await });
+            tokio::spawn(async move { store.delete_even_if_held(&name).await });
         }
     }
 }
