@@ -266,7 +266,12 @@ impl Reader {
         let (base, cursors, mut added) = (self.base.clone(), self.cursors.clone(), self.added.clone());
         let checked =
             blocking(move || check(&base, stored, cursors, &mut added).map(|entries| (entries, added)));
-        let (entries, added) = checked.await.filter(|_| is_chained).ok_or(ReadError::Lost(from))?;
+        let Some((entries, added)) = checked.await.filter(|_| is_chained) else {
+            return Err(match self.shelf.is_of_an_earlier_release().await? {
+                true => ReadError::Outdated(self.base.origin.version),
+                false => ReadError::Lost(from),
+            });
+        };
         (self.revision, self.chain, self.added) = (last.revision, Some((first, last.digest)), added);
         self.cursors.clone_from(&entries[entries.len() - 1].cursors);
         Ok(Some(entries))

@@ -183,7 +183,7 @@ impl Shelf {
     }
 
     /// Whether an earlier release wrote the newest entry. Those of release 1 do not verify, though nothing is lost.
-    pub async fn is_of_an_earlier_release(&self) -> Result<bool, StoreError> {
+    pub(super) async fn is_of_an_earlier_release(&self) -> Result<bool, StoreError> {
         let Some(newest) = self.loose().await?.pop() else { return Ok(false) };
         let entry = wire::StoredEntry::decode(self.0.get(&loose_name(newest)).await?.unwrap_or_default());
         Ok(entry.and_then(|it| wire::EntryBody::decode(it.body)).is_ok_and(|it| !it.summary_json.is_empty()))

@@ -268,7 +268,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
                 }
             }
         }
-        if is_lost && !shelf(hub).is_of_an_earlier_release().await.unwrap_or(false) {
+        if is_lost {
             tracing::error!("the bank's store has lost updates, so the members will be asked for them again");
         }
         if is_lost || is_outdated {

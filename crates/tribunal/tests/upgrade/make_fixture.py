@@ -66,7 +66,8 @@ class Consortium:
         return [level, trend, self.random.choice("abc")]
 
     def run(self, *arguments: object) -> str:
-        done = subprocess.run([self.program, *map(str, arguments)], capture_output=True, text=True, timeout=300)
+        command = [self.program, *map(str, arguments)]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=300, check=False)
         if done.returncode:
             raise RuntimeError(f"{arguments}: {done.stderr}")
         return done.stdout

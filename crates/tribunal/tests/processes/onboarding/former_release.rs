@@ -211,10 +211,14 @@ fn differences(place: &str, former: &Value, now: &Value) -> Vec<String> {
             let of_field = |(name, former)| differences(&format!("{place}.{name}"), former, &now[name]);
             fields.iter().filter(|(name, _)| !CHANGED.contains(&name.as_str())).flat_map(of_field).collect()
         }
-        // Reasons that are within noise are no longer given.
+        // Reasons that are within noise are no longer given, so a notice may name their member without them.
         (Value::Array(former), Value::Array(now)) if place.ends_with(".reasons") => {
-            let is_new =
-                |now: &&Value| former.iter().all(|former| !differences(place, former, now).is_empty());
+            let became = |former: &Value, now: &Value| {
+                let has_lost_its_code =
+                    now.get("code") == Some(&Value::Null) && now["member"] == former["member"];
+                has_lost_its_code || differences(place, former, now).is_empty()
+            };
+            let is_new = |now: &&Value| !former.iter().any(|former| became(former, now));
             now.iter().filter(is_new).map(|now| format!("{place} now has {now}")).collect()
         }
         (Value::Number(former), Value::Number(now))
