@@ -3,6 +3,7 @@
 use rayon::prelude::*;
 
 use crate::{
+    kernel::widely,
     matrix::Floats,
     network::{BLOCK_ROWS, Gradient, Network},
     rates::LearningRates,
@@ -64,12 +65,11 @@ impl Learner {
                 .map(|values| values[part.clone()].par_chunks_mut(TASK_WEIGHTS));
             (weights, means, squares).into_par_iter().enumerate().for_each(
                 |(task, (weights, means, squares))| {
-                    let mut sums = vec![0.0; weights.len()];
-                    for shard in shards {
-                        let shares = &shard.at_weights[part.start + task * TASK_WEIGHTS..];
-                        sums.iter_mut().zip(shares).for_each(|(sum, share)| *sum += share);
-                    }
-                    adam.apply(&sums, weights, means, squares);
+                    let first = part.start + task * TASK_WEIGHTS;
+                    widely(
+                        #[inline(always)]
+                        || adam.apply(&sum(shards, first, weights.len()), weights, means, squares),
+                    );
                 },
             );
         }
@@ -111,6 +111,16 @@ impl Learner {
     }
 }
 
+/// The shards' gradients at `count` weights from `first` on, added in order.
+#[inline(always)]
+fn sum(shards: &[&Gradient], first: usize, count: usize) -> Vec<f32> {
+    let mut sums = vec![0.0; count];
+    for shard in shards {
+        sums.iter_mut().zip(&shard.at_weights[first..]).for_each(|(sum, share)| *sum += share);
+    }
+    sums
+}
+
 /// One step's constants, for weights that all learn alike.
 #[derive(Clone, Copy)]
 struct Adam {
@@ -123,6 +133,7 @@ struct Adam {
 }
 
 impl Adam {
+    #[inline(always)]
     fn apply(self, sums: &[f32], weights: &mut [f32], means: &mut [f32], squares: &mut [f32]) {
         let flush = |value: f32| if value.abs() > NEGLIGIBLE { value } else { 0.0 };
         for (((weight, mean), square), sum) in weights.iter_mut().zip(means).zip(squares).zip(sums) {

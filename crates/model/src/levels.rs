@@ -34,6 +34,7 @@ impl Levels {
     }
 
     /// The byte of a level, counted from the lowest.
+    #[inline(always)]
     fn byte(&self, index: usize) -> u8 {
         let each_side = f32::from(self.each_side);
         encode_embedding((index as f32 - each_side) / each_side)
@@ -51,10 +52,12 @@ impl Levels {
     }
 
     /// The byte to send for a value from -1 to 1. The dither is added first, in units of one level.
+    #[inline(always)]
     pub(crate) fn round(&self, value: f32, dither: f32) -> u8 {
         self.byte(self.index_of(value, dither))
     }
 
+    #[inline(always)]
     fn index_of(&self, value: f32, dither: f32) -> usize {
         let each_side = f32::from(self.each_side);
         let scaled = value * each_side + dither;

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use crate::{
-    kernel::{add_product, add_transposed_product},
+    kernel::{add_product, add_transposed_product, widely},
     matrix::{Floats, View, ViewMut, view, view_mut},
     privacy::Noise,
     rng::SeededRng,
@@ -141,7 +141,10 @@ impl Network {
         block.rows = rows;
         let hidden = repeat(&mut block.hidden, rows, &self.weights[at.hidden_bias]);
         first_layer(view_mut(hidden, rows, shape.all_hidden()), &block.inputs);
-        hidden.iter_mut().for_each(|unit| *unit = if *unit > 0.0 { *unit } else { 0.0 });
+        widely(
+            #[inline(always)]
+            || hidden.iter_mut().for_each(|unit| *unit = if *unit > 0.0 { *unit } else { 0.0 }),
+        );
 
         let outputs = repeat(&mut block.outputs, rows, &self.weights[at.output_bias]);
         for [units, own_outputs, weight] in shape.perceptrons() {
@@ -186,11 +189,12 @@ impl Network {
         let at_hidden = gradient.at_hidden.reuse(rows * shape.all_hidden());
         at_hidden.fill(0.0);
         for [units, own_outputs, weight] in shape.perceptrons() {
-            add_transposed_product(
-                view_mut(&mut gradient.at_weights[weight.clone()], shape.hidden, shape.outputs),
-                view(&block.hidden, rows, shape.all_hidden()).narrow(units.clone()),
-                at_outputs.narrow(own_outputs.clone()),
-            );
+            let hidden = view(&block.hidden, rows, shape.all_hidden()).narrow(units.clone());
+            let slopes = at_outputs.narrow(own_outputs.clone());
+            // One column is stored as one row is, and a row fills the vector registers.
+            let (left, right) = if shape.outputs == 1 { (slopes, hidden) } else { (hidden, slopes) };
+            let at_weight = view_mut(&mut gradient.at_weights[weight.clone()], left.columns, right.columns);
+            add_transposed_product(at_weight, left, right);
             let transposed = view(&self.weights[weight], shape.hidden, shape.outputs).transposed();
             add_product(
                 view_mut(at_hidden, rows, shape.all_hidden()).narrow(units),
@@ -198,9 +202,14 @@ impl Network {
                 view(&transposed, shape.outputs, shape.hidden),
             );
         }
-        for (slope, &unit) in at_hidden.iter_mut().zip(block.hidden.iter()) {
-            *slope = if unit > 0.0 { *slope } else { 0.0 };
-        }
+        widely(
+            #[inline(always)]
+            || {
+                for (slope, &unit) in at_hidden.iter_mut().zip(block.hidden.iter()) {
+                    *slope = if unit > 0.0 { *slope } else { 0.0 };
+                }
+            },
+        );
         let at_hidden = view(at_hidden, rows, shape.all_hidden());
         first_layer(
             view_mut(&mut gradient.at_weights[at.hidden_weight], shape.inputs, shape.all_hidden()),

@@ -9,7 +9,7 @@ use crate::{
     Layout, Levels, Plan,
     dither::Dithers,
     encoding::{GRADIENT_BYTES, decode_gradient, squash, squash_slope},
-    kernel::{Rounded, add_input_product, add_transposed_input_product},
+    kernel::{Rounded, add_input_product, add_transposed_input_product, widely},
     layout::seed_name,
     learner::{Learner, shard_rows},
     network::{BLOCK_ROWS, Block, Gradient, Network},
@@ -56,8 +56,9 @@ impl Towers {
         let mut embeddings = vec![0; rows * width];
         let embedding = Embedding::by(&self.network, &self.sealed_levels);
         let blocks = embeddings.par_chunks_mut(BLOCK_ROWS * width).enumerate();
+        let undithered = vec![0.0; rows.min(BLOCK_ROWS) * width];
         blocks.for_each_init(Block::default, |block, (index, out)| {
-            embedding.block(block, index, &fill, iter::repeat(0.0), out)
+            embedding.block(block, index, &fill, &undithered, out)
         });
         embeddings
     }
@@ -168,7 +169,7 @@ impl TowerTraining {
         let blocks = embeddings.par_chunks_mut(BLOCK_ROWS * width).zip(&mut self.blocks).enumerate();
         blocks.for_each(|(index, (out, block))| {
             let dithers = self.dithers.of(&customers[index * BLOCK_ROWS..][..out.len() / width], width);
-            embedding.block(block, index, &fill, dithers, out);
+            embedding.block(block, index, &fill, &dithers, out);
         });
         embeddings
     }
@@ -251,7 +252,7 @@ impl<'a> Embedding<'a> {
         block: &mut Block<Vec<Input>>,
         index: usize,
         fill: impl Fn(Range<usize>, &mut [Input]),
-        dithers: impl IntoIterator<Item = f32>,
+        dithers: &[f32],
         out: &mut [u8],
     ) {
         let shape = self.network.shape;
@@ -261,8 +262,14 @@ impl<'a> Embedding<'a> {
         self.network.forward_with(block, rows, |hidden, inputs| {
             add_input_product(hidden, inputs, &self.hidden_weight)
         });
-        for ((byte, &output), dither) in out.iter_mut().zip(block.outputs.iter()).zip(dithers) {
-            *byte = self.levels.round(squash(output), dither);
-        }
+        let values = out.iter_mut().zip(block.outputs.iter()).zip(dithers);
+        widely(
+            #[inline(always)]
+            || {
+                for ((byte, &output), &dither) in values {
+                    *byte = self.levels.round(squash(output), dither);
+                }
+            },
+        );
     }
 }

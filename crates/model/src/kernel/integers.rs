@@ -32,6 +32,15 @@ struct Product<'a, const TRANSPOSED: bool> {
 
 impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
     fn run(self) {
+        #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+        if super::tiles::is_usable() {
+            // SAFETY: that has just been checked.
+            return unsafe { super::tiles::add_product::<TRANSPOSED>(self.out, self.inputs, self.right) };
+        }
+        self.with_vectors();
+    }
+
+    fn with_vectors(self) {
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx512vnni") {
             // SAFETY: the processor has just reported the feature.
@@ -148,7 +157,7 @@ impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
 
 /// Adds a strip's sums to those of its columns that exist.
 #[inline(always)]
-fn add_scaled(out: &mut [f32], sums: [i32; STRIP_COLUMNS], steps: [f32; STRIP_COLUMNS]) {
+pub(super) fn add_scaled(out: &mut [f32], sums: [i32; STRIP_COLUMNS], steps: [f32; STRIP_COLUMNS]) {
     let terms: [f32; STRIP_COLUMNS] = from_fn(|lane| sums[lane] as f32 * steps[lane]);
     match out.first_chunk_mut::<STRIP_COLUMNS>() {
         Some(whole) => *whole = from_fn(|lane| whole[lane] + terms[lane]),
@@ -166,7 +175,8 @@ mod tests {
 
     /// Runs a product in every way that this processor can.
     fn every_way<const TRANSPOSED: bool>(start: View, inputs: &[Input], right: &Rounded) -> Vec<Vec<f32>> {
-        let mut ways: Vec<fn(Product<TRANSPOSED>)> = vec![|p| p.run(), |p| p.portably()];
+        let mut ways: Vec<fn(Product<TRANSPOSED>)> =
+            vec![|p| p.run(), |p| p.with_vectors(), |p| p.portably()];
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx2") {
             // SAFETY: the processor has just reported the feature.

@@ -6,6 +6,8 @@ mod floats;
 mod integers;
 mod lanes;
 mod rounded;
+#[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+mod tiles;
 
 pub use floats::{add_product, add_transposed_product};
 pub use integers::{add_input_product, add_transposed_input_product};

@@ -29,6 +29,9 @@ pub struct Rounded {
     pub(super) lines: Vec<Line>,
     /// What one count is worth, in each column of a product with inputs.
     pub(super) steps: Vec<[f32; STRIP_COLUMNS]>,
+    /// The same numbers as the matrix unit reads them, once it has needed them.
+    #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+    pub(super) tiles: std::sync::OnceLock<Vec<[super::tiles::Tile; 2]>>,
 }
 
 impl Rounded {
@@ -65,7 +68,14 @@ impl Rounded {
         }
         let mut steps = vec![[0.0; STRIP_COLUMNS]; padded / STRIP_COLUMNS];
         steps.as_flattened_mut().iter_mut().zip(scales).for_each(|(step, scale)| *step = Input::STEP / scale);
-        Self { depth, columns, lines, steps }
+        Self {
+            depth,
+            columns,
+            lines,
+            steps,
+            #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+            tiles: Default::default(),
+        }
     }
 }
 
