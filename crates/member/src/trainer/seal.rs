@@ -1,13 +1,16 @@
 //! Committing to a version: sealing every customer's embedding, and signing the manifest.
 
+use std::sync::Arc;
+
 use bundle::{SealedRows, Subject};
 use bytes::Bytes;
 use charter::{Contents, Digest, LogCursor, Manifest, Row, Seal, Secret, Signature, Version};
 use cluster::{blocking, folders, store::unless_lost, wire};
 use data::SHARD_ROWS;
+use model::Towers;
 use updates::tables::{MembersLog, require_later_updates};
 
-use super::session::Session;
+use super::session::{Material, Session};
 use crate::{disclosure::View, error::TrainerError, signed, waiting};
 
 impl Session {
@@ -33,8 +36,45 @@ impl Session {
         }
 
         let salt_key = self.home.secret.derive(&format!("salts for {}", contents.digest()));
-        let (member, customers) = (self.member(), material.current.roster.len());
-        let mut values = Vec::with_capacity(customers * self.layout.embedding_bytes(member));
+        let sealing = async {
+            let values = self.embed_everyone(&material, &towers).await?;
+            let seal = {
+                let (contents, salt_key, values) = (contents.clone(), salt_key.clone(), values.clone());
+                let (subject, material) = (Subject::Embeddings(self.member()), material.clone());
+                blocking(move || {
+                    SealedRows::new(&contents, subject, &material.current.roster, &salt_key, &values).seal()
+                })
+            };
+            let view = {
+                let (material, values) = (material.clone(), values.clone());
+                blocking(move || {
+                    material.vouch(View::of(&material.current.roster, &material.current.table, &values))
+                })
+            };
+            let (seal, view) = tokio::join!(seal, view);
+            view?.keep(self.store(), towers_digest).await?;
+            Ok((values, seal))
+        };
+        // Reading the table back mostly waits for the store, and embedding it needs only the processor.
+        let ((values, seal), ()) = tokio::try_join!(sealing, self.discard_damaged_shards(&material))?;
+        // The embedders need this charter to round the version's updates, whatever is amended later.
+        self.store().save(&folders::sealed(self.run, "charter"), self.charter().to_toml().into()).await?;
+        self.store().save(&seals(contents), statement(contents, &seal)).await?;
+        // The store may have been put back since the term began. If that happens after this, the seal's note goes too.
+        self.store().load(&folders::sealed(self.run, "towers"), towers_digest).await?;
+        if !self.store_holds(material.ingested, material.lives).await? {
+            return Err(TrainerError::TableNotKept);
+        }
+        Ok((values, salt_key))
+    }
+
+    async fn embed_everyone(
+        &self,
+        material: &Arc<Material>,
+        towers: &Arc<Towers>,
+    ) -> Result<Bytes, TrainerError> {
+        let customers = material.current.roster.len();
+        let mut values = Vec::with_capacity(customers * self.layout.embedding_bytes(self.member()));
         // A shard at a time, so that the work stops soon after the term does.
         for start in (0..customers).step_by(SHARD_ROWS) {
             let (material, towers) = (material.clone(), towers.clone());
@@ -42,28 +82,7 @@ impl Session {
             values.extend(blocking(move || material.vouch(material.current.embed(&towers, &rows))).await?);
             self.home.note_headway();
         }
-
-        let values = Bytes::from(values);
-        let view = material.vouch(View::of(&material.current.roster, &material.current.table, &values))?;
-        view.keep(self.store(), towers_digest).await?;
-        self.discard_damaged_shards(&material).await?;
-        let (ingested, lives) = (material.ingested, material.lives);
-        let seal = {
-            let (contents, salt_key, values) = (contents.clone(), salt_key.clone(), values.clone());
-            blocking(move || {
-                let roster = &material.current.roster;
-                SealedRows::new(&contents, Subject::Embeddings(member), roster, &salt_key, &values).seal()
-            })
-        };
-        // The embedders need this charter to round the version's updates, whatever is amended later.
-        self.store().save(&folders::sealed(self.run, "charter"), self.charter().to_toml().into()).await?;
-        self.store().save(&seals(contents), statement(contents, &seal.await)).await?;
-        // The store may have been put back since the term began. If that happens after this, the seal's note goes too.
-        self.store().load(&folders::sealed(self.run, "towers"), towers_digest).await?;
-        if !self.store_holds(ingested, lives).await? {
-            return Err(TrainerError::TableNotKept);
-        }
-        Ok((values, salt_key))
+        Ok(values.into())
     }
 
     /// Signs only a manifest that holds this member's own seal, and only one for each number.
