@@ -81,6 +81,13 @@ async fn upgrade_from(release: &str) {
     let scores = upgraded.steps.last().unwrap();
     eventually("the answers are the same again", async || scores.repeat().await.is_empty()).await;
 
+    // As the changelog says: release 1 kept no record of the tables that it had read.
+    if release == "1.0.0" {
+        for member in MEMBERS {
+            let description = format!("source = '{member}.csv'\ncontains_updates = 0");
+            fs::write(upgraded.cluster.dir.join(format!("../data/{member}.toml")), description).unwrap();
+        }
+    }
     // The stored noisy labels serve for new towers, so no more privacy is spent.
     success(upgraded.command(&["train"]).await);
     let status: Value =
