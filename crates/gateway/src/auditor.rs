@@ -10,7 +10,10 @@ use model::{
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
-use crate::answer::{Answer, Terms};
+use crate::{
+    answer::{Answer, Outcome, Terms, json::Json},
+    request::Application,
+};
 
 /// Trusts one charter, and nothing else: the heads must be those that its members signed for.
 pub struct Auditor {
@@ -157,16 +160,16 @@ impl Auditor {
             .at(cutoff)
             .apply(&self.heads, &case, true)
             .ok_or(Forgery::TooFewMembers)?;
+        let fields = application.named(&self.charter).map(|(name, value)| (name.into(), value)).collect();
         let answer = Answer {
-            application_id,
-            decision_id,
-            application,
-            missing,
-            cutoff,
-            ..Answer::ruled(customer(stated)?, Some(ruling))
+            asked: &Application { id: application_id, fields, cutoff, ..customer(stated)?.into() },
+            outcome: &Outcome { ruling: Ok(ruling), missing, record: Some(0) },
+            under: Some(Terms { version, revision, charter: &self.charter, layout: &self.layout }),
+            first_record: decision_id.as_ref(),
         };
-        let terms = Terms { version, revision, charter: &self.charter, layout: &self.layout };
-        Ok(Map::deserialize(serde_json::to_value(answer.under(Some(terms)))?)?)
+        let mut json = Vec::new();
+        answer.write_json(None, &mut Json(&mut json));
+        Ok(serde_json::from_slice(&json)?)
     }
 }
 

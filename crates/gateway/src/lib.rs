@@ -82,6 +82,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         node: node.clone(),
         tokens: tokens.clone(),
         admission: Admission::new(deadline),
+        rounds: Default::default(),
         views: versions.clone(),
         log: log.clone(),
         store: store.clone(),

@@ -18,8 +18,7 @@ use control::ledger::streams::{self, Note};
 use decisions::{Counts, Lines, Origin, Progress, Settings, Stream};
 use tokio::{task::JoinHandle, time::timeout};
 
-use super::answer::{Answer, Refusal};
-use crate::limits;
+use crate::{answer::Refusal, limits, scorer::Judged};
 
 pub struct Log {
     log: Arc<decisions::Log>,
@@ -81,24 +80,12 @@ impl Log {
     ///
     /// An answer with no version was refused before its customer was looked up, as in an overload. It
     /// decides nothing and must stay cheap, so it is counted in the metrics but not logged.
-    pub async fn record(&self, answers: &mut [Answer], token: &str) {
-        if answers.iter().all(|answer| answer.version.is_none()) {
-            return;
-        }
-        let decisions = answers.iter().filter_map(|answer| answer.decision(token, &self.members));
-        let Ok(first) = self.log.record(decisions).await else {
-            for answer in answers {
-                let application_id = answer.application_id.take();
-                *answer = Answer {
-                    application_id,
-                    cutoff: answer.cutoff,
-                    ..Answer::refused(answer.customer, Refusal::LogUnavailable)
-                };
+    pub async fn record(&self, judged: &mut Judged, token: &str) {
+        if judged.records > 0 {
+            match self.log.record(judged.decisions(token, &self.members)).await {
+                Ok(first) => judged.first_record = Some(first),
+                Err(_) => judged.refuse(Refusal::LogUnavailable),
             }
-            return;
-        };
-        for (nth, answer) in (0..).zip(answers.iter_mut().filter(|answer| answer.version.is_some())) {
-            answer.decision_id = answer.application_id.is_some().then(|| first.after(nth));
         }
     }
 

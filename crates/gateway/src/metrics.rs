@@ -15,6 +15,7 @@ use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge,
 use super::{
     answer::{Answer, Refusal, Status},
     mark::Mark,
+    scorer::Judged,
 };
 
 /// One of them is the promised 150 ms, so that the share of late requests is exact.
@@ -98,19 +99,22 @@ impl Metrics {
         }
     }
 
-    pub fn note_request(&self, answers: &[Answer], took: Duration) {
-        let latency = if answers.len() == 1 { &self.request_seconds } else { &self.batch_request_seconds };
+    pub fn note_call(&self, applications: usize, took: Duration) {
+        let latency = if applications == 1 { &self.request_seconds } else { &self.batch_request_seconds };
         latency.observe(took.as_secs_f64());
-        self.latencies.note(took, answers.len());
-        // Every thread shares the counters, so a batch adds to each only once.
+        self.latencies.note(took, applications);
+    }
+
+    /// Every thread shares the counters, so this adds to each only once.
+    pub fn note_answers(&self, judged: &Judged) {
         let mut counts = Counts::default();
-        answers.iter().for_each(|answer| counts.add(answer));
+        judged.all().for_each(|answer| counts.add(&answer));
         add_to(&self.answers, &counts.answers);
         add_to(&self.actions, &counts.actions);
         add_to(&self.refusals, &counts.refusals);
         add_to(std::slice::from_ref(&self.no_record), &[counts.no_record]);
         // The version's members may stand in other places than the gateway's, and an expelled one has no tally.
-        let names = answers.iter().find_map(Answer::charter).map(|charter| &charter.members);
+        let names = judged.snapshot().map(|snapshot| &snapshot.bundle.charter.members);
         for (member, marks) in names.into_iter().flatten().zip(&counts.marks) {
             if marks.iter().any(|&count| count > 0) {
                 let own = self.members.iter().find(|own| own.name == member.name);
@@ -173,10 +177,10 @@ impl Counts {
         let status = answer.status();
         self.answers[status as usize] += 1;
         self.actions[answer.action() as usize] += 1;
-        if let Err(refusal) = answer.verdict {
+        if let Some(refusal) = answer.refusal() {
             self.refusals[refusal as usize] += 1;
         }
-        self.no_record += u32::from(answer.alerts.no_record);
+        self.no_record += u32::from(answer.alerts().no_record);
         if !matches!(status, Status::Certified | Status::Anchored) {
             for mark in Mark::ALL {
                 answer.marked(mark).iter().for_each(|member| self.marks[member.index()][mark as usize] += 1);

@@ -1,13 +1,203 @@
 //! From customers to their answers: look each customer up in a [`View`]'s
 //! snapshot, and follow [`model::scoring`]'s recipe. All of it happens in this process's memory.
 
-use charter::{Charter, CustomerId, FieldValues, MemberSet, Row};
-use model::scoring::Case;
+use std::{ops::Range, sync::Arc};
+
+use bundle::{Bundle, Snapshot};
+use charter::{Charter, FieldValues, MemberSet, Row};
+use decisions::{Decision, DecisionId};
+use model::{
+    alerts::Alerts,
+    scoring::{Case, Ruling},
+};
 
 use crate::{
-    answer::{Answer, Refusal},
+    answer::{Answer, Outcome, Refusal, Terms},
+    request::Application,
     view::View,
 };
+
+/// Each stage is done for this many before the next. They are enough for cache misses to overlap, and few enough to stay in the cache.
+const STAGE_ROWS: usize = 64;
+/// With fewer, one at a time is quicker than lanes that are mostly empty.
+const FEWEST_IN_LANES: usize = 4;
+
+/// Some applications, and what became of each, all from one view.
+pub struct Judged {
+    view: Option<Arc<View>>,
+    applications: Vec<Application>,
+    outcomes: Vec<Outcome>,
+    /// Row by row, what the members contributed, and which of their rows that was made from. Only the log gets these.
+    contributions: Vec<u8>,
+    positions: Vec<Option<u64>>,
+    /// How many of the outcomes go into the log.
+    pub records: u32,
+    /// The first of those, once they are there.
+    pub first_record: Option<DecisionId>,
+}
+
+/// What a ruling needs of a customer who was found, beside the contributions.
+#[derive(Clone, Copy)]
+struct Found {
+    row: Row,
+    alerts: Alerts,
+    missing: MemberSet,
+    recently_present: bool,
+}
+
+impl Judged {
+    pub fn new(applications: Vec<Application>, view: Result<Arc<View>, Refusal>) -> Self {
+        let (contributions, positions) = Default::default();
+        let outcomes = Vec::with_capacity(applications.len());
+        let mut judged = Self {
+            view: None,
+            applications,
+            outcomes,
+            contributions,
+            positions,
+            records: 0,
+            first_record: None,
+        };
+        match view {
+            Ok(view) => judged.score(view),
+            Err(refusal) => judged.refuse(refusal),
+        }
+        judged
+    }
+
+    /// Turns every answer into a refusal that names no version.
+    pub fn refuse(&mut self, refusal: Refusal) {
+        (self.view, self.records) = (None, 0);
+        self.outcomes.clear();
+        self.outcomes.resize_with(self.applications.len(), || Outcome::refused(refusal));
+    }
+
+    pub fn snapshot(&self) -> Option<&Snapshot> {
+        self.view.as_ref().map(|view| &*view.snapshot)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = Answer<'_>> {
+        self.answers(0..self.outcomes.len())
+    }
+
+    pub fn answers(&self, rows: Range<usize>) -> impl ExactSizeIterator<Item = Answer<'_>> {
+        let under = self.snapshot().map(|Snapshot { bundle, revision, .. }| Terms {
+            version: bundle.version(),
+            revision: *revision,
+            charter: &bundle.charter,
+            layout: &bundle.layout,
+        });
+        let (first_record, outcomes) = (self.first_record.as_ref(), &self.outcomes[rows.clone()]);
+        self.applications[rows].iter().zip(outcomes).map(move |(asked, outcome)| Answer {
+            asked,
+            outcome,
+            under,
+            first_record,
+        })
+    }
+
+    /// What the decision log keeps of each answer that has a version. `usual` are the members in the gateway's charter.
+    pub fn decisions<'a>(
+        &'a self,
+        token: &'a str,
+        usual: &[String],
+    ) -> impl Iterator<Item = Decision<'a>> + use<'a> {
+        let members = self.view.iter().flat_map(|view| &view.charter().members).map(|it| it.name.as_str());
+        let (count, width) =
+            (members.clone().count(), self.snapshot().map_or(0, Snapshot::contribution_bytes));
+        let members = if members.clone().eq(usual) { Vec::new() } else { members.collect() };
+        self.all().enumerate().filter_map(move |(at, answer)| {
+            let Terms { version, revision, charter, .. } = answer.terms()?;
+            let (asked, verdict, alerts) = (answer.asked, answer.verdict(), answer.alerts());
+            Some(Decision {
+                token,
+                application_id: asked.id.as_deref(),
+                customer_id: asked.customer.as_str(),
+                version,
+                revision,
+                status: answer.status().name(),
+                prediction: answer.prediction(),
+                action: answer.action().name(),
+                risk: verdict.map(|verdict| verdict.risk),
+                risk_bounds: verdict.map(|verdict| verdict.risk_bounds),
+                could_flip: answer.could_flip(),
+                missing: answer.outcome.missing,
+                replay: alerts.replay,
+                anomaly: alerts.anomaly,
+                no_record: alerts.no_record,
+                reason: answer.refusal().map(Refusal::reason),
+                offer: answer.offer().map(|offer| [offer.risk, offer.limit]),
+                within_grace: answer.is_within_grace(),
+                application: asked.field_values(charter).named(charter).collect(),
+                incomplete: alerts.incomplete,
+                out_of_range: alerts.out_of_range,
+                withdrawn: alerts.withdrawn,
+                holds_against: answer.holds_against(),
+                unknown_to: alerts.unknown_to,
+                contributions: verdict.map_or(&[], |_| &self.contributions[at * width..][..width]),
+                positions: self.positions[at * count..][..count].into(),
+                positions_name_rows: true,
+                cutoff: asked.cutoff,
+                members: members.clone(),
+            })
+        })
+    }
+
+    fn score(&mut self, view: Arc<View>) {
+        let Bundle { charter, recipe, heads, .. } = &*view.snapshot.bundle;
+        let (rows, count) = (self.applications.len(), charter.members.len());
+        let (width, layer) = (view.snapshot.contribution_bytes(), recipe.layer());
+        (self.contributions, self.positions) = (vec![0; rows * width], vec![None; rows * count]);
+        let (mut keys, mut found, mut fields, mut outputs) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+
+        let inputs = self
+            .contributions
+            .chunks_mut(STAGE_ROWS * width)
+            .zip(self.positions.chunks_mut(STAGE_ROWS * count));
+        for (applications, (contributions, positions)) in self.applications.chunks(STAGE_ROWS).zip(inputs) {
+            keys.clear();
+            keys.extend(applications.iter().map(|asked| asked.customer.key()));
+            let inputs = contributions.chunks_exact_mut(width).zip(positions.chunks_exact_mut(count));
+            let each = applications.iter().zip(view.snapshot.rows_of(&keys)).zip(inputs);
+            found.extend(each.map(|((asked, row), inputs)| view.find(asked, row, inputs)));
+
+            fields.clear();
+            if !charter.application.is_empty() {
+                applications.iter().for_each(|asked| fields.extend(asked.field_values(charter).of(charter)));
+            }
+            let is_in_lanes = applications.len() >= FEWEST_IN_LANES;
+            if is_in_lanes {
+                outputs.resize(applications.len() * layer.width(), 0.0);
+                layer.write_all_outputs(heads, contributions, &fields, &mut outputs);
+            }
+
+            for (at, (asked, found)) in applications.iter().zip(found.drain(..)).enumerate() {
+                let fields = &fields[at * charter.application.len()..][..charter.application.len()];
+                let (ruling, missing, has_version) = match found {
+                    Ok(found @ Found { alerts, missing, recently_present, .. }) => {
+                        let ruling = if is_in_lanes && !asked.explain {
+                            let (outputs, alerts) = (
+                                &outputs[at * layer.width()..][..layer.width()],
+                                heads.alerts_with(alerts, fields),
+                            );
+                            recipe.at(asked.cutoff).rule(outputs, alerts, missing, recently_present)
+                        } else {
+                            view.rule_alone(asked, found, fields)
+                        };
+                        (ruling.ok_or(Refusal::TooFewMembers), missing, true)
+                    }
+                    Err((refusal, missing)) => (Err(refusal), missing, refusal == Refusal::UnknownCustomer),
+                };
+                if ruling.is_err() {
+                    positions[at * count..][..count].fill(None);
+                }
+                self.outcomes.push(Outcome { ruling, missing, record: has_version.then_some(self.records) });
+                self.records += u32::from(has_version);
+            }
+        }
+        self.view = Some(view);
+    }
+}
 
 impl View {
     pub fn charter(&self) -> &Charter {
@@ -33,50 +223,49 @@ impl View {
             .then(|| format!("too few members, with {} missing", bundle.charter.names(missing).join(" and ")))
     }
 
-    pub fn score(
+    /// Writes the customer's contributions and positions, or says why there is no ruling, and who is missing.
+    fn find(
         &self,
-        customer: CustomerId,
-        application: FieldValues,
-        cutoff: Option<f64>,
-        explain: bool,
-    ) -> Answer {
+        asked: &Application,
+        row: Option<Row>,
+        (contributions, positions): (&mut [u8], &mut [Option<u64>]),
+    ) -> Result<Found, (Refusal, MemberSet)> {
         let Self { ref snapshot, missing, ref partly, recently_present, is_withheld } = *self;
-        let (bundle, version, bank) = (&snapshot.bundle, Some(snapshot.clone()), self.charter().bank());
-        // An answer with no version is not logged.
-        let withheld = |missing| Answer {
-            missing,
-            withheld: Some(bundle.clone()),
-            ..Answer::refused(customer, Refusal::TooFewMembers)
-        };
         if is_withheld {
-            return withheld(missing);
+            return Err((Refusal::TooFewMembers, missing));
         }
-        let banks_backlog = partly.iter().find(|it| it.member == bank).map(|it| &it.backlog);
-        let Some(row) = snapshot.row(customer) else {
+        let bank = || self.charter().bank();
+        let banks_backlog = partly.iter().find(|it| it.member == bank()).map(|it| &it.backlog);
+        let Some(row) = row else {
             // The bank may have added them without this gateway, and a client takes "unknown" as final.
-            if missing.contains(bank) || banks_backlog.is_some() {
-                return Answer::refused(customer, Refusal::CatchingUp);
-            }
-            return Answer { version, application, ..Answer::refused(customer, Refusal::UnknownCustomer) };
+            let may_be_new = missing.contains(bank()) || banks_backlog.is_some();
+            return Err((
+                if may_be_new { Refusal::CatchingUp } else { Refusal::UnknownCustomer },
+                MemberSet::EMPTY,
+            ));
         };
         // A customer who was erased and added again is listed under the row that they had on the roster.
-        let is_listed = |has: &dyn Fn(Row) -> bool| has(row) || bundle.roster.row(customer).is_some_and(has);
-        if banks_backlog.is_some_and(|backlog| is_listed(&|row| backlog.may_erase(row))) {
-            return withheld(missing.with(bank));
-        }
-        let (inputs, fields) = (snapshot.inputs(row), application.of(&bundle.charter));
-        let replaced =
-            partly.iter().filter(|it| is_listed(&|row| it.backlog.concerns(row))).map(|it| it.member);
-        let lacking: MemberSet = replaced.chain(inputs.awaited.iter()).collect();
-        let missing = MemberSet::from_bits(missing.bits() | lacking.bits());
-        let recently_present = recently_present && lacking.is_empty();
-        let ruling = {
-            let (embeddings, alerts) = (&inputs.embeddings(), inputs.alerts);
-            let case = Case { embeddings, alerts, fields, missing, recently_present };
-            bundle.recipe.at(cutoff).apply(&bundle.heads, &case, explain)
+        let is_listed = |has: &dyn Fn(Row) -> bool| {
+            has(row) || snapshot.bundle.roster.row(asked.customer).is_some_and(has)
         };
-        let (contributions, positions) =
-            if ruling.is_some() { (inputs.contributions, inputs.positions) } else { Default::default() };
-        Answer { version, application, missing, contributions, positions, ..Answer::ruled(customer, ruling) }
+        if banks_backlog.is_some_and(|backlog| is_listed(&|row| backlog.may_erase(row))) {
+            return Err((Refusal::TooFewMembers, missing.with(bank())));
+        }
+        let (alerts, awaited) = snapshot.write_inputs(row, contributions, positions);
+        let replaced = partly.iter().filter(|it| is_listed(&|row| it.backlog.concerns(row)));
+        let lacking = replaced.map(|it| it.member).fold(awaited, MemberSet::with);
+        Ok(Found {
+            row,
+            alerts,
+            missing: MemberSet::from_bits(missing.bits() | lacking.bits()),
+            recently_present: recently_present && lacking.is_empty(),
+        })
+    }
+
+    fn rule_alone(&self, asked: &Application, found: Found, fields: &[f64]) -> Option<Ruling> {
+        let Found { row, alerts, missing, recently_present } = found;
+        let (bundle, inputs) = (&self.snapshot.bundle, self.snapshot.inputs(row));
+        let case = Case { embeddings: &inputs.embeddings(), alerts, fields, missing, recently_present };
+        bundle.recipe.at(asked.cutoff).apply(&bundle.heads, &case, asked.explain)
     }
 }

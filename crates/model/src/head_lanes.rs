@@ -9,25 +9,25 @@ use charter::{MAX_EMBEDDING_WIDTH, MAX_FIELDS, MAX_MEMBERS, MemberId};
 
 use crate::{Layout, fields::FieldInputs, kernel::widely, network::Network};
 
-const LANES: usize = 16;
+pub const LANES: usize = 16;
 
 /// The most inputs that a head has with the default widths and four application fields. Only wider heads pay to clear a larger buffer.
 const USUAL_INPUTS: usize = 24;
 const MAX_INPUTS: usize = MAX_MEMBERS * MAX_EMBEDDING_WIDTH + MAX_FIELDS;
 
-/// One number from each of sixteen heads.
+/// One number from each of sixteen heads, or applicants.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
-struct Lanes([f32; LANES]);
+pub struct Lanes(pub [f32; LANES]);
 
 impl Lanes {
     #[inline(always)]
-    fn add_product(&mut self, left: &Self, right: &Self) {
+    pub fn add_product(&mut self, left: &Self, right: &Self) {
         self.0 = std::array::from_fn(|lane| left.0[lane].mul_add(right.0[lane], self.0[lane]));
     }
 
     #[inline(always)]
-    fn rectified(&self) -> Self {
+    pub fn rectified(&self) -> Self {
         Self(std::array::from_fn(|lane| if self.0[lane] > 0.0 { self.0[lane] } else { 0.0 }))
     }
 }

@@ -8,15 +8,17 @@
 
 use std::ops::Range;
 
+use arrayvec::ArrayVec;
 use charter::{Disclosure, Epsilon, MAX_MEMBERS, MemberId, Secret, Step, TopLayer};
 use rayon::prelude::*;
 
 use crate::{
     Layout, Plan, Schedule,
     alerts::{Alerts, Examined, OwnHead, Records},
+    applicant_lanes::ApplicantLanes,
     embeddings::{Embeddings, Replies},
     fields::{Applications, FieldInputs, Fields},
-    head_lanes::HeadLanes,
+    head_lanes::{HeadLanes, LANES},
     layout::seed_name,
     learner::{Learner, TASK_WEIGHTS, shard_rows},
     matrix::cut,
@@ -64,8 +66,9 @@ pub struct Heads {
     networks: Vec<Network>,
     /// What every refit over these towers starts from, so that the same data always gives the same heads.
     starts: Vec<Network>,
-    /// The same weights, arranged for scoring.
+    /// The same weights, arranged for scoring one applicant, and many.
     lanes: HeadLanes,
+    applicant_lanes: ApplicantLanes,
     /// The log-odds of default among the refit's labels. No member has a hand in it.
     base_log_odds: f32,
     /// By member. They describe the heads that the towers trained through, and the refit leaves them alone.
@@ -86,6 +89,7 @@ impl Heads {
         let typical = slopes.iter().map(|slopes| vec![0.0; slopes.len()]).collect();
         Self {
             lanes,
+            applicant_lanes: ApplicantLanes::new(&layout, &networks),
             layout,
             starts: networks.clone(),
             networks,
@@ -143,6 +147,28 @@ impl Heads {
             *bank_alone = panels[0];
             if fields != median {
                 self.lanes.score(&value, &median, panels);
+            }
+        }
+    }
+
+    /// [`Self::customer_scores`] for many, row by row. A row of `contributions` is the members' embeddings side by side.
+    pub(crate) fn write_all_scores(&self, contributions: &[u8], applications: &[f64], scores: &mut [f32]) {
+        let (lanes, width, count) = (&self.applicant_lanes, self.layout.scores(), self.fields.len());
+        assert_eq!(contributions.len() * width, scores.len() * lanes.row_bytes());
+        let (mut room, mut applications) = (lanes.room(), applications.chunks(count.max(1)));
+        for (rows, scores) in
+            contributions.chunks(LANES * lanes.row_bytes()).zip(scores.chunks_mut(LANES * width))
+        {
+            let asked: ArrayVec<_, LANES> =
+                applications.by_ref().take(LANES).map(|it| self.fields.inputs(it)).collect();
+            for at in 0..width {
+                let (panel, fields) = match self.layout.top_layer() {
+                    TopLayer::Panels => (at, &asked[..]),
+                    TopLayer::Anchored if at + 1 == width => (0, &asked[..]),
+                    TopLayer::Anchored => (at, &[][..]),
+                };
+                let of_panel = lanes.score(panel, rows, fields, &mut room);
+                scores.chunks_exact_mut(width).zip(of_panel).for_each(|(row, score)| row[at] = score);
             }
         }
     }
@@ -242,7 +268,8 @@ impl Heads {
         };
         let (typical, own_heads) = tables.par_iter().enumerate().map(describe).unzip();
         let lanes = HeadLanes::new(&self.layout, &networks);
-        Self { networks, lanes, base_log_odds, typical, own_heads, fields, ..self }
+        let applicant_lanes = ApplicantLanes::new(&self.layout, &networks);
+        Self { networks, lanes, applicant_lanes, base_log_odds, typical, own_heads, fields, ..self }
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {

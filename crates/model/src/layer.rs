@@ -9,6 +9,7 @@ use charter::{Charter, MAX_MEMBERS, MemberId, MemberSet, Panel, TopLayer};
 use crate::{
     Drivers, Heads,
     alerts::Alerts,
+    kernel::sigmoids,
     offer::{Assessment, OfferRule},
     verdict::{AnchoredRule, PanelRule, Verdict, widen},
 };
@@ -92,6 +93,20 @@ impl Layer {
         match self.rules {
             Rules::Panels(..) => heads.customer_risks(embeddings, application, outputs),
             Rules::Anchored(_) => heads.customer_scores(embeddings, application, outputs),
+        }
+    }
+
+    /// The same bits for many customers, row by row. A row of `contributions` is the members' embeddings side by side.
+    pub fn write_all_outputs(
+        &self,
+        heads: &Heads,
+        contributions: &[u8],
+        applications: &[f64],
+        outputs: &mut [f32],
+    ) {
+        heads.write_all_scores(contributions, applications, outputs);
+        if let Rules::Panels(..) = self.rules {
+            sigmoids(outputs);
         }
     }
 

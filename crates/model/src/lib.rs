@@ -4,6 +4,7 @@
 //! processor. And panels share nothing: no sum, norm, seed or decision spans two of them.
 
 pub mod alerts;
+mod applicant_lanes;
 mod dither;
 mod drivers;
 mod embeddings;

@@ -64,17 +64,28 @@ impl Recipe {
         let Case { embeddings, fields, missing, recently_present, .. } = *case;
         let outputs = &mut [0.0; Layer::MAX_OUTPUTS][..self.layer.width()];
         self.layer.write_outputs(heads, embeddings, fields, outputs);
-        let alerts = heads.alerts_with(case.alerts, fields);
-        let verdict = self.layer.judge(missing, alerts, outputs)?;
+        let ruling = self.rule(outputs, heads.alerts_with(case.alerts, fields), missing, recently_present)?;
         let explanation = explain.then(|| {
             Box::new(Explanation {
                 risks: self.layer.panel_risks(outputs),
-                drivers: self.layer.drivers(heads, embeddings, fields, verdict.risk),
+                drivers: self.layer.drivers(heads, embeddings, fields, ruling.verdict.risk),
                 discounted: self.layer.discounted(outputs),
             })
         });
+        Some(Ruling { explanation, ..ruling })
+    }
+
+    /// The rest of the recipe, once the heads have given their outputs. `alerts` includes the application's own.
+    pub fn rule(
+        &self,
+        outputs: &[f32],
+        alerts: Alerts,
+        missing: MemberSet,
+        recently_present: bool,
+    ) -> Option<Ruling> {
+        let verdict = self.layer.judge(missing, alerts, outputs)?;
         let assessment = self.layer.assess(outputs);
         let advice = assessment.advise((&self.policy, self.cutoff), &verdict, alerts, recently_present);
-        Some(Ruling { verdict, advice, alerts, explanation })
+        Some(Ruling { verdict, advice, alerts, explanation: None })
     }
 }

@@ -5,6 +5,8 @@
 //! almost never. A reader ignores the cells that are newer than its revision, which is how an entry appears
 //! whole although it is written a cell at a time. `journal/the-overlay-in-memory.md` has the alternatives.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use charter::{Revision, Row};
 use parking_lot::RwLock;
 
@@ -22,6 +24,9 @@ pub struct Cells {
     width: usize,
     /// A page holds its cells end to end, in the order of their keys. A cell is its key and then its value.
     pages: Box<[RwLock<Vec<u8>>]>,
+    /// A bit for each row, which is set once it has a cell. Rows beyond the guess share bits with the first. To lock a page
+    /// is to write to memory that all cores share, and most rows never change. A snapshot is published after its writes.
+    written: Box<[AtomicU64]>,
 }
 
 /// A row's place in its page, a column and a revision, which sort in that order.
@@ -56,11 +61,25 @@ impl Cells {
     /// `rows` is only a guess at the size. Any row can be written.
     pub fn new(rows: usize, width: usize) -> Self {
         let pages = (rows / ROWS_PER_PAGE).max(MIN_PAGES);
-        Self { width, pages: (0..pages).map(|_| RwLock::default()).collect() }
+        let written = (0..pages * ROWS_PER_PAGE / 64).map(|_| AtomicU64::default()).collect();
+        Self { width, pages: (0..pages).map(|_| RwLock::default()).collect(), written }
+    }
+
+    pub fn may_have(&self, row: Row) -> bool {
+        let (word, bit) = self.bit_of(row);
+        word.load(Relaxed) & bit != 0
+    }
+
+    fn bit_of(&self, Row(row): Row) -> (&AtomicU64, u64) {
+        let word = row as usize / 64;
+        (self.written.get(word).unwrap_or_else(|| &self.written[word % self.written.len()]), 1 << (row % 64))
     }
 
     /// Shows the cells of a row that were written up to a revision. Within a column, the newest comes last.
     pub fn read(&self, row: Row, at: Revision, mut show: impl FnMut(Column, Revision, &[u8])) {
+        if !self.may_have(row) {
+            return;
+        }
         let (page, slot) = self.place(row);
         let page = page.read();
         let first = self.seek(&page, Key::new(slot, 0, Revision(0)));
@@ -76,6 +95,8 @@ impl Cells {
     /// `oldest_read` or later can see, so a row that changes all day takes no more room than one that changes twice.
     pub fn write(&self, (row, column): (Row, Column), at: Revision, value: &[u8], oldest_read: Revision) {
         let ((page, slot), bytes) = (self.place(row), self.cell_bytes());
+        let (word, bit) = self.bit_of(row);
+        word.fetch_or(bit, Relaxed);
         let mut page = page.write();
         let key = Key::new(slot, column, at);
         let first = self.seek(&page, Key::new(slot, column, Revision(0)));

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    hint::black_box,
     ops::Range,
     sync::{
         Arc, Weak,
@@ -58,6 +59,7 @@ pub struct Snapshot {
 struct Changed {
     numbering: u64,
     bank: MemberId,
+    places: ArrayVec<Range<usize>, MAX_MEMBERS>,
     cells: Cells,
     /// Added customers are found by their whole key. The roster's salt is public by then, so an attacker could have
     /// prepared two IDs that share a fingerprint.
@@ -99,6 +101,20 @@ impl Snapshot {
         self.row_of_key(customer.key()).filter(|&row| !self.is_withdrawn_by_the_bank(row))
     }
 
+    /// [`Self::row`] for many. Each stage is done for all before the next, so that their cache misses overlap. The last
+    /// stage brings in what [`Self::write_inputs`] will read.
+    pub fn rows_of(&self, keys: &[CustomerKey]) -> Vec<Option<Row>> {
+        let mut rows = self.bundle.roster.rows_of_keys(keys);
+        for table in self.bundle.members.iter().chain([&self.bundle.alerts]) {
+            black_box(rows.iter().flatten().fold(0, |all, &row| all ^ table.value(row)[0]));
+        }
+        black_box(rows.iter().flatten().fold(false, |all, &row| all ^ self.changes.cells.may_have(row)));
+        for (row, key) in rows.iter_mut().zip(keys) {
+            *row = self.live_row(*key, *row).filter(|&row| !self.is_withdrawn_by_the_bank(row));
+        }
+        rows
+    }
+
     /// Such a customer keeps their place, since the other members' seals are for it, and the bank may send a row again.
     fn is_withdrawn_by_the_bank(&self, row: Row) -> bool {
         let bank = self.changes.bank;
@@ -131,11 +147,27 @@ impl Snapshot {
 
     /// There are zeros from each member that has withheld the row, or has yet to answer for an added customer.
     pub fn inputs(&self, row: Row) -> Inputs {
-        let (members, places) = (&self.bundle.members, self.bundle.places());
-        let mut contributions = vec![0; places[members.len() - 1].end];
+        let mut contributions = vec![0; self.contribution_bytes()];
+        let mut positions = Positions::from_iter(self.bundle.members.iter().map(|_| None));
+        let (alerts, awaited) = self.write_inputs(row, &mut contributions, &mut positions);
+        Inputs { contributions, alerts, awaited, positions, places: self.bundle.places() }
+    }
+
+    /// The size of one customer's [`Inputs::contributions`].
+    pub fn contribution_bytes(&self) -> usize {
+        self.changes.places.last().map_or(0, |last| last.end)
+    }
+
+    /// [`Self::inputs`] with nothing allocated. It returns the alerts, and the members that are awaited.
+    pub fn write_inputs(
+        &self,
+        row: Row,
+        contributions: &mut [u8],
+        positions: &mut [Option<u64>],
+    ) -> (Alerts, MemberSet) {
+        let (members, places) = (&self.bundle.members, &self.changes.places);
         let mut alerts = self.sealed_alerts(row).unwrap_or(Alerts { no_record: true, ..Alerts::default() });
         let is_sealed = (row.0 as usize) < self.bundle.roster.len();
-        let mut positions = ArrayVec::from_iter(members.iter().map(|_| None));
         let mut is_changed = [false; MAX_MEMBERS];
         self.changes.cells.read(row, self.revision, |column, _, value| match column {
             ERASED => {}
@@ -158,7 +190,7 @@ impl Snapshot {
                 awaited = awaited.with(MemberId(at as u8));
             }
         }
-        Inputs { contributions, alerts, awaited, positions, places }
+        (alerts, awaited)
     }
 
     /// A cell does not say whether the member has a record, which only the alerts need.
@@ -187,12 +219,16 @@ impl Snapshot {
     }
 
     fn row_of_key(&self, key: CustomerKey) -> Option<Row> {
+        self.live_row(key, self.bundle.roster.row_of_key(&key))
+    }
+
+    fn live_row(&self, key: CustomerKey, on_roster: Option<Row>) -> Option<Row> {
         let added = || {
             let shard = self.changes.shard(key).read();
             shard.range((key, Row(0))..(key, Row(self.rows))).next_back().map(|&(_, row)| row)
         };
         let is_live = |&row: &Row| self.newest((row, ERASED), |_, _| ()).is_none();
-        self.bundle.roster.row_of_key(&key).filter(is_live).or_else(|| added().filter(is_live))
+        on_roster.filter(is_live).or_else(|| added().filter(is_live))
     }
 
     /// Reads a cell, if it has been written.
@@ -220,6 +256,7 @@ impl Snapshot {
         let changes = Changed {
             numbering: NUMBERINGS.fetch_add(1, Relaxed),
             bank: bundle.charter.bank(),
+            places: bundle.places(),
             cells: Cells::new(
                 rows,
                 (POSITION_BYTES + bundle.embedding_bytes()).max(bundle.layout.alert_bytes()),

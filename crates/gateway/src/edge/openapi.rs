@@ -21,7 +21,7 @@ use super::{
     },
     reply::ErrorJson,
     request::{Batch, Rejection, Single},
-    v1::Answers,
+    v1::AnswersJson,
 };
 use crate::{
     answer::{AnswerJson, Refusal},
@@ -84,7 +84,7 @@ fn scoring() -> Vec<Operation> {
     .replies(
         StatusCode::OK,
         "In order. Each answer has its own status, and may be a refusal.",
-        Some(body::<Answers>),
+        Some(body::<AnswersJson>),
     );
     vec![single, batch]
 }

@@ -5,9 +5,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use charter::{Charter, CustomerId, FieldValues, MAX_FIELD_NAME_BYTES};
 use cluster::{config::Permission, quota::Exceeded};
 use schemars::{JsonSchema, Schema};
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Value, json};
 
+use super::loose::Loose;
 use crate::{
     limits::{MAX_APPLICATION_ID_CHARS, MAX_BATCH_CUSTOMERS},
     strict_json::strictly,
@@ -17,9 +18,10 @@ use crate::{
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 #[schemars(rename = "Application")]
-pub struct Single {
+pub struct Single<'a> {
+    #[serde(borrow)]
     #[schemars(with = "CustomerId")]
-    customer_id: Value,
+    customer_id: Loose<'a>,
     /// Your own name for an application. The answer and the decision log repeat it.
     #[serde(default)]
     #[schemars(with = "Option<String>", length(min = 1, max = MAX_APPLICATION_ID_CHARS))]
@@ -51,13 +53,13 @@ pub struct Single {
     {"required": ["customer_ids"], "properties": {"customer_ids": {"type": "array"}}},
     {"required": ["applications"], "properties": {"applications": {"type": "array"}}},
 ]))]
-pub struct Batch {
-    #[serde(default)]
+pub struct Batch<'a> {
+    #[serde(default, borrow)]
     #[schemars(with = "Option<Vec<CustomerId>>", length(max = MAX_BATCH_CUSTOMERS))]
-    customer_ids: Value,
-    #[serde(default, deserialize_with = "strictly")]
+    customer_ids: Loose<'a, Loose<'a>>,
+    #[serde(default, borrow)]
     #[schemars(with = "Option<Vec<Single>>", length(max = MAX_BATCH_CUSTOMERS), transform = without_receipts)]
-    applications: Value,
+    applications: Loose<'a, Body<'a>>,
     /// The cut-off for each application that names none of its own. The token must allow it.
     #[serde(default)]
     #[schemars(with = "Option<f64>", range(min = 0, max = 1))]
@@ -67,6 +69,8 @@ pub struct Batch {
     #[schemars(with = "Option<bool>")]
     explain: Value,
 }
+
+type Body<'a> = Loose<'a, IgnoredAny, Box<Single<'a>>>;
 
 fn without_receipts(list: &mut Schema) {
     let no_receipt = json!({"properties": {"receipt": {"enum": [false, null]}}});
@@ -166,12 +170,12 @@ pub fn single(body: &[u8], permissions: Permissions) -> Result<Application, Reje
 pub fn batch(body: &[u8], permissions: Permissions) -> Result<Vec<Application>, Rejection> {
     let batch: Batch = parse(body)?;
     let mut applications = match (batch.customer_ids, batch.applications) {
-        (Value::Array(ids), Value::Null) => each(ids, |at, id| {
+        (Loose::List(ids), Loose::Null) => each(ids, |at, id| {
             customer(&id)
                 .map(Application::from)
                 .ok_or_else(|| Rejection::NotAnId(format!("customer_ids[{at}]")))
         }),
-        (Value::Null, Value::Array(bodies)) => each(bodies, |at, body| {
+        (Loose::Null, Loose::List(bodies)) => each(bodies, |at, body| {
             batched(body, permissions).map_err(|rejection| Rejection::InApplication(at, rejection.into()))
         }),
         _ => Err(Rejection::NotAList),
@@ -186,25 +190,27 @@ pub fn batch(body: &[u8], permissions: Permissions) -> Result<Vec<Application>, 
     Ok(applications)
 }
 
-fn each(
-    list: Vec<Value>,
-    read: impl Fn(usize, Value) -> Result<Application, Rejection>,
+fn each<T>(
+    list: Vec<T>,
+    read: impl Fn(usize, T) -> Result<Application, Rejection>,
 ) -> Result<Vec<Application>, Rejection> {
     if list.len() > MAX_BATCH_CUSTOMERS {
         return Err(Rejection::TooManyCustomers);
     }
-    list.into_iter().enumerate().map(|(at, item)| read(at, item)).collect()
+    let mut applications = Vec::with_capacity(list.len());
+    for (at, item) in list.into_iter().enumerate() {
+        applications.push(read(at, item)?);
+    }
+    Ok(applications)
 }
 
-fn batched(body: Value, permissions: Permissions) -> Result<Application, Rejection> {
-    if !body.is_object() {
-        return Err(Rejection::NotAnObject);
-    }
-    let application = serde_json::from_value::<Single>(body)?.check(permissions)?;
+fn batched(body: Body, permissions: Permissions) -> Result<Application, Rejection> {
+    let Loose::Object(body) = body else { return Err(Rejection::NotAnObject) };
+    let application = body.check(permissions)?;
     if application.receipt { Err(Rejection::ReceiptInBatch) } else { Ok(application) }
 }
 
-impl Single {
+impl Single<'_> {
     fn check(self, permissions: Permissions) -> Result<Application, Rejection> {
         let customer = customer(&self.customer_id).ok_or_else(|| Rejection::NotAnId("customer_id".into()))?;
         let id = match self.application_id {
@@ -231,16 +237,18 @@ pub fn application_id(id: String) -> Result<String, Rejection> {
     if valid { Ok(id) } else { Err(Rejection::NotAnApplicationId) }
 }
 
-pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Rejection> {
+pub fn parse<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Rejection> {
     // Serde would also take a list of the fields' values.
     if !body.trim_ascii_start().starts_with(b"{") {
         return Err(Rejection::NotAnObject);
     }
-    Ok(serde_json::from_slice(body)?)
+    // To check the whole text at once is quicker than string by string.
+    Ok(str::from_utf8(body).map_or_else(|_| serde_json::from_slice(body), serde_json::from_str)?)
 }
 
-fn customer(id: &Value) -> Option<CustomerId> {
-    id.as_str()?.parse().ok()
+fn customer(id: &Loose) -> Option<CustomerId> {
+    let Loose::Text(id) = id else { return None };
+    id.parse().ok()
 }
 
 fn cutoff(named: &Value, permissions: Permissions) -> Result<Option<f64>, Rejection> {

@@ -8,18 +8,20 @@ use axum::{
     http::{Method, StatusCode, header},
     response::{IntoResponse, Response},
 };
+use bundle::{NoReceipt, Receipt, entries::ReadError};
 use charter::MAX_FIELDS;
 use cluster::config::Permission;
 use schemars::JsonSchema;
-use serde::Serialize;
+use tokio::{runtime::Handle, time::timeout};
 
 use super::{
-    Edge, body, is_large,
+    Edge, body,
     reply::json,
     request::{self, Application, Rejection},
+    rounds::{Answers, is_large},
     visit::Visit,
 };
-use crate::answer::{Answer, AnswerJson, Refusal};
+use crate::answer::{AnswerJson, Refusal, json::Json};
 
 /// Room for one answer in JSON, and for its panels and drivers.
 const ANSWER_BYTES: usize = 384;
@@ -27,25 +29,56 @@ const PANELS_BYTES: usize = 1344;
 /// Room to repeat one application field.
 const FIELD_BYTES: usize = 72;
 
-#[derive(Serialize, JsonSchema)]
-#[schemars(deny_unknown_fields)]
-pub struct Answers {
-    #[schemars(with = "Vec<AnswerJson>")]
-    answers: Vec<Answer>,
+#[derive(JsonSchema)]
+#[schemars(rename = "Answers", deny_unknown_fields)]
+pub struct AnswersJson {
+    #[expect(dead_code, reason = "only its schema is used")]
+    answers: Vec<AnswerJson<'static>>,
 }
 
-pub async fn score(edge: &Edge, visit: &Visit, request: Request) -> Result<Response, Rejection> {
+pub async fn score(edge: &Arc<Edge>, visit: &Visit, request: Request) -> Result<Response, Rejection> {
     if request.method() != Method::POST {
         return Ok(([(header::ALLOW, "POST")], Rejection::WrongMethod).into_response());
     }
     let permissions = visit.authorize(Permission::Score)?.permissions;
     let application = request::single(&body::read_small(visit, request.into_body()).await?, permissions)?;
-    let reply_bytes = ANSWER_BYTES + application.fields.len() * FIELD_BYTES;
     let wants_receipt = application.receipt;
-    let answers = edge.score(vec![application], visit).await?;
-    let status = answers[0].verdict.map_or_else(Refusal::status, |_| StatusCode::OK);
-    let reply = encode(&answers[0], reply_bytes)?;
+    let (status, reply) = answer(edge, visit, vec![application]).await?;
     Ok(if wants_receipt { json(status, body::hold(visit, reply)?) } else { json(status, reply) })
+}
+
+/// The reply to a list of one application.
+pub async fn answer(
+    edge: &Arc<Edge>,
+    visit: &Visit,
+    one: Vec<Application>,
+) -> Result<(StatusCode, Vec<u8>), Rejection> {
+    let (reply_bytes, wants_receipt) = (room(&one[0]), one[0].receipt);
+    let answers = edge.score(one, visit).await?;
+    let receipt = if wants_receipt { Box::pin(receipt(edge, visit, answers.clone())).await? } else { None };
+    let (answer, mut reply) =
+        (answers.iter().next().ok_or(Rejection::Unwritable)?, Vec::with_capacity(reply_bytes));
+    answer.write_json(receipt.as_deref(), &mut Json(&mut reply));
+    Ok((answer.refusal().map_or(StatusCode::OK, Refusal::status), reply))
+}
+
+/// A refusal gets none. The call has given up its place by now, since the store may be silent for long.
+async fn receipt(edge: &Edge, visit: &Visit, answers: Answers) -> Result<Option<Box<Receipt>>, Rejection> {
+    let ruled = answers.iter().find(|answer| answer.refusal().is_none());
+    let Some(customer) = ruled.map(|answer| answer.asked.customer) else { return Ok(None) };
+    let (runtime, store) = (Handle::current(), edge.store.clone());
+    let make = move || {
+        let snapshot = answers.judged.snapshot()?;
+        let made = runtime.block_on(snapshot.receipt(snapshot.row(customer)?, &store));
+        Some(made.map(Box::new).inspect_err(|error| tracing::warn!("no receipt: {error}")))
+    };
+    // The worker stays taken while the store is read, which bounds what a token can have read at once.
+    let made =
+        timeout(edge.receipt_timeout, visit.account().make_receipts(make)).await.map(Option::transpose);
+    if let Ok(Err(NoReceipt::Read(ReadError::Lost(_)))) = made {
+        edge.views.report_lost_entries().await;
+    }
+    made.ok().and_then(Result::ok).ok_or(Rejection::NoReceipt)
 }
 
 pub async fn score_batch(
@@ -56,22 +89,28 @@ pub async fn score_batch(
     let permissions = visit.authorize(Permission::Score)?.permissions;
     let parse = move |body: &[u8]| request::batch(body, permissions);
     let (applications, mut share) = body::read_batch(&visit, request.into_body(), parse).await?;
-    let room = |Application { id, fields, explain, .. }: &Application| {
-        ANSWER_BYTES
-            + fields.len().min(MAX_FIELDS) * FIELD_BYTES
-            + id.as_ref().map_or(0, |id| 2 * id.len())
-            + if *explain { PANELS_BYTES } else { 0 }
-    };
     let reply_bytes = applications.iter().map(room).sum();
     share.grow(reply_bytes)?;
     let is_large = is_large(&applications);
     let answers = edge.score(applications, &visit).await?;
-    let reply = visit.account().work(is_large, move || encode(&Answers { answers }, reply_bytes)).await?;
+    let write = move || {
+        let mut reply = Vec::with_capacity(reply_bytes);
+        let out = &mut Json(&mut reply);
+        out.raw(r#"{"answers":["#);
+        for answer in answers.iter() {
+            answer.write_json(None, out);
+            out.raw(",");
+        }
+        out.end_list().raw("}");
+        reply
+    };
+    let reply = visit.account().work(is_large, write).await;
     Ok(json(StatusCode::OK, share.hold_until_sent(reply, visit.caller.clone())))
 }
 
-fn encode(reply: &impl Serialize, expected_bytes: usize) -> Result<Vec<u8>, Rejection> {
-    let mut bytes = Vec::with_capacity(expected_bytes);
-    serde_json::to_writer(&mut bytes, reply).map_err(|_| Rejection::Unwritable)?;
-    Ok(bytes)
+fn room(Application { id, fields, explain, .. }: &Application) -> usize {
+    ANSWER_BYTES
+        + fields.len().min(MAX_FIELDS) * FIELD_BYTES
+        + id.as_ref().map_or(0, |id| 2 * id.len())
+        + if *explain { PANELS_BYTES } else { 0 }
 }

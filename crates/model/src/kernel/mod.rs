@@ -6,12 +6,14 @@ mod floats;
 mod integers;
 mod lanes;
 mod rounded;
+mod sigmoids;
 #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
 mod tiles;
 
 pub use floats::{add_product, add_transposed_product};
 pub use integers::{add_input_product, add_transposed_input_product};
 pub use rounded::Rounded;
+pub use sigmoids::sigmoids;
 
 /// Runs plain loops with wider registers than every x86-64 has. `work` must be `#[inline(always)]`.
 /// The compiler never reorders or fuses float arithmetic, so the bits stay the same.

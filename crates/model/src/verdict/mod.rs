@@ -105,5 +105,8 @@ impl PanelSet {
 
 /// The least and the greatest of some risks.
 pub(crate) fn range(risks: impl Iterator<Item = f64>) -> [f64; 2] {
-    risks.fold([f64::MAX, f64::MIN], |[low, high], risk| [low.min(risk), high.max(risk)])
+    // None is NaN, and a plain comparison is a quarter of the work of `f64::min`.
+    risks.fold([f64::MAX, f64::MIN], |[low, high], risk| {
+        [if risk < low { risk } else { low }, if risk > high { risk } else { high }]
+    })
 }

@@ -221,3 +221,35 @@ fn the_anchored_layer_keeps_a_larger_loan_riskier_and_its_drivers_agree_with_the
         assert!(matches!(Heads::from_bytes(&under_panels, &heads.to_bytes()), Err(WeightsError::OtherLayer)));
     }
 }
+
+#[test]
+fn an_applicant_gets_the_same_bits_in_any_company_as_alone() {
+    const ROWS: usize = 83;
+    for (members, disclosure, fields) in
+        [(5, MODES[0], 0), (5, MODES[0], 2), (3, MODES[1], 1), (8, MODES[1], 2)]
+    {
+        for top_layer in [TopLayer::Panels, TopLayer::Anchored] {
+            let application = ["amount", "term"][..fields].iter().map(|&field| field.into()).collect();
+            let charter = Charter { top_layer, application, ..charter_of(members, disclosure) };
+            let (layout, layer) = (Layout::of(&charter), Layer::of(&charter));
+            let mut world = World::new(0..ROWS, plain);
+            let any_bytes = |member: MemberId| {
+                let bytes = 0..ROWS * layout.embedding_bytes(member);
+                bytes.map(|at| (129.0 * noise(at, member.index(), 0)) as i8 as u8).collect()
+            };
+            world.embeddings = charter.everyone().iter().map(any_bytes).collect();
+            world.terms.truncate(ROWS * fields);
+            world.terms.iter_mut().step_by(7).for_each(|term| *term = f64::NAN);
+            let heads = world.fit(&charter);
+
+            let alone = layer.outputs(&heads, &slices(&world.embeddings), &world.terms, ROWS);
+            let said = |row| world.embeddings.iter().flat_map(move |it| it.chunks(it.len() / ROWS).nth(row));
+            for rows in [1, 16, 17, ROWS] {
+                let contributions = Vec::from_iter((0..rows).flat_map(said)).concat();
+                let mut together = vec![0.0; rows * layer.width()];
+                layer.write_all_outputs(&heads, &contributions, &world.terms[..rows * fields], &mut together);
+                assert!(together.iter().zip(&alone).all(|(a, b)| a.to_bits() == b.to_bits()), "{charter:?}");
+            }
+        }
+    }
+}

@@ -91,13 +91,14 @@ async fn model_metadata(edge: &Edge, visit: &Visit, request: Request) -> Result<
     Ok(frame(&metadata).into())
 }
 
-async fn infer(edge: &Edge, visit: &Visit, request: Request) -> Result<Bytes, Failure> {
+async fn infer(edge: &Arc<Edge>, visit: &Visit, request: Request) -> Result<Bytes, Failure> {
     let ((call, id), share) = receive(visit, request, call).await?;
-    let encode = move |Reply { version, tensors }| {
+    let encode = move |Reply { version, answers, outputs }| {
+        let rows = answers.iter().len() as i64;
         let (outputs, raw_output_contents) =
-            tensors.into_iter().map(|tensor| (tensor.metadata.into(), tensor.elements.raw().into())).unzip();
+            outputs.iter().map(|it| (it.metadata(rows).into(), it.raw(&answers).into())).unzip();
         let (model_name, model_version) = (NAME.into(), version.to_string());
-        Ok(((), frame(&ModelInferResponse { model_name, model_version, id, outputs, raw_output_contents })))
+        ((), frame(&ModelInferResponse { model_name, model_version, id, outputs, raw_output_contents }))
     };
     Ok(call.answer(edge, visit, share, encode).await?.1)
 }
@@ -175,8 +176,11 @@ fn send(message: Bytes) -> Response {
 }
 
 fn frame(message: &impl Message) -> Vec<u8> {
-    let message = message.encode_to_vec();
-    [&prefix_of(message.len())[..], &message].concat()
+    let (prefix, bytes) = (prefix_of(message.encoded_len()), message.encoded_len());
+    let mut frame = Vec::with_capacity(prefix.len() + bytes);
+    frame.extend(prefix);
+    message.encode(&mut frame).expect("a vector takes any write");
+    frame
 }
 
 /// A zero, which says that the message is not compressed, and then its length.

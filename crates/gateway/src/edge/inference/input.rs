@@ -165,8 +165,10 @@ impl Input {
                 ))
             })
         };
-        let customers: Vec<_> =
-            elements.take(self.rows + 1).enumerate().map(check).collect::<Result<_, _>>()?;
+        let mut customers = Vec::with_capacity(self.rows);
+        for element in elements.take(self.rows + 1).enumerate() {
+            customers.push(check(element)?);
+        }
         if customers.len() != self.rows {
             return Err(Failure::malformed(format!(
                 "`{NAME}` must hold {} IDs, as its shape says",

@@ -14,12 +14,12 @@ use bytes::Bytes;
 use charter::Version;
 use cluster::config::Permission;
 
-use self::output::{Output, Tensor};
+use self::output::Output;
 use super::{
     Edge,
     body::Share,
-    is_large,
     request::{Application, Rejection},
+    rounds::{Answers, is_large},
     visit::Visit,
 };
 use crate::answer::Refusal;
@@ -47,7 +47,8 @@ struct Call {
 
 struct Reply {
     version: Version,
-    tensors: Vec<Tensor>,
+    answers: Answers,
+    outputs: Vec<Output>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -100,10 +101,10 @@ impl Call {
     /// Scores the customers, and has `encode` write the reply, which holds `share` until it is sent.
     async fn answer<T: Send + 'static>(
         self,
-        edge: &Edge,
+        edge: &Arc<Edge>,
         visit: &Visit,
         mut share: Share,
-        encode: impl FnOnce(Reply) -> Result<(T, Vec<u8>), Failure> + Send + 'static,
+        encode: impl FnOnce(Reply) -> (T, Vec<u8>) + Send + 'static,
     ) -> Result<(T, Bytes), Failure> {
         let Self { model, mut applications, outputs } = self;
         let resolved = model.resolve(edge).await.inspect_err(|failure| {
@@ -123,16 +124,14 @@ impl Call {
         let answers = edge.score(applications, visit).await?;
         // A roll-out may have come between. All of a call's answers are from one version.
         // The reply names that version for every row, so one answer that has none, and so is not logged, refuses the call.
-        let telling = answers.iter().find(|answer| answer.version.is_none()).or(answers.first());
-        let version = match telling.map(|answer| (&answer.version, answer.verdict)) {
-            Some((Some(snapshot), _)) => model.accept(snapshot.bundle.version())?,
-            Some((None, Err(refusal))) => return Err(Failure::Refused(refusal)),
+        let telling = answers.iter().find(|answer| answer.terms().is_none()).or(answers.iter().next());
+        let version = match telling.map(|answer| (answer.terms(), answer.refusal())) {
+            Some((Some(terms), _)) => model.accept(terms.version)?,
+            Some((None, Some(refusal))) => return Err(Failure::Refused(refusal)),
             _ => resolved,
         };
-        let write = move || {
-            encode(Reply { version, tensors: outputs.iter().map(|output| output.of(&answers)).collect() })
-        };
-        let (head, body) = visit.account().work(is_large, write).await?;
+        let write = move || encode(Reply { version, answers, outputs });
+        let (head, body) = visit.account().work(is_large, write).await;
         Ok((head, share.hold_until_sent(body, visit.caller.clone())))
     }
 }

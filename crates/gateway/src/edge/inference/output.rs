@@ -1,33 +1,35 @@
 //! Answers as tensors: one for each of an answer's fields, with a row for each customer.
 
+use std::fmt::Write;
+
 use charter::{Charter, MemberSet};
 use schemars::JsonSchema;
 use serde::Serialize;
 
 use super::Failure;
 use crate::{
-    answer::{Answer, Refusal},
-    mark::Mark,
+    answer::{Answer, Refusal, json::Json},
+    edge::rounds::Answers,
 };
 
 /// A tensor has no nulls or lists. Null is the empty string, NaN or 0, and a list is joined with commas.
 pub const ALL: [Output; 16] = [
-    Output::text("status", |answer| answer.status().name().into()),
-    Output::text("prediction", |answer| answer.prediction().unwrap_or_default().into()),
-    Output::text("action", |answer| answer.action().name().into()),
-    Output { name: "risk", field: Field::Number(|answer| Some(answer.verdict.ok()?.risk)) },
-    Output { name: "risk_bounds", field: Field::Pair(|answer| answer.verdict.ok()?.risk_bounds.into()) },
+    Output::word("status", |answer| answer.status().name()),
+    Output::word("prediction", |answer| answer.prediction().unwrap_or_default()),
+    Output::word("action", |answer| answer.action().name()),
+    Output { name: "risk", field: Field::Number(|answer| Some(answer.verdict()?.risk)) },
+    Output { name: "risk_bounds", field: Field::Pair(|answer| Some(answer.verdict()?.risk_bounds)) },
     Output { name: "offer_risk", field: Field::Number(|answer| Some(answer.offer()?.risk)) },
     Output { name: "offer_limit", field: Field::Number(|answer| Some(answer.offer()?.limit)) },
-    Output::text("could_flip", |answer| names(answer, answer.marked(Mark::CouldFlip)).join(",")),
-    Output::text("missing", |answer| names(answer, answer.missing).join(",")),
+    Output::text("could_flip", |answer, out| names(answer, answer.could_flip(), out)),
+    Output::text("missing", |answer, out| names(answer, answer.outcome.missing, out)),
     Output::text("alerts", alerts),
-    Output::text("reason", |answer| answer.verdict.err().map_or("", Refusal::reason).into()),
-    Output::text("application_id", |answer| answer.application_id.clone().unwrap_or_default()),
+    Output::word("reason", |answer| answer.refusal().map_or("", Refusal::reason)),
+    Output::text("application_id", |answer, out| out.extend(answer.asked.id.as_deref())),
     Output { name: "revision", field: Field::Count(|answer| Some(answer.terms()?.revision.0)) },
     Output { name: "holds_against", field: Field::Count(|answer| answer.holds_against().map(u64::from)) },
-    Output::text("decision_id", |answer| answer.decision_id.map(|id| id.to_string()).unwrap_or_default()),
-    Output { name: "cutoff", field: Field::Number(|answer| answer.cutoff) },
+    Output::text("decision_id", |answer, out| _ = answer.decision_id().map(|id| write!(out, "{id}"))),
+    Output { name: "cutoff", field: Field::Number(|answer| answer.asked.cutoff) },
 ];
 
 #[derive(Clone, Copy)]
@@ -38,7 +40,9 @@ pub struct Output {
 
 #[derive(Clone, Copy)]
 enum Field {
-    Text(fn(&Answer) -> String),
+    /// Text of our own, which needs no escapes.
+    Word(fn(&Answer) -> &'static str),
+    Text(fn(&Answer, &mut String)),
     Number(fn(&Answer) -> Option<f64>),
     Count(fn(&Answer) -> Option<u64>),
     Pair(fn(&Answer) -> Option<[f64; 2]>),
@@ -55,14 +59,10 @@ pub struct Metadata {
     pub shape: Vec<i64>,
 }
 
-pub struct Tensor {
-    pub metadata: Metadata,
-    pub elements: Elements,
-}
-
 /// Row by row. JSON has no NaN, and gets null instead.
 #[derive(Serialize, JsonSchema)]
 #[serde(untagged)]
+#[expect(dead_code, reason = "only its schema is used")]
 pub enum Elements {
     Texts(Vec<String>),
     Numbers(#[schemars(with = "Vec<Option<f64>>")] Vec<f64>),
@@ -96,13 +96,17 @@ pub fn requested<'a>(names: impl Iterator<Item = &'a str>) -> Result<Vec<Output>
 }
 
 impl Output {
-    const fn text(name: &'static str, text: fn(&Answer) -> String) -> Self {
+    const fn word(name: &'static str, word: fn(&Answer) -> &'static str) -> Self {
+        Self { name, field: Field::Word(word) }
+    }
+
+    const fn text(name: &'static str, text: fn(&Answer, &mut String)) -> Self {
         Self { name, field: Field::Text(text) }
     }
 
-    fn metadata(self, rows: i64) -> Metadata {
+    pub fn metadata(self, rows: i64) -> Metadata {
         let (datatype, shape) = match self.field {
-            Field::Text(_) => ("BYTES", vec![rows]),
+            Field::Word(_) | Field::Text(_) => ("BYTES", vec![rows]),
             Field::Number(_) => ("FP64", vec![rows]),
             Field::Count(_) => ("UINT64", vec![rows]),
             Field::Pair(_) => ("FP64", vec![rows, 2]),
@@ -110,44 +114,63 @@ impl Output {
         Metadata { name: self.name.into(), datatype, shape }
     }
 
-    pub fn of(self, answers: &[Answer]) -> Tensor {
-        let rows = answers.iter();
-        let elements = match self.field {
-            Field::Text(text) => Elements::Texts(rows.map(text).collect()),
-            Field::Number(number) => {
-                Elements::Numbers(rows.map(|answer| number(answer).unwrap_or(f64::NAN)).collect())
-            }
-            Field::Count(count) => Elements::Counts(rows.map(|it| count(it).unwrap_or_default()).collect()),
-            Field::Pair(pair) => {
-                Elements::Numbers(rows.flat_map(|answer| pair(answer).unwrap_or([f64::NAN; 2])).collect())
-            }
-        };
-        Tensor { metadata: self.metadata(answers.len() as i64), elements }
-    }
-}
-
-impl Elements {
-    /// Laid out as [`Input::raw`](super::input::Input::raw) reads them.
-    pub fn raw(&self) -> Vec<u8> {
-        match self {
-            Self::Numbers(numbers) => numbers.iter().flat_map(|number| number.to_le_bytes()).collect(),
-            Self::Counts(counts) => counts.iter().flat_map(|count| count.to_le_bytes()).collect(),
-            Self::Texts(texts) => texts
-                .iter()
-                .flat_map(|text| (text.len() as u32).to_le_bytes().into_iter().chain(text.bytes()))
-                .collect(),
+    /// Writes the tensor's [`Elements`].
+    pub fn write_json(self, answers: &Answers, out: &mut Json) {
+        let mut text = String::new();
+        out.raw("[");
+        for answer in answers.iter() {
+            match self.field {
+                Field::Word(word) => out.raw("\"").raw(word(&answer)).raw("\","),
+                Field::Text(write) => {
+                    text.clear();
+                    write(&answer, &mut text);
+                    if text.is_empty() { out.raw(r#""","#) } else { out.text(&text).raw(",") }
+                }
+                Field::Number(number) => out.number(number(&answer).unwrap_or(f64::NAN)).raw(","),
+                Field::Count(count) => out.count(count(&answer).unwrap_or_default()).raw(","),
+                Field::Pair(pair) => {
+                    let [first, second] = pair(&answer).unwrap_or([f64::NAN; 2]);
+                    out.number(first).raw(",").number(second).raw(",")
+                }
+            };
         }
+        out.end_list();
+    }
+
+    /// The tensor, laid out as [`Input::raw`](super::input::Input::raw) reads one.
+    pub fn raw(self, answers: &Answers) -> Vec<u8> {
+        let (mut out, mut text) = (Vec::with_capacity(16 * answers.iter().len()), String::new());
+        let write_text = |out: &mut Vec<u8>, text: &str| {
+            out.extend((text.len() as u32).to_le_bytes());
+            out.extend(text.as_bytes());
+        };
+        for answer in answers.iter() {
+            match self.field {
+                Field::Word(word) => write_text(&mut out, word(&answer)),
+                Field::Text(write) => {
+                    text.clear();
+                    write(&answer, &mut text);
+                    write_text(&mut out, &text);
+                }
+                Field::Number(number) => out.extend(number(&answer).unwrap_or(f64::NAN).to_le_bytes()),
+                Field::Count(count) => out.extend(count(&answer).unwrap_or_default().to_le_bytes()),
+                Field::Pair(pair) => {
+                    out.extend(pair(&answer).unwrap_or([f64::NAN; 2]).map(f64::to_le_bytes).as_flattened())
+                }
+            }
+        }
+        out
     }
 }
 
-fn names(answer: &Answer, members: MemberSet) -> Vec<String> {
-    answer.charter().map(|charter| charter.names(members)).unwrap_or_default()
+fn names(answer: &Answer, members: MemberSet, out: &mut String) {
+    members.iter().for_each(|member| out.extend([answer.name(member), ","]));
+    out.pop();
 }
 
-fn alerts(answer: &Answer) -> String {
-    let spell = |(kind, member): (&str, _)| match answer.terms().zip(member) {
-        Some((terms, member)) => format!("{}:{kind}", terms.charter.name(member)),
-        None => kind.to_owned(),
-    };
-    answer.each_alert().map(spell).collect::<Vec<_>>().join(",")
+fn alerts(answer: &Answer, out: &mut String) {
+    answer.each_alert(|kind, member| {
+        out.extend(member.into_iter().flat_map(|name| [name, ":"]).chain([kind, ","]))
+    });
+    out.pop();
 }

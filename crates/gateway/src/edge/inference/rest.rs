@@ -16,14 +16,17 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::{
-    Call, EXTENSIONS, Failure, Model, NAME, Reply,
+    ANSWER_BYTES, Call, EXTENSIONS, Failure, Model, NAME, Reply,
     input::{self, Datatype, Input, Sorted},
-    output::{self, Elements, Metadata, Tensor},
+    output::{self, Elements, Metadata},
 };
 use crate::{
+    answer::json,
     edge::{
-        Edge, body, reply,
-        request::{self, Application, Rejection},
+        Edge, body,
+        loose::Loose,
+        reply,
+        request::{self, Application},
         visit::Visit,
     },
     limits::MAX_BATCH_CUSTOMERS,
@@ -47,18 +50,19 @@ pub fn routes() -> Router<Arc<Edge>> {
 
 #[derive(Deserialize, JsonSchema)]
 #[schemars(example = json!({"inputs": [{"name": input::NAME, "datatype": "BYTES", "shape": [1], "data": ["42"]}]}))]
-pub struct InferRequest {
+pub struct InferRequest<'a> {
     id: Option<String>,
     parameters: Option<Parameters>,
     #[schemars(length(min = 1, max = 3 + MAX_FIELDS))]
-    inputs: Vec<InputJson>,
+    #[serde(borrow)]
+    inputs: Vec<InputJson<'a>>,
     /// Each at most once. To name none is to ask for all.
     outputs: Option<Vec<RequestedOutput>>,
 }
 
 #[derive(Deserialize, JsonSchema)]
 #[schemars(rename = "Input")]
-struct InputJson {
+struct InputJson<'a> {
     /// `customer_id`, `application_id`, `cutoff`, or one of the charter's application fields.
     #[schemars(extend("examples" = [input::NAME, input::APPLICATION_ID]))]
     name: String,
@@ -69,7 +73,36 @@ struct InputJson {
     shape: Vec<i64>,
     parameters: Option<Parameters>,
     /// Strings if the datatype is `BYTES`, and otherwise numbers. Null leaves an application field out.
-    data: Option<Vec<Value>>,
+    #[serde(borrow)]
+    #[schemars(with = "Option<Vec<Value>>")]
+    data: Option<Vec<Element<'a>>>,
+}
+
+/// A tensor of shape `[n, 1]` may put each element in a list of its own.
+#[derive(Deserialize)]
+#[serde(from = "Loose<'a, Loose<'a>>")]
+struct Element<'a>(#[serde(borrow)] Loose<'a>);
+
+impl<'a> From<Loose<'a, Loose<'a>>> for Element<'a> {
+    fn from(element: Loose<'a, Loose<'a>>) -> Self {
+        Self(match element {
+            Loose::Null => Loose::Null,
+            Loose::Text(text) => Loose::Text(text),
+            Loose::Number(number) => Loose::Number(number),
+            Loose::List(mut nested) if nested.len() == 1 => nested.remove(0),
+            _ => Loose::Other,
+        })
+    }
+}
+
+impl Element<'_> {
+    fn text(&self) -> Option<&str> {
+        if let Loose::Text(text) = &self.0 { Some(text) } else { None }
+    }
+
+    fn number(&self) -> Option<&serde_json::Number> {
+        if let Loose::Number(number) = &self.0 { Some(number) } else { None }
+    }
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -112,6 +145,7 @@ struct OutputJson {
 
 #[derive(Serialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
+#[expect(dead_code, reason = "only its schema is used")]
 enum Contents {
     Data(Elements),
     Parameters { binary_data_size: usize },
@@ -193,8 +227,8 @@ async fn infer(
     let json_length = request.headers().get(JSON_LENGTH).cloned();
     let parse = move |body: &[u8]| {
         let (json, raw) = split(body, json_length)?;
-        let mut request: InferRequest = request::parse(json)?;
-        let applications = applications(std::mem::take(&mut request.inputs), raw)?;
+        let InferRequest { id, parameters, inputs, outputs } = request::parse(json)?;
+        let (applications, request) = (applications(inputs, raw)?, Wishes { id, parameters, outputs });
         let outputs = output::requested(request.outputs.iter().flatten().map(|output| output.name.as_str()))?;
         Ok::<_, Failure>((Call { model, applications, outputs }, request))
     };
@@ -216,14 +250,14 @@ fn split(body: &[u8], json_length: Option<HeaderValue>) -> Result<(&[u8], &[u8])
 }
 
 /// The raw tensors lie in the order of their inputs.
-fn applications(inputs: Vec<InputJson>, mut raw: &[u8]) -> Result<Vec<Application>, Failure> {
+fn applications<'a>(inputs: Vec<InputJson<'a>>, mut raw: &[u8]) -> Result<Vec<Application>, Failure> {
     let unaccounted = || {
         Failure::malformed(
             "each input must have either `data`, or a `binary_data_size` that counts its bytes after the JSON",
         )
     };
     let with_bytes =
-        |input: InputJson| match (&input.data, input.parameters.and_then(|it| it.binary_data_size)) {
+        |input: InputJson<'a>| match (&input.data, input.parameters.and_then(|it| it.binary_data_size)) {
             (Some(_), None) => Some((input, &[][..])),
             (None, Some(size)) => Some((input, raw.split_off(..size)?)),
             _ => None,
@@ -237,35 +271,39 @@ fn applications(inputs: Vec<InputJson>, mut raw: &[u8]) -> Result<Vec<Applicatio
     let mut applications = match (&customers.data, input.datatype) {
         (None, _) => input.raw(raw),
         (_, Datatype::Uint64) => {
-            input.customers(customers.elements().map(|id| id.as_u64().map(CustomerId::from)))
+            input.customers(customers.elements().map(|id| id.number()?.as_u64().map(CustomerId::from)))
         }
-        (_, Datatype::Int64) => {
-            input.customers(customers.elements().map(|id| id.as_i64().map(CustomerId::from_integer)))
-        }
-        (_, Datatype::Bytes) => input.customers(customers.elements().map(|id| id.as_str()?.parse().ok())),
+        (_, Datatype::Int64) => input
+            .customers(customers.elements().map(|id| id.number()?.as_i64().map(CustomerId::from_integer))),
+        (_, Datatype::Bytes) => input.customers(customers.elements().map(|id| id.text()?.parse().ok())),
     }?;
     if let Some((ids, raw)) = application_ids {
-        let listed = ids.elements().map(|id| id.as_str().map(str::as_bytes));
+        let listed = ids.elements().map(|id| id.text().map(str::as_bytes));
         input::add_ids(&mut applications, &ids.datatype, listed.chain(input::raw_strings(raw)))?;
     }
     for (field, raw) in fields {
-        let listed = field.elements().map(|value| value.as_f64().or(value.is_null().then_some(f64::NAN)));
+        let listed = field
+            .elements()
+            .map(|value| if let Loose::Null = value.0 { Some(f64::NAN) } else { value.number()?.as_f64() });
         input::add_field(&mut applications, (&field.name, &field.datatype), listed, raw)?;
     }
     Ok(applications)
 }
 
-impl InputJson {
-    /// A tensor of shape `[n, 1]` may put each in a list of its own.
-    fn elements(&self) -> impl Iterator<Item = &Value> {
-        self.data.iter().flatten().map(|value| match value.as_array().map(Vec::as_slice) {
-            Some([nested]) => nested,
-            _ => value,
-        })
+impl InputJson<'_> {
+    fn elements(&self) -> impl Iterator<Item = &Element<'_>> {
+        self.data.iter().flatten()
     }
 }
 
-impl InferRequest {
+/// What a request says about its reply.
+struct Wishes {
+    id: Option<String>,
+    parameters: Option<Parameters>,
+    outputs: Option<Vec<RequestedOutput>>,
+}
+
+impl Wishes {
     fn wants_raw(&self, output: &str) -> bool {
         let requested = self.outputs.iter().flatten().find(|requested| requested.name == output);
         let own = requested.and_then(|requested| requested.parameters?.binary_data);
@@ -273,24 +311,36 @@ impl InferRequest {
     }
 
     /// The body, and the length of its JSON if any tensor is raw.
-    fn encode(&self, reply: Reply) -> Result<(Option<usize>, Vec<u8>), Failure> {
-        let mut raw = Vec::new();
-        let write = |Tensor { metadata, elements }| {
-            if !self.wants_raw(&metadata.name) {
-                return OutputJson { metadata, contents: Contents::Data(elements) };
+    fn encode(&self, Reply { version, answers, outputs }: Reply) -> (Option<usize>, Vec<u8>) {
+        let (rows, mut raw) = (answers.iter().len(), Vec::new());
+        let mut body = Vec::with_capacity(rows * ANSWER_BYTES);
+        let out = &mut json::Json(&mut body);
+        out.raw(r#"{"model_name":"#).text(NAME).raw(r#","model_version":""#).count(version.0).raw("\"");
+        if let Some(id) = &self.id {
+            out.raw(r#","id":"#).text(id);
+        }
+        out.raw(r#","outputs":["#);
+        for output in outputs {
+            let Metadata { name, datatype, shape } = output.metadata(rows as i64);
+            out.raw(r#"{"name":"#)
+                .text(&name)
+                .raw(r#","datatype":"#)
+                .text(datatype)
+                .raw(r#","shape":"#)
+                .any(&shape);
+            if self.wants_raw(&name) {
+                let bytes = output.raw(&answers);
+                out.raw(r#","parameters":{"binary_data_size":"#).count(bytes.len() as u64).raw("}");
+                raw.push(bytes);
+            } else {
+                output.write_json(&answers, out.raw(r#","data":"#));
             }
-            let bytes = elements.raw();
-            let contents = Contents::Parameters { binary_data_size: bytes.len() };
-            raw.push(bytes);
-            OutputJson { metadata, contents }
-        };
-        let outputs = reply.tensors.into_iter().map(write).collect();
-        let (model_version, id) = (reply.version.to_string(), self.id.as_deref());
-        let mut body = serde_json::to_vec(&InferResponse { model_name: NAME, model_version, id, outputs })
-            .map_err(|_| Rejection::Unwritable)?;
+            out.raw("},");
+        }
+        out.end_list().raw("}");
         let json_length = (!raw.is_empty()).then_some(body.len());
         raw.iter().for_each(|bytes| body.extend_from_slice(bytes));
-        Ok((json_length, body))
+        (json_length, body)
     }
 }
 

@@ -1,0 +1,199 @@
+//! From a call's applications to its answers, whatever its protocol.
+//!
+//! The small calls that one token has brought to a thread in one poll are decided together, as a *round*. So they share
+//! one view, one visit to the token's quota, the lanes of the heads, and one wait for the log. A large call is a round by
+//! itself, on a worker. No call waits for company: a round begins once the tasks that were ready have had their turn.
+
+use std::{cell::RefCell, ops::Range, sync::Arc, time::Instant};
+
+use cluster::quota::{Exceeded, Resource};
+use futures::FutureExt;
+use thread_local::ThreadLocal;
+use tokio::sync::oneshot;
+
+use super::{
+    Edge,
+    request::{Application, Rejection},
+    visit::Visit,
+};
+use crate::{
+    answer::{Answer, Refusal},
+    limits::{EXPLANATION_WEIGHT, ROUND_APPLICATIONS, SMALL_CALL_APPLICATIONS},
+    quota::Account,
+    scorer::Judged,
+    view::View,
+};
+
+/// One call's answers, in order.
+#[derive(Clone)]
+pub struct Answers {
+    pub judged: Arc<Judged>,
+    rows: Range<usize>,
+    /// They are refusals for which the token is to blame.
+    is_over_quota: bool,
+}
+
+/// The rounds that each thread is gathering. There is at most one for each token.
+#[derive(Default)]
+pub struct Rounds(ThreadLocal<RefCell<Vec<Round>>>);
+
+struct Round {
+    account: &'static Account,
+    /// Those of all its calls, end to end.
+    applications: Vec<Application>,
+    calls: Vec<Call>,
+    weight: usize,
+}
+
+struct Call {
+    rows: usize,
+    began: Instant,
+    reply: oneshot::Sender<Result<Answers, Rejection>>,
+}
+
+impl Answers {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = Answer<'_>> {
+        self.judged.answers(self.rows.clone())
+    }
+}
+
+/// How much work a call is, in plain applications.
+fn weight(applications: &[Application]) -> usize {
+    applications.iter().map(|application| if application.explain { EXPLANATION_WEIGHT } else { 1 }).sum()
+}
+
+/// Whether a call is too much work for a thread that serves clients.
+pub fn is_large(applications: &[Application]) -> bool {
+    weight(applications) > SMALL_CALL_APPLICATIONS
+}
+
+impl Rounds {
+    /// Returns whether the call has begun a round, and whether it has filled one.
+    fn join(
+        &self,
+        account: &'static Account,
+        mut applications: Vec<Application>,
+        call: Call,
+    ) -> (bool, bool) {
+        let (mut rounds, weight) = (self.0.get_or_default().borrow_mut(), weight(&applications).max(1));
+        let Some(round) = rounds.iter_mut().find(|round| round.account.number == account.number) else {
+            rounds.push(Round { account, applications, calls: vec![call], weight });
+            return (true, false);
+        };
+        round.applications.reserve_exact(ROUND_APPLICATIONS - round.applications.len());
+        round.applications.append(&mut applications);
+        round.calls.push(call);
+        round.weight += weight;
+        (false, round.weight >= ROUND_APPLICATIONS)
+    }
+
+    fn take(&self, account: &Account) -> Option<Round> {
+        let mut rounds = self.0.get()?.borrow_mut();
+        let at = rounds.iter().position(|round| round.account.number == account.number)?;
+        Some(rounds.swap_remove(at))
+    }
+}
+
+impl Edge {
+    /// Every protocol gets its answers here, so none can send one that is not in the decision log.
+    /// The runtime must have a single thread, as those that serve clients do.
+    pub async fn score(
+        self: &Arc<Self>,
+        applications: Vec<Application>,
+        visit: &Visit,
+    ) -> Result<Answers, Rejection> {
+        let (began, account, (reply, answered)) = (Instant::now(), visit.account(), oneshot::channel());
+        let (weight, call) = (weight(&applications), Call { rows: applications.len(), began, reply });
+        visit.note_applications(applications.len());
+        let permit = self.admission.admit(account.number, weight).await;
+        if let Ok(permit) = &permit {
+            permit.take_turn().await;
+        }
+        if let Err(refusal) = permit {
+            self.reply(Judged::new(applications, Err(refusal)), vec![call], false);
+        } else if applications.iter().any(|it| it.receipt) && account.spend(Resource::Receipts, 1).is_err() {
+            self.reply(Judged::new(applications, Err(Refusal::Overload)), vec![call], true);
+        } else if weight > SMALL_CALL_APPLICATIONS {
+            Box::pin(self.clone().decide(Round { account, applications, calls: vec![call], weight }, true))
+                .await;
+        } else {
+            self.join(account, applications, call);
+        }
+        let answers = answered.await.unwrap_or(Err(Rejection::Unwritable));
+        tracing::debug!(elapsed = ?began.elapsed(), "logged");
+        if !answers.as_ref().is_ok_and(|answers| !answers.is_over_quota) {
+            visit.note_applications(0);
+        }
+        answers
+    }
+
+    /// A round has a task of its own, so that no client ends it by hanging up.
+    fn join(self: &Arc<Self>, account: &'static Account, applications: Vec<Application>, call: Call) {
+        let (has_begun, has_filled) = self.rounds.join(account, applications, call);
+        if !has_begun && !has_filled {
+            return;
+        }
+        let edge = self.clone();
+        let mut deciding = Box::pin(async move {
+            if let Some(round) = edge.rounds.take(account) {
+                edge.decide(round, false).await;
+            }
+        });
+        // A full round goes to the log at once, so that the disks work while the thread reads on.
+        if has_begun || (&mut deciding).now_or_never().is_none() {
+            tokio::spawn(deciding);
+        }
+    }
+
+    async fn decide(self: Arc<Self>, mut round: Round, is_large: bool) {
+        let account = round.account;
+        if pay_for(round.applications.len(), account, self.log.waiting()).is_err() {
+            return self.reply(Judged::new(round.applications, Err(Refusal::Overload)), round.calls, true);
+        }
+        // Every call in the round has arrived by now, so the view is out of date for none.
+        let view = self.views.settled().await;
+        if let Ok(view) = &view {
+            self.reject_misfits(&mut round, view);
+        }
+        let Round { applications, calls, .. } = round;
+        let mut judged = account.work(is_large, move || Judged::new(applications, view)).await;
+        account.charge(Resource::Decisions, judged.records as usize);
+        account.charge(Resource::LogBytes, judged.all().map(|answer| answer.chosen_bytes()).sum());
+        self.log.record(&mut judged, &account.name).await;
+        self.reply(judged, calls, false);
+    }
+
+    /// Takes out the calls that ask for what the version's charter does not allow.
+    fn reject_misfits(&self, Round { applications, calls, .. }: &mut Round, view: &View) {
+        let (mut at, mut first) = (0, 0);
+        while let Some(&Call { rows, .. }) = calls.get(at) {
+            let check = |(nth, application): (usize, &Application)| {
+                let rejection = application.check(view.charter(), &self.node.charter).err()?;
+                Some(if rows == 1 { rejection } else { Rejection::InApplication(nth, rejection.into()) })
+            };
+            match applications[first..first + rows].iter().enumerate().find_map(check) {
+                Some(rejection) => {
+                    applications.drain(first..first + rows);
+                    calls.remove(at).reply.send(Err(rejection)).ok();
+                }
+                None => (at, first) = (at + 1, first + rows),
+            }
+        }
+    }
+
+    fn reply(&self, judged: Judged, calls: Vec<Call>, is_over_quota: bool) {
+        self.metrics.note_answers(&judged);
+        let (judged, now, mut first) = (Arc::new(judged), Instant::now(), 0);
+        for Call { rows, began, reply } in calls {
+            self.metrics.note_call(rows, now - began);
+            reply.send(Ok(Answers { judged: judged.clone(), rows: first..first + rows, is_over_quota })).ok();
+            first += rows;
+        }
+    }
+}
+
+/// The log's bytes are charged once they are known, so here it is enough that they are not in debt.
+fn pay_for(applications: usize, account: &Account, waiting: i64) -> Result<(), Exceeded> {
+    account.spend(Resource::LogBytes, 0)?;
+    account.spend_applications(applications, waiting)
+}
