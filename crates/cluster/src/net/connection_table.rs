@@ -88,6 +88,10 @@ impl Signal {
         self.waker.wake();
     }
 
+    pub fn is_raised(&self) -> bool {
+        self.raised.load(Relaxed)
+    }
+
     /// `None` if the signal came first. Only one task may wait for it.
     pub async fn run_until_raised<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         let mut work = pin!(work);

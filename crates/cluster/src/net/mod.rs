@@ -8,6 +8,7 @@ mod heads;
 mod hosts;
 mod pace;
 mod page;
+mod plain;
 mod probe;
 mod public;
 

@@ -4,7 +4,7 @@
 use std::{convert::Infallible, net::IpAddr, pin::pin, sync::Arc};
 
 use axum::{Router, body::Body, response::Response};
-use http::{Request, Version};
+use http::{Request, StatusCode, Version};
 use hyper::{body::Incoming, service::service_fn};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo},
@@ -26,6 +26,7 @@ use super::{
     ACCEPT_PAUSE, DRAIN_TIMEOUT, Tls,
     connection_table::{Caller, ConnectionTable},
     hosts::Hosts,
+    plain::Handover,
     sips::Sips,
     unread::read_in_any_case,
 };
@@ -57,6 +58,20 @@ pub struct PublicListener {
 
 pub trait Site: Send + Sync + 'static {
     fn respond(&self, request: Request<Body>, caller: &Arc<Caller>) -> impl Future<Output = Response> + Send;
+
+    /// A small `POST` to this path is first offered to [`Self::respond_plainly`].
+    const PLAIN_PATH: Option<&str> = None;
+
+    /// Gives a status and JSON for a request with this `Authorization` and this body, just as [`Self::respond`] would.
+    /// With `None`, that gets the request instead, and the rest of the connection.
+    fn respond_plainly<'a>(
+        &'a self,
+        _credentials: &[u8],
+        _body: &[u8],
+        _caller: &Arc<Caller>,
+    ) -> Option<impl Future<Output = (StatusCode, Vec<u8>)> + Send + use<'a, Self>> {
+        None::<std::future::Pending<_>>
+    }
 }
 
 impl Site for Router {
@@ -66,27 +81,18 @@ impl Site for Router {
     }
 }
 
-struct Server<S> {
-    site: Arc<S>,
+pub(super) struct Server<S> {
+    pub site: Arc<S>,
     http: Builder<TokioExecutor>,
     tls: Option<Tls>,
-    table: ConnectionTable,
+    pub table: ConnectionTable,
 }
 
 impl PublicListener {
     /// Returns once `stopping` is cancelled and the requests under way are answered.
     pub async fn serve(self, site: impl Site, stopping: CancellationToken) {
         let Self { socket, tls, max_connections, runtimes, runtime_for_floods } = self;
-        let mut http = Builder::new(TokioExecutor::new());
-        http.http1().max_buf_size(MAX_HEAD_BYTES);
-        http.http2()
-            .max_concurrent_streams(MAX_STREAMS)
-            .max_header_list_size(MAX_HEAD_BYTES as u32)
-            .initial_connection_window_size(WINDOW_BYTES)
-            .initial_stream_window_size(WINDOW_BYTES);
-        let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-        let table = ConnectionTable::new(max_connections, descriptors - OWN_DESCRIPTORS.min(descriptors / 4));
-        let server = Arc::new(Server { site: Arc::new(site), http, tls, table });
+        let server = Arc::new(Server::new(site, tls, max_connections));
 
         let connections = TaskTracker::new();
         let runtimes: Vec<_> =
@@ -126,6 +132,19 @@ impl PublicListener {
 }
 
 impl<S: Site> Server<S> {
+    pub fn new(site: S, tls: Option<Tls>, max_connections: usize) -> Self {
+        let mut http = Builder::new(TokioExecutor::new());
+        http.http1().max_buf_size(MAX_HEAD_BYTES).writev(true);
+        http.http2()
+            .max_concurrent_streams(MAX_STREAMS)
+            .max_header_list_size(MAX_HEAD_BYTES as u32)
+            .initial_connection_window_size(WINDOW_BYTES)
+            .initial_stream_window_size(WINDOW_BYTES);
+        let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+        let table = ConnectionTable::new(max_connections, descriptors - OWN_DESCRIPTORS.min(descriptors / 4));
+        Self { site: Arc::new(site), http, tls, table }
+    }
+
     async fn attend(self: Arc<Self>, stream: std::net::TcpStream, from: IpAddr, caller: Arc<Caller>) {
         let conversation = async {
             let Ok(stream) = TcpStream::from_std(stream) else { return };
@@ -145,8 +164,23 @@ impl<S: Site> Server<S> {
         self.table.leave(&caller);
     }
 
-    async fn converse(
+    pub async fn converse(
         &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        caller: &Arc<Caller>,
+    ) {
+        let mut stream = Sips::new(stream, caller.clone());
+        let http = match self.serve_plainly(&mut stream, caller).await {
+            Handover::Closed => return,
+            Handover::AtTheStart => self.http.clone(),
+            Handover::Midway => self.http.clone().http1_only(),
+        };
+        Box::pin(self.serve_with_hyper(http, stream, caller)).await;
+    }
+
+    async fn serve_with_hyper(
+        &self,
+        http: Builder<TokioExecutor>,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         caller: &Arc<Caller>,
     ) {
@@ -162,9 +196,11 @@ impl<S: Site> Server<S> {
                 Ok::<_, Infallible>(site.respond(read_in_any_case(request), caller).await)
             }
         });
-        let stream = TokioIo::new(Sips::new(stream, caller.clone()));
-        let mut connection = pin!(self.http.serve_connection(stream, service));
-        if caller.draining.run_until_raised(connection.as_mut()).await.is_none() {
+        let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
+        // A request that was handed over is under way, even if the listener is already stopping.
+        if futures::poll!(connection.as_mut()).is_pending()
+            && caller.draining.run_until_raised(connection.as_mut()).await.is_none()
+        {
             connection.as_mut().graceful_shutdown();
             connection.await.ok();
         }

@@ -11,6 +11,7 @@ use std::{
     task::{Context, Poll, ready},
 };
 
+use bytes::Bytes;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     task::{JoinHandle, yield_now},
@@ -26,16 +27,24 @@ pub(super) struct Sips<S> {
     /// A task that only yields, and so ends after the handlers that the last sip began. To yield here
     /// would not do, since HTTP/2 asks for more bytes many times before its own task gives way.
     pause: Option<JoinHandle<()>>,
+    /// Bytes that were read once, and are to be read again before any others.
+    pub put_back: Bytes,
 }
 
 impl<S> Sips<S> {
     pub fn new(stream: S, caller: Arc<Caller>) -> Self {
-        Self { stream, caller, pause: None }
+        Self { stream, caller, pause: None, put_back: Bytes::new() }
     }
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for Sips<S> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf) -> Poll<io::Result<()>> {
+        if !self.put_back.is_empty() {
+            let mut rest = std::mem::take(&mut self.put_back);
+            buf.put_slice(&rest.split_to(rest.len().min(buf.remaining())));
+            self.put_back = rest;
+            return Poll::Ready(Ok(()));
+        }
         if self.caller.pace.owner.get().is_some() {
             return Pin::new(&mut self.stream).poll_read(cx, buf);
         }
@@ -65,8 +74,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Sips<S> {
         Pin::new(&mut self.stream).poll_write_vectored(cx, bufs)
     }
 
+    /// If told that it may write vectors, HTTP/2 sends each answer by itself, where it otherwise sends all that are ready.
     fn is_write_vectored(&self) -> bool {
-        self.stream.is_write_vectored()
+        false
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {

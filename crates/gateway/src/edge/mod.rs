@@ -18,6 +18,7 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{
     Router,
+    body::HttpBody,
     extract::{Request, State},
     http::{StatusCode, header},
     response::{IntoResponse, Response},
@@ -25,14 +26,18 @@ use axum::{
 };
 use cluster::{
     Node,
+    config::Permission,
     net::{Caller, Site},
     store::Store,
 };
 use tracing::Instrument;
 
 use self::{reply::json, request::Rejection, rounds::Rounds, tokens::Tokens, visit::Visit};
-use super::{admission::Admission, console::Console, log::Log, metrics::Metrics, view::Views};
+use super::{
+    admission::Admission, console::Console, limits::MAX_SINGLE_BYTES, log::Log, metrics::Metrics, view::Views,
+};
 
+const SCORE_PATH: &str = "/v1/score";
 const HEALTH_PATHS: [&str; 6] = [
     "/healthz",
     "/readyz",
@@ -70,6 +75,33 @@ impl Site for Api {
         let span = tracing::debug_span!("request", path = request.uri().path(), token = visit.account().name);
         self.attend(visit, request).instrument(span)
     }
+
+    const PLAIN_PATH: Option<&str> = Some(SCORE_PATH);
+
+    /// Takes only a sound application with a good token. A receipt is too large to wait for its reader uncounted.
+    fn respond_plainly<'a>(
+        &'a self,
+        credentials: &[u8],
+        body: &[u8],
+        caller: &Arc<Caller>,
+    ) -> Option<impl Future<Output = (StatusCode, Vec<u8>)> + use<'a>> {
+        let visit = Visit::new(caller.clone(), &self.edge.tokens);
+        visit.identify(&self.edge.tokens, request::token(credentials));
+        let holder = visit.authorize(Permission::Score).ok().filter(|_| body.len() <= MAX_SINGLE_BYTES)?;
+        let one = vec![request::single(body, holder.permissions).ok().filter(|it| !it.receipt)?];
+        visit.note_read(body.len());
+        let answering = async move {
+            let reply = v1::answer(&self.edge, &visit, one).await;
+            let (status, json) = reply.unwrap_or_else(|it| (it.status(), reply::error_json(&it).into()));
+            visit.settle(status, json.len(), false).await;
+            (status, json)
+        };
+        Some(answering.instrument(tracing::debug_span!(
+            "request",
+            path = SCORE_PATH,
+            token = holder.account.name
+        )))
+    }
 }
 
 impl Api {
@@ -84,15 +116,14 @@ impl Api {
         let Some(underway) = visit.caller.begin_request() else { return std::future::pending().await };
         let is_health_check = HEALTH_PATHS.contains(&request.uri().path());
         // Nearly every request is this one, and the router would add a tenth to its cost.
-        let mut reply = if request.uri().path() == "/v1/score" {
+        let reply = if request.uri().path() == SCORE_PATH {
             v1::score(&self.edge, &visit, request).await.into_response()
         } else {
             request.extensions_mut().insert(visit.clone());
             Box::pin(self.routes.respond(request, &visit.caller)).await
         };
-        visit.settle(&mut reply, is_health_check).await;
+        visit.settle(reply.status(), reply.body().size_hint().lower() as usize, is_health_check).await;
         underway.answered();
-        tracing::debug!(status = reply.status().as_u16(), "replied");
         reply
     }
 }

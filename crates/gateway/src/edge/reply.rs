@@ -24,9 +24,12 @@ pub fn json(status: StatusCode, body: impl Into<Body>) -> Response {
 }
 
 /// An error may quote the request, and no quota counts it while it waits to be read, so it is cut short.
+pub fn error_json(error: &impl ToString) -> String {
+    serde_json::json!(ErrorJson { error: cluster::quote(error.to_string()) }).to_string()
+}
+
 pub fn error(status: StatusCode, error: &impl ToString) -> Response {
-    let error = cluster::quote(error.to_string());
-    let mut response = json(status, serde_json::json!(ErrorJson { error }).to_string());
+    let mut response = json(status, error_json(error));
     if status == StatusCode::UNAUTHORIZED {
         response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
     }

@@ -10,7 +10,7 @@ use std::sync::{
     atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
 
-use axum::{body::HttpBody, response::Response};
+use axum::http::StatusCode;
 use cluster::{config::Permission, net::Caller, quota::Resource};
 use tokio::time::sleep;
 
@@ -75,10 +75,10 @@ impl Visit {
     }
 
     /// Charges the request's overhead, and returns once its reply may leave.
-    pub async fn settle(&self, reply: &mut Response, is_health_check: bool) {
+    pub async fn settle(&self, status: StatusCode, reply_bytes: usize, is_health_check: bool) {
         let mut overhead = self.take_excess_bytes();
         if self.applications.load(Relaxed) == 0 {
-            overhead += REQUEST_OVERHEAD_BYTES + reply.body().size_hint().lower() as usize;
+            overhead += REQUEST_OVERHEAD_BYTES + reply_bytes;
         }
         let mut debt = self.account().charge(Resource::Overhead, overhead);
         if is_health_check {
@@ -87,6 +87,7 @@ impl Visit {
         if let Some(debt) = debt {
             sleep(debt).await;
         }
+        tracing::debug!(status = status.as_u16(), "replied");
     }
 
     /// A body that is padded far beyond what its applications need is overhead too.
