@@ -1,7 +1,20 @@
-"""Scores customers at a Tribunal consortium's gateways, and fails over between them."""
+"""Scores customers at a Tribunal consortium's gateways, and fails over between them. Hands in updates too."""
 
 from .answer import Alert, Answer, Driver, Offer, Panel
 from .client import Client
 from .errors import Rejected, TribunalError, Unavailable
+from .intake import Intake, Submission
 
-__all__ = ["Alert", "Answer", "Client", "Driver", "Offer", "Panel", "Rejected", "TribunalError", "Unavailable"]
+__all__ = [
+    "Alert",
+    "Answer",
+    "Client",
+    "Driver",
+    "Intake",
+    "Offer",
+    "Panel",
+    "Rejected",
+    "Submission",
+    "TribunalError",
+    "Unavailable",
+]

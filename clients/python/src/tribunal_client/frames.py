@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import asdict
+from typing import Any
 
 import pandas
 
@@ -29,6 +30,11 @@ def applications(frame: pandas.DataFrame, fields: Sequence[str]) -> list[dict[st
         return None
     rows = frame[list(fields)].itertuples(index=False, name=None)
     return [{name: value for name, value in zip(fields, row) if not pandas.isna(value)} for row in rows]
+
+
+def as_parquet(frame: Any) -> bytes:
+    """An index that has a name is taken for a column."""
+    return bytes((frame.reset_index() if any(frame.index.names) else frame).to_parquet(index=False))
 
 
 def tabulate(answers: Sequence[Answer], index: pandas.Index) -> pandas.DataFrame:

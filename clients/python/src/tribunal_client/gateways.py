@@ -51,10 +51,10 @@ class Gateway:
         self._version = pyqwest.HTTPVersion.HTTP2 if http2 else pyqwest.HTTPVersion.HTTP1
         self._transport = self._new_transport()
 
-    def post(self, path: str, headers: Mapping[str, str], body: bytes, timeout_s: float) -> tuple[int, bytes]:
-        transport = self._transport
+    def send(self, path: str, headers: Mapping[str, str], body: bytes | None, timeout_s: float) -> tuple[int, bytes]:
+        transport, method, url = self._transport, "GET" if body is None else "POST", self.url.rstrip("/") + path
         try:
-            reply = pyqwest.SyncClient(transport).post(self.url.rstrip("/") + path, headers, body, timeout=timeout_s)
+            reply = pyqwest.SyncClient(transport).execute(method, url, headers, body, timeout=timeout_s)
         except TimeoutError as failure:
             # A machine that lost power closed no connection, so later calls must not use this one.
             if transport is self._transport:

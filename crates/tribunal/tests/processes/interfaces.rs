@@ -62,6 +62,19 @@ async fn outside_tools_get_what_the_documents_say() {
 }
 
 #[tokio::test]
+async fn python_hands_in_rows_and_erasures_past_an_embedder_that_is_down() {
+    let python = cluster::blocking(Python::fetch).await.unwrap();
+    let consortium = Consortium::up_with(small_world(), |settings| settings.replicas = 2).await;
+    consortium.train().await;
+    consortium.kill("payroll-embedder-0").await;
+    let mut script = python.script(&format!("{CLIENT}/tests/feeding_cluster.py"));
+    script
+        .env("PYTHONPATH", format!("{}:{CLIENT}/src", python.packages.display()))
+        .arg(&consortium.cluster.dir);
+    run(script).await;
+}
+
+#[tokio::test]
 async fn python_reads_anchored_answers_and_reproduces_their_risks() {
     let (python, weights) = (cluster::blocking(Python::fetch).await.unwrap(), tempfile::tempdir().unwrap());
     let consortium = Consortium::under(

@@ -1,0 +1,209 @@
+"""Handing a member's changed rows, and the bank's erasures, to that member's own embedders."""
+
+from __future__ import annotations
+
+import json
+import time
+import tomllib
+import uuid
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, replace
+from os import PathLike
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Self
+
+from .client import CustomerId, _id_text
+from .errors import Rejected, Unavailable
+from .gateways import Gateway, refuse_if_forked
+
+if TYPE_CHECKING:
+    import pandas
+
+# How long the first round of attempts waits for each reply, besides the time to send the body. It then doubles.
+SILENCE_S = 4.0
+SLOWEST_BYTES_PER_S = 2 << 20
+ROUND_PAUSE_S = 0.2
+
+
+@dataclass(frozen=True, slots=True)
+class Submission:
+    """Rows or erasures that are durable."""
+
+    id: str
+    rows: int
+    position: int
+    """Its place in the member's log of updates."""
+    warnings: tuple[str, ...]
+    """About cells that were taken, but that the served version may not read as they were meant."""
+    unknown: tuple[str, ...]
+    """Of an erasure, the IDs that are no customer's."""
+    withheld: int
+    """How many rows crossed an erasure, and must be sent again to count."""
+    withheld_ids: tuple[str, ...]
+    """The first thousand of their customers."""
+    revision: int | None = None
+    """Once it is served, a revision that every live gateway has reached."""
+    unmatched: int | None = None
+    """Once it is served, how many rows were for no known customer, if the embedder could tell."""
+
+
+class Intake:
+    """One member's embedders. A call that fails or goes silent is made again at the next, for up to `deadline_s`.
+
+    A submission is applied once, however often its `id` comes. After `Unavailable`, repeat it with the same one.
+    A feed that repeats IDs after a restart should give `made_after`, a position from before it first sent any of them.
+    """
+
+    def __init__(
+        self,
+        embedders: Sequence[str],
+        token: str,
+        *,
+        authority: str | PathLike[str] | None = None,
+        deadline_s: float = 60.0,
+    ) -> None:
+        if not embedders:
+            raise ValueError("name at least one embedder")
+        self._embedders = [Gateway(url, authority, connections=8, http2=False) for url in embedders]
+        self._token, self._deadline_s = token, deadline_s
+        # The one that answered last.
+        self._preferred = 0
+
+    @classmethod
+    def from_folder(cls, folder: str | PathLike[str], member: str, *, deadline_s: float = 60.0) -> Self:
+        """From the `updates.toml` in the folder that the commands get as `--dir`, with the operator's token."""
+        listed = tomllib.loads(Path(folder, "updates.toml").read_text())
+        if member not in listed:
+            raise ValueError(f"updates.toml lists {', '.join(listed)}, and not {member}")
+        own = listed[member]
+        tokens = {it["name"]: it["token"] for it in tomllib.loads(Path(folder, own["tokens"]).read_text())["tokens"]}
+        if "operator" not in tokens:
+            raise ValueError(f"{own['tokens']} has no token named operator")
+        authority = Path(folder, own["authority"]) if "authority" in own else None
+        return cls(own["urls"], tokens["operator"], authority=authority, deadline_s=deadline_s)
+
+    def update(
+        self,
+        rows: pandas.DataFrame | Iterable[Mapping[str, Any]] | bytes | str | PathLike[str],
+        *,
+        id: str | None = None,
+        made_after: int | None = None,
+        wait: bool = True,
+    ) -> Submission:
+        """Hands in whole rows: a frame, dictionaries, or the path or bytes of a Parquet, CSV or NDJSON file.
+
+        A dictionary with `"__deleted": True` withdraws this member's record of that customer.
+        With `wait`, it returns once every live gateway serves them, and otherwise once they are durable.
+        """
+        if isinstance(rows, bytes):
+            body = rows
+        elif isinstance(rows, (str, PathLike)):
+            body = Path(rows).read_bytes()
+        elif hasattr(rows, "to_parquet"):
+            from .frames import as_parquet
+
+            body = as_parquet(rows)
+        else:
+            body = "".join(json.dumps(dict(row), allow_nan=False, default=_plain) + "\n" for row in rows).encode()
+        return self._submit("/v1/updates", body, id, made_after, wait)
+
+    def erase(
+        self,
+        customers: Iterable[CustomerId],
+        *,
+        id: str | None = None,
+        made_after: int | None = None,
+        wait: bool = True,
+    ) -> Submission:
+        """Only the bank may erase customers."""
+        if isinstance(customers, (str, bytes)):
+            raise TypeError("give `erase` a list of IDs")
+        body = json.dumps({"customer_ids": [_id_text(customer) for customer in customers]}).encode()
+        return self._submit("/v1/erasures", body, id, made_after, wait)
+
+    def wait(self, submission: Submission) -> Submission:
+        """Returns once every live gateway serves it. If the store has lost it, this raises `Rejected` with 410."""
+        give_up = time.monotonic() + self._deadline_s
+        while True:
+            reply = self._call(f"/v1/served/{submission.position}", {"Idempotency-Key": submission.id})
+            if reply["revision"] is not None:
+                return replace(
+                    submission,
+                    revision=reply["revision"],
+                    unmatched=reply.get("unmatched"),
+                    withheld=reply.get("withheld", 0),
+                    withheld_ids=tuple(reply.get("withheld_ids", ())),
+                )
+            if time.monotonic() > give_up:
+                raise Unavailable(f"the submission {submission.id} is durable, but not every gateway serves it yet")
+            # This embedder may be the one that the gateways cannot reach.
+            self._preferred += 1
+
+    def position(self) -> int:
+        """A position that the member's log has reached by now."""
+        return int(self._call("/v1/position", {})["position"])
+
+    def close(self) -> None:
+        for embedder in self._embedders:
+            embedder.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _submit(self, path: str, body: bytes, id: str | None, made_after: int | None, wait: bool) -> Submission:
+        if id is None:
+            id, made_after = str(uuid.uuid4()), self.position()
+        vouching = {} if made_after is None else {"Made-After": str(made_after)}
+        try:
+            reply = self._call(path, {"Idempotency-Key": id, **vouching}, body)
+        except Unavailable as failure:
+            raise Unavailable(f"{failure}. It may have been applied, so repeat it with the ID {id}") from failure
+        submission = Submission(
+            id=id,
+            rows=reply["rows"],
+            position=reply["position"],
+            warnings=tuple(reply.get("warnings", ())),
+            unknown=tuple(reply.get("unknown", ())),
+            withheld=reply.get("withheld", 0),
+            withheld_ids=tuple(reply.get("withheld_ids", ())),
+        )
+        return self.wait(submission) if wait else submission
+
+    def _call(self, path: str, headers: Mapping[str, str], body: bytes | None = None) -> Any:
+        refuse_if_forked()
+        headers = {"Authorization": f"Bearer {self._token}", **headers}
+        give_up, count = time.monotonic() + self._deadline_s, len(self._embedders)
+        patience_s, first = SILENCE_S + len(body or b"") / SLOWEST_BYTES_PER_S, self._preferred
+        while True:
+            failures, unauthorized = [], 0
+            for at in range(first, first + count):
+                embedder = self._embedders[at % count]
+                try:
+                    status, content = embedder.send(path, headers, body, patience_s)
+                    reply = json.loads(content)
+                except (Unavailable, ValueError) as failure:
+                    failures.append(f"{embedder.url}: {failure}")
+                    continue
+                if status == 200:
+                    self._preferred = at
+                    return reply
+                # Each embedder has its own file of tokens.
+                unauthorized += status == 401
+                if 400 <= status < 500 and (status != 401 or unauthorized == count):
+                    raise Rejected(status, reply["error"])
+                failures.append(f"{embedder.url}: {reply.get('error')}")
+            if time.monotonic() > give_up:
+                raise Unavailable("; ".join(failures))
+            patience_s = max(patience_s, min(2 * patience_s, give_up - time.monotonic()))
+            time.sleep(ROUND_PAUSE_S)
+
+
+def _plain(cell: Any) -> Any:
+    """A date, or one of NumPy's numbers, as JSON has it."""
+    for method in ("isoformat", "item", "__float__"):
+        if hasattr(cell, method):
+            return getattr(cell, method)()
+    raise TypeError(f"a cell must be a number, a boolean, a date, a string or None, not {cell!r}")
