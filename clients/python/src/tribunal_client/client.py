@@ -220,7 +220,7 @@ class Client:
         raise Unavailable(problems or f"no connection was free within {patience.deadline_s} s")
 
     def _post(self, gateway: Gateway, path: str, body: bytes, timeout_s: float) -> list[Answer]:
-        status, content = gateway.send(path, self._headers, body, timeout_s)
+        status, content = gateway.post(path, self._headers, body, timeout_s)
         try:
             reply = json.loads(content)
         except ValueError:

@@ -51,6 +51,9 @@ class Gateway:
         self._version = pyqwest.HTTPVersion.HTTP2 if http2 else pyqwest.HTTPVersion.HTTP1
         self._transport = self._new_transport()
 
+    def post(self, path: str, headers: Mapping[str, str], body: bytes, timeout_s: float) -> tuple[int, bytes]:
+        return self.send(path, headers, body, timeout_s)
+
     def send(self, path: str, headers: Mapping[str, str], body: bytes | None, timeout_s: float) -> tuple[int, bytes]:
         transport, method, url = self._transport, "GET" if body is None else "POST", self.url.rstrip("/") + path
         try:
