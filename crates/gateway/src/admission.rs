@@ -109,7 +109,7 @@ impl Admission {
             queues[account].waiting.push_back(Waiter { since: Instant::now(), applications, turn });
             granted
         };
-        timeout(MAX_WAIT_DEADLINES * self.deadline, granted)
+        Box::pin(timeout(MAX_WAIT_DEADLINES * self.deadline, granted))
             .await
             .ok()
             .and_then(Result::ok)
@@ -129,7 +129,7 @@ impl Permit {
                 .then(|| own.turns.clone())
         };
         if let Some(turns) = turns {
-            let _turn = turns.acquire().await;
+            let _turn = Box::pin(turns.acquire()).await;
             yield_now().await;
         }
     }

@@ -15,7 +15,7 @@ use cluster::{
     store::{Store, StoreConfig},
 };
 use control::ledger::streams::{self, Note};
-use decisions::{Counts, Lines, Origin, Progress, Settings, Stream};
+use decisions::{Counts, Lines, Origin, Progress, Records, Settings, Stream};
 use tokio::{task::JoinHandle, time::timeout};
 
 use crate::{answer::Refusal, limits, scorer::Judged};
@@ -76,16 +76,23 @@ impl Log {
         self.log.lines()
     }
 
-    /// Returns once the answers may be sent: either they are on two nodes' disks, or they have become refusals.
+    /// Sends the decisions on their way at once. The result gives the answers back when they may be sent: either they
+    /// are on two nodes' disks, or they have become refusals.
     ///
     /// An answer with no version was refused before its customer was looked up, as in an overload. It
     /// decides nothing and must stay cheap, so it is counted in the metrics but not logged.
-    pub async fn record(&self, judged: &mut Judged, token: &str) {
-        if judged.records > 0 {
-            match self.log.record(judged.decisions(token, &self.members)).await {
-                Ok(first) => judged.first_record = Some(first),
-                Err(_) => judged.refuse(Refusal::LogUnavailable),
+    pub fn record(&self, mut judged: Judged, token: &str) -> impl Future<Output = Judged> + use<> {
+        let mut records = Records::default();
+        judged.decisions(token, &self.members).for_each(|decision| records.push(&decision));
+        let ticket = (records.rows() > 0).then(|| self.log.append(&records));
+        async move {
+            if let Some(ticket) = ticket {
+                match ticket.await {
+                    Ok(first) => judged.first_record = Some(first),
+                    Err(_) => judged.refuse(Refusal::LogUnavailable),
+                }
             }
+            judged
         }
     }
 

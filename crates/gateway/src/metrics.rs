@@ -182,7 +182,8 @@ impl Counts {
         }
         self.no_record += u32::from(answer.alerts().no_record);
         if !matches!(status, Status::Certified | Status::Anchored) {
-            for mark in Mark::ALL {
+            let is_usual = answer.alerts().is_empty() && answer.outcome.missing.is_empty();
+            for &mark in if is_usual { &[Mark::CouldFlip, Mark::Dissent][..] } else { &Mark::ALL } {
                 answer.marked(mark).iter().for_each(|member| self.marks[member.index()][mark as usize] += 1);
             }
         }

@@ -11,6 +11,7 @@ use arrayvec::ArrayVec;
 use charter::{Charter, FlaggedPolicy, MAX_MEMBERS, MemberId, MemberSet, Panel, Policy};
 
 use crate::{
+    Layer,
     alerts::Alerts,
     verdict::{PanelSet, Standing, Verdict, range, widen},
 };
@@ -185,13 +186,14 @@ impl OfferRule {
     pub fn assess(&self, risks: &[f32]) -> Assessment {
         let (mut floor, mut ceiling, mut highest_risk) = (f64::MIN, f64::MAX, f64::MIN);
         let mut greatest_product = 0.0f64;
+        let mut each_odds = [0.0; Layer::MAX_OUTPUTS];
+        each_odds.iter_mut().zip(&risks[..self.bench]).for_each(|(it, &risk)| *it = odds(widen(risk)));
         for panels in &self.untouched {
-            let untouched = panels.iter().map(|at| widen(risks[at]));
-            let [least, greatest] = range(untouched.clone());
+            let [least, greatest] = range(panels.iter().map(|at| widen(risks[at])));
             floor = floor.max(least);
             ceiling = ceiling.min(greatest);
             highest_risk = highest_risk.max(greatest);
-            greatest_product = greatest_product.max(untouched.map(odds).product());
+            greatest_product = greatest_product.max(panels.iter().map(|at| each_odds[at]).product());
         }
         let greatest_mean = libm::exp(libm::log(greatest_product) / self.untouched[0].len() as f64);
         let cap = probability(odds(ceiling) * self.surcharge).clamp(ceiling, highest_risk);

@@ -191,10 +191,11 @@ impl<S: Site> Server<S> {
             self.table.hear(caller, multiplexed);
             caller.pace.account_for(if multiplexed { USUAL_COMPRESSED_HEAD_BYTES } else { MAX_HEAD_BYTES });
             let connection = connection.clone();
-            async move {
+            // Boxed, since HTTP/2 moves it several times on its way into a task.
+            Box::pin(async move {
                 let (site, caller) = &*connection;
                 Ok::<_, Infallible>(site.respond(read_in_any_case(request), caller).await)
-            }
+            })
         });
         let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
         // A request that was handed over is under way, even if the listener is already stopping.

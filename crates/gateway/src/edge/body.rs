@@ -1,15 +1,11 @@
 //! Receiving a request's body and sending a batch's reply, within bounds of size, memory and time.
 
-use std::sync::Arc;
+use std::{future::poll_fn, pin::Pin, sync::Arc, task::Poll};
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use cluster::{net::Caller, quota::Resource};
-use http_body_util::BodyExt;
-use tokio::{
-    sync::Semaphore,
-    time::{sleep, timeout},
-};
+use tokio::{sync::Semaphore, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{request::Rejection, visit::Visit};
@@ -72,31 +68,35 @@ async fn read(
     max_bytes: usize,
     mut reserve: impl FnMut(usize) -> Result<(), Rejection>,
 ) -> Result<Vec<u8>, Rejection> {
-    let (mut kept, mut seen) = (Ok(Vec::new()), 0);
-    let reading = async {
-        while seen < MAX_DISCARDED_BYTES
-            && let Some(frame) = body.frame().await
-        {
-            let data = frame.map_err(|_| Rejection::BrokenBody)?.into_data().unwrap_or_default();
-            seen += data.len();
-            visit.caller.note_read(data.len());
-            if seen > max_bytes {
-                let cost = (data.len() / DISCARDED_BYTES_DISCOUNT).max(LEAST_CHUNK_BYTES);
-                visit.account().spend(Resource::Overhead, cost)?;
-                kept = Err(Rejection::TooLarge { max_bytes });
-                continue;
+    let (mut kept, mut seen, mut due) = (Ok(Vec::new()), 0, None);
+    while seen < MAX_DISCARDED_BYTES && !body.is_end_stream() {
+        // Most bodies have come with their heads, and need no timer.
+        let frame = poll_fn(|context| {
+            if let Poll::Ready(frame) = Pin::new(&mut body).poll_frame(context) {
+                return Poll::Ready(frame.transpose().map_err(|_| Rejection::BrokenBody));
             }
-            visit.note_read(data.len().max(LEAST_CHUNK_BYTES));
-            if let Ok(bytes) = &mut kept {
-                match reserve(data.len()) {
-                    Ok(()) => bytes.extend_from_slice(&data),
-                    Err(rejection) => kept = Err(rejection),
-                }
+            let due = due.get_or_insert_with(|| Box::pin(sleep(BODY_TIMEOUT)));
+            due.as_mut().poll(context).map(|()| Err(Rejection::SlowBody))
+        });
+        let Some(frame) = frame.await? else { break };
+        let data = frame.into_data().unwrap_or_default();
+        seen += data.len();
+        visit.caller.note_read(data.len());
+        if seen > max_bytes {
+            let cost = (data.len() / DISCARDED_BYTES_DISCOUNT).max(LEAST_CHUNK_BYTES);
+            visit.account().spend(Resource::Overhead, cost)?;
+            kept = Err(Rejection::TooLarge { max_bytes });
+            continue;
+        }
+        visit.note_read(data.len().max(LEAST_CHUNK_BYTES));
+        if let Ok(bytes) = &mut kept {
+            match reserve(data.len()) {
+                Ok(()) => bytes.extend_from_slice(&data),
+                Err(rejection) => kept = Err(rejection),
             }
         }
-        kept
-    };
-    timeout(BODY_TIMEOUT, reading).await.map_err(|_| Rejection::SlowBody)?
+    }
+    kept
 }
 
 impl Share {

@@ -20,9 +20,9 @@ use axum::{
     Router,
     body::HttpBody,
     extract::{Request, State},
-    http::{StatusCode, header},
+    http::{Method, StatusCode, header},
     response::{IntoResponse, Response},
-    routing::{get, post},
+    routing::{any, get, post},
 };
 use cluster::{
     Node,
@@ -30,6 +30,7 @@ use cluster::{
     net::{Caller, Site},
     store::Store,
 };
+use futures::future::Either;
 use tracing::Instrument;
 
 use self::{reply::json, request::Rejection, rounds::Rounds, tokens::Tokens, visit::Visit};
@@ -68,12 +69,32 @@ pub struct Api {
 }
 
 impl Site for Api {
-    fn respond(&self, request: Request, caller: &Arc<Caller>) -> impl Future<Output = Response> {
+    /// Every request passes here or [`Self::respond_plainly`], so none can cost anything that its token is not charged for.
+    fn respond(&self, mut request: Request, caller: &Arc<Caller>) -> impl Future<Output = Response> {
         let visit = Arc::new(Visit::new(caller.clone(), &self.edge.tokens));
         let credentials = request.headers().get(header::AUTHORIZATION);
         visit.identify(&self.edge.tokens, credentials.and_then(|value| request::token(value.as_bytes())));
         let span = tracing::debug_span!("request", path = request.uri().path(), token = visit.account().name);
-        self.attend(visit, request).instrument(span)
+        let is_health_check = HEALTH_PATHS.contains(&request.uri().path());
+        // Nearly every request is this one, and the router would add a tenth to its cost.
+        let route = if request.uri().path() == SCORE_PATH && request.method() == Method::POST {
+            Either::Left(request.into_body())
+        } else {
+            request.extensions_mut().insert(visit.clone());
+            Either::Right(Box::pin(self.routes.respond(request, caller)))
+        };
+        let answering = async move {
+            // The connection is being closed, which ends this too.
+            let Some(underway) = caller.begin_request() else { return std::future::pending().await };
+            let reply = match route {
+                Either::Left(body) => v1::score(&self.edge, &visit, body).await.into_response(),
+                Either::Right(routed) => routed.await,
+            };
+            visit.settle(reply.status(), reply.body().size_hint().lower() as usize, is_health_check).await;
+            underway.answered();
+            reply
+        };
+        answering.instrument(span)
     }
 
     const PLAIN_PATH: Option<&str> = Some(SCORE_PATH);
@@ -109,27 +130,11 @@ impl Api {
         let edge = Arc::new(edge);
         Self { routes: routes().with_state(edge.clone()), edge }
     }
-
-    /// Every request passes here, so none can cost anything that its token is not charged for.
-    async fn attend(&self, visit: Arc<Visit>, mut request: Request) -> Response {
-        // The connection is being closed, which ends this too.
-        let Some(underway) = visit.caller.begin_request() else { return std::future::pending().await };
-        let is_health_check = HEALTH_PATHS.contains(&request.uri().path());
-        // Nearly every request is this one, and the router would add a tenth to its cost.
-        let reply = if request.uri().path() == SCORE_PATH {
-            v1::score(&self.edge, &visit, request).await.into_response()
-        } else {
-            request.extensions_mut().insert(visit.clone());
-            Box::pin(self.routes.respond(request, &visit.caller)).await
-        };
-        visit.settle(reply.status(), reply.body().size_hint().lower() as usize, is_health_check).await;
-        underway.answered();
-        reply
-    }
 }
 
 fn routes() -> Router<Arc<Edge>> {
     Router::new()
+        .route(SCORE_PATH, any(async || ([(header::ALLOW, "POST")], Rejection::WrongMethod)))
         .route("/v1/score/batch", post(v1::score_batch))
         .route("/healthz", get(StatusCode::OK))
         .route("/readyz", get(async |State(edge): State<Arc<Edge>>| edge.node.readiness()))

@@ -19,8 +19,12 @@ pub struct ErrorJson {
 }
 
 pub fn json(status: StatusCode, body: impl Into<Body>) -> Response {
-    (status, [(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], body.into())
-        .into_response()
+    let mut response = Response::new(body.into());
+    *response.status_mut() = status;
+    response
+        .headers_mut()
+        .insert(header::CONTENT_TYPE, const { HeaderValue::from_static("application/json") });
+    response
 }
 
 /// An error may quote the request, and no quota counts it while it waits to be read, so it is cut short.

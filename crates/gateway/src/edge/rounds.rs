@@ -156,11 +156,15 @@ impl Edge {
             self.reject_misfits(&mut round, view);
         }
         let Round { applications, calls, .. } = round;
-        let mut judged = account.work(is_large, move || Judged::new(applications, view)).await;
-        account.charge(Resource::Decisions, judged.records as usize);
-        account.charge(Resource::LogBytes, judged.all().map(|answer| answer.chosen_bytes()).sum());
-        self.log.record(&mut judged, &account.name).await;
-        self.reply(judged, calls, false);
+        let log = self.log.clone();
+        let judge = move || {
+            let judged = Judged::new(applications, view);
+            account.charge(Resource::Decisions, judged.records as usize);
+            account.charge(Resource::LogBytes, judged.all().map(|answer| answer.chosen_bytes()).sum());
+            log.record(judged, &account.name)
+        };
+        let recording = account.work(is_large, judge).await;
+        self.reply(recording.await, calls, false);
     }
 
     /// Takes out the calls that ask for what the version's charter does not allow.

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use axum::{
     Extension,
+    body::Body,
     extract::{Request, State},
-    http::{Method, StatusCode, header},
-    response::{IntoResponse, Response},
+    http::StatusCode,
+    response::Response,
 };
 use bundle::{NoReceipt, Receipt, entries::ReadError};
 use charter::MAX_FIELDS;
@@ -36,14 +37,11 @@ pub struct AnswersJson {
     answers: Vec<AnswerJson<'static>>,
 }
 
-pub async fn score(edge: &Arc<Edge>, visit: &Visit, request: Request) -> Result<Response, Rejection> {
-    if request.method() != Method::POST {
-        return Ok(([(header::ALLOW, "POST")], Rejection::WrongMethod).into_response());
-    }
+pub async fn score(edge: &Arc<Edge>, visit: &Visit, body: Body) -> Result<Response, Rejection> {
     let permissions = visit.authorize(Permission::Score)?.permissions;
-    let application = request::single(&body::read_small(visit, request.into_body()).await?, permissions)?;
-    let wants_receipt = application.receipt;
-    let (status, reply) = answer(edge, visit, vec![application]).await?;
+    let one = vec![request::single(&body::read_small(visit, body).await?, permissions)?];
+    let wants_receipt = one[0].receipt;
+    let (status, reply) = answer(edge, visit, one).await?;
     Ok(if wants_receipt { json(status, body::hold(visit, reply)?) } else { json(status, reply) })
 }
 

@@ -85,7 +85,7 @@ impl Visit {
             debt = debt.and_then(|_| self.caller.charge_health_check(HEALTH_CHECKS));
         }
         if let Some(debt) = debt {
-            sleep(debt).await;
+            Box::pin(sleep(debt)).await;
         }
         tracing::debug!(status = status.as_u16(), "replied");
     }

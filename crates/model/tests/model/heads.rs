@@ -240,7 +240,13 @@ fn an_applicant_gets_the_same_bits_in_any_company_as_alone() {
             world.embeddings = charter.everyone().iter().map(any_bytes).collect();
             world.terms.truncate(ROWS * fields);
             world.terms.iter_mut().step_by(7).for_each(|term| *term = f64::NAN);
-            let heads = world.fit(&charter);
+            let outcomes = Outcomes {
+                customers: &world.customers,
+                embeddings: &slices(&world.embeddings),
+                applications: Applications { fields: &charter.application, values: &world.terms },
+                defaulted: &world.defaulted,
+            };
+            let heads = Heads::seeded(&layout, 1).refit(outcomes, 1);
 
             let alone = layer.outputs(&heads, &slices(&world.embeddings), &world.terms, ROWS);
             let said = |row| world.embeddings.iter().flat_map(move |it| it.chunks(it.len() / ROWS).nth(row));

@@ -165,6 +165,8 @@ async fn the_plain_path_replies_byte_for_byte_as_hyper_does() {
                 *[MOMENT, MOMENT, 2 * BODY_WAIT].choose(rng).unwrap(),
             ));
         }
+        // hyper looks at an unfinished head again only when a blank line comes, so after a handover it may refuse one sooner.
+        pieces.push((b"\r\n\r\n".into(), MOMENT));
         let shown =
             || Vec::from_iter(pieces.iter().map(|(piece, _): &(Vec<u8>, _)| String::from_utf8_lossy(piece)));
         assert_eq!(
