@@ -18,7 +18,7 @@ ulimit -n hard
 
 {
   "$tribunal" synth --out "$work/data" "${world[@]}"
-  "$tribunal" up --dir "$dir" --data "$work/data" --seed 1 --detach
+  "$tribunal" up --dir "$dir" --data "$work/data" --seed 1 --label-epsilon off --detach
   "$tribunal" train --dir "$dir" --epochs 1
 } >&2
 

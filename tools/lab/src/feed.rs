@@ -64,7 +64,7 @@ pub struct Report {
     /// Customers for whom the bank does not hold the embedding of their last acknowledged row.
     pub wrong: usize,
     pub until_durable: Times,
-    /// Of a sample: until every gateway's answer had changed.
+    /// Of a sample: until every gateway's answer had changed, or the row was said to be served.
     pub until_scored: Times,
     /// Until `/v1/served` said so.
     pub until_served: Times,
@@ -186,7 +186,10 @@ impl Sender {
         self.highest.fetch_max(position, Relaxed);
         let durable = due.elapsed();
         for gateway in (0..self.gateways).filter(|_| is_probe) {
-            while self.panels(gateway, customer).await.ok().is_none_or(|now| Some(now) == before) {
+            // Some rows move no risk.
+            let is_served =
+                || self.served.lock().expect("no holder panics").last().is_some_and(|it| it.0 >= position);
+            while Some(self.panels(gateway, customer).await?) == before && !is_served() {
                 sleep(PROBE_POLL).await;
             }
         }

@@ -54,7 +54,8 @@ use super::{
 };
 
 /// A lone update is written at once. A steady stream shares entries, since a gateway that starts must check each.
-const ENTRIES: Rate = Rate::per_second(2).with_burst(60);
+/// This is in milliseconds of [`spacing_ms`].
+const ENTRIES: Rate = Rate::per_second(1000).with_burst(12_000);
 /// How often the ledger is read for what others have written there.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// How far a leader goes beyond the last revision that it knows of, if the store and the ledger have lost that one.
@@ -324,6 +325,11 @@ async fn signers(leader: &Leader) -> Vec<PublicKey> {
     bank_keys(former.as_ref().unwrap_or(present), present)
 }
 
+/// An entry costs its readers as much as about a hundred rows. So a trickle gets 5 a second, and a busy feed 20.
+fn spacing_ms(rows: usize) -> usize {
+    200_usize.saturating_sub(rows).max(50)
+}
+
 fn shelf(hub: &Hub) -> Shelf {
     Shelf(hub.store().clone())
 }
@@ -354,7 +360,7 @@ impl Stint {
                     // Only small entries are paced. The members' quotas bound the large ones, which catching up needs.
                     && rows < MAX_ROWS / 4
                 {
-                    rest = pace.charge(1).unwrap_or_default();
+                    rest = pace.charge(spacing_ms(rows)).unwrap_or_default();
                 }
                 self.announce(&mut looked).await
             };

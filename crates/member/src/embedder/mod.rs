@@ -106,6 +106,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         stay: stay.into(),
         versions: Versions::new(cache, node.identity.name()),
         gateways: gateways.into(),
+        pinged: tokio::sync::Notify::new(),
         told: Arc::default(),
         listing: Arc::default(),
         exchanging: Arc::default(),
@@ -189,6 +190,8 @@ struct Home {
     stay: Mutex<StayState>,
     versions: Versions,
     gateways: Mutex<Gateways>,
+    /// Wakes the calls that wait for an update to be served.
+    pinged: tokio::sync::Notify,
     /// Held while a question is answered, so that the bank can have only one worked on at a time.
     told: Arc<tokio::sync::Mutex<Told>>,
     /// The same, for the gateways' questions about the backlog.

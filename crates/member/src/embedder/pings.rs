@@ -81,6 +81,7 @@ impl Home {
             reply.stands_by.push(has_signed && is_fresh);
             reply.waited_ms.push(waited_ms);
         }
+        self.pinged.notify_waiters();
         self.metrics.pings.inc();
         self.node.note_contact();
         Ok(reply)

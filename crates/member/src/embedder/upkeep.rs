@@ -5,15 +5,18 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Result;
 use charter::Secret;
 use cluster::{Node, store::Store};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use updates::{Settings, Surroundings, UpdateLog};
 
 use super::{Home, RECALL_EVERY, lack::is_mounted};
 
 /// How long the journal keeps a batch, unless the charter lets members keep old rows for fewer days.
 const JOURNAL_DAYS: u32 = 7;
-/// How often the store is asked for the other embedders' batches.
+/// How often the store is asked for the other embedders' batches, unless a ping names one first. A store wakes nobody,
+/// and embedders do not call each other. So it is asked more often for a while after it has had one.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+const BUSY_LOOK_EVERY: Duration = Duration::from_millis(20);
+const BUSY_FOR: Duration = Duration::from_secs(1);
 const TEND_EVERY: Duration = Duration::from_secs(2);
 
 /// An embedder that had not read the log could not tell whether a gateway lacks an update.
@@ -63,6 +66,9 @@ async fn repeat<F: Future<Output = Result<()>>>(pause: Duration, what: &str, mut
 impl Home {
     pub async fn follow_log(self: Arc<Self>) {
         let look = async || {
+            if self.log.since_a_peers_batch() > BUSY_FOR {
+                timeout(LOOK_EVERY - BUSY_LOOK_EVERY, self.log.until_shown_more()).await.ok();
+            }
             if self.lack.is_seen() {
                 self.store_lacks_version().await?;
             }
@@ -70,7 +76,7 @@ impl Home {
         };
         let check_store = async || Ok(self.store_lacks_version().await.map(drop)?);
         tokio::join!(
-            repeat(LOOK_EVERY, "follow the log of updates", look),
+            repeat(BUSY_LOOK_EVERY, "follow the log of updates", look),
             repeat(TEND_EVERY, "tell whether the store has the served version", check_store),
             self.report_on_log(),
         );

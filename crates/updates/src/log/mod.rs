@@ -23,7 +23,7 @@ use anyhow::{Result, bail};
 use charter::{Erasure, LogCursor, PublicKey, Register};
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLockReadGuard};
-use tokio::sync::{Mutex as AsyncMutex, watch};
+use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
 
 use crate::{
     Appended, BatchSet, Clock, Fetched, Index, LoggedRow, Loss, Submission, Surroundings,
@@ -66,6 +66,9 @@ pub struct UpdateLog {
     followed: Mutex<Option<Duration>>,
     /// The names that the next look is to take in. A ping must not wait for the index.
     shown: Mutex<LogCursor>,
+    shown_more: Notify,
+    /// The uptime at which a look last found a batch.
+    last_found: Mutex<Option<Duration>>,
     /// See [`Start::told`].
     told: AtomicU64,
     clock: Arc<dyn Clock>,
@@ -106,6 +109,8 @@ impl UpdateLog {
             looks_begun: AtomicU64::default(),
             followed: Mutex::default(),
             shown: journal.named().clone().into(),
+            shown_more: Notify::new(),
+            last_found: Mutex::default(),
             journal: journal.into(),
             told: AtomicU64::default(),
             clock,
@@ -129,11 +134,23 @@ impl UpdateLog {
     /// Names batches that have been stored. Those that the next look lacks are missing.
     pub fn show(&self, cursor: &LogCursor) {
         if cursor.position() <= highest_shown(self.clock.unix_us()) {
-            self.number_above(cursor.position());
+            let is_news = self.told.fetch_max(cursor.position(), SeqCst) < cursor.position();
             let mut shown = self.shown.lock();
             *shown =
                 LogCursor::new(shown.marks().chain(cursor.marks()), shown.omitted().max(cursor.omitted()));
+            if is_news {
+                self.shown_more.notify_one();
+            }
         }
+    }
+
+    /// For the one task that follows the log.
+    pub async fn until_shown_more(&self) {
+        self.shown_more.notified().await;
+    }
+
+    pub fn since_a_peers_batch(&self) -> Duration {
+        self.last_found.lock().map_or(Duration::MAX, |found| self.clock.uptime().saturating_sub(found))
     }
 
     pub fn number_above(&self, position: u64) {
@@ -183,6 +200,7 @@ impl UpdateLog {
         let at_hand = self.at_hand.lock().clone();
         let looked = self.reader.look(depth, &at_hand, last_look).await;
         if *self.index().held() != held {
+            *self.last_found.lock() = Some(began);
             self.changes.send_replace(());
         }
         looked?;

@@ -18,8 +18,8 @@ use updates::{
 
 use super::{Barred, Draft, MAX_ROSTER_CHANGES};
 
-/// A reply takes at most this many submissions, since each may need a read from the store.
-const REPLY_STEPS: usize = 512;
+/// A reply takes at most this many batches, since each may need a read from the store.
+const REPLY_BATCHES: usize = 512;
 /// Likewise for added customers who are looked up in the table.
 const REPLY_STRANGERS: usize = 1024;
 /// Additions leave the rest of a version's room to erasures, even if two embedders have each let in all that fits.
@@ -162,8 +162,10 @@ impl Draft<'_> {
     fn strides(&self) -> (Vec<Stride>, bool) {
         let index = self.home.log.index();
         let (mut strides, mut until, mut rows) = (Vec::new(), self.since.clone(), 0);
+        let mut batches = BTreeSet::new();
         for step in index.outside(&self.since) {
-            if rows >= self.limit || strides.len() >= REPLY_STEPS {
+            batches.insert(step.batch());
+            if rows >= self.limit || batches.len() > REPLY_BATCHES {
                 return (strides, false);
             }
             rows += step.len();

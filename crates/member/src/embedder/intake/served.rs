@@ -9,7 +9,7 @@ use cluster::blocking;
 use data::Rows;
 use serde::Serialize;
 use serde_json::{Value, json};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use updates::{
     Index, LoggedRow,
     rule::{Logged, Verdict},
@@ -22,9 +22,8 @@ use super::{
 };
 use crate::embedder::{Home, changes::Contribution};
 
-/// How long one call waits for the gateways, and how often it looks.
+/// How long one call waits for the gateways.
 const SERVED_PATIENCE: Duration = Duration::from_secs(2);
-const SERVED_POLL: Duration = Duration::from_millis(20);
 /// A reply names at most this many customers whose rows are withheld.
 const NAMED_WITHHELD: usize = 1000;
 
@@ -60,9 +59,10 @@ impl Intake {
         }
         let served = async {
             loop {
+                let pinged = self.home.pinged.notified();
                 match self.revision_serving(position) {
                     Some(revision) => return revision,
-                    None => sleep(SERVED_POLL).await,
+                    None => pinged.await,
                 }
             }
         };
