@@ -38,7 +38,7 @@ pub use preprocessing::{BinMeans, Kind, MISSING, Preprocessing, RowBinner, has_r
 pub use profile::{Change, Fall, Profile};
 pub use record::Record;
 pub use roster::Roster;
-pub use rows::Rows;
+pub use rows::{LoneRow, Rows};
 pub use source::{
     Comparison, Description, Entry, MAX_COLUMNS, Overlap, S3Access, Source, Storage, Survey, digest_of_both,
     history_in, members_in,

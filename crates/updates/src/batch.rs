@@ -1,6 +1,6 @@
 //! What one group commit holds.
 
-use std::{num::NonZeroU64, sync::Arc};
+use std::{num::NonZeroU64, ops::Range, sync::Arc};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -17,7 +17,8 @@ const CELLS_LEVEL: i32 = 1;
 #[derive(Clone, Debug)]
 pub(crate) struct Batch {
     pub head: Arc<Head>,
-    /// For each part, the compressed [`Rows`] that are not thinned, or nothing if there are none.
+    /// For each part, the compressed [`Rows`] that are not thinned, or nothing if there are none. Small parts
+    /// share the cost of the columns: a part that has nothing here has the next lines of the last part that has something.
     pub cells: Vec<Bytes>,
 }
 
@@ -263,26 +264,37 @@ impl Batch {
         self.head.len() * size_of::<RowHead>() + self.cells.iter().map(Bytes::len).sum::<usize>()
     }
 
+    /// The runs of parts that share their cells, which are the first one's.
+    pub fn blocks(&self) -> impl Iterator<Item = Range<usize>> {
+        self.cells.chunk_by(|_, next| next.is_empty()).scan(0, |start, run| {
+            let parts = *start..*start + run.len();
+            *start = parts.end;
+            Some(parts)
+        })
+    }
+
+    /// The rows whose cells a block has, in their order.
+    pub fn lines(&self, block: Range<usize>) -> impl Iterator<Item = &RowHead> {
+        self.head.parts[block].iter().flat_map(|part| part.content.rows()).filter(|row| !row.is_thinned)
+    }
+
     /// A part that has lost all its rows stays for its ID, unless that is at or below `forgotten`.
     pub fn thinned(&self, keep: impl Fn(&RowHead) -> Keep, forgotten: u64) -> Result<Self> {
         let mut head = self.head.thinned(&keep);
-        let mut kept = Vec::new();
-        for ((part, before), cells) in head.parts.drain(..).zip(self.head.contents()).zip(&self.cells) {
-            if matches!(&part.content, Content::Rows(it) if it.rows.is_empty() && it.receipt.position <= forgotten)
-            {
-                continue;
-            }
-            let lines = before.rows().iter().filter(|row| !row.is_thinned);
-            let chosen = Vec::from_iter(lines.map(|row| keep(row) == Keep::All));
-            let cells = match (chosen.contains(&true), chosen.contains(&false)) {
-                (false, _) => Bytes::new(),
-                (true, false) => cells.clone(),
-                (true, true) => compress(&decompress(cells)?.filter(&chosen)),
-            };
-            kept.push((part, cells));
+        let is_needless = |part: &Part| matches!(&part.content, Content::Rows(it) if it.rows.is_empty() && it.receipt.position <= forgotten);
+        let (mut thinned, mut cells) = (std::mem::take(&mut head.parts).into_iter(), Vec::new());
+        for block in self.blocks() {
+            let chosen = Vec::from_iter(self.lines(block.clone()).map(|row| keep(row) == Keep::All));
+            let before = &self.cells[block.start];
+            cells.extend(match (chosen.contains(&true), chosen.contains(&false)) {
+                (false, _) => None,
+                (true, false) => Some(before.clone()),
+                (true, true) => Some(compress(&decompress(before)?.filter(&chosen))),
+            });
+            head.parts.extend(thinned.by_ref().take(block.len()).filter(|part| !is_needless(part)));
+            cells.resize(head.parts.len(), Bytes::new());
         }
-        let (parts, cells) = kept.into_iter().unzip();
-        Ok(Self { head: Head { parts, ..head }.into(), cells })
+        Ok(Self { head: head.into(), cells })
     }
 }
 

@@ -145,16 +145,21 @@ impl Reader {
 /// `wanted` has offsets in the batch, each with its place in the request.
 fn pick(batch: &Batch, mut wanted: Vec<(u32, usize)>) -> Result<Vec<Fetched>> {
     wanted.sort_unstable();
-    let (head, mut fetched) = (&batch.head, Vec::new());
-    wanted.retain(|&(offset, _)| head.row(offset).is_some_and(|(_, row)| !row.is_thinned));
-    for wanted in wanted.chunk_by(|a, b| a.0 != b.0 && head.part_at(a.0) == head.part_at(b.0)) {
-        let part = head.part_at(wanted[0].0);
-        let lines = head.parts[part].content.rows().iter().filter(|row| !row.is_thinned);
-        let chosen =
-            Vec::from_iter(lines.map(|row| wanted.binary_search_by_key(&row.offset, |it| it.0).is_ok()));
-        let rows = decompress(&batch.cells[part])?;
-        let rows = if chosen.len() == wanted.len() { rows } else { rows.filter(&chosen) };
-        fetched.push(Fetched { rows, asked: wanted.iter().map(|&(_, at)| at).collect() });
+    let (mut wanted, mut fetched) = (&wanted[..], Vec::new());
+    for block in batch.blocks() {
+        let end = batch.head.parts[block.end - 1].end;
+        let within =
+            wanted.split_off(..wanted.partition_point(|&(offset, _)| offset < end)).unwrap_or_default();
+        if within.is_empty() {
+            continue;
+        }
+        let offsets = Vec::from_iter(batch.lines(block.clone()).map(|row| row.offset));
+        let found =
+            within.iter().filter_map(|&(offset, at)| Some((offsets.binary_search(&offset).ok()?, at)));
+        let (lines, asked): (Vec<_>, Vec<_>) = found.unzip();
+        if !lines.is_empty() {
+            fetched.push(Fetched { rows: decompress(&batch.cells[block.start])?.take(&lines), asked });
+        }
     }
     Ok(fetched)
 }

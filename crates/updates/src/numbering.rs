@@ -4,10 +4,11 @@ use std::{cmp::Reverse, collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
 use charter::{BatchId, CustomerKey, Digest, Erasure, Life, LogCursor, Register, StreamId};
+use data::Rows;
 
 use crate::{
     Appended, Index, Submission,
-    batch::{Batch, Content, Head, Receipt, RowHead, RowList},
+    batch::{Batch, Content, Head, Receipt, RowHead, RowList, compress},
     batch_set::Point,
     submission::{Change, Repair},
 };
@@ -63,12 +64,20 @@ pub(crate) struct Start {
     pub random: u64,
 }
 
+/// Parts in a row that each have one of the same rows' lines.
+struct Block {
+    first_part: usize,
+    rows: Arc<Rows>,
+    lines: Vec<usize>,
+}
+
 pub(crate) struct Draft<'a> {
     index: &'a Index,
     start: Start,
     first: u64,
     next: u64,
     parts: Vec<(Content, Bytes)>,
+    blocks: Vec<Block>,
     /// The body and position of each submission in this batch.
     taken: HashMap<Digest, (Digest, u64)>,
     /// This batch's. Registering millions takes seconds, so it waits until a row needs it.
@@ -90,6 +99,7 @@ impl<'a> Draft<'a> {
             first,
             next: first,
             parts,
+            blocks: Vec::new(),
             taken,
             erasures,
             unregistered,
@@ -123,6 +133,16 @@ impl<'a> Draft<'a> {
             Change::Rows(pieces) if pieces.is_empty() => self.add_rows(receipt, &[], Bytes::new(), repair),
             Change::Rows(pieces) => {
                 pieces.iter().for_each(|(rows, cells)| self.add_rows(receipt, rows, cells.clone(), repair));
+            }
+            Change::Line(row, rows, line) => {
+                let part = self.parts.len();
+                match self.blocks.last_mut() {
+                    Some(it) if it.first_part + it.lines.len() == part && Arc::ptr_eq(&it.rows, rows) => {
+                        it.lines.push(*line)
+                    }
+                    _ => self.blocks.push(Block { first_part: part, rows: rows.clone(), lines: vec![*line] }),
+                }
+                self.add_rows(receipt, &[*row], Bytes::new(), repair);
             }
             Change::Erasure(customers, sign) => {
                 let expired_use = self.index.last_use(id).map(|known| known.position);
@@ -164,7 +184,10 @@ impl<'a> Draft<'a> {
     }
 
     /// See [`Head::repairs_from`]. A stream is served in order, so each loss gets one of its own.
-    pub fn finish(self, repairs_from: Option<u64>) -> Batch {
+    pub fn finish(mut self, repairs_from: Option<u64>) -> Batch {
+        for Block { first_part, rows, lines } in self.blocks {
+            self.parts[first_part].1 = compress(&rows.take(&lines));
+        }
         let position = self.first.max(self.next - LANES);
         let end = self.start.end.filter(|end| end.repairs_from == repairs_from).unwrap_or_else(|| {
             let stream = StreamId { first_position: self.first, random: self.start.random };

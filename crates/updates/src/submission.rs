@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use charter::{CustomerId, CustomerKey, Digest, Erasure};
+use charter::{CustomerKey, Digest, Erasure};
 use data::Rows;
 
 use crate::{
@@ -28,6 +28,8 @@ pub struct Submission {
 pub(crate) enum Change {
     /// Each piece's rows, and their compressed cells.
     Rows(Arc<Vec<(Vec<RowHead>, Bytes)>>),
+    /// One row, and its line among those that were read with it.
+    Line(RowHead, Arc<Rows>, usize),
     Erasure(Arc<[CustomerKey]>, Arc<Sign>),
 }
 
@@ -50,14 +52,18 @@ pub enum Appended {
 impl Submission {
     /// No piece may have more than [`crate::PART_ROWS`] rows. It blocks.
     pub fn of_rows(id: Digest, body: Digest, pieces: &[Rows]) -> Self {
-        let head = |(customer, is_withdrawn): (CustomerId, bool)| {
-            let kind = if is_withdrawn { RowKind::Withdrawn } else { RowKind::Whole };
-            RowHead { kind, ..RowHead::new(customer.key()) }
-        };
-        let piece =
-            |rows: &Rows| (rows.customers().zip(rows.withdrawn()).map(head).collect(), compress(rows));
+        let piece = |rows: &Rows| ((0..rows.len()).map(|line| head(rows, line)).collect(), compress(rows));
         let change = Change::Rows(Arc::new(pieces.iter().map(piece).collect()));
         Self { id, body, change, made_after: None, repair: None }
+    }
+
+    /// One line of these rows. Neighbours in a batch that are lines of the same rows are stored together.
+    pub fn of_line(id: Digest, body: Digest, rows: Arc<Rows>, line: usize) -> Self {
+        Self { id, body, change: Change::Line(head(&rows, line), rows, line), made_after: None, repair: None }
+    }
+
+    pub fn id(&self) -> Digest {
+        self.id
     }
 
     /// `sign` is given each record's name, its customers and the submission's position. It must not use the log.
@@ -76,10 +82,10 @@ impl Submission {
         }
     }
 
-    /// It may be a retry, and its sender vouches that it was first sent after the log had reached this position.
+    /// With a position it may be a retry, and its sender vouches that it was first sent after the log had reached that.
     #[must_use]
-    pub fn made_after(self, position: u64) -> Self {
-        Self { made_after: Some(position), ..self }
+    pub fn made_after(self, position: impl Into<Option<u64>>) -> Self {
+        Self { made_after: position.into(), ..self }
     }
 
     /// It makes up for a loss. Rows take this position, and an erasure takes a new one.
@@ -95,8 +101,14 @@ impl Submission {
     pub fn rows(&self) -> usize {
         match &self.change {
             Change::Rows(pieces) => pieces.iter().map(|(rows, _)| rows.len()).sum(),
+            Change::Line(..) => 1,
             Change::Erasure(customers, _) => customers.len(),
         }
+    }
+
+    /// Roughly how many bytes it takes to number it. A line's cells have yet to be compressed.
+    pub(crate) fn work(&self) -> usize {
+        if let Change::Line(..) = self.change { 32 << 10 } else { self.rows() * size_of::<RowHead>() }
     }
 
     pub fn customers(&self) -> Vec<CustomerKey> {
@@ -104,7 +116,13 @@ impl Submission {
             Change::Rows(pieces) => {
                 pieces.iter().flat_map(|(rows, _)| rows).map(|row| row.customer).collect()
             }
+            Change::Line(row, ..) => vec![row.customer],
             Change::Erasure(customers, _) => customers.to_vec(),
         }
     }
+}
+
+fn head(rows: &Rows, line: usize) -> RowHead {
+    let kind = if rows.is_withdrawn(line) { RowKind::Withdrawn } else { RowKind::Whole };
+    RowHead { kind, ..RowHead::new(rows.customer(line).key()) }
 }

@@ -159,25 +159,53 @@ impl RowBinner {
         Ok(())
     }
 
+    /// Whether [`Self::check`] has learnt anything from the cells of a file that begins with these rows.
+    pub(crate) fn has_learnt(&self, rows: &Rows, notations: &[Option<Notation>]) -> bool {
+        self.columns(rows).zip(notations).any(|((column, _, cells), &shown)| {
+            cells
+                .zip(shown)
+                .is_some_and(|(cells, shown)| shown != cells.notation().or(column.notation_for(&cells)))
+        })
+    }
+
     /// What the sender of an update should hear about its rows, which [`crate::Source::whole_rows`] has taken.
     pub fn doubts(&self, pieces: &[Rows]) -> Vec<Doubt> {
         let (mut tallies, mut ids) = (vec![Tally::default(); self.indexes.len()], IdTally::default());
         for rows in pieces {
             for ((column, index, cells), tally) in self.columns(rows).zip(&mut tallies) {
-                if let Some(cells) = cells
-                    && let Ok((bytes, numbers)) = column.read(&cells, index, false, None)
-                {
-                    tally.add(column, &cells, (&bytes, numbers.as_ref()), ids.rows + 1);
-                }
+                cells.inspect(|cells| count(tally, column, index, cells, ids.rows + 1));
             }
             rows.customers().for_each(|customer| ids.add(customer.as_str()));
         }
-        let columns = self.preprocessing.columns.iter().zip(tallies);
-        let novel = columns.filter_map(|(column, tally)| Some(tally.novelty(column)?.about(&column.name)));
-        let unread = self.preprocessing.unread(&pieces.first().map(Rows::names).unwrap_or_default());
-        let marks = unread.into_iter().filter(|name| may_mark_deletions(name));
-        let marks = marks.map(|name| Concern::UnreadMark.about(name));
-        Doubt::merge(ids.concerns().map(|concern| concern.about(ID_COLUMN)).chain(novel).chain(marks))
+        let marks = pieces.first().map(|rows| self.unread_marks(rows)).unwrap_or_default();
+        doubts_from(&ids, self.preprocessing.columns.iter().zip(tallies), &marks)
+    }
+
+    /// The same, if each row had been sent alone.
+    pub(crate) fn doubts_of_each(&self, rows: &Rows) -> Vec<Vec<Doubt>> {
+        let tally_of = |column, index, cells: &Cells| {
+            let mut tally = Tally::default();
+            count(&mut tally, column, index, cells, 1);
+            tally
+        };
+        let columns = self.columns(rows).filter_map(|(column, index, cells)| Some((column, index, cells?)));
+        let suspects =
+            columns.filter(|(column, index, cells)| tally_of(*column, *index, cells).has_unknown());
+        let (suspects, marks) = (Vec::from_iter(suspects), self.unread_marks(rows));
+        let doubts = |line| {
+            let mut ids = IdTally::default();
+            ids.add(rows.customer(line).as_str());
+            let tallies = suspects
+                .iter()
+                .map(|(column, index, cells)| (*column, tally_of(column, index, &cells.slice(line, 1))));
+            doubts_from(&ids, tallies, &marks)
+        };
+        (0..rows.len()).map(doubts).collect()
+    }
+
+    fn unread_marks(&self, rows: &Rows) -> Vec<String> {
+        let unread = self.preprocessing.unread(&rows.names());
+        unread.into_iter().filter(|name| may_mark_deletions(name)).map(String::from).collect()
     }
 
     /// The bytes of each column that can be read.
@@ -192,6 +220,22 @@ impl RowBinner {
             .zip(rows.columns(self.preprocessing.columns()))
             .map(|((column, index), cells)| (column, index, cells))
     }
+}
+
+fn count(tally: &mut Tally, column: &Column, index: &OnceLock<NumberIndex>, cells: &Cells, first_row: u64) {
+    if let Ok((bytes, numbers)) = column.read(cells, index, false, None) {
+        tally.add(column, cells, (&bytes, numbers.as_ref()), first_row);
+    }
+}
+
+fn doubts_from<'a>(
+    ids: &IdTally,
+    tallies: impl Iterator<Item = (&'a Column, Tally)>,
+    unread_marks: &[String],
+) -> Vec<Doubt> {
+    let novel = tallies.filter_map(|(column, tally)| Some(tally.novelty(column)?.about(&column.name)));
+    let marks = unread_marks.iter().map(|name| Concern::UnreadMark.about(name));
+    Doubt::merge(ids.concerns().map(|concern| concern.about(ID_COLUMN)).chain(novel).chain(marks))
 }
 
 /// Bins a column of `len` cells whole if it can, and otherwise each cell alone. `misfit` is told of those that fail.

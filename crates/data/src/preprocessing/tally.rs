@@ -65,6 +65,11 @@ impl Tally {
         }
     }
 
+    /// Only then can there be a [novelty](Self::novelty).
+    pub fn has_unknown(&self) -> bool {
+        self.unknown > 0
+    }
+
     fn note_unknown(&mut self, mut are_unknown: impl Iterator<Item = bool> + Clone, first_row: u64) {
         self.unknown += are_unknown.clone().filter(|&is| is).count() as u64;
         self.first_unknown =

@@ -298,7 +298,11 @@ impl Source {
 
     /// The column in which a change feed marks the rows that it has deleted.
     pub(crate) fn deletion_mark(&self) -> Option<&str> {
-        self.columns.keys().map(String::as_str).find(|name| marks_deletions(name))
+        self.deletion_marks().next()
+    }
+
+    pub(crate) fn deletion_marks(&self) -> impl Iterator<Item = &str> {
+        self.columns.keys().map(String::as_str).filter(|name| marks_deletions(name))
     }
 
     /// The label holder's customers in a roster's order, and their labels.

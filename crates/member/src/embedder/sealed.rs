@@ -69,6 +69,11 @@ impl Versions {
         Ok((sealed, table))
     }
 
+    pub fn table_in_use(&self, version: &SignedVersion) -> Option<Arc<VersionTable>> {
+        let loaded = self.loaded.lock();
+        loaded.iter().find(|(manifest, _)| *manifest == version.manifest)?.1.get()?.table.get().cloned()
+    }
+
     /// The versions that the bank still keeps, as far as the member's store knows.
     pub async fn kept(&self) -> Result<Vec<Contents>> {
         let (store, mut kept) = (self.cache.store(), Vec::new());
@@ -144,11 +149,13 @@ impl Versions {
 }
 
 impl Sealed {
-    /// The cells of each of the rows at this position, unless it must be withheld. Each is judged alone, as `reasons`
+    /// The cells of each of the rows at these positions, unless it must be withheld. Each is judged alone, as `reasons`
     /// judges it, so its cells do not depend on the rows that came with it.
-    pub fn cells(&self, rows: &Rows, position: u64) -> Vec<Option<Vec<u8>>> {
-        let ((all, unreadable), is_accepted) = (self.binner.bin_each(rows), position <= self.nulls_through);
-        if !is_accepted && let Some(column) = unreadable.iter().flatten().next() {
+    pub fn cells(&self, rows: &Rows, positions: &[u64]) -> Vec<Option<Vec<u8>>> {
+        let (all, unreadable) = self.binner.bin_each(rows);
+        let misfit =
+            |at: usize| unreadable[at].zip(Some(positions[at]).filter(|&it| it > self.nulls_through));
+        if let Some((column, position)) = (0..rows.len()).find_map(misfit) {
             tracing::warn!(
                 "the version of run {} cannot read `{column}` in the update at position {position}, so this member \
                  counts as missing for some of its customers; hand their rows in again with that column",
@@ -156,9 +163,7 @@ impl Sealed {
             );
         }
         let width = self.binner.preprocessing.columns().len();
-        let cells = |at: usize| {
-            (is_accepted || unreadable[at].is_none()).then(|| all[at * width..][..width].to_vec())
-        };
+        let cells = |at: usize| misfit(at).is_none().then(|| all[at * width..][..width].to_vec());
         (0..rows.len()).map(cells).collect()
     }
 

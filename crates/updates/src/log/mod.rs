@@ -27,7 +27,7 @@ use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
 
 use crate::{
     Appended, BatchSet, Clock, Fetched, Index, LoggedRow, Loss, Submission, Surroundings,
-    batch::{Batch, Content, RowHead},
+    batch::{Batch, Content},
     journal::Journal,
     numbering::{Draft, NOTES, Start, StreamEnd, has_only_notes, highest_shown},
     pack::{Encoded, Pack},
@@ -225,8 +225,7 @@ impl UpdateLog {
             let repairs_from = self.index().gap().filter(|_| is_repair).map(|gap| gap.first);
             let start = self.start(&writer, unix_us, repairs_from.is_some());
             let (index, group) = (self.reader.index.clone(), group.to_vec());
-            let rows: usize = group.iter().map(Submission::rows).sum();
-            let (batch, appended, repeated) = work(rows * size_of::<RowHead>(), move || {
+            let (batch, appended, repeated) = work(group.iter().map(Submission::work).sum(), move || {
                 let index = index.read();
                 let mut draft = Draft::new(&index, start);
                 let appended = Vec::from_iter(group.iter().map(|submission| draft.take(submission)));

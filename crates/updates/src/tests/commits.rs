@@ -138,3 +138,30 @@ async fn a_change_has_waited_for_as_long_as_it_may_have_gone_unseen() {
     logs[0].store_erasures(vec![sign(Digest::default(), vec![key("bob")], 1)]).await.unwrap();
     assert_eq!(logs.each_ref().map(|log| log.waited(&served)), [None; 3]);
 }
+
+#[tokio::test]
+async fn lines_that_share_their_cells_are_fetched_and_thinned_each_by_itself() {
+    let (member, read) = (Member::default(), Arc::new(pieces("a,0 b,1 c,2 d,3 e,4").remove(0)));
+    let line = |at: usize| Submission::of_line(Digest::of_json(&at), Digest::default(), read.clone(), at);
+    let log = member.embedder().await;
+    log.append(&[line(1), line(0), line(0), line(2), rows("x,9 y,8"), line(4), line(3)]).await.unwrap();
+    let object = pack::Pack::from_bytes(member.backup().values().next().unwrap()).unwrap();
+    let batch = object.batches.values().next().unwrap();
+    assert_eq!(Vec::from_iter(batch.blocks()), [0..3, 3..4, 4..6]);
+    for customer in ["a", "b", "c", "d", "e", "x", "y"] {
+        assert!(served(&member.embedder().await, customer).await.is_some());
+    }
+    for (kept, forgotten) in (0..1 << 7).flat_map(|kept| [(kept, 0), (kept, u64::MAX)]) {
+        let dead = if forgotten == 0 { batch::Keep::Head } else { batch::Keep::Nothing };
+        let keep = |row: &batch::RowHead| if kept >> row.offset & 1 == 1 { batch::Keep::All } else { dead };
+        let (thinned, mut left) = (batch.thinned(keep, forgotten).unwrap(), 0);
+        for block in thinned.blocks().filter(|it| !thinned.cells[it.start].is_empty()) {
+            let cells = batch::decompress(&thinned.cells[block.start]).unwrap();
+            assert!(
+                cells.customers().map(|it| it.key()).eq(thinned.lines(block.clone()).map(|it| it.customer))
+            );
+            thinned.lines(block).for_each(|row| left |= 1 << row.offset);
+        }
+        assert_eq!(left, kept);
+    }
+}

@@ -61,8 +61,8 @@ impl Draft<'_> {
         }));
         let mut found = Found::with_capacity(wanted.len());
         for Fetched { rows, asked } in self.home.log.rows(&wanted).await? {
-            let Some(&first) = asked.first() else { continue };
-            let lines = rows.customers().zip(self.sealed.cells(&rows, wanted[first].position));
+            let positions = Vec::from_iter(asked.iter().map(|&at| wanted[at].position));
+            let lines = rows.customers().zip(self.sealed.cells(&rows, &positions));
             found.extend(asked.into_iter().map(|at| wanted[at].customer).zip(lines));
         }
         Ok(found)

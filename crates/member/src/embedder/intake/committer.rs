@@ -8,12 +8,12 @@ use updates::{Appended, Submission};
 
 use super::{
     Intake,
-    headroom::NoRoom,
+    headroom::{NoRoom, Reservation},
     request::{Posted, Refusal, conflict, unavailable},
 };
 use crate::embedder::Home;
 
-type Waiting = (Submission, oneshot::Sender<Result<Appended, String>>);
+type Waiting = (Vec<Submission>, oneshot::Sender<Result<Vec<Appended>, String>>);
 
 /// The queue needs no bound of its own, since each waiting call holds some of the room for bodies.
 pub struct Committer(mpsc::UnboundedSender<Waiting>);
@@ -30,13 +30,17 @@ async fn commit(home: Arc<Home>, mut waiting: mpsc::UnboundedReceiver<Waiting>) 
     let mut group = Vec::new();
     while waiting.recv_many(&mut group, usize::MAX).await > 0 {
         group.retain(|(_, reply)| !reply.is_closed());
-        let (submissions, replies): (Vec<_>, Vec<_>) = group.drain(..).unzip();
+        let (mut submissions, mut replies) = (Vec::new(), Vec::new());
+        for (some, reply) in group.drain(..) {
+            replies.push((submissions.len()..submissions.len() + some.len(), reply));
+            submissions.extend(some);
+        }
         let appended = home.log.append(&submissions).await.map_err(|error| format!("{error:#}"));
         // The bank may already have been told how far this embedder came.
         let appended =
             if home.closed.is_cancelled() { Err("this embedder is stopping".into()) } else { appended };
-        for (at, reply) in replies.into_iter().enumerate() {
-            reply.send(appended.as_ref().map(|all| all[at]).map_err(Clone::clone)).ok();
+        for (own, reply) in replies {
+            reply.send(appended.as_ref().map(|all| all[own].to_vec()).map_err(Clone::clone)).ok();
         }
     }
 }
@@ -44,20 +48,32 @@ async fn commit(home: Arc<Home>, mut waiting: mpsc::UnboundedReceiver<Waiting>) 
 impl Intake {
     /// Returns the submission's position, once it is durable.
     pub async fn commit(&self, posted: &Posted<'_>, submission: Submission) -> Result<u64, Refusal> {
-        let _reservation = match self.headroom.reserve(&self.home, posted.id, &submission).await {
-            Ok(reservation) => Some(reservation),
+        let _reservation = self.reserve(&submission).await?;
+        self.append(vec![submission.made_after(posted.made_after)]).await.remove(0)
+    }
+
+    /// The result must be held until the submission has been [appended](Self::append).
+    pub(super) async fn reserve(&self, submission: &Submission) -> Result<Option<Reservation>, Refusal> {
+        match self.headroom.reserve(&self.home, submission.id(), submission).await {
+            Ok(reservation) => Ok(Some(reservation)),
             // A repeat takes no room.
-            Err(error) if error.is::<NoRoom>() => match self.known(posted.id).await? {
-                Some(_) => None,
-                None => return Err(conflict(error)),
+            Err(error) if error.is::<NoRoom>() => match self.known(submission.id()).await? {
+                Some(_) => Ok(None),
+                None => Err(conflict(error)),
             },
             // An erasure needs no version, which a store that is an old copy may lack.
-            Err(_) if submission.erases() => None,
-            Err(error) => return Err(unavailable(error)),
-        };
-        let (rows, (reply, appended)) = (submission.rows(), oneshot::channel());
-        self.committer.0.send((posted.mark_if_it_may_be_a_retry(submission), reply)).ok();
-        match appended.await.map_err(unavailable)?.map_err(unavailable)? {
+            Err(_) if submission.erases() => Ok(None),
+            Err(error) => Err(unavailable(error)),
+        }
+    }
+
+    /// They go into one batch, side by side.
+    pub(super) async fn append(&self, submissions: Vec<Submission>) -> Vec<Result<u64, Refusal>> {
+        let rows = Vec::from_iter(submissions.iter().map(Submission::rows));
+        let (reply, appended) = oneshot::channel();
+        self.committer.0.send((submissions, reply)).ok();
+        let appended = appended.await.unwrap_or_else(|error| Err(error.to_string()));
+        let outcome = |(at, rows): (usize, usize)| match appended.as_ref().map_err(unavailable)?[at] {
             Appended::At(position) => {
                 self.home.metrics.rows_accepted.inc_by(rows as u64);
                 Ok(position)
@@ -67,7 +83,8 @@ impl Intake {
                 "another submission has had this ID; give each its own".into(),
             )),
             Appended::MayBeLost { through } => Err(self.may_be_lost(through)),
-        }
+        };
+        rows.into_iter().enumerate().map(outcome).collect()
     }
 
     /// While the loss is open a journal may yet bring the ID back, so the caller should try again.

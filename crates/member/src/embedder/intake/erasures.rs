@@ -37,7 +37,7 @@ impl Intake {
         if self.home.served_version().is_none() && !is_urgent {
             return Err(self.no_version().await);
         }
-        self.require_fit_to_write(&posted).await?;
+        self.require_fit_to_write(posted.repair_after.is_some()).await?;
         let (body, parser) = (posted.body.clone(), self.parsers.clone().acquire_owned().await);
         let (ids, keys, digest) = blocking(move || {
             let (_parser, ids) = (parser, parse(&body)?);

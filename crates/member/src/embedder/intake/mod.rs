@@ -4,6 +4,7 @@
 mod committer;
 mod description;
 mod erasures;
+mod feed;
 mod headroom;
 mod repairs;
 mod request;
@@ -24,14 +25,20 @@ use cluster::{
     config::IntakeConfig,
     net::{self, Caller, Owner, PublicListener, Site, Tls},
 };
+use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::{runtime::Handle, sync::Semaphore};
+use tokio::{
+    runtime::Handle,
+    sync::{Semaphore, mpsc},
+    time::Instant,
+};
+use tokio_util::task::AbortOnDropHandle;
 use updates::Known;
 
 use self::{
     committer::Committer,
     headroom::Headroom,
-    request::{BUFFER_BYTES, Posted, Refusal, conflict, id_of, unavailable},
+    request::{BUFFER_BYTES, Refusal, conflict, id_of, unavailable},
 };
 use super::{Home, lack::LACKS_THE_VERSION};
 use crate::signed;
@@ -47,6 +54,9 @@ struct Intake {
     owner: Arc<Owner>,
     buffers: Semaphore,
     parsers: Arc<Semaphore>,
+    /// The last token that the file had, and when that reading began.
+    good_token: Mutex<Option<(Digest, Instant)>>,
+    feed: feed::Queue,
     committer: Committer,
     headroom: Headroom,
 }
@@ -61,7 +71,10 @@ pub async fn serve(home: Arc<Home>, config: IntakeConfig) -> Result<()> {
         runtimes: vec![Handle::current()],
         runtime_for_floods: None,
     };
-    let intake = Intake {
+    let (feed, lone_rows) = mpsc::unbounded_channel();
+    let intake = Arc::new(Intake {
+        feed,
+        good_token: Mutex::default(),
         committer: Committer::start(home.clone()),
         home,
         data,
@@ -70,17 +83,20 @@ pub async fn serve(home: Arc<Home>, config: IntakeConfig) -> Result<()> {
         buffers: Semaphore::new(BUFFER_BYTES),
         parsers: Semaphore::new(PARSERS).into(),
         headroom: Headroom::default(),
-    };
-    listener.serve(intake, node.stopping.clone()).await;
+    });
+    let _feeding = AbortOnDropHandle::new(tokio::spawn(cluster::vital(intake.clone().take_feed(lone_rows))));
+    listener.serve(Calls(intake), node.stopping.clone()).await;
     Ok(())
 }
 
-impl Site for Intake {
+struct Calls(Arc<Intake>);
+
+impl Site for Calls {
     async fn respond(&self, request: Request<Body>, caller: &Arc<Caller>) -> Response {
-        match self.route(request, caller).await {
+        match self.0.route(request, caller).await {
             Ok(reply) => Json(reply).into_response(),
             Err(Refusal(status, error)) => {
-                self.home.metrics.refused.inc();
+                self.0.home.metrics.refused.inc();
                 (status, Json(json!({ "error": error }))).into_response()
             }
         }
@@ -123,9 +139,9 @@ impl Intake {
     }
 
     /// A repair is the operator's word that this is the member's store, even if it lacks the served version.
-    async fn require_fit_to_write(&self, posted: &Posted<'_>) -> Result<(), Refusal> {
+    async fn require_fit_to_write(&self, is_repair: bool) -> Result<(), Refusal> {
         self.require_contact()?;
-        if posted.repair_after.is_none() {
+        if !is_repair {
             self.require_served_version_in_store().await?;
         }
         self.require_stay_in_store().await

@@ -14,8 +14,10 @@ use cluster::{
     net::Caller,
 };
 use futures::StreamExt;
-use tokio::{sync::SemaphorePermit, time::timeout};
-use updates::Submission;
+use tokio::{
+    sync::SemaphorePermit,
+    time::{Instant, timeout},
+};
 
 use super::Intake;
 
@@ -23,6 +25,10 @@ const MAX_BODY_BYTES: usize = 256 << 20;
 /// The most bytes of bodies in memory at once. Each body counts as at least [`LEAST_BODY_BYTES`].
 pub const BUFFER_BYTES: usize = 2 * MAX_BODY_BYTES;
 const LEAST_BODY_BYTES: usize = 2 << 20;
+/// Once a body is known to be plain text, it need count only as so many times its length.
+const TEXT_GROWTH: usize = 16;
+/// For so long after the file has shown a token to be good, it is not read again for that one.
+const TOKEN_TRUSTED_FOR: Duration = Duration::from_millis(250);
 /// How long a body may stay silent.
 const BODY_SILENCE: Duration = Duration::from_secs(10);
 
@@ -31,9 +37,9 @@ pub struct Refusal(pub StatusCode, pub String);
 /// A submission as it was sent.
 pub struct Posted<'a> {
     pub id: Digest,
-    is_named: bool,
-    /// The sender vouches that it first sent this ID after the log had reached this position.
-    made_after: u64,
+    /// The sender vouches that it first sent this ID after the log had reached this position. Nothing but a named
+    /// submission outside a repair has one, since no other can be the retry of one whose ID is lost.
+    pub made_after: Option<u64>,
     /// It is part of a repair, and older than all that the log has above this position.
     pub repair_after: Option<u64>,
     /// In a repair, the position at which these rows were first acknowledged.
@@ -42,18 +48,8 @@ pub struct Posted<'a> {
     _room: SemaphorePermit<'a>,
 }
 
-impl Posted<'_> {
-    /// Nothing but a named submission outside a repair can be the retry of one whose ID is lost.
-    pub fn mark_if_it_may_be_a_retry(&self, submission: Submission) -> Submission {
-        match self.is_named && self.repair_after.is_none() {
-            true => submission.made_after(self.made_after),
-            false => submission,
-        }
-    }
-}
-
 impl Intake {
-    /// The file is read for each request, so tokens rotate without a restart.
+    /// The file is read again and again, so tokens rotate without a restart.
     pub async fn authorize(&self, shown: Option<header::HeaderValue>) -> Result<(), Refusal> {
         let refusal = || {
             Refusal(
@@ -65,13 +61,22 @@ impl Intake {
         let shown = Digest::of(
             shown.as_ref().and_then(|it| it.as_bytes().strip_prefix(b"Bearer ")).ok_or_else(refusal)?,
         );
-        let file = self.tokens.clone();
+        if self
+            .good_token
+            .lock()
+            .is_some_and(|(good, read)| good == shown && read.elapsed() < TOKEN_TRUSTED_FOR)
+        {
+            return Ok(());
+        }
+        let (file, read) = (self.tokens.clone(), Instant::now());
         let tokens = blocking(move || Tokens::read(&file)).await.map_err(|error| {
             tracing::warn!("{error:#}");
             unavailable("the embedder cannot read its tokens")
         })?;
         let found = tokens.iter().find(|known| Digest::of(known.token.as_bytes()) == shown);
-        found.filter(|it| it.permissions.contains(&Permission::Update)).map(drop).ok_or_else(refusal)
+        found.filter(|it| it.permissions.contains(&Permission::Update)).ok_or_else(refusal)?;
+        *self.good_token.lock() = Some((shown, read));
+        Ok(())
     }
 
     pub async fn receive(&self, request: Request<Body>, caller: &Caller) -> Result<Posted<'_>, Refusal> {
@@ -87,7 +92,8 @@ impl Intake {
             return Err(malformed("only lost rows have an old position, and it cannot be beyond the loss"));
         }
         let (body, _room) = self.read(request, caller).await?;
-        Ok(Posted { id, is_named: named.is_some(), made_after, repair_after, first_at, body, _room })
+        let made_after = (named.is_some() && repair_after.is_none()).then_some(made_after);
+        Ok(Posted { id, made_after, repair_after, first_at, body, _room })
     }
 
     async fn read(
@@ -105,7 +111,8 @@ impl Intake {
         let most = Some(announced.unwrap_or(MAX_BODY_BYTES))
             .filter(|&it| it <= MAX_BODY_BYTES)
             .ok_or_else(too_large)?;
-        let room = self.buffers.acquire_many(most.max(LEAST_BODY_BYTES) as u32).await.map_err(unavailable)?;
+        let mut room =
+            self.buffers.acquire_many(most.max(LEAST_BODY_BYTES) as u32).await.map_err(unavailable)?;
         let (mut chunks, mut body) =
             (request.into_body().into_data_stream(), Vec::with_capacity(announced.unwrap_or(0)));
         while let Some(chunk) =
@@ -117,6 +124,9 @@ impl Intake {
                 return Err(too_large());
             }
             body.extend_from_slice(&chunk);
+        }
+        if body.len() < LEAST_BODY_BYTES && str::from_utf8(&body).is_ok() {
+            drop(room.split(room.num_permits().saturating_sub(body.len().saturating_mul(TEXT_GROWTH))));
         }
         Ok((body.into(), room))
     }

@@ -12,6 +12,7 @@ use updates::{PART_ROWS, Submission};
 use super::{
     Intake,
     request::{Posted, Refusal, malformed, unavailable},
+    served::Outcome,
 };
 use crate::signed;
 
@@ -25,6 +26,9 @@ const EXPORT_AFRESH: &str =
 
 impl Intake {
     pub async fn take_rows(&self, posted: Posted<'_>) -> Result<Value, Refusal> {
+        if let Some(taken) = self.take_lone_row(&posted).await {
+            return taken;
+        }
         let is_repair = posted.repair_after.is_some();
         // A feed may have had nothing to say, and the log needs no entry for that.
         if !is_repair && posted.body.trim_ascii().is_empty() {
@@ -37,7 +41,7 @@ impl Intake {
             }
             None => return Err(self.no_version().await),
         };
-        self.require_fit_to_write(&posted).await?;
+        self.require_fit_to_write(is_repair).await?;
         let (digest, pieces, warnings) = match self.parse(&posted, &version).await {
             Ok(parsed) => parsed,
             Err(refusal) => return self.refuse(&posted, &version, refusal).await,
@@ -52,12 +56,15 @@ impl Intake {
             }
         };
         // `/v1/served` has the outcome too, but nobody waits for a repair to be served.
-        let patience = if is_repair { Duration::MAX } else { OUTCOME_PATIENCE };
-        let outcome = timeout(patience, self.outcome(position, Some(sent))).await;
-        let mut reply = outcome.ok().and_then(Result::ok).map_or_else(|| json!({}), |it| json!(it));
-        (reply["rows"], reply["position"]) = (json!(rows), json!(position));
-        reply["warnings"] = json!(warnings);
-        Ok(reply)
+        let outcome = match is_repair {
+            true => self.outcome(position, Some(sent)).await.ok(),
+            false => self.outcome_at_once(position, sent).await,
+        };
+        Ok(acknowledgement(rows, position, &warnings, outcome))
+    }
+
+    pub(super) async fn outcome_at_once(&self, position: u64, sent: Vec<Rows>) -> Option<Outcome> {
+        timeout(OUTCOME_PATIENCE, self.outcome(position, Some(sent))).await.ok()?.ok()
     }
 
     /// Gives the body's digest, its rows in pieces that each fit one reply to the coordinator, and warnings about them.
@@ -118,4 +125,15 @@ impl Intake {
         };
         highest > Some(version.version) && timeout(SWITCH_PATIENCE, replaced).await.is_ok()
     }
+}
+
+pub(super) fn acknowledgement(
+    rows: usize,
+    position: u64,
+    warnings: &[String],
+    outcome: Option<Outcome>,
+) -> Value {
+    let mut reply = outcome.map_or_else(|| json!({}), |it| json!(it));
+    (reply["rows"], reply["position"], reply["warnings"]) = (json!(rows), json!(position), json!(warnings));
+    reply
 }

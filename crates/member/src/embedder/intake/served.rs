@@ -86,6 +86,13 @@ impl Intake {
         (reaches(&served) && (!self.home.is_bank || reaches(&kept_by_others))).then_some(revision)
     }
 
+    /// Of a submission for this one customer, if that takes no look at their rows.
+    pub fn plain_outcome(&self, customer: &CustomerKey) -> Option<Outcome> {
+        let table = self.home.versions.table_in_use(&self.home.served_version()?)?;
+        is_plain(&self.home.log.index(), &table, customer)
+            .then(|| Outcome { unmatched: Some(0), ..Outcome::default() })
+    }
+
     /// Of the submission at this position. Its rows are fetched if they are needed, and were not just `sent`.
     pub async fn outcome(&self, position: u64, sent: Option<Vec<Rows>>) -> Result<Outcome> {
         let home = self.home.clone();
@@ -196,6 +203,9 @@ impl Home {
         customer: &CustomerKey,
         position: u64,
     ) -> Option<Fate> {
+        if is_plain(index, table, customer) {
+            return None;
+        }
         let row = index.history(customer).into_iter().find(|it| it.position == position)?;
         if self.withheld_winner(index, table, customer).is_some_and(|it| it.is_copy_of(&row)) {
             return Some(Fate::Withheld(row));
@@ -227,4 +237,9 @@ impl Home {
         let erased: HashSet<_> = erasures.iter().flat_map(|it| &it.customers).collect();
         self.with_index(erased, |index, customer| self.withheld_winner(index, table, customer)).collect()
     }
+}
+
+/// Whether they are on the roster, and were never erased.
+fn is_plain(index: &Index, table: &VersionTable, customer: &CustomerKey) -> bool {
+    index.register().of(customer).is_empty() && table.sealed_row(customer, index.register()).is_some()
 }

@@ -117,3 +117,47 @@ async fn an_added_customer_whom_a_later_table_lacks_has_no_record_and_is_listed_
     consortium.update_with("payroll", dropped, donor).await;
     assert!(!has_no_record().await);
 }
+
+#[tokio::test]
+async fn single_rows_that_arrive_together_are_each_answered_and_served_as_if_alone() {
+    let consortium = Consortium::up_with(world(), |settings| {
+        fs::remove_dir_all(&settings.data).unwrap();
+        fs::create_dir(&settings.data).unwrap();
+        HEADERS.iter().for_each(|(member, _)| write_table(&settings.data, member, &[]));
+    })
+    .await;
+    consortium.train().await;
+    let (intake, sealed) = (consortium.intake("bank"), consortium.held_from("bank").await);
+    // Ten customers, half of them new, get ten rows each, and every row is sent twice.
+    let (customer, is_bad) = (|turn: u64| 2995 + turn % 10, |turn: u64| turn % 23 == 5);
+    let send = async |turn: u64| {
+        let (id, debt) = (customer(turn), if is_bad(turn) { json!("much") } else { json!(turn) });
+        let body = match turn % 3 {
+            0 => json!({"customer_id": id, "debt": debt}).to_string(),
+            _ => format!("customer_id,debt\n{id},{debt}\n"),
+        };
+        intake.update(&turn.to_string(), body.into()).await.map(|it| it.position).map_err(|it| it.to_string())
+    };
+    let replies = futures::future::join_all((0..200).map(|at| send(at / 2))).await;
+    let mut last = HashMap::new();
+    for (turn, [first, second]) in (0..).zip(replies.as_chunks().0) {
+        assert_eq!((first, first.is_err()), (second, is_bad(turn)));
+        match first {
+            Ok(position) => {
+                let last = last.entry(customer(turn)).or_default();
+                *last = (*position, turn).max(*last);
+            }
+            Err(error) => assert!(error.contains("row 1") && error.contains("`debt`"), "{error}"),
+        }
+    }
+    intake.served(intake.position().await.unwrap()).await.unwrap();
+    fs::write(consortium.settings.data.join("bank.toml"), "source = 'bank.csv'\ncontains_updates = 0")
+        .unwrap();
+    for _ in 0..2 {
+        let held = consortium.held_from("bank").await;
+        for (&customer, &(_, debt)) in &last {
+            assert_eq!(held[&CustomerId::from(customer).key()], sealed[&CustomerId::from(debt).key()]);
+        }
+        success(consortium.command(&["refresh"]).await);
+    }
+}

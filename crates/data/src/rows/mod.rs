@@ -1,5 +1,7 @@
 //! Whole rows as their owner handed them in. They stay raw, since each version bins them in its own way.
 
+mod lone;
+
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, BooleanArray, NullArray, RecordBatch, cast::AsArray};
@@ -12,6 +14,7 @@ use arrow_schema::{ArrowError, Field, Schema};
 use arrow_select::concat::concat_batches;
 use charter::CustomerId;
 
+pub use self::lone::LoneRow;
 use crate::{
     DataError, ID_COLUMN, Problem, RowBinner, Source,
     source::{Batch, Cells, DecimalMark, Notation, find_columns},
@@ -32,11 +35,30 @@ const MAX_MEGABYTES: usize = 1024;
 #[derive(Clone, Debug)]
 pub struct Rows(RecordBatch);
 
+#[derive(Clone, Copy, PartialEq)]
+enum Reading {
+    /// The rows are one submission.
+    Whole,
+    /// Each is a submission of its own. So customers may repeat, and no row may settle how another is written.
+    Apart,
+}
+
 impl Source {
     /// Every row, in pieces of at most `piece_rows`. It fails unless `binner` can read them all, and each
     /// customer has only one, except in NDJSON. Columns that `binner` does not know are kept for later versions.
     pub fn whole_rows(
         &self,
+        is_label_holder: bool,
+        binner: &RowBinner,
+        piece_rows: usize,
+    ) -> Result<Vec<Rows>, DataError> {
+        self.pieces(Reading::Whole, is_label_holder, binner, piece_rows)
+    }
+
+    /// There are none if the rows cannot be read [apart](Reading::Apart).
+    fn pieces(
+        &self,
+        reading: Reading,
         is_label_holder: bool,
         binner: &RowBinner,
         piece_rows: usize,
@@ -50,6 +72,15 @@ impl Source {
         // A batch of wide rows ends early, so each piece is gathered from as many batches as it takes to fill it.
         let (mut pieces, mut room, mut bytes) = (Vec::<Vec<RecordBatch>>::new(), 0, 0);
         let last_rows = match self.gaps_of_feed() {
+            // One line's keys must not decide which of another's count.
+            Some(gaps) if reading == Reading::Apart => {
+                if self.deletion_marks().count() > 1
+                    || gaps.keys().any(|column| Some(column.as_str()) != self.deletion_mark())
+                {
+                    return Ok(Vec::new());
+                }
+                None
+            }
             Some(gaps) => {
                 let unread = binner.preprocessing.unread(&Vec::from_iter(gaps.keys().map(String::as_str)));
                 if let Some((column, &row)) = gaps.iter().find(|it| !unread.contains(&it.0.as_str())) {
@@ -91,9 +122,12 @@ impl Source {
             }
             Ok(())
         };
-        match last_rows {
-            Some(_) => source.scan(&names, |batch| take(&batch).map_err(|problem| self.error(problem)))?,
-            None => _ = source.scan_distinct(&names, take)?,
+        match last_rows.is_some() || reading == Reading::Apart {
+            true => source.scan(&names, |batch| take(&batch).map_err(|problem| self.error(problem)))?,
+            false => _ = source.scan_distinct(&names, take)?,
+        }
+        if reading == Reading::Apart && binner.has_learnt(&Rows(pieces[0][0].clone()), &notations) {
+            return Ok(Vec::new());
         }
         let join = |parts: Vec<RecordBatch>| {
             concat_batches(parts[0].schema_ref(), &parts).and_then(|it| Rows(it).settled(binner, &notations))
@@ -136,8 +170,16 @@ impl Rows {
     /// For each row, whether a change feed had marked it as deleted. Such a row is all null, which withdraws the
     /// member's record. At the label holder it must not add a customer, as any other row would.
     pub fn withdrawn(&self) -> Vec<bool> {
-        let marks = self.0.column_by_name(WITHDRAWN).and_then(|marks| marks.as_boolean_opt());
-        marks.map_or_else(|| vec![false; self.len()], |marks| marks.values().iter().collect())
+        (0..self.len()).map(|line| self.is_withdrawn(line)).collect()
+    }
+
+    pub fn is_withdrawn(&self, line: usize) -> bool {
+        let at = self
+            .0
+            .num_columns()
+            .checked_sub(2)
+            .filter(|&at| self.0.schema_ref().field(at).name() == WITHDRAWN);
+        at.and_then(|at| self.0.column(at).as_boolean_opt()).is_some_and(|marks| marks.value(line))
     }
 
     #[expect(clippy::len_without_is_empty, reason = "there is always a row")]
@@ -146,8 +188,12 @@ impl Rows {
     }
 
     pub fn customers(&self) -> impl Iterator<Item = CustomerId> {
+        (0..self.len()).map(|line| self.customer(line))
+    }
+
+    pub fn customer(&self, line: usize) -> CustomerId {
         let ids = self.0.column(self.0.num_columns() - 1).as_string::<i32>();
-        ids.iter().map(|id| id.unwrap_or_default().parse().expect("every ID was checked"))
+        ids.value(line).parse().expect("every ID was checked")
     }
 
     /// Whether they were logged by a release that took bare numbers for seconds, as 2.0.0 did.
@@ -193,6 +239,16 @@ impl Rows {
     pub fn filter(&self, chosen: &[bool]) -> Self {
         let chosen = BooleanArray::from(chosen.to_vec());
         Self(arrow_select::filter::filter_record_batch(&self.0, &chosen).expect("each row is chosen or not"))
+    }
+
+    /// These lines, in this order.
+    #[must_use]
+    pub fn take(&self, lines: &[usize]) -> Self {
+        if lines.iter().copied().eq(0..self.len()) {
+            return self.clone();
+        }
+        let lines = arrow_array::UInt64Array::from_iter_values(lines.iter().map(|&line| line as u64));
+        Self(arrow_select::take::take_record_batch(&self.0, &lines).expect("the rows have those lines"))
     }
 
     /// Some lines of several parts of one update. Each is given by its part, and its place there.

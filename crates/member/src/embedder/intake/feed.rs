@@ -1,0 +1,138 @@
+//! A change feed's submissions, of one CSV row each. All that wait are checked, read, stored and answered together.
+//!
+//! This only saves work. Whatever is out of the ordinary is handed back, and is then taken or refused by itself.
+
+use std::{sync::Arc, time::Duration};
+
+use charter::Digest;
+use cluster::blocking;
+use data::{Doubt, LoneRow, Rows};
+use futures::future::join_all;
+use serde_json::Value;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, sleep_until},
+};
+use updates::Submission;
+
+use super::{
+    Intake,
+    request::{Posted, Refusal},
+};
+
+const MAX_GROUP: usize = 2048;
+/// A group costs a few milliseconds of work however small it is, so groups begin at least this far apart.
+const SPACING: Duration = Duration::from_millis(15);
+/// A group that cannot be read together is halved, but only so often, since the next one is waiting.
+const MAX_HALVINGS: usize = 16;
+
+pub type Queue = mpsc::UnboundedSender<Waiting>;
+
+pub struct Waiting {
+    row: LoneRow,
+    id: Digest,
+    body: Digest,
+    made_after: Option<u64>,
+    /// For its position and its warnings. Dropping it hands the submission back.
+    reply: oneshot::Sender<(Result<u64, Refusal>, Read)>,
+}
+
+/// One submission's share of a reading.
+struct Read {
+    rows: Arc<Rows>,
+    line: usize,
+    warnings: Vec<String>,
+}
+
+impl Intake {
+    /// `None` if the submission must be taken by itself.
+    pub async fn take_lone_row(&self, posted: &Posted<'_>) -> Option<Result<Value, Refusal>> {
+        let row = LoneRow::of(&posted.body).filter(|_| posted.repair_after.is_none())?;
+        let (body, (reply, replied)) = (Digest::of(&posted.body), oneshot::channel());
+        self.feed.send(Waiting { row, id: posted.id, body, made_after: posted.made_after, reply }).ok()?;
+        let (position, Read { rows, line, warnings }) = replied.await.ok()?;
+        Some(match position {
+            Ok(position) => {
+                let outcome = match self.plain_outcome(&rows.customer(line).key()) {
+                    None => self.outcome_at_once(position, vec![rows.slice(line, 1)]).await,
+                    plain => plain,
+                };
+                Ok(super::rows::acknowledgement(1, position, &warnings, outcome))
+            }
+            Err(refusal) => Err(refusal),
+        })
+    }
+
+    pub async fn take_feed(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<Waiting>) {
+        let mut group = Vec::new();
+        while queue.recv_many(&mut group, MAX_GROUP).await > 0 {
+            let began = Instant::now();
+            group.retain(|it| !it.reply.is_closed());
+            if let Some(read) = self.read_group(std::mem::take(&mut group)).await {
+                // The next group is read while this one is being stored.
+                tokio::spawn(self.clone().commit_group(read));
+            }
+            sleep_until(began + SPACING).await;
+        }
+    }
+
+    async fn read_group(&self, group: Vec<Waiting>) -> Option<Vec<(Waiting, Read)>> {
+        let version = self.home.served_version()?;
+        let ((), description) =
+            tokio::try_join!(self.require_fit_to_write(false), self.description()).ok()?;
+        let (sealed, is_bank) = (self.home.versions.get(&version).await.ok()?, self.home.is_bank);
+        self.home.log.number_above(sealed.highest_position);
+        let read = move |rows: &[&LoneRow]| description.lone_rows(rows, is_bank, &sealed.binner);
+        Some(blocking(move || read_together(group, read)).await)
+    }
+
+    async fn commit_group(self: Arc<Self>, group: Vec<(Waiting, Read)>) {
+        let submissions = group.iter().map(|(it, read)| {
+            Submission::of_line(it.id, it.body, read.rows.clone(), read.line).made_after(it.made_after)
+        });
+        let submissions = Vec::from_iter(submissions);
+        let reservations = join_all(submissions.iter().map(|it| self.reserve(it))).await;
+        let (mut admitted, mut replies) = (Vec::new(), Vec::new());
+        for ((submission, reservation), (waiting, read)) in
+            submissions.into_iter().zip(reservations).zip(group)
+        {
+            if let Ok(reservation) = reservation {
+                admitted.push(submission);
+                replies.push((waiting.reply, read, reservation));
+            }
+        }
+        for (position, (reply, read, _reservation)) in self.append(admitted).await.into_iter().zip(replies) {
+            reply.send((position, read)).ok();
+        }
+    }
+}
+
+/// Leaves out those that must be read by themselves.
+fn read_together(
+    group: Vec<Waiting>,
+    read: impl Fn(&[&LoneRow]) -> Option<(Rows, Vec<Vec<Doubt>>)>,
+) -> Vec<(Waiting, Read)> {
+    let mut by_header = Vec::<Vec<Waiting>>::new();
+    for waiting in group {
+        match by_header.iter_mut().find(|alike| alike[0].row.header == waiting.row.header) {
+            Some(alike) => alike.push(waiting),
+            None => by_header.push(vec![waiting]),
+        }
+    }
+    let (mut unread, mut halvings, mut all) = (by_header, 0, Vec::new());
+    while let Some(mut alike) = unread.pop() {
+        if let Some((rows, doubts)) = read(&Vec::from_iter(alike.iter().map(|it| &it.row))) {
+            let rows = Arc::new(rows);
+            let shares = doubts.iter().enumerate().map(|(line, doubts)| Read {
+                rows: rows.clone(),
+                line,
+                warnings: doubts.iter().map(Doubt::with_advice).collect(),
+            });
+            all.extend(alike.into_iter().zip(shares));
+        } else if alike.len() > 1 && halvings < MAX_HALVINGS {
+            halvings += 1;
+            unread.extend([alike.split_off(alike.len() / 2), alike]);
+        }
+    }
+    all
+}
