@@ -8,6 +8,7 @@ use std::{
 use anyhow::Result;
 use charter::BatchId;
 use data::Rows;
+use futures::future::try_join_all;
 
 use crate::{
     BatchSet, LoggedRow,
@@ -20,6 +21,8 @@ use crate::{
 };
 
 const CACHE_BYTES: usize = 32 << 20;
+/// So many are decompressed side by side.
+const OBJECTS_AT_ONCE: usize = 4;
 
 /// Some of the rows that were asked for.
 pub struct Fetched {
@@ -125,18 +128,20 @@ impl Reader {
         for (at, row) in asked.iter().enumerate().filter(|(_, row)| !row.is_thinned) {
             by_batch.entry(row.batch).or_default().push((row.row, at));
         }
-        let mut fetched = Vec::new();
+        let (mut fetched, mut picking) = (Vec::new(), Vec::new());
         while let Some((&first, _)) = by_batch.first_key_value() {
             let Some(object) = self.object_with(first).await? else { return Ok(None) };
             let spans = object.pack.label.batches.spans();
             let ids = Vec::from_iter(spans.flat_map(|span| by_batch.range(span.ids())).map(|(&id, _)| id));
             let wanted = Vec::from_iter(ids.iter().filter_map(|id| by_batch.remove_entry(id)));
-            let picked = work(object.bytes.len(), move || {
+            picking.push(work(object.bytes.len(), move || {
                 let batches =
                     wanted.into_iter().filter_map(|(id, rows)| Some((object.pack.batches.get(&id)?, rows)));
                 batches.map(|(batch, rows)| pick(batch, rows)).collect::<Result<Vec<_>>>()
-            });
-            fetched.extend(picked.await?.into_iter().flatten());
+            }));
+            if picking.len() == OBJECTS_AT_ONCE || by_batch.is_empty() {
+                fetched.extend(try_join_all(picking.drain(..)).await?.into_iter().flatten().flatten());
+            }
         }
         Ok(Some(fetched))
     }

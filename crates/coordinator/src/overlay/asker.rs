@@ -40,6 +40,8 @@ use super::{
 const PATIENCE: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(48)];
 /// The least time between two calls, however promptly the embedder says that it has nothing.
 const SPACING: Duration = Duration::from_millis(25);
+/// A member is asked only so long before the next entry may be written, or its reply would grow stale in the queue.
+const LEAD: Duration = Duration::from_millis(20);
 const RETRY: Duration = Duration::from_millis(250);
 /// A member that has had more to send for this long is lagging.
 const BACKLOG: Duration = Duration::from_secs(5);
@@ -137,7 +139,12 @@ impl<'a> Asker<'a> {
                 self.breach(Resource::ChangedRows);
                 sleep(rest).await;
             }
-            let (asked, began) = (self.exchange_until_there_are_questions().await, Instant::now());
+            let asked = self.exchange_until_there_are_questions().await;
+            let rest = self.stint.state.borrow().next_entry.saturating_duration_since(Instant::now());
+            if rest > LEAD {
+                sleep(rest - LEAD).await;
+            }
+            let began = Instant::now();
             let Err(trouble) = self.ask(asked).await else {
                 if failing_since.take().is_some() {
                     self.note_unanswering(false);

@@ -43,7 +43,7 @@ use control::{
 use futures::future::select_all;
 use tokio::{
     sync::{Mutex, watch},
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use self::{asker::Asker, handover::Handover, replica::Replica};
@@ -90,6 +90,8 @@ struct State {
     tracks: Vec<Arc<Track>>,
     /// No entry is written until the leader knows which revisions others remember.
     may_write: bool,
+    /// When the pace allows the next entry.
+    next_entry: Instant,
     lagging: BTreeMap<String, String>,
     /// The members whose embedders have all been failing for some time.
     unanswering: BTreeSet<String>,
@@ -281,6 +283,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
             sequencer,
             tracks: Vec::new(),
             may_write: has_recalled,
+            next_entry: Instant::now(),
             lagging: BTreeMap::new(),
             unanswering: BTreeSet::new(),
             barred: BTreeMap::new(),
@@ -353,21 +356,17 @@ impl Stint {
     async fn write(&self, replica: &mut Replica) -> Setback {
         let (mut news, mut pace, mut looked) = (self.state.subscribe(), TokenBucket::new(ENTRIES), None);
         loop {
-            let mut rest = Duration::ZERO;
             let turn = async {
-                if self.follow(replica).await?
-                    && let Some(rows) = self.write_entry(replica).await?
-                    // Only small entries are paced. The members' quotas bound the large ones, which catching up needs.
-                    && rows < MAX_ROWS / 4
-                {
-                    rest = pace.charge(spacing_ms(rows)).unwrap_or_default();
+                if self.follow(replica).await? {
+                    self.write_entry(replica, &mut pace).await?;
                 }
                 self.announce(&mut looked).await
             };
             if let Err(setback) = turn.await {
                 return setback;
             }
-            sleep(rest).await;
+            let next_entry = self.state.borrow().next_entry;
+            sleep_until(next_entry).await;
             timeout(BEAT / 4, news.changed()).await.ok();
         }
     }
@@ -401,16 +400,15 @@ impl Stint {
         Ok(!replica.awaits_peaks())
     }
 
-    /// Returns the number of rows in the entry, if there was anything to write.
-    async fn write_entry(&self, replica: &mut Replica) -> Result<Option<usize>, Setback> {
+    async fn write_entry(&self, replica: &mut Replica, pace: &mut TokenBucket) -> Result<(), Setback> {
         let hub = &self.leader.hub;
         if !self.state.borrow().may_write {
-            return Ok(None);
+            return Ok(());
         }
         let has_late_peaks = self.find_late_peaks(replica).await;
         let draft = if has_late_peaks { Sequencer::draft_even_if_empty } else { Sequencer::draft };
-        let Some(draft) = self.consult(draft) else { return Ok(None) };
-        let rows =
+        let Some(draft) = self.consult(draft) else { return Ok(()) };
+        let rows: usize =
             draft.offers.iter().flat_map(|offer| &offer.changes).map(|changes| changes.rows.len()).sum();
         let entry = replica.examine(draft, hub.secret.clone()).await;
         let _waiting = hub.overlay.begin_to_wait();
@@ -425,8 +423,13 @@ impl Stint {
         replica.on_written();
         hub.last_revision.raise_to(entry.head.revision);
         hub.metrics.revision.set(entry.head.revision.0 as i64);
-        self.state.send_modify(|state| state.sequencer.on_written(entry.head.digest));
-        Ok(Some(rows))
+        // Only small entries are paced. The members' quotas bound the large ones, which catching up needs.
+        let rest = if rows < MAX_ROWS / 4 { pace.charge(spacing_ms(rows)) } else { None };
+        self.state.send_modify(|state| {
+            state.next_entry = Instant::now() + rest.unwrap_or_default();
+            state.sequencer.on_written(entry.head.digest);
+        });
+        Ok(())
     }
 
     /// Rows that are being sent again are examined with all that other coordinators have handed over by now.

@@ -178,8 +178,19 @@ impl Index {
 
     /// The customer's rows that can still change an answer, by position and then by stream.
     pub fn history(&self, customer: &CustomerKey) -> Vec<LoggedRow> {
+        self.history_among(customer, |_| true)
+    }
+
+    pub fn history_within(&self, customer: &CustomerKey, exact: &LogCursor) -> Vec<LoggedRow> {
+        self.history_among(customer, |place| exact.contains_row(self.batch_of(place), place.offset))
+    }
+
+    fn history_among(&self, customer: &CustomerKey, is_wanted: impl Fn(&&Place) -> bool) -> Vec<LoggedRow> {
         let places = self.places_from(customer.prefix()).take_while(|it| it.key_prefix == customer.prefix());
-        let rows = places.filter_map(|place| self.row(place)).filter(|(_, _, row)| row.customer == *customer);
+        let rows = places
+            .filter(is_wanted)
+            .filter_map(|place| self.row(place))
+            .filter(|(_, _, row)| row.customer == *customer);
         let mut rows = Vec::from_iter(rows);
         rows.sort_by_key(|(head, list, _)| (list.receipt.position, head.id));
         let mut history =
@@ -193,12 +204,6 @@ impl Index {
             }
         }
         history
-    }
-
-    pub fn history_within(&self, customer: &CustomerKey, exact: &LogCursor) -> Vec<LoggedRow> {
-        let mut rows = self.history(customer);
-        rows.retain(|row| exact.contains_row(row.batch, row.row));
-        rows
     }
 
     /// Everyone who has a history, once each.
@@ -252,9 +257,12 @@ impl Index {
         self.places.range(Place { key_prefix, ..Place::default() }..)
     }
 
+    fn batch_of(&self, place: &Place) -> BatchId {
+        BatchId { stream: self.streams[place.stream as usize], number: place.number }
+    }
+
     fn row(&self, place: &Place) -> Option<(&Head, &RowList, &RowHead)> {
-        let batch = BatchId { stream: self.streams[place.stream as usize], number: place.number };
-        let head = &*self.heads.get(&batch)?.head;
+        let head = &*self.heads.get(&self.batch_of(place))?.head;
         head.row(place.offset).map(|(list, row)| (head, list, row))
     }
 
