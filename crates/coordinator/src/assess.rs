@@ -12,7 +12,7 @@ use commit::{Job, Record, Reply};
 use control::clock;
 use data::Tensor;
 use model::{Heads, alerts::Alerts};
-use report::{Answer, Comparison, Evidence, Gate, Report};
+use report::{Answer, Comparison, Evidence, Gate, Holding, Report};
 use safetensors::Dtype;
 
 use super::{
@@ -33,13 +33,15 @@ pub struct SampledEmbeddings {
     /// Each member's embeddings of the held-out customers.
     pub held_out: Vec<Vec<u8>>,
     pub alerts: Vec<Alerts>,
-    /// How many members hold a record of each.
-    pub holders: Vec<u8>,
+    /// For each of [`Assessment::measured`].
+    pub holders: Vec<Option<Holding>>,
 }
 
 /// Whom a candidate is measured on, and against what.
 pub struct Assessment {
     pub held_out: Sample,
+    /// Today's row of each customer whom the figures are for. Some of a history's have left.
+    pub measured: Vec<Option<Row>>,
     customers: Vec<CustomerKey>,
     applications: Vec<f64>,
     bank_alone: Vec<f32>,
@@ -98,6 +100,11 @@ impl Attempt<'_> {
             customers: held_out.rows.iter().map(|&row| customers.key(row)).collect(),
             applications: pinned.loan_terms.pick(&held_out.rows),
             bank_alone: held_out.rows.iter().filter_map(|row| bank_alone.get(row).copied()).collect(),
+            measured: held_out
+                .rows
+                .iter()
+                .map(|&row| pinned.roster.row_of_key(&customers.key(row)))
+                .collect(),
             held_out,
             served: past,
             history: None,
@@ -114,6 +121,7 @@ impl Attempt<'_> {
             applications: vec![f64::NAN; watched.rows.len() * hub.charter().application.len()],
             bank_alone: Vec::new(),
             held_out: watched,
+            measured: labelled.measured.clone(),
             // Skip the comparison if the served version learned from today's rows, and this one from a history.
             served: today.filter(|_| labelled.served.is_some()),
             history: Some(Box::new((labelled, embeddings))),
@@ -155,7 +163,11 @@ impl Attempt<'_> {
             // A history has no alerts, so each of its customers takes those of one of today's. Both are in the order of a hash.
             let alerts = sampled.alerts.iter().copied().cycle().chain(iter::repeat(Alerts::default()));
             let alerts = Vec::from_iter(alerts.take(past.customers.len()));
-            let evidence = Evidence { alerts: &alerts, ..past.evidence(&charter, &heads, embeddings) };
+            let evidence = Evidence {
+                alerts: &alerts,
+                holders: &sampled.holders,
+                ..past.evidence(&charter, &heads, embeddings)
+            };
             let past_answers = evidence.answers();
             let (auc, outcomes) =
                 past.compare(&past_answers).map(|it| (it.auc, it.outcomes)).unwrap_or_default();

@@ -11,6 +11,7 @@ use model::{
     Heads,
     alerts::{self, Alerts, Examined, History, Raised, Records, Terms},
 };
+use report::Holding;
 use tokio::sync::Semaphore;
 
 use super::{
@@ -91,8 +92,8 @@ impl Attempt<'_> {
         let (examined, mut history) = tokio::try_join!(examine, history)?;
         let (seals, examined, held_out, blanks): (_, Vec<Examined>, _, _) =
             examined.into_iter().collect::<Result<_, _>>()?;
-        let holders = |&row: &Row| examined.iter().filter(|member| member.holds(row)).count() as u8;
-        let holders = assessment.held_out.rows.iter().map(holders).collect();
+        let holders = |row: Row| (row, examined.iter().filter(|member| member.holds(row)).count() as u8);
+        let holders = Vec::from_iter(assessment.measured.iter().map(|row| row.map(holders)));
         let new_towers = matches!(self.pinned(|run| run.job), Job::Train { .. });
         let terms = Terms::new(self.charter(), new_towers);
         let layout = self.layout.clone();
@@ -106,6 +107,14 @@ impl Attempt<'_> {
         }
         let picked = assessment.held_out.pick(&alerts, self.layout.alert_bytes());
         let picked = picked.chunks(self.layout.alert_bytes()).map(Alerts::from_bytes).collect();
+        let holding = |(Row(row), holders)| {
+            let width = self.layout.alert_bytes();
+            Holding {
+                holders,
+                is_alerted: !Alerts::from_bytes(&alerts[row as usize * width..][..width]).is_empty(),
+            }
+        };
+        let holders = holders.into_iter().map(|it| it.map(holding)).collect();
         let sampled = SampledEmbeddings { held_out, alerts: picked, holders };
 
         // The alerts pass through the heads. These salts hide them from members, and are new in every run.

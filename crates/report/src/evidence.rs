@@ -20,8 +20,8 @@ pub struct Evidence<'a> {
     pub alerts: &'a [Alerts],
     /// By member.
     pub embeddings: &'a [Vec<u8>],
-    /// How many members hold a record of each. It is empty if that is not known.
-    pub holders: &'a [u8],
+    /// Today's, also for a history's customers, of whom some have left.
+    pub holders: &'a [Option<holders::Holding>],
     /// The risks by a model of the bank's own columns. There are none if it could not be made.
     pub bank_alone: &'a [f32],
     /// The application fields that the bank recorded, row by row. A null is read as the median, and draws no
@@ -96,16 +96,17 @@ impl Evidence<'_> {
 
     fn by_holders(&self, layer: &Layer, outputs: &[f32], verdicts: &[Verdict]) -> Vec<ByHolders> {
         let action = |outputs| layer.assess(outputs).action(&self.charter.policy, self.charter.cutoff);
-        let customer = |(at, (&holders, outputs)): (usize, _)| holders::Customer {
-            holders,
-            defaulted: self.defaulted[at],
-            is_referred: !self.alerts[at].is_empty() || action(outputs) == Action::Refer,
-            risk: verdicts[at].risk,
-            bank_alone: self.bank_alone.get(at).copied().map(f64::from),
+        let customer = |(at, outputs): (usize, _)| {
+            let holders::Holding { holders, is_alerted } = (*self.holders.get(at)?)?;
+            Some(holders::Customer {
+                holders,
+                defaulted: self.defaulted[at],
+                is_referred: is_alerted || action(outputs) == Action::Refer,
+                risk: verdicts[at].risk,
+                bank_alone: self.bank_alone.get(at).copied().map(f64::from),
+            })
         };
-        ByHolders::of(
-            self.holders.iter().zip(outputs.chunks(layer.width())).enumerate().map(customer).collect(),
-        )
+        ByHolders::of(outputs.chunks(layer.width()).enumerate().filter_map(customer).collect())
     }
 
     fn member(&self, member: MemberId, verdicts: &[Verdict], served: Option<&Ranking>) -> MemberFigures {

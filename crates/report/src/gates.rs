@@ -98,9 +98,9 @@ impl Gate {
     pub(crate) fn measure(self) -> &'static str {
         match self {
             Self::MinAuc => "the AUC as judged",
-            Self::MinCertified => "the certified share",
+            Self::MinCertified => "the certified or anchored share",
             Self::MaxAucDrop => "the fall in AUC as judged",
-            Self::MaxCertifiedDrop => "the fall in the certified share",
+            Self::MaxCertifiedDrop => "the fall in the certified or anchored share",
             Self::MaxDrift => "the drift",
             Self::MaxChangedActions => "the share of actions that would change",
         }

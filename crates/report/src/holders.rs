@@ -8,13 +8,20 @@ use crate::{Ranking, share};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ByHolders {
     pub holders: u8,
-    /// Of all held-out customers.
+    /// Of all held-out customers who are still on the roster.
     pub share: f64,
     pub default_rate: Option<f64>,
     /// Under the charter's policy and cut-off.
     pub referred: f64,
     pub auc: Option<f64>,
     pub bank_alone_auc: Option<f64>,
+}
+
+/// How a customer stands in the candidate's seals.
+#[derive(Clone, Copy)]
+pub struct Holding {
+    pub holders: u8,
+    pub is_alerted: bool,
 }
 
 pub struct Customer {

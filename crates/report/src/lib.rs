@@ -28,7 +28,7 @@ pub use conduct::{Conduct, Dossier, Sheet, Valuation, Veto, VetoKind, day_of};
 pub use evidence::Evidence;
 pub use figures::{Figures, MemberFigures};
 pub use gates::{Check, Finding, Gate, check};
-pub use holders::ByHolders;
+pub use holders::{ByHolders, Holding};
 pub use lending::{Book, Discounted, Economics, Lending, UnderPolicy, WorstLie};
 pub use monitor::{Monitoring, Month, Outcomes, Served, Tallies};
 pub use page::Assumptions;

@@ -126,9 +126,13 @@ fn every_attack_meant_to_flip_beats_the_plain_network() {
 fn gradients_give_labels_away_only_as_far_as_epsilon_allows() {
     let bare = LabelLeak::measure(SCENE.clone(), Epsilon::Off);
     assert!(bare.direction_auc > 0.99 && bare.canaries.accuracy() > 0.99, "{bare:?}");
-    let private = LabelLeak::measure(SCENE.clone(), Epsilon::default());
-    assert!(private.canaries.accuracy() > 0.65, "the attack has gone blunt: {private:?}");
-    assert!(!private.canaries.exceed(bound(Epsilon::default())), "{private:?}");
+    for top_layer in [charter::TopLayer::Panels, charter::TopLayer::Anchored] {
+        let mut scene = SCENE.clone();
+        scene.charter.top_layer = top_layer;
+        let private = LabelLeak::measure(scene, Epsilon::default());
+        assert!(private.canaries.accuracy() > 0.65, "the attack has gone blunt: {private:?}");
+        assert!(!private.canaries.exceed(bound(Epsilon::default())), "{private:?}");
+    }
 }
 
 #[test]

@@ -73,7 +73,8 @@ impl Dossier {
             p.note {
                 b { "Alerts" } " are the answers in which a replay, an anomaly or a withdrawn record names the member. It was "
                 b { "absent" } " from an answer that lists it as missing. A " b { "dissent" } " is a flagged answer on which only the \
-                panels without it agreed. A member that forces referrals has many, but so has one that knows more than the rest. "
+                panels without it agreed. A member that forces referrals has many, but so has one that knows more than the rest. \
+                The anchored layer has no dissents. "
                 b { "Steps kept waiting" } " is the time for which training waited for that member alone. The bank's figures include \
                 the faults of its hub."
             }

@@ -269,7 +269,7 @@ fn holders(figures: &Figures) -> Markup {
                     }
                 }
             }
-            p.note { "The bank counts as one, unless its row is all null. Chance alone puts small groups some way off." }
+            p.note { "Records are today's, also with a history. The bank counts as one, unless its row is all null. Chance alone puts small groups some way off." }
         }
     }
 }

@@ -2,8 +2,10 @@
 
 use std::{collections::BTreeSet, fs};
 
-use client::{Action, AlertKind, Answer, Prediction, Status};
+use client::{Action, Alert, AlertKind, Answer, Prediction, Status};
+use cluster::wire::{FromTrainer, from_trainer::Body};
 use data::{Source, synth};
+use lab::proxy::{GoBetween, Message};
 use local::{Change, Lifetime, Records};
 use report::Report;
 use serde_json::{Value, json};
@@ -212,22 +214,126 @@ async fn liars_that_poison_training_and_replay_flip_no_answer_that_holds_against
         file_rows(&|at| Some(honest[at as usize].prediction == Some(Prediction::Approve)));
         success(consortium.command(&[&["refresh"], &accepted[..]].concat()).await);
 
-        let (mut flipped, mut held, count) = (0, 0, Some(liars.len() as u8));
-        for (honest, lied) in honest.iter().zip(consortium.answers().await) {
-            for (before, after) in honest.panels.iter().flatten().zip(lied.panels.iter().flatten()) {
-                assert!(
-                    before == after
-                        || liars.iter().any(|(liar, _)| before.members.iter().any(|it| it == liar))
-                );
-            }
-            let claimed = honest.holds_against.max(lied.holds_against);
-            assert!(claimed < count || honest.prediction == lied.prediction, "{honest:?} became {lied:?}");
-            held += usize::from(claimed >= count);
-            flipped += usize::from(honest.prediction != lied.prediction && claimed == count.map(|it| it - 1));
-        }
-        // The attack must use all the room that the bound leaves it.
-        assert!(flipped > 100 && held > 100, "{flipped} flipped, and {held} held");
+        let names = Vec::from_iter(liars.iter().map(|&(liar, _)| liar));
+        assert_the_bound_holds(&honest, consortium.answers().await, &names);
     }
+}
+
+fn assert_the_bound_holds(honest: &[Answer], attacked: Vec<Answer>, liars: &[&str]) {
+    let (mut flipped, mut held, count) = (0, 0, Some(liars.len() as u8));
+    for (honest, lied) in honest.iter().zip(attacked) {
+        for (before, after) in honest.panels.iter().flatten().zip(lied.panels.iter().flatten()) {
+            assert!(before == after || liars.iter().any(|liar| before.members.iter().any(|it| it == liar)));
+        }
+        let claimed = honest.holds_against.max(lied.holds_against);
+        assert!(claimed < count || honest.prediction == lied.prediction, "{honest:?} became {lied:?}");
+        held += usize::from(claimed >= count);
+        flipped += usize::from(honest.prediction != lied.prediction && claimed == count.map(|it| it - 1));
+    }
+    // The attack must use all the room that the bound leaves it.
+    assert!(flipped > 100 && held > 100, "{flipped} flipped, and {held} held");
+}
+
+#[tokio::test]
+async fn nor_do_liars_that_forge_their_messages_and_invent_and_withhold_records() {
+    let world = synth::Settings { absent: 0.3, ..small_world() };
+    let mut consortium = Consortium::under(world, &[ANCHORED, OFFER, LITTLE_NOISE]).await;
+    let (liars, mut go_betweens) = (["telecom", "payroll"], Vec::new());
+    for liar in liars {
+        let trainer = format!("{liar}-trainer-0");
+        go_betweens.push(GoBetween::stand_before(&mut consortium.cluster, &trainer).await.unwrap());
+    }
+    consortium.train().await;
+    let (honest, file) = (consortium.answers().await, consortium.cluster.dir.join("lies.parquet"));
+    for (at, (liar, go_between)) in liars.into_iter().zip(&go_betweens).enumerate() {
+        // The heads learn to make much of small values, and then meet large ones.
+        let whisper = |values: &[u8]| values.iter().map(|&value| (value as i8 / 3) as u8).collect();
+        go_between.meddle(move |mut message| {
+            match &mut message {
+                Message::FromTrainer(FromTrainer { body: Some(Body::Embeddings(batch)), .. }) => {
+                    batch.values = whisper(&batch.values);
+                }
+                Message::Frozen(chunk) => chunk.data = whisper(&chunk.data),
+                _ => {}
+            }
+            vec![message]
+        });
+        consortium.train().await;
+
+        let pull = |it: &Answer| it.drivers.iter().flatten().find(|it| it.member == liar).unwrap().log_odds;
+        let donor =
+            honest.iter().min_by(|a, b| pull(a).total_cmp(&pull(b))).unwrap().customer_id.parse().unwrap();
+        let (approved, declined): (Vec<_>, Vec<_>) =
+            honest.iter().partition(|it| it.prediction == Some(Prediction::Approve));
+        let invented = declined.iter().map(|it| (it.customer_id.parse().unwrap(), donor));
+        Records::read(&consortium.file(liar)).unwrap().borrowed(invented).unwrap().write(&file).unwrap();
+        let withheld: String = approved.iter().map(|it| format!("{},true\n", it.customer_id)).collect();
+        fs::write(file.with_extension("csv"), format!("customer_id,__deleted\n{withheld}")).unwrap();
+        for file in [&file, &file.with_extension("csv")] {
+            success(consortium.command(&["update", "--member", liar, text(file)]).await);
+        }
+        assert_the_bound_holds(&honest, consortium.answers().await, &liars[..=at]);
+    }
+}
+
+#[tokio::test]
+async fn a_history_a_grader_gates_alerts_and_a_notice_work_as_under_the_panels() {
+    let world = synth::Settings { history: true, ..small_world() };
+    let gates = "gates = { min_certified = 0.4, max_certified_drop = 0.1 }";
+    let consortium =
+        Consortium::under(world, &[ANCHORED, "policy.flagged = 'strict'", LITTLE_NOISE, gates]).await;
+    let [raw, grader, slopes, codes, release] = ["raw.parquet", "grader", "slopes", "codes", "release"]
+        .map(|name| text(&consortium.cluster.dir.join(name)).to_owned());
+    let (history, table) = (consortium.settings.data.join("history"), consortium.file("telecom"));
+    let (past, labels) = (history.join("payroll.parquet"), history.join("bank.parquet"));
+    success(
+        tribunal(&["grade", "fit", "--table", text(&past), "--labels", text(&labels), "--out", &grader])
+            .await,
+    );
+    for graded in [past, consortium.file("payroll")] {
+        fs::rename(&graded, &raw).unwrap();
+        success(
+            tribunal(&["grade", "apply", "--table", &raw, "--grader", &grader, "--out", text(&graded)]).await,
+        );
+    }
+    consortium.train().await;
+    let customers = Vec::from_iter(consortium.world.roster().map(|at| consortium.world.customer(at)));
+    let answers = consortium.client().score_all(&customers, true).await.unwrap();
+    for answer in answers.iter().filter(|it| it.alerts.is_empty()) {
+        assert_follows_the_formula(answer);
+        let is_firm_approval =
+            (answer.status, answer.prediction) == (Status::Anchored, Some(Prediction::Approve));
+        assert_eq!(answer.action, if is_firm_approval { Action::Approve } else { Action::Decline });
+    }
+    assert!(!consortium.json::<Report>(&["report"]).await.figures.unwrap().by_holders.is_empty());
+
+    let pull = |it: &Answer| it.drivers.iter().flatten().find(|it| it.member == "telecom").unwrap().log_odds;
+    let mut ranked = Vec::from_iter(answers.iter().zip(&customers));
+    ranked.sort_by(|a, b| pull(a.0).total_cmp(&pull(b.0)));
+    let [donor, applicant] = [0, ranked.len() - 1].map(|at| *ranked[at].1);
+    let told =
+        post(&consortium, "/v1/score", json!({"customer_id": applicant, "application_id": "A-1"})).await;
+    success(consortium.command(&["export", "slopes", "--member", "telecom", "--out", &slopes]).await);
+    fs::write(&codes, "[[reason]]\ncode = 'T'\ntext = 'Phone'\ncolumns = ['*']").unwrap();
+    let trainer = consortium.nodes("telecom-trainer").remove(0).config;
+    let files = ["--config", text(&trainer), "--slopes", &slopes, "--codes", &codes];
+    let released = tribunal(&[&["notice", "release", applicant.as_str()], &files[..]].concat()).await;
+    fs::write(&release, success(released)).unwrap();
+    let write = ["notice", "write", "--decision", told["decision_id"].as_str().unwrap(), &release];
+    eventually("it is logged", async || consortium.command(&write).await.status.success()).await;
+    assert!(success(consortium.command(&write).await).contains("Phone (telecom, T)"));
+
+    let rows = Records::read(&table).unwrap();
+    let replay = async |is_victim: &dyn Fn(&Answer) -> bool| {
+        let pairs = ranked.iter().map(|&(answer, &it)| (it, if is_victim(answer) { donor } else { it }));
+        rows.borrowed(pairs).unwrap().write(&table).unwrap();
+        consortium.command(&["refresh", "--accept-data-change", "telecom"]).await
+    };
+    success(replay(&|it| it.customer_id == applicant.as_str()).await);
+    let alerted = consortium.client().score(applicant, false).await.unwrap();
+    assert!(alerted.alerts.contains(&Alert::at("telecom", AlertKind::Replay)), "{alerted:?}");
+    assert_eq!((alerted.status, alerted.action), (Status::Flagged, Action::Refer));
+    assert_fails_naming(replay(&|it| pull(it) > 0.0).await, &["max_certified_drop"]);
 }
 
 #[tokio::test]

@@ -16,12 +16,12 @@ use local::Records;
 use serde_json::Value;
 
 use super::damage::files;
-use crate::support::*;
+use crate::{anchored::ANCHORED, support::*};
 
 /// Three members, with a go-between before the telecom's only trainer.
-async fn up() -> (Consortium, GoBetween) {
+async fn up(terms: &[&str]) -> (Consortium, GoBetween) {
     let world = synth::Settings { members: 3, ..small_world() };
-    let mut consortium = Consortium::under(world, &[]).await;
+    let mut consortium = Consortium::under(world, terms).await;
     let telecom = GoBetween::stand_before(&mut consortium.cluster, "telecom-trainer-0").await.unwrap();
     (consortium, telecom)
 }
@@ -41,7 +41,12 @@ fn leaves(path: String, document: Value) -> BTreeMap<String, Value> {
 
 #[tokio::test]
 async fn what_a_member_seals_and_signs_changes_in_the_same_places_whether_or_not_a_label_has() {
-    let (consortium, telecom) = up().await;
+    compare_runs_with_other_labels(&[]).await;
+    compare_runs_with_other_labels(&[ANCHORED]).await;
+}
+
+async fn compare_runs_with_other_labels(terms: &[&str]) {
+    let (consortium, telecom) = up(terms).await;
     let shown = Arc::new(Mutex::new(BTreeMap::new()));
     let notebook = shown.clone();
     telecom.meddle(move |message| {
@@ -71,12 +76,17 @@ async fn what_a_member_seals_and_signs_changes_in_the_same_places_whether_or_not
 
 #[tokio::test]
 async fn a_member_that_answers_differently_in_a_later_term_halts_the_run_under_its_name() {
-    let (consortium, telecom) = up().await;
+    answer_differently(&[], 3).await;
+    answer_differently(&[ANCHORED], 1).await;
+}
+
+async fn answer_differently(terms: &[&str], width: usize) {
+    let (consortium, telecom) = up(terms).await;
     let halts = async |offence: &str| {
         assert_fails_naming(consortium.command(&["train"]).await, &["halted: telecom: ", offence]);
     };
 
-    let mut guesses = Probe { width: 3, noisy_labels: Vec::new(), victims: vec![0] }.launch(&telecom);
+    let mut guesses = Probe { width, noisy_labels: Vec::new(), victims: vec![0] }.launch(&telecom);
     halts("other embeddings for the refit").await;
     assert!(guesses.try_recv().is_err());
 
@@ -98,7 +108,7 @@ async fn a_member_that_answers_differently_in_a_later_term_halts_the_run_under_i
 
 #[tokio::test]
 async fn failing_to_sign_leaves_no_more_in_the_banks_store_and_spends_no_number() {
-    let (consortium, telecom) = up().await;
+    let (consortium, telecom) = up(&[]).await;
     let (store, counts) = (consortium.cluster.store("bank"), Arc::new(Mutex::new(Vec::new())));
     let notebook = counts.clone();
     telecom.meddle(move |message| {
