@@ -1,8 +1,8 @@
 //! Replacing the store's small files with joined ones. A gateway adds 43,000 names a day, and a store may have room for
 //! only a few million.
 //!
-//! One round stores joined files, and the next deletes the loose files that they hold, so that a backup or a listing
-//! that is under way meets one or the other. Joined files are never deleted. So any number of mirrors may do this at
+//! One round stores joined files, and the next deletes the loose files that they hold, so that a listing that is under
+//! way meets one or the other. Joined files are never deleted. So any number of mirrors may do this at
 //! once, and stop at any point. Those that see the same loose files make the same joined one.
 
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
@@ -19,6 +19,8 @@ use crate::{
 };
 
 const JOIN_EVERY: Duration = Duration::from_mins(10);
+/// The round that deletes follows this soon, since whoever reads the files directly meets those decisions twice until then.
+const DELETE_AFTER: Duration = Duration::from_secs(5);
 /// Files are joined once they have this many decisions, which bounds the memory that it takes.
 const FULL_ROWS: u64 = 1 << 20;
 const PARALLEL_FILES: usize = 8;
@@ -45,7 +47,12 @@ impl Joiner {
     pub(crate) async fn keep_joining(mut self) -> Infallible {
         loop {
             sleep(JOIN_EVERY).await;
-            if let Err(error) = self.round().await {
+            let mut outcome = self.round().await;
+            if !self.ripe.is_empty() {
+                sleep(DELETE_AFTER).await;
+                outcome = self.delete_ripe().await.and(outcome);
+            }
+            if let Err(error) = outcome {
                 tracing::warn!("cannot join the decision log's small files in the store: {error:#}");
             }
         }
@@ -54,6 +61,17 @@ impl Joiner {
     /// Nothing more is joined while a loose file waits to be deleted. So a store that refuses deletes does not come
     /// to hold the whole log twice.
     pub async fn round(&mut self) -> Result<()> {
+        let Some(folders) = self.delete_ripe().await? else { return Ok(()) };
+        // A batch that cannot be read holds up no other.
+        let mut joined = Ok(());
+        for batch in folders.iter().flat_map(Folder::batches) {
+            joined = joined.and(self.join(batch).await);
+        }
+        joined
+    }
+
+    /// Returns what is left, unless some loose files have only now been found to be joined.
+    async fn delete_ripe(&mut self) -> Result<Option<Vec<Folder>>> {
         let listed = self.store.list(FOLDER).await?;
         let streams = listed.chunk_by(|a, b| file::folder_of(a) == file::folder_of(b));
         let (mut folders, mut holding) = (Vec::new(), BTreeSet::new());
@@ -71,15 +89,7 @@ impl Joiner {
         }
         let is_waiting = !holding.is_subset(&self.ripe);
         self.ripe = holding;
-        if is_waiting {
-            return Ok(());
-        }
-        // A batch that cannot be read holds up no other.
-        let mut joined = Ok(());
-        for batch in folders.iter().flat_map(Folder::batches) {
-            joined = joined.and(self.join(batch).await);
-        }
-        joined
+        Ok((!is_waiting).then_some(folders))
     }
 
     async fn holds_any(&self, joined: &str, loose: &BTreeSet<String>) -> bool {
