@@ -18,10 +18,15 @@ mod watch;
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
+use bytes::Bytes;
 use charter::{
-    Candidate, Charter, CharterError, MAX_MEMBERS, PublicKey, Publication, RunId, Unsigned, Version,
+    Candidate, Charter, CharterError, Digest, MAX_MEMBERS, PublicKey, Publication, RunId, Unsigned, Version,
 };
-use cluster::{cache::Cache, folders, store::StoreError};
+use cluster::{
+    cache::Cache,
+    folders,
+    store::{Store, StoreError},
+};
 use data::{DataError, Roster};
 use futures::{StreamExt, TryStreamExt, stream};
 use model::{Heads, Layout, WeightsError, scoring::Recipe};
@@ -70,7 +75,7 @@ pub enum BundleError {
 }
 
 /// The objects in a version's [`folder`] that a gateway or a coordinator needs.
-pub fn parts(manifest: &charter::Manifest, heads: charter::Digest) -> Vec<charter::Digest> {
+pub fn parts(manifest: &charter::Manifest, heads: Digest) -> Vec<Digest> {
     let (contents, embeddings) = (&manifest.contents, manifest.seals.iter().map(|seal| seal.embeddings));
     embeddings
         .chain([contents.charter, heads, contents.roster, manifest.alerts])
@@ -78,12 +83,29 @@ pub fn parts(manifest: &charter::Manifest, heads: charter::Digest) -> Vec<charte
         .collect()
 }
 
+/// Where a bundle's parts come from, each checked against its digest. A command has no cache, and reads the store.
+pub trait Source: Sync {
+    fn part(&self, folder: &str, digest: Digest) -> impl Future<Output = Result<Bytes, StoreError>> + Send;
+}
+
+impl Source for Cache {
+    fn part(&self, folder: &str, digest: Digest) -> impl Future<Output = Result<Bytes, StoreError>> + Send {
+        self.load_resident(folder, digest)
+    }
+}
+
+impl Source for Store {
+    fn part(&self, folder: &str, digest: Digest) -> impl Future<Output = Result<Bytes, StoreError>> + Send {
+        self.load(folder, digest)
+    }
+}
+
 impl Bundle {
     /// Checks the manifest against its own charter's members, and every part against the manifest. That charter
     /// must be one that `trusted` has replaced, or else have the same members. The parts are then held in memory,
     /// where no later damage to a disk can reach them.
     pub async fn load(
-        cache: &Cache,
+        source: &impl Source,
         trusted: &Charter,
         publication: Publication,
     ) -> Result<Self, BundleError> {
@@ -91,21 +113,21 @@ impl Bundle {
         if !trusted.descends_from(contents.charter) {
             publication.verify(trusted)?;
         }
-        let text = cache.load_resident(&folder(contents.run), contents.charter).await?;
+        let text = source.part(&folder(contents.run), contents.charter).await?;
         let charter = Charter::from_toml(&String::from_utf8_lossy(&text))?;
         publication.verify(&charter)?;
-        Self::load_parts(cache, charter, trusted, publication).await
+        Self::load_parts(source, charter, trusted, publication).await
     }
 
     /// For the coordinator to try out what it has just made. Nobody has signed it, and it has no number.
     pub async fn of_candidate(
-        cache: &Cache,
+        source: &impl Source,
         charter: &Charter,
         candidate: Candidate,
     ) -> Result<Self, BundleError> {
         let Candidate { manifest, heads } = candidate;
         Self::load_parts(
-            cache,
+            source,
             charter.clone(),
             charter,
             Publication { manifest, heads, ..Publication::default() },
@@ -114,14 +136,14 @@ impl Bundle {
     }
 
     async fn load_parts(
-        cache: &Cache,
+        source: &impl Source,
         charter: Charter,
         trusted: &Charter,
         publication: Publication,
     ) -> Result<Self, BundleError> {
         let (manifest, contents) = (&publication.manifest, &publication.manifest.contents);
         let folder = folder(contents.run);
-        let load = |digest| cache.load_resident(&folder, digest);
+        let load = |digest| source.part(&folder, digest);
 
         if manifest.seals.len() != charter.members.len() {
             return Err(BundleError::Misshapen("seals"));

@@ -33,6 +33,11 @@ pub struct Receipt {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schemars(with = "SignedHead")]
     revision: Option<SignedHead>,
+    /// Only in a receipt that was made after the fact: the answer's revision, if it came before the version's first change.
+    /// Its entry need not have been kept, so `revision` is then a later one, which shows that there had been none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "u64")]
+    unchanged_at: Option<Revision>,
     /// The customer's place on the roster, or after it if they were added. Every proof binds the one to the other.
     row: u32,
     /// One for each member, in the charter's order.
@@ -74,6 +79,8 @@ pub enum Unproven {
     Alerts,
     #[error("its alerts were worked out from other contributions than those that it shows")]
     Spliced,
+    #[error("it says that its version had had no update by its revision, and does not show that")]
+    Changed,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -89,12 +96,7 @@ impl Snapshot {
     /// the entries that it cites from the bank's store, since their signatures are not kept in memory.
     pub async fn receipt(&self, row: Row, store: &Store) -> Result<Receipt, NoReceipt> {
         let (shelf, charter) = (Shelf(store.clone()), &self.bundle.charter);
-        let mut revision = None;
-        if self.revision > Revision(0) {
-            let head = shelf.find(self.revision).await?.signed_head();
-            let head = head.filter(|it| it.is_by(&self.bundle.bank_keys));
-            revision = Some(head.ok_or(ReadError::Lost(self.revision))?);
-        }
+        let revision = self.signed_head(store).await?;
         let (mut contributions, mut last_change) = (Vec::new(), self.last_change(Subject::Alerts, row));
         for subject in charter.everyone().iter().map(Subject::Embeddings) {
             let source = self.source(subject, row);
@@ -106,10 +108,19 @@ impl Snapshot {
         Ok(Receipt {
             publication: self.bundle.publication.clone(),
             revision,
+            unchanged_at: None,
             row: row.0,
             contributions,
             alerts,
         })
+    }
+
+    pub(crate) async fn signed_head(&self, store: &Store) -> Result<Option<SignedHead>, ReadError> {
+        if self.revision == Revision(0) {
+            return Ok(None);
+        }
+        let head = Shelf(store.clone()).find(self.revision).await?.signed_head();
+        head.filter(|it| it.is_by(&self.bundle.bank_keys)).map(Some).ok_or(ReadError::Lost(self.revision))
     }
 
     /// Cites the entry of the revision `source`, or else the seal.
@@ -142,6 +153,11 @@ impl Snapshot {
 }
 
 impl Receipt {
+    /// Turns a receipt at revision 0 into one at a later revision that still had no change, as an even later head shows.
+    pub(crate) fn backdate(&mut self, head: Option<SignedHead>, revision: Revision) {
+        (self.revision, self.unchanged_at) = (head, Some(revision));
+    }
+
     /// Follows every proof up to the signatures of this charter's members. See [`crate::entries::bank_keys`].
     pub fn verify(
         &self,
@@ -181,6 +197,13 @@ impl Receipt {
         };
         if !belong_together {
             return Err(Unproven::Spliced);
+        }
+        if let Some(revision) = self.unchanged_at {
+            let first_change = head.summary.firsts.get(&claim.origin.version).unwrap_or(&head.revision);
+            let is_sealed =
+                self.contributions.iter().chain([&self.alerts]).all(|it| matches!(it, Proof::Sealed(_)));
+            let proven = Proven { revision, behind: MemberSet::EMPTY, embeddings, alerts };
+            return (is_sealed && revision < *first_change).then_some(proven).ok_or(Unproven::Changed);
         }
         let mut behind = head.summary.behind(&claim.origin);
         for ((member, proof), embedding) in

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use bundle::{Bundle, Inputs, Overlay, Snapshot};
 use charter::{Charter, CustomerId, FieldValues, MemberSet, Panel, Publication, Revision, Version};
 use client::{Alert, AlertKind, Answer};
-use cluster::{cache::Cache, config::OperatorConfig, store::Store};
+use cluster::{config::OperatorConfig, store::Store};
 use control::operator::Operator;
 use model::{Drivers, alerts::Alerts};
 use tokio::sync::Mutex;
@@ -155,9 +155,7 @@ impl Archive {
     }
 
     async fn load(&self, publication: Publication) -> Result<Overlay> {
-        let disk = tempfile::tempdir()?;
-        let cache = Cache::open(disk.path(), self.store.clone())?;
-        let bundle = Bundle::load(&cache, &self.operator.charter, publication).await?;
+        let bundle = Bundle::load(&self.store, &self.operator.charter, publication).await?;
         Ok(Overlay::with_history(bundle.into(), &self.store))
     }
 }

@@ -262,6 +262,9 @@ pub struct Logged<'a> {
     pub action: &'a str,
     /// A refusal has none.
     pub risk: Option<f64>,
+    /// The risk and the action that a search's challenger gives the same application.
+    #[serde(borrow)]
+    pub challenger: Option<(f64, &'a str)>,
 }
 
 /// The columns that [`read`] needs.
@@ -287,6 +290,7 @@ pub fn read(table: &RecordBatch) -> Option<impl Iterator<Item = Logged<'_>>> {
         version: Version(versions.value(row)),
         action: actions.value(row),
         risk: risks.is_valid(row).then(|| risks.value(row)),
+        challenger: None,
     }))
 }
 

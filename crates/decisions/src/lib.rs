@@ -51,5 +51,5 @@ pub use log::{Log, Settings};
 pub use mirror::Mirror;
 pub use outbox::Counts;
 pub use records::{Records, Ticket, Unavailable};
-pub use search::{Search, Witnessed, count, has_arrived};
+pub use search::{Challenger, Search, Witnessed, count, has_arrived};
 pub use stream::{Origin, Stream};

@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parquet::arrow::ProjectionMask;
 
 use crate::{
-    columns::{self, APPLICATION, applications},
+    columns::{self, APPLICATION, CUSTOMER_ID, applications},
     file::{self, File, Name},
     joined::Shelf,
     repeats::Place,
@@ -89,6 +89,23 @@ fn read(file: File) -> Option<Vec<RecordBatch>> {
     reader.with_projection(wanted).build().ok()?.map(|table| applications(&table.ok()?).ok()).collect()
 }
 
+impl Application {
+    /// `None` if a column is absent.
+    pub(crate) fn at(table: &RecordBatch, row: usize) -> Option<Self> {
+        let given = table.column_by_name(APPLICATION)?.as_map_opt()?;
+        let (names, values) =
+            (given.keys().as_string_opt::<i32>()?, given.values().as_primitive_opt::<Float64Type>()?);
+        let places = given.value_offsets()[row] as usize..given.value_offsets()[row + 1] as usize;
+        // Earlier releases wrote no such column.
+        let cutoffs = table.column_by_name(CUTOFF).and_then(|it| it.as_primitive_opt::<Float64Type>());
+        Some(Self {
+            customer: table.column_by_name(CUSTOMER_ID)?.as_string_opt::<i32>()?.value(row).parse().ok()?,
+            fields: places.map(|at| (names.value(at).to_owned(), values.value(at))).collect(),
+            cutoff: cutoffs.filter(|it| it.is_valid(row)).map(|it| it.value(row)),
+        })
+    }
+}
+
 impl Sample {
     fn with(mut self, tables: Vec<RecordBatch>, most: usize) -> Self {
         tables.iter().for_each(|table| _ = self.add(table, most));
@@ -97,9 +114,6 @@ impl Sample {
 
     /// `None` if a column is absent.
     fn add(&mut self, table: &RecordBatch, most: usize) -> Option<()> {
-        let applications = table.column_by_name(APPLICATION)?.as_map_opt()?;
-        // Earlier releases wrote no such column.
-        let cutoffs = table.column_by_name(CUTOFF).and_then(|it| it.as_primitive_opt::<Float64Type>());
         for (row, answer) in columns::read(table)?.enumerate().filter(|(_, it)| it.risk.is_some()) {
             let customer: CustomerId = answer.customer_id.parse().ok()?;
             let (sample, key) = (self.0.entry(answer.token.to_owned()).or_default(), customer.key());
@@ -108,13 +122,7 @@ impl Sample {
             if is_beyond || sample.get(&key).is_some_and(|(earlier, _)| !answer.supersedes(earlier)) {
                 continue;
             }
-            let given = applications.value(row);
-            let (names, values) =
-                (given.column(0).as_string_opt::<i32>()?, given.column(1).as_primitive_opt::<Float64Type>()?);
-            let fields =
-                names.iter().zip(values).filter_map(|(name, value)| Some((name?.to_owned(), value?)));
-            let cutoff = cutoffs.filter(|it| it.is_valid(row)).map(|it| it.value(row));
-            sample.insert(key, (answer.place(), Application { customer, fields: fields.collect(), cutoff }));
+            sample.insert(key, (answer.place(), Application::at(table, row)?));
             if sample.len() > most {
                 sample.pop_last();
             }

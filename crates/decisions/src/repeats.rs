@@ -118,6 +118,7 @@ mod tests {
         version: Version(1),
         action: "refer",
         risk: Some(0.1),
+        challenger: None,
     };
     const SECOND: Logged = Logged { action: "approve", ..FIRST };
 

@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io::Write,
     ops::Range,
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -15,6 +16,7 @@ use chrono::NaiveDate;
 use cluster::{blocking, store::Store};
 use futures::{StreamExt, TryStreamExt, stream};
 use parquet::{arrow::ArrowWriter, file::metadata::KeyValue};
+use rayon::prelude::*;
 use serde_json::{Map, Value};
 
 use crate::{
@@ -25,6 +27,7 @@ use crate::{
     gaps::{Chain, Coverage, Gap, Loss},
     index,
     joined::Shelf,
+    recent::Application,
     repeats::Repeats,
     stream::Stream,
 };
@@ -46,7 +49,12 @@ pub struct Search {
     /// The name of the token that asked.
     pub token: Option<String>,
     pub witnessed: Witnessed,
+    /// For [`Self::for_each_application`].
+    pub challenger: Option<Challenger>,
 }
+
+/// Gives an application another risk and action, if it can.
+pub type Challenger = Arc<dyn Fn(Application) -> Option<(f64, &'static str)> + Send + Sync>;
 
 /// What is known of the streams from outside the store.
 #[derive(Clone, Default)]
@@ -185,11 +193,20 @@ impl Search {
         let mut repeats = Repeats::new();
         let sort = |table| {
             let table = columns::applications(&table)?;
-            let mut answers = columns::read(&table).context("a file of the log lacks a column")?;
+            let answers = columns::read(&table).context("a file of the log lacks a column")?;
+            let mut challenges = self.challenge(&table).into_iter();
+            let mut answers = answers.map(|it| Logged { challenger: challenges.next().flatten(), ..it });
             answers.try_for_each(|it| if it.application_id.is_some() { repeats.add(&it) } else { take(it) })
         };
         let coverage = self.each(store, sort).await?;
         repeats.for_each_last(take).map(|()| coverage)
+    }
+
+    /// One for each row, or none if there is no challenger.
+    fn challenge(&self, table: &RecordBatch) -> Vec<Option<(f64, &'static str)>> {
+        let Some(challenger) = &self.challenger else { return Vec::new() };
+        let rows = (0..table.num_rows()).into_par_iter().with_min_len(256);
+        rows.map(|row| challenger(Application::at(table, row)?)).collect()
     }
 
     async fn each(&self, store: &Store, take: impl FnMut(RecordBatch) -> Result<()>) -> Result<Coverage> {

@@ -3,6 +3,7 @@
 //! No node may send any of it to a member, since most of it comes from true labels.
 
 mod calibration;
+mod challenge;
 mod comparison;
 mod conduct;
 mod evidence;
@@ -21,6 +22,7 @@ mod swap_set;
 use std::collections::BTreeMap;
 
 pub use calibration::{Calibration, Group};
+pub use challenge::{Challenge, Challenges};
 use charter::{Digest, LabelPrivacy, RunId, Version};
 use commit::Job;
 pub use comparison::{Answer, Band, Comparison, Pair};

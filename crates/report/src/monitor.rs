@@ -11,7 +11,7 @@ use model::offer::Action;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Baseline, Calibration, Ranking,
+    Baseline, Calibration, Challenge, Ranking,
     stability::{self, Shares},
 };
 
@@ -40,6 +40,8 @@ pub struct Monitoring {
     pub ambiguous_outcomes: usize,
     /// What the log lacks, in words.
     pub gaps: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub challenge: Option<Challenge>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -159,6 +161,7 @@ impl Tallies {
             unmatched_outcomes,
             ambiguous_outcomes,
             gaps,
+            challenge: None,
         }
     }
 }
@@ -186,7 +189,7 @@ impl Month {
 }
 
 impl Outcomes {
-    fn of(known: &[(f64, bool)]) -> Option<Self> {
+    pub(crate) fn of(known: &[(f64, bool)]) -> Option<Self> {
         let count = known.len() as f64;
         Some(Self {
             applications: known.len(),

@@ -9,6 +9,7 @@ mod snapshot;
 
 use std::sync::Arc;
 
+use charter::{CustomerId, Revision};
 use cluster::{blocking, store::Store};
 use commit::overlay::Head;
 use tokio::sync::Mutex;
@@ -16,7 +17,7 @@ use tokio::sync::Mutex;
 use self::snapshot::Writer;
 pub use self::snapshot::{Inputs, Positions, Snapshot};
 use crate::{
-    Bundle,
+    Bundle, NoReceipt, Receipt,
     entries::{Base, Entry, ReadError, Reader, Shelf},
 };
 
@@ -65,6 +66,23 @@ impl Overlay {
     /// The snapshots kept by [`Self::with_history`]. They skip the revisions before the version's first change.
     pub fn history(&self) -> &[Arc<Snapshot>] {
         self.history.as_deref().unwrap_or_default()
+    }
+
+    /// What a gateway held of a customer at a revision in the [history](Self::history), and its receipt.
+    pub async fn receipt_at(
+        &self,
+        revision: Revision,
+        customer: CustomerId,
+    ) -> Result<Option<(Inputs, Receipt)>, NoReceipt> {
+        let history = self.history();
+        let Some(next) = history.iter().find(|it| it.revision >= revision) else { return Ok(None) };
+        let snapshot = if next.revision == revision { next } else { &history[0] };
+        let Some(row) = snapshot.row(customer) else { return Ok(None) };
+        let mut receipt = snapshot.receipt(row, &self.store).await?;
+        if next.revision > revision {
+            receipt.backdate(next.signed_head(&self.store).await?, revision);
+        }
+        Ok(Some((snapshot.inputs(row), receipt)))
     }
 
     /// Goes on to the head that the ledger has announced, or to the store's newest entry if that is later. A ledger

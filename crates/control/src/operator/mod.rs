@@ -1,6 +1,7 @@
 //! The operator's commands. All go through the ledger and the bank's store, so none depends on which
 //! coordinator leads.
 
+mod book;
 mod census;
 mod orders;
 mod refusals;
@@ -23,6 +24,7 @@ use commit::Record;
 use tokio::sync::Mutex;
 
 pub use self::{
+    book::{Book, Choice, Names},
     orders::{AWAITS_APPROVAL, LABELS_NOT_NOISY, Published, Waivers},
     status::{Glances, QuotaBreach, State, Status, Training},
     versions::Contributions,

@@ -34,22 +34,28 @@ pub struct Contributions {
 }
 
 /// Whom a version knows, after its additions and erasures.
-struct Customers {
+pub(super) struct Customers {
     roster: Roster,
     revision: Revision,
-    added: Vec<CustomerId>,
+    pub added: Vec<CustomerId>,
     added_rows: HashMap<CustomerKey, Row>,
     erased: HashSet<Row>,
+    /// Also those who have been added again, and those whom the version never knew.
+    pub ever_erased: Vec<CustomerKey>,
 }
 
 impl Customers {
-    fn row(&self, key: &CustomerKey) -> Option<Row> {
+    pub fn row(&self, key: &CustomerKey) -> Option<Row> {
         let row = self.added_rows.get(key).copied().or_else(|| self.roster.row_of_key(key));
         row.filter(|row| !self.erased.contains(row))
     }
 
     fn apply(&mut self, change: &RosterChange) {
-        self.erased.extend(self.row(&change.key()));
+        let ended = self.row(&change.key());
+        self.erased.extend(ended);
+        if ended.is_some() || matches!(change, RosterChange::Erased(_)) {
+            self.ever_erased.push(change.key());
+        }
         if let RosterChange::Added(customer, _) = *change {
             self.added_rows.insert(customer.key(), Row((self.roster.len() + self.added.len()) as u32));
             self.added.push(customer);
@@ -125,7 +131,7 @@ impl Operator {
     }
 
     /// Reads a version's updates without loading its bundle, and shows each member's changes in order.
-    async fn replay(
+    pub(super) async fn replay(
         &self,
         publication: &Publication,
         mut show: impl FnMut(MemberId, &Changes),
@@ -135,8 +141,9 @@ impl Operator {
         let keys = bank_keys(&charter, &self.charter);
         let base = Base::new(publication, charter, keys, roster.clone());
         let head = Shelf(self.store.clone()).later_than(self.head().await?, &base.bank_keys).await?;
-        let (added, added_rows, erased) = Default::default();
-        let mut customers = Customers { roster, revision: head.revision, added, added_rows, erased };
+        let (added, added_rows, erased, ever_erased) = Default::default();
+        let mut customers =
+            Customers { roster, revision: head.revision, added, added_rows, erased, ever_erased };
         let mut reader = Reader::new(&self.store, base.into());
         while let Some(entries) = reader.next(&head).await? {
             for (member, changes) in entries.iter().flat_map(|entry| &entry.changes) {
@@ -147,7 +154,7 @@ impl Operator {
         Ok(customers)
     }
 
-    async fn customers_of(&self, contents: &Contents) -> anyhow::Result<CustomerList> {
+    pub(super) async fn customers_of(&self, contents: &Contents) -> anyhow::Result<CustomerList> {
         let list = self.roster_of(contents).await?.list_digest();
         Ok(CustomerList::from_bytes(self.store.load(&bundle::folder(contents.run), list).await?)?)
     }
@@ -233,12 +240,15 @@ impl Operator {
 
     /// The charter that a version was made under.
     async fn charter_of(&self, publication: &Publication) -> anyhow::Result<Charter> {
-        let contents = &publication.manifest.contents;
+        self.charter_in(&publication.manifest.contents).await
+    }
+
+    pub(super) async fn charter_in(&self, contents: &Contents) -> anyhow::Result<Charter> {
         let text = self.store.load(&bundle::folder(contents.run), contents.charter).await?;
         Ok(Charter::from_toml(str::from_utf8(&text)?)?)
     }
 
-    async fn kept(&self, version: Option<Version>) -> anyhow::Result<Publication> {
+    pub(super) async fn kept(&self, version: Option<Version>) -> anyhow::Result<Publication> {
         let serving = self.record().await?.serving;
         let version = version.or(serving.version()).context(NO_VERSION)?;
         let kept = serving.kept().find(|kept| kept.version == version);

@@ -1,5 +1,6 @@
 //! One HTML page for a report, which needs no script and no other file.
 
+mod challenge;
 mod lending;
 mod members;
 mod monitor;

@@ -5,7 +5,7 @@ use maud::{Markup, PreEscaped, html};
 use model::offer::Action;
 
 use super::{document, number, percent, plots};
-use crate::{Monitoring, Month, Outcomes};
+use crate::{Challenge, Monitoring, Month, Outcomes};
 
 /// By custom, a population stability index above this is a shift.
 const SHIFT: f64 = 0.25;
@@ -20,6 +20,7 @@ impl Monitoring {
             (self.actions()?)
             (self.defaults()?)
             (self.drift()?)
+            @if let Some(challenge) = &self.challenge { (challenge.section()) }
         };
         Ok(document("Monitoring", body))
     }
@@ -58,6 +59,7 @@ impl Monitoring {
                 self.gaps.len()
             ));
         }
+        warnings.extend(self.challenge.iter().flat_map(Challenge::warnings));
         warnings
     }
 

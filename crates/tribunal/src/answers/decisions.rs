@@ -4,13 +4,14 @@ use std::{fs::File, io, path::PathBuf, time::Duration};
 
 use anyhow::Context;
 use charter::CustomerId;
-use clap::Args;
+use clap::{ArgGroup, Args};
 use cluster::files::Readers;
 use decisions::{Day, DecisionId, Search, Stream, Witnessed, has_arrived};
 use futures::future::join_all;
 use model::offer::Action;
 use tokio::time::{sleep, timeout};
 
+use super::{logged, receipts};
 use crate::common::{Target, write_whole};
 
 pub const NO_APPLICATIONS: &str = "the decision log has no application yet. \
@@ -25,6 +26,7 @@ const CLOSING_PATIENCE: Duration = Duration::from_secs(3);
 const AWAITED_CLOSINGS: usize = 64;
 
 #[derive(Args)]
+#[command(group(ArgGroup::new("chosen").multiple(true).args(["customer", "application_id", "decision"])))]
 pub struct Decisions {
     #[command(flatten)]
     cluster: Target,
@@ -49,6 +51,9 @@ pub struct Decisions {
     /// Write one Parquet file, instead of printing one decision a line
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
+    /// Print each as an answer with a receipt, for `tribunal review verify`. Its version must still be kept
+    #[arg(long, requires = "chosen", conflicts_with_all = ["check", "out"])]
+    receipt: bool,
 }
 
 impl Decisions {
@@ -58,10 +63,13 @@ impl Decisions {
             true => wait_for_the_store(&self.cluster).await.context(
                 "only the ledger can say whether the log is complete, so start it and check again",
             )?,
+            false if self.receipt => witnessed_up_to_now(&self.cluster).await,
             false => witnessed(&self.cluster).await,
         };
-        let Self { cluster, day, since, customer, application_id, decision, check, out } = self;
-        let search = Search { day, since, customer, application_id, decision, token: None, witnessed };
+        let Self { cluster, day, since, customer, application_id, decision, check, out, receipt } = self;
+        let search =
+            Search { day, since, customer, application_id, decision, witnessed, ..Search::default() };
+        let mut to_prove = None;
         let coverage = match out {
             Some(out) => {
                 let export = async |file: &File| Ok(search.export(&store, file).await?);
@@ -70,6 +78,11 @@ impl Decisions {
                 coverage
             }
             None if check => search.check_live(&store, async || wait_for_the_store(&cluster).await).await?,
+            None if receipt => {
+                let (records, coverage) = logged::find(&search, &store).await?;
+                to_prove = Some(records);
+                coverage
+            }
             None => search.print(&store, io::stdout()).await?,
         };
         coverage.gaps.iter().for_each(|gap| eprintln!("warning: {gap}"));
@@ -84,6 +97,9 @@ impl Decisions {
             {
                 eprintln!("When this search began, {waiting} of them were waiting for the store.");
             }
+        }
+        if let Some(records) = to_prove {
+            receipts::print(&cluster, records).await?;
         }
         if check {
             println!("{}", serde_json::to_string(&coverage)?);

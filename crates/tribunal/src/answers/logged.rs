@@ -6,8 +6,9 @@ use anyhow::Context;
 use charter::{Charter, CustomerId, FormerPositions, Version};
 use clap::Args;
 use client::Answer;
+use cluster::store::Store;
 use control::blanks::Blanks;
-use decisions::{Day, DecisionId, Gap, Loss, Search, Stream};
+use decisions::{Coverage, Day, DecisionId, Gap, Loss, Search, Stream};
 use gateway::auditor::Auditor;
 use member::reasons::Cited;
 use serde_json::{Deserializer, Map, Value};
@@ -56,10 +57,8 @@ impl Logged {
             witnessed: witnessed_up_to_now(cluster).await,
             ..Search::default()
         };
-        let (store, mut lines) = (cluster.store()?, Vec::new());
-        let coverage = search.print(&store, &mut lines).await?;
-        let records: Vec<Map<String, Value>> =
-            Deserializer::from_slice(&lines).into_iter().collect::<Result<_, _>>()?;
+        let store = cluster.store()?;
+        let (records, coverage) = find(&search, &store).await?;
         let (records, refusals): (Vec<_>, Vec<_>) =
             records.into_iter().partition(|it| it["risk"].is_number());
         // Clients choose their IDs, so the latest record under one may be a stranger's.
@@ -119,7 +118,14 @@ impl Logged {
     }
 }
 
-type Record = Map<String, Value>;
+pub type Record = Map<String, Value>;
+
+/// Each as `tribunal decisions` prints it.
+pub async fn find(search: &Search, store: &Store) -> anyhow::Result<(Vec<Record>, Coverage)> {
+    let mut lines = Vec::new();
+    let coverage = search.print(store, &mut lines).await?;
+    Ok((Deserializer::from_slice(&lines).into_iter().collect::<Result<_, _>>()?, coverage))
+}
 
 /// By member.
 pub fn scored_rows(record: &Record, charter: &Charter) -> anyhow::Result<BTreeMap<String, Cited>> {

@@ -1,17 +1,19 @@
 //! Scoring customers, and looking into their answers.
 
+mod book;
 pub mod decisions;
 mod explain;
 mod logged;
 mod notice;
 pub mod reasons;
+mod receipts;
 mod scoring;
 
 use clap::Subcommand;
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Score customers, and print one answer a line
+    /// Score some customers and print their answers, or write the whole book's to a file
     Score(scoring::Score),
     /// Show which members drove a decision, new or logged
     Explain(explain::Explain),

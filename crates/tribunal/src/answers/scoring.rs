@@ -1,10 +1,11 @@
 //! `tribunal score`.
 
-use std::io::Write;
+use std::{io::Write, path::PathBuf};
 
 use charter::CustomerId;
 use clap::Args;
 use client::{Application, Client};
+use control::operator::Choice;
 
 use crate::common::{LoanTerms, Target};
 
@@ -13,7 +14,7 @@ pub struct Score {
     #[command(flatten)]
     cluster: Target,
     /// IDs, such as those that `tribunal export customers` prints
-    #[arg(required = true, value_name = "CUSTOMER", allow_negative_numbers = true)]
+    #[arg(required_unless_present = "all", value_name = "CUSTOMER", allow_negative_numbers = true)]
     customers: Vec<CustomerId>,
     #[command(flatten)]
     terms: LoanTerms,
@@ -30,12 +31,25 @@ pub struct Score {
     /// Add the panels, and a receipt that `tribunal review verify` can check
     #[arg(long)]
     receipt: bool,
+    /// Score every customer on this machine, from the bank's store. No gateway is asked, and nothing is logged
+    #[arg(long, requires = "out", conflicts_with_all = ["customers", "explain", "receipt"])]
+    all: bool,
+    /// With --all: a version that is still kept, or `candidate` for the one that awaits approval [default: the served one]
+    #[arg(long, conflicts_with = "customers")]
+    version: Option<Choice>,
+    /// With --all: the Parquet file to write
+    #[arg(long, value_name = "FILE", conflicts_with = "customers")]
+    out: Option<PathBuf>,
 }
 
 impl Score {
     pub async fn run(self) -> anyhow::Result<()> {
-        let client = Client::new(self.cluster.gateways()?)?;
         let fields = self.terms.fields();
+        if let (true, Some(out)) = (self.all, &self.out) {
+            let terms = (fields.unwrap_or_default(), self.cutoff);
+            return super::book::score(&self.cluster, self.version, terms, out).await;
+        }
+        let client = Client::new(self.cluster.gateways()?)?;
         let apply = |customer| Application {
             application: fields.as_ref(),
             cutoff: self.cutoff,

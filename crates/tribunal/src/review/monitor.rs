@@ -3,13 +3,16 @@
 use std::{
     hash::{BuildHasher, RandomState},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{anyhow, ensure};
+use charter::FieldValues;
 use clap::Args;
+use control::operator::{Book, Choice};
 use data::{Description, Roster};
-use decisions::{Day, Logged, Search};
-use report::{Served, Tallies};
+use decisions::{Challenger, Day, Logged, Search, recent::Application};
+use report::{Challenges, Served, Tallies};
 
 use crate::{
     answers::decisions::{NO_APPLICATIONS, action_named, witnessed_up_to_now},
@@ -32,6 +35,9 @@ pub struct Monitor {
     /// Count only what the token of this name asked for
     #[arg(long, value_name = "NAME")]
     token: Option<String>,
+    /// Also score the applications under this kept version, or under `candidate`, and compare the two
+    #[arg(long, value_name = "VERSION")]
+    challenger: Option<Choice>,
     /// Write the page to this HTML file [default: monitor.html, or none with --json]
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -44,22 +50,38 @@ impl Monitor {
         let (applications, defaulted) = self.outcomes.as_deref().map(read_outcomes).transpose()?.unzip();
         let store = self.target.cluster.store()?;
         let baselines = self.target.cluster.operator()?.reports().baselines().await?;
+        let book = match self.challenger {
+            Some(choice) => Some(self.target.cluster.operator()?.book(Some(choice)).await?),
+            None => None,
+        };
+        let mut challenges = self.challenger.map(|_| Challenges::new(defaulted.clone().unwrap_or_default()));
         let mut tallies = Tallies::new(baselines, defaulted.unwrap_or_default());
         let hasher = RandomState::new();
-        let add =
-            |Logged { unix_us, version, action, risk, application_id, token, customer_id, .. }: Logged<
-                '_,
-            >| {
-                let row = || applications.as_ref()?.row(application_id?.parse().ok()?);
-                let outcome = row().map(|row| (row.0 as usize, hasher.hash_one((token, customer_id))));
-                tallies.add(Served { unix_us, version, action: action_named(action)?, risk, outcome });
-                Ok(())
-            };
+        let add = |logged: Logged<'_>| {
+            let Logged { unix_us, version, action, risk, application_id, token, customer_id, .. } = logged;
+            let row = || applications.as_ref()?.row(application_id?.parse().ok()?);
+            let outcome = row().map(|row| (row.0 as usize, hasher.hash_one((token, customer_id))));
+            let served = Served { unix_us, version, action: action_named(action)?, risk, outcome };
+            tallies.add(served);
+            if let Some(challenges) = &mut challenges {
+                let other = logged.challenger.map(|(risk, action)| action_named(action).map(|it| (risk, it)));
+                challenges.add(served, other.transpose()?);
+            }
+            Ok(())
+        };
         let witnessed = witnessed_up_to_now(&self.target.cluster).await;
-        let search = Search { since: self.since, token: self.token, witnessed, ..Search::default() };
+        let search = Search {
+            since: self.since,
+            token: self.token,
+            witnessed,
+            challenger: book.map(challenger),
+            ..Search::default()
+        };
         let coverage = search.for_each_application(&store, add).await?;
 
-        let monitoring = tallies.finish(coverage.gaps.iter().map(ToString::to_string).collect());
+        let mut monitoring = tallies.finish(coverage.gaps.iter().map(ToString::to_string).collect());
+        monitoring.challenge =
+            challenges.zip(self.challenger).map(|(it, choice)| it.finish(choice.to_string()));
         ensure!(!monitoring.months.is_empty(), NO_APPLICATIONS);
         monitoring.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
         let answers: u64 = monitoring.months.values().map(|month| month.answers).sum();
@@ -67,6 +89,18 @@ impl Monitor {
         let title = format!("The page on {answers} answers and {outcomes} outcomes");
         self.target.print_with_page(&monitoring, (self.out, USUAL_PAGE), || monitoring.page(), &title)
     }
+}
+
+/// A request's own cut-off counts only if the challenger's charter would allow it.
+fn challenger(book: Book) -> Challenger {
+    Arc::new(move |Application { customer, fields, cutoff }| {
+        let charter = &book.snapshot.bundle.charter;
+        let fields =
+            FieldValues::new(charter, |name| Some(fields.iter().find(|(given, _)| given == name)?.1));
+        let ruling =
+            book.rule(book.row(customer)?, &fields, cutoff.filter(|&it| charter.policy.allows_cutoff(it)))?;
+        Some((ruling.verdict.risk, ruling.advice.action.name()))
+    })
 }
 
 /// The file is read as a table of labels, with applications in the place of customers. Its errors are reworded to match.

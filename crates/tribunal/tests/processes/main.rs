@@ -12,6 +12,7 @@ mod commands;
 mod consent;
 mod console;
 mod customer_ids;
+mod daily_work;
 mod decision_log;
 mod decision_mirrors;
 mod defences;

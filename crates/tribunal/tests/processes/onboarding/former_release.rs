@@ -5,6 +5,7 @@
 
 use std::{fs, path::Path, process::Command};
 
+use arrow_json::{WriterBuilder, writer::LineDelimited};
 use charter::Role;
 use cluster::{
     config::{self, IdentityConfig, NodeConfig},
@@ -14,6 +15,7 @@ use cluster::{
 };
 use lab::campaign::disk::{self, Damage};
 use local::{Lifetime, LocalCluster, Ports};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use rustix::process::Signal;
 use serde::Deserialize;
 use serde_json::Value;
@@ -67,6 +69,7 @@ async fn upgrade_from(release: &str) {
         differences.extend(step.repeat().await.into_iter().map(|it| format!("{}: {it}", step.what)));
     }
     assert!(differences.is_empty(), "{}", differences.join("\n"));
+    upgraded.export_old_and_new_decisions().await;
 
     for node in &upgraded.cluster.nodes {
         let log = node.log();
@@ -169,6 +172,22 @@ impl Upgraded {
         }
         let after = store.list("decisions").await.unwrap();
         assert!(before.iter().any(|name| !after.contains(name)), "nothing was joined");
+    }
+
+    /// Today's files have more columns.
+    async fn export_old_and_new_decisions(&self) {
+        let file = self.cluster.dir.join("decisions.parquet");
+        success(self.command(&["decisions", "--check"]).await);
+        success(self.command(&["decisions", "--out", text(&file)]).await);
+        let printed = success(self.command(&["decisions"]).await);
+        let mut exported =
+            WriterBuilder::new().with_explicit_nulls(true).build::<_, LineDelimited>(Vec::new());
+        let tables = ParquetRecordBatchReaderBuilder::try_new(fs::File::open(file).unwrap()).unwrap().build();
+        tables.unwrap().for_each(|table| exported.write(&table.unwrap()).unwrap());
+        assert!(exported.into_inner() == printed.as_bytes());
+        for is_old in [true, false] {
+            assert!(printed.contains(&format!(r#""positions_are_cursors":{is_old}"#)));
+        }
     }
 
     async fn command(&self, arguments: &[&str]) -> std::process::Output {

@@ -1,0 +1,151 @@
+//! A whole version in the operator's own memory, for work that should not load a gateway.
+
+use std::{collections::HashSet, fmt, str::FromStr, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use bundle::{Bundle, Overlay, Snapshot};
+use charter::{CustomerId, CustomerKey, FieldValues, MemberSet, Publication, Row, Version};
+use data::CustomerList;
+use model::scoring::{Case, Ruling};
+
+use super::{Operator, versions::Customers};
+
+/// A version that is kept, or the candidate that awaits approval.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Choice {
+    Version(Version),
+    Candidate,
+}
+
+pub struct Book {
+    pub choice: Choice,
+    pub snapshot: Arc<Snapshot>,
+    /// The members whose acknowledged updates the served version lacks. No other is expected to have them.
+    behind: MemberSet,
+    /// Whom the served version knows, if this one is older.
+    known_now: Option<Customers>,
+    /// The erasures that only other versions have been told of.
+    erased_since: HashSet<CustomerKey>,
+}
+
+/// The IDs of a book's rows, with those of customers who have been erased.
+pub struct Names {
+    sealed: CustomerList,
+    added: Vec<CustomerId>,
+}
+
+impl Operator {
+    /// By default, the served version with every update so far.
+    pub async fn book(&self, choice: Option<Choice>) -> Result<Book> {
+        let choice =
+            if let Some(choice) = choice { choice } else { Choice::Version(self.served_version().await?) };
+        let snapshot = match choice {
+            Choice::Version(version) => {
+                Overlay::new(self.bundle(version).await?, &self.store).load(self.head().await?).await?
+            }
+            Choice::Candidate => Snapshot::sealed(self.candidate().await?.into()).into(),
+        };
+        let serving = self.record().await?.serving;
+        let is_served = serving.version().map(Choice::Version) == Some(choice);
+        ensure!(
+            !(is_served && snapshot.may_lack_erasures()),
+            "{choice} lacks some of the bank's updates, which may be erasures; see `tribunal status`"
+        );
+        let behind = if is_served { snapshot.behind } else { MemberSet::EMPTY };
+        let mut book = Book { choice, snapshot, behind, known_now: None, erased_since: HashSet::new() };
+        let knows_more = |other: &&Publication| match choice {
+            Choice::Version(version) => other.version > version,
+            Choice::Candidate => Some(other.version) == serving.version(),
+        };
+        for other in serving.past.iter().chain(&serving.active).filter(knows_more) {
+            let known = self.replay(other, |_, _| ()).await?;
+            book.erased_since.extend(&known.ever_erased);
+            book.known_now = (choice != Choice::Candidate).then_some(known);
+        }
+        Ok(book)
+    }
+
+    pub async fn names_in(&self, book: &Book) -> Result<Names> {
+        let publication = &book.snapshot.bundle.publication;
+        let sealed = self.customers_of(&publication.manifest.contents).await?;
+        let added = match book.snapshot.rows() as usize > sealed.len() {
+            true => self.replay(publication, |_, _| ()).await?.added,
+            false => Vec::new(),
+        };
+        Ok(Names { sealed, added })
+    }
+
+    /// A kept version at each of its revisions so far.
+    pub async fn history(&self, version: Version) -> Result<Overlay> {
+        let mut overlay = Overlay::with_history(self.bundle(version).await?, &self.store);
+        overlay.load(self.head().await?).await?;
+        Ok(overlay)
+    }
+
+    async fn bundle(&self, version: Version) -> Result<Arc<Bundle>> {
+        Ok(Bundle::load(&self.store, &self.charter, self.kept(Some(version)).await?).await?.into())
+    }
+
+    async fn candidate(&self) -> Result<Bundle> {
+        let record = self.record().await?;
+        let held = record.active_run().filter(|run| run.is_held()).and_then(|run| run.candidate.clone());
+        let candidate = held.context("no candidate waits for approval")?;
+        let charter = self.charter_in(&candidate.manifest.contents).await?;
+        Ok(Bundle::of_candidate(&self.store, &charter, candidate).await?)
+    }
+}
+
+impl Book {
+    /// `None` for a customer who is unknown, or has been erased at any time since.
+    pub fn row(&self, customer: CustomerId) -> Option<Row> {
+        let is_gone = |key| {
+            self.erased_since.contains(&key)
+                || self.known_now.as_ref().is_some_and(|it| it.row(&key).is_none())
+        };
+        let has_news = self.known_now.is_some() || !self.erased_since.is_empty();
+        self.snapshot.row(customer).filter(|_| !(has_news && is_gone(customer.key())))
+    }
+
+    /// What a gateway would say with every member present. `None` if it would refuse, for too few members' rows.
+    pub fn rule(&self, row: Row, fields: &FieldValues, cutoff: Option<f64>) -> Option<Ruling> {
+        let (Bundle { charter, recipe, heads, .. }, inputs) =
+            (&*self.snapshot.bundle, self.snapshot.inputs(row));
+        let case = Case {
+            embeddings: &inputs.embeddings(),
+            alerts: inputs.alerts,
+            fields: fields.of(charter),
+            missing: self.behind.iter().chain(inputs.awaited.iter()).collect(),
+            recently_present: false,
+        };
+        recipe.at(cutoff).apply(heads, &case, false)
+    }
+}
+
+impl Names {
+    pub fn of(&self, row: Row) -> Option<CustomerId> {
+        match (row.0 as usize).checked_sub(self.sealed.len()) {
+            None => Some(self.sealed.customer(row)),
+            Some(nth) => self.added.get(nth).copied(),
+        }
+    }
+}
+
+impl FromStr for Choice {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "candidate" => Ok(Self::Candidate),
+            _ => text.parse().map(Self::Version).map_err(|_| "give a version's number, or `candidate`"),
+        }
+    }
+}
+
+impl fmt::Display for Choice {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Version(version) => write!(f, "version {version}"),
+            Self::Candidate => f.write_str("the candidate"),
+        }
+    }
+}

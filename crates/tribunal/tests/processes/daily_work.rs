@@ -1,0 +1,148 @@
+//! What a lender does after deciding: scoring the whole book, trying a challenger, and proving a decision.
+
+use std::{collections::BTreeMap, fs};
+
+use arrow_array::{cast::AsArray, types::Float64Type};
+use charter::CustomerId;
+use client::{Answer, Application};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use report::Monitoring;
+use serde_json::{Value, json};
+use tokio::task::JoinSet;
+
+use crate::support::*;
+
+/// By customer: the risk, the status and the action.
+type Book = BTreeMap<String, Value>;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_book_a_challenger_and_late_receipts_agree_with_what_gateways_answer() {
+    let consortium = Consortium::under(small_world(), &["gates.approval = true"]).await;
+    let hold = async |command: &[&str]| {
+        let (mut run, operator) = (JoinSet::new(), consortium.operator());
+        run.spawn(consortium.command(command));
+        let is_held = async || operator.record().await.unwrap().active_run().is_some_and(|it| it.is_held());
+        eventually("the candidate is held", is_held).await;
+        run
+    };
+    let approve = async |run: JoinSet<_>| {
+        consortium.operator().approve(None, |_| ()).await.unwrap();
+        success(run.join_all().await.remove(0));
+    };
+    approve(hold(&["train", "--epochs", "1"]).await).await;
+    let mut customers = consortium.customers();
+    let (updated, erased_early, erased_late) = (customers[0], customers[1], customers[2]);
+    customers.push("newcomer".parse().unwrap());
+    let mut told = decide(&consortium, &[updated], "sealed").await;
+    send_blank_row(&consortium, "telecom", updated.as_str()).await;
+    send_blank_row(&consortium, "bank", "newcomer").await;
+    success(consortium.command(&["erase", erased_early.as_str()]).await);
+    let first = decide(&consortium, &customers, "A").await;
+    told.extend([first[0].clone(), first[customers.len() - 1].clone()]);
+    assert_ne!(told[0].risk_bounds, told[1].risk_bounds);
+    assert!(book(&consortium, &[]).await == book_of(&first));
+
+    // Neither a candidate nor a past version takes updates, but both must leave out whoever has been erased.
+    let run = hold(&["train", "--epochs", "2"]).await;
+    success(consortium.command(&["erase", erased_late.as_str()]).await);
+    let candidate = book(&consortium, &["--version", "candidate"]).await;
+    let outcomes = consortium.cluster.dir.join("outcomes.csv");
+    let rows = (1..500).map(|at| format!("A-{at},{}\n", u8::from(consortium.world.defaults(at))));
+    fs::write(&outcomes, format!("application_id,default\n{}", String::from_iter(rows))).unwrap();
+    let monitor = ["monitor", "--outcomes", text(&outcomes), "--challenger", "candidate"];
+    let challenge = consortium.json::<Monitoring>(&monitor).await.challenge.unwrap();
+    approve(run).await;
+    let second = decide(&consortium, &customers[..customers.len() - 1], "B").await;
+    book_of(&second[1..]).iter().for_each(|(customer, answer)| assert_eq!(candidate[customer], *answer));
+    assert!([erased_early, erased_late].iter().all(|it| !candidate.contains_key(it.as_str())));
+    for (outcomes, answers) in [(challenge.served_outcomes, &first), (challenge.challenger_outcomes, &second)]
+    {
+        let mean = answers[3..500].iter().map(|it| it.risk.unwrap()).sum::<f64>() / 497.0;
+        assert!((outcomes.unwrap().predicted_rate - mean).abs() < 1e-12, "{outcomes:?} {mean}");
+    }
+    let unknown = first.iter().filter(|it| it.risk.is_some() && !candidate.contains_key(&it.customer_id));
+    assert_eq!(challenge.unscored, unknown.count() as u64);
+    assert_ne!(challenge.served_outcomes, challenge.challenger_outcomes);
+
+    success(consortium.command(&["erase", customers[3].as_str()]).await);
+    let mut past = book_of(&first);
+    [erased_late, customers[3]].iter().for_each(|it| _ = past.remove(it.as_str()).unwrap());
+    assert!(book(&consortium, &["--version", "1"]).await == past);
+
+    for answer in &told {
+        prove(&consortium, answer).await;
+    }
+    let first_id = told[0].decision_id.clone().unwrap();
+    // This answer's revision is older than its version.
+    approve(hold(&["refresh"]).await).await;
+    let unchanged = decide(&consortium, &[updated], "C").await.remove(0);
+    send_blank_row(&consortium, "payroll", updated.as_str()).await;
+    while consortium.operator().record().await.unwrap().serving.kept().any(|it| it.version.0 == 1) {
+        approve(hold(&["refresh"]).await).await;
+    }
+    let retired = consortium.command(&["decisions", "--receipt", "--decision", &first_id]).await;
+    assert_fails_naming(retired, &["1 of 1 decisions got no receipt"]);
+    prove(&consortium, &unchanged).await;
+}
+
+async fn decide(consortium: &Consortium, customers: &[CustomerId], prefix: &str) -> Vec<Answer> {
+    let ids = Vec::from_iter((0..customers.len()).map(|at| format!("{prefix}-{at}")));
+    let apply =
+        |(&customer, id)| Application { application_id: Some(id), ..Application::new(customer, false) };
+    let applications = Vec::from_iter(customers.iter().zip(ids.iter().map(String::as_str)).map(apply));
+    consortium.client().decide_all(&applications).await.unwrap()
+}
+
+/// Every value is null but the first.
+async fn send_blank_row(consortium: &Consortium, member: &str, customer: &str) {
+    let table =
+        ParquetRecordBatchReaderBuilder::try_new(fs::File::open(consortium.file(member)).unwrap()).unwrap();
+    let names = table.schema().fields().iter().map(|field| field.name().as_str());
+    let names = Vec::from_iter(names.filter(|name| !["customer_id", "default"].contains(name)));
+    let file = consortium.cluster.dir.join("update.csv");
+    fs::write(
+        &file,
+        format!("customer_id,{}\n{customer},1{}\n", names.join(","), ",".repeat(names.len() - 1)),
+    )
+    .unwrap();
+    success(consortium.command(&["update", "--member", member, text(&file)]).await);
+}
+
+async fn book(consortium: &Consortium, choice: &[&str]) -> Book {
+    let (file, mut book) = (consortium.cluster.dir.join("book.parquet"), Book::new());
+    success(consortium.command(&[&["score", "--all", "--out", text(&file)], choice].concat()).await);
+    let reader = ParquetRecordBatchReaderBuilder::try_new(fs::File::open(file).unwrap()).unwrap();
+    for table in reader.build().unwrap().map(Result::unwrap) {
+        for (row, risk) in table["risk"].as_primitive::<Float64Type>().iter().enumerate() {
+            let [id, status, action] =
+                ["customer_id", "status", "action"].map(|it| table[it].as_string::<i32>().value(row));
+            assert_eq!(book.insert(id.into(), json!([risk, status, action])), None);
+        }
+    }
+    book
+}
+
+fn book_of(answers: &[Answer]) -> Book {
+    let known = answers.iter().filter(|it| it.reason.as_deref() != Some("unknown customer"));
+    known.map(|it| (it.customer_id.clone(), json!([it.risk, it.status, it.action]))).collect()
+}
+
+async fn prove(consortium: &Consortium, told: &Answer) {
+    let id = told.decision_id.as_ref().unwrap();
+    let receipt = success(consortium.command(&["decisions", "--receipt", "--decision", id]).await);
+    let proved: Answer = serde_json::from_str(&receipt).unwrap();
+    assert_eq!(&Answer { panels: None, base_risk: None, drivers: None, discounted: None, ..proved }, told);
+
+    let [charter, heads, file] =
+        ["charter.toml", "heads", "receipt"].map(|name| consortium.cluster.dir.join(name));
+    success(
+        consortium
+            .command(&["heads", "--version", &told.version.unwrap().to_string(), "--out", text(&heads)])
+            .await,
+    );
+    fs::write(&file, receipt).unwrap();
+    success(
+        tribunal(&["review", "verify", "--charter", text(&charter), "--heads", text(&heads), text(&file)])
+            .await,
+    );
+}
