@@ -27,6 +27,7 @@ use tokio::time::{Instant, timeout};
 use crate::{
     closing::{Closing, Standing},
     file::{self, File},
+    id_index::Indexer,
     outbox::Outbox,
     segment::{self, Contents, EXTENSION, End, HEADER_BYTES, Identity},
     stream::Stream,
@@ -45,6 +46,7 @@ pub struct Converter {
     /// Has one thread. The allocator gives each thread memory of its own, so a conversion on another thread would
     /// not reuse the last one's. Touching fresh memory can stall the answers for tens of milliseconds.
     pool: Arc<ThreadPool>,
+    indexer: Arc<Mutex<Indexer>>,
     /// The streams whose next file is expected from another copy, and since when.
     awaited: Mutex<BTreeMap<Stream, Instant>>,
 }
@@ -84,7 +86,7 @@ enum Outcome {
 impl Converter {
     pub fn new(outbox: Outbox) -> Result<Self> {
         let pool = ThreadPoolBuilder::new().num_threads(1).thread_name(|_| "log-converter".into()).build()?;
-        Ok(Self { outbox, pool: pool.into(), awaited: Mutex::default() })
+        Ok(Self { outbox, pool: pool.into(), indexer: Arc::default(), awaited: Mutex::default() })
     }
 
     /// Unless it `is_patient`, it waits for no other copy. A segment that cannot be converted holds up only the rest
@@ -126,10 +128,10 @@ impl Converter {
                 return Ok(Outcome::Awaited);
             }
         }
-        let (own, pool) = (segment.clone(), self.pool.clone());
+        let (own, pool, indexer) = (segment.clone(), self.pool.clone(), self.indexer.clone());
         let Converted { files, link, damaged } = match next.zip(fetched) {
             link @ Some(_) => Converted { files: Vec::new(), link, damaged: false },
-            None => blocking(move || pool.install(|| convert(&own, fetched))).await?,
+            None => blocking(move || pool.install(|| convert(&own, fetched, &mut indexer.lock()))).await?,
         };
         for file in files {
             self.outbox.post(file).await;
@@ -190,7 +192,11 @@ fn glance(segment: &Listed, next: Option<u64>) -> Result<Option<(u32, Option<u64
 }
 
 /// Makes no file of decisions if that has been `fetched`.
-fn convert(Listed { stream, first, path, .. }: &Listed, fetched: Option<Digest>) -> Result<Converted> {
+fn convert(
+    Listed { stream, first, path, .. }: &Listed,
+    fetched: Option<Digest>,
+    indexer: &mut Indexer,
+) -> Result<Converted> {
     let (bytes, identity) = (fs::read(path)?, Identity::of(&fs::metadata(path)?));
     let contents = Contents::read(&bytes, identity);
     let (links, segments): (Vec<_>, Vec<_>) = beside(path, stream)?.partition(|it| it.link.is_some());
@@ -203,6 +209,7 @@ fn convert(Listed { stream, first, path, .. }: &Listed, fetched: Option<Digest>)
         last = Some(file.digest);
         files.push(file);
     }
+    files.extend(indexer.add(stream, *first, &contents, goes_on)?);
     if let Some(closing) = Closing::of(contents.standing, contents.end, next, last).filter(|_| !goes_on) {
         files.push(File::of_closing(stream, closing, contents.secret.as_ref()));
     }

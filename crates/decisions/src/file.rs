@@ -2,6 +2,7 @@
 //!
 //! - `<first sequence number>-<rows>-<digest>.parquet`: decisions, the digest of the file before, and a signature;
 //! - `<first sequence number>-<the one after the last>-joined-<digest>.parquet`: many of those, `joined` unchanged;
+//! - `_index-<first sequence number>-<the one after the last>-<digest>.bin`: an `id_index`;
 //! - `_closed-<digest>.json`: a [`Closing`], once a node's copy of the stream has ended;
 //! - `_damaged-<digest>.msgpack`: a segment that could be read only in part, in case more can be saved;
 //! - `_damaged-<digest>.bin`: a file that no longer matched its digest when it left an outbox, likewise.
@@ -16,26 +17,20 @@ use bytes::Bytes;
 use charter::{Digest, Secret};
 use chrono::NaiveDate;
 use cluster::wire;
-use parquet::{
-    arrow::{ArrowWriter, arrow_reader::ParquetRecordBatchReaderBuilder},
-    file::metadata::KeyValue,
-};
+use parquet::file::metadata::KeyValue;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Decision,
     closing::Closing,
-    columns::{self, Rows},
     segment::Contents,
     signing::{self, Proof},
     stream::Stream,
+    table,
 };
 
 pub const FOLDER: &str = "decisions";
 /// The key, in a Parquet file's metadata, of the digest of the file before it.
-const PREVIOUS: &str = "tribunal.previous";
-/// Rows are turned into columns this many at a time, which stay in the processor's cache.
-const TABLE_ROWS: usize = 2048;
+pub const PREVIOUS: &str = "tribunal.previous";
 
 #[derive(Serialize, Deserialize)]
 struct SignedClosing {
@@ -61,6 +56,7 @@ pub struct Name {
 pub enum Kind {
     Decisions { first: u64, rows: u32 },
     Joined { first: u64, end: u64 },
+    Index { first: u64, end: u64 },
     Closing,
     Damaged,
 }
@@ -72,25 +68,9 @@ impl File {
         previous: Option<Digest>,
         segment: &Contents,
     ) -> Result<Self> {
-        let mut rows = Rows { first, ..Rows::default() };
-        let schema = columns::table(stream, &segment.origin, &rows)?.schema();
-        let mut writer = ArrowWriter::try_new(Vec::new(), schema, Some(columns::properties()))?;
-        for group in &segment.groups {
-            let mut decoder = rmp_serde::Deserializer::from_read_ref(group.decisions);
-            for _ in 0..group.rows {
-                if rows.decisions.len() == TABLE_ROWS {
-                    writer.write(&columns::table(stream, &segment.origin, &rows)?)?;
-                    rows.first += TABLE_ROWS as u64;
-                    rows.decisions.clear();
-                    rows.unix_us.clear();
-                }
-                rows.decisions.push(Decision::deserialize(&mut decoder)?);
-                rows.unix_us.push(group.unix_us);
-            }
-        }
-        writer.write(&columns::table(stream, &segment.origin, &rows)?)?;
-        writer.append_key_value_metadata(KeyValue::new(PREVIOUS.into(), previous.map(|it| it.to_string())));
-        let mut bytes = writer.into_inner()?;
+        let groups = segment.groups.iter().map(|group| (group.unix_us, group.rows, group.decisions));
+        let previous = KeyValue::new(PREVIOUS.into(), previous.map(|it| it.to_string()));
+        let mut bytes = table::write((stream, &segment.origin), first, groups, previous)?;
         if let Some(secret) = &segment.secret {
             signing::sign_parquet(&mut bytes, first, secret);
         }
@@ -99,6 +79,10 @@ impl File {
 
     pub fn of_joined(stream: &Stream, rows: Range<u64>, bytes: Vec<u8>) -> Self {
         Self::new(stream, &format!("{:012}-{:012}-joined", rows.start, rows.end), "parquet", bytes.into())
+    }
+
+    pub fn of_index(stream: &Stream, rows: Range<u64>, bytes: Vec<u8>) -> Self {
+        Self::new(stream, &format!("_index-{:012}-{:012}", rows.start, rows.end), "bin", bytes.into())
     }
 
     pub fn of_closing(stream: &Stream, closing: Closing, secret: Option<&Secret>) -> Self {
@@ -140,15 +124,6 @@ impl File {
         let is_proved = proof.is_some_and(|proof| proof.holds(closing.statement(), &stream));
         (is_proved || !stream.is_signed()).then_some(closing)
     }
-
-    /// The digest of the file before this one, and a reader of its decisions.
-    pub fn open(self) -> Result<(Option<Digest>, ParquetRecordBatchReaderBuilder<Bytes>)> {
-        let reader = ParquetRecordBatchReaderBuilder::try_new(self.bytes)?;
-        let mut pairs = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
-        let previous =
-            pairs.find(|pair| pair.key == PREVIOUS).and_then(|pair| pair.value.as_ref()?.parse().ok());
-        Ok((previous, reader))
-    }
 }
 
 impl Name {
@@ -158,6 +133,11 @@ impl Name {
         let kind = match title {
             "_closed" => Kind::Closing,
             "_damaged" => Kind::Damaged,
+            _ if let Some(numbers) = title.strip_prefix("_index-") => {
+                let (first, end) = numbers.split_once('-')?;
+                let (first, end) = (first.parse().ok()?, end.parse().ok()?);
+                (first < end && end < u64::MAX / 2).then_some(Kind::Index { first, end })?
+            }
             numbers => {
                 let (first, rest) = numbers.split_once('-')?;
                 let first = first.parse().ok().filter(|&first| first < u64::MAX / 2)?;
@@ -191,6 +171,14 @@ pub fn numbers(name: &str) -> Option<Range<u64>> {
 pub fn joined_numbers(name: &str) -> Option<Range<u64>> {
     match Name::parse(name)?.kind {
         Kind::Joined { first, end } => Some(first..end),
+        _ => None,
+    }
+}
+
+/// The same for an index.
+pub fn indexed_numbers(name: &str) -> Option<Range<u64>> {
+    match Name::parse(name)?.kind {
+        Kind::Index { first, end } => Some(first..end),
         _ => None,
     }
 }

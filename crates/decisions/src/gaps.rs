@@ -63,6 +63,13 @@ impl<'a> Chain<'a> {
         (self.last, self.last_digest) = (rows, Some(digest));
     }
 
+    /// A file that was not read may overlap others, since nobody has chosen among them.
+    pub fn add_unread(&mut self, rows: Range<u64>) {
+        self.last_digest = None;
+        self.link(rows.start, None);
+        self.last = rows.start..rows.end.max(self.last.end);
+    }
+
     pub fn add_forged(&mut self, rows: Range<u64>) {
         self.coverage.decisions += rows.end - rows.start;
         self.add_untrusted(rows, Loss::Unchained);

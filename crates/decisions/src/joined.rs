@@ -15,6 +15,7 @@ use cluster::{
     blocking,
     store::{Store, StoreError},
 };
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use parquet::{
     arrow::ARROW_SCHEMA_META_KEY,
@@ -27,6 +28,7 @@ use parquet::{
 use crate::file::{self, File, Name};
 
 pub const MAX_FILES: usize = 1024;
+const PARALLEL_FILES: usize = 8;
 const MAGIC: &str = "PAR1\n";
 /// No line of the contents is longer.
 const LINE_BYTES: usize = 128;
@@ -158,13 +160,11 @@ enum Place {
 impl<'a> Shelf<'a> {
     pub async fn of(store: &'a Store, listed: Vec<String>) -> Result<Self, StoreError> {
         let shelf = Self { store, known: Mutex::default() };
-        for name in listed {
-            if file::numbers(&name).is_some() {
-                shelf.known.lock().places.entry(name).or_default().push(Place::Loose);
-            } else {
-                shelf.open_if_joined(name).await?;
-            }
-        }
+        let (loose, others): (Vec<_>, Vec<_>) =
+            listed.into_iter().partition(|name| file::numbers(name).is_some());
+        shelf.known.lock().places.extend(loose.into_iter().map(|name| (name, vec![Place::Loose])));
+        let opening = Vec::from_iter(others.into_iter().map(|name| shelf.open_if_joined(name)));
+        stream::iter(opening).buffered(PARALLEL_FILES).try_collect::<()>().await?;
         Ok(shelf)
     }
 

@@ -140,7 +140,7 @@ impl Folder {
                 Some(Kind::Decisions { .. }) => _ = folder.loose.insert(name.clone()),
                 Some(Kind::Joined { .. }) => folder.joined.push(name.clone()),
                 Some(Kind::Closing) => folder.is_closed = true,
-                Some(Kind::Damaged) | None => {}
+                Some(Kind::Index { .. } | Kind::Damaged) | None => {}
             }
         }
         folder

@@ -13,12 +13,12 @@ use cluster::{
     store::{Store, StoreError},
 };
 use futures::{StreamExt, TryStreamExt, stream};
-use parquet::arrow::ProjectionMask;
 
 use crate::{
-    columns::{self, APPLICATION, CUSTOMER_ID, applications},
-    file::{self, File, Name},
+    columns::{self, APPLICATION, CUSTOMER_ID},
+    file::{self, Name},
     joined::Shelf,
+    opened::Opened,
     repeats::Place,
 };
 
@@ -28,6 +28,8 @@ const MAX_FILES: usize = 2048;
 const MAX_ROWS: usize = 4 << 20;
 const PARALLEL_FILES: usize = 8;
 const CUTOFF: &str = "cutoff";
+/// The columns that an [`Application`] needs beside its customer.
+pub(crate) const TERMS: [&str; 2] = [APPLICATION, CUTOFF];
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Application {
@@ -69,7 +71,9 @@ pub async fn sample(
     let names: Vec<_> = by_size.into_values().flat_map(thin_out).collect();
     let read = stream::iter(names).map(|name| async move {
         let file = shelf.get(&name).await?;
-        Ok(blocking(move || read(file?)).await.unwrap_or_default())
+        Ok(blocking(move || columns::applications(&Opened::of(file?).ok()?, &TERMS).ok())
+            .await
+            .unwrap_or_default())
     });
     let add =
         async |sample: Sample, tables| Ok::<_, StoreError>(blocking(move || sample.with(tables, most)).await);
@@ -80,15 +84,6 @@ pub async fn sample(
         .collect())
 }
 
-fn read(file: File) -> Option<Vec<RecordBatch>> {
-    let (_, reader) = file.open().ok()?;
-    let wanted = ProjectionMask::columns(
-        reader.parquet_schema(),
-        columns::READ.into_iter().chain([APPLICATION, CUTOFF]),
-    );
-    reader.with_projection(wanted).build().ok()?.map(|table| applications(&table.ok()?).ok()).collect()
-}
-
 impl Application {
     /// `None` if a column is absent.
     pub(crate) fn at(table: &RecordBatch, row: usize) -> Option<Self> {
@@ -96,12 +91,11 @@ impl Application {
         let (names, values) =
             (given.keys().as_string_opt::<i32>()?, given.values().as_primitive_opt::<Float64Type>()?);
         let places = given.value_offsets()[row] as usize..given.value_offsets()[row + 1] as usize;
-        // Earlier releases wrote no such column.
-        let cutoffs = table.column_by_name(CUTOFF).and_then(|it| it.as_primitive_opt::<Float64Type>());
+        let cutoffs = table.column_by_name(CUTOFF)?.as_primitive_opt::<Float64Type>()?;
         Some(Self {
             customer: table.column_by_name(CUSTOMER_ID)?.as_string_opt::<i32>()?.value(row).parse().ok()?,
             fields: places.map(|at| (names.value(at).to_owned(), values.value(at))).collect(),
-            cutoff: cutoffs.filter(|it| it.is_valid(row)).map(|it| it.value(row)),
+            cutoff: cutoffs.is_valid(row).then(|| cutoffs.value(row)),
         })
     }
 }

@@ -45,7 +45,7 @@ impl Records {
         if self.bytes.len() >= self.cuts.last().map_or(0, |&(_, bytes)| bytes) + PIECE_BYTES {
             self.cuts.push((self.rows, self.bytes.len()));
         }
-        rmp_serde::encode::write(&mut self.bytes, decision).expect("a vector takes any write");
+        decision.encode(&mut self.bytes);
         self.rows += 1;
     }
 

@@ -3,19 +3,16 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::Write,
-    ops::Range,
     sync::Arc,
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use arrow_array::{ArrayRef, BooleanArray, RecordBatch, cast::AsArray, types::UInt64Type};
+use arrow_array::{ArrayRef, RecordBatch, cast::AsArray, types::UInt64Type};
 use arrow_json::{WriterBuilder, writer::LineDelimited};
-use arrow_select::filter::filter_record_batch;
 use charter::{CustomerId, Digest, Version};
 use chrono::NaiveDate;
 use cluster::{blocking, store::Store};
 use futures::{StreamExt, TryStreamExt, stream};
-use parquet::{arrow::ArrowWriter, file::metadata::KeyValue};
 use rayon::prelude::*;
 use serde_json::{Map, Value};
 
@@ -23,18 +20,21 @@ use crate::{
     DecisionId,
     closing::Closing,
     columns::{self, APPLICATION_ID, CUSTOMER_ID, Logged},
+    export::{Export, Share},
     file::{self, FOLDER, File, Kind, Name},
     gaps::{Chain, Coverage, Gap, Loss},
     index,
-    joined::Shelf,
-    recent::Application,
+    opened::Opened,
+    plan::{Clue, Part, Plan, Step},
+    recent::{Application, TERMS},
     repeats::Repeats,
     stream::Stream,
 };
 
+const PARALLEL_STREAMS: usize = 16;
 const PARALLEL_FILES: usize = 8;
-/// The key, in an export's metadata, of its [`Coverage`] as JSON.
-const COVERAGE: &str = "tribunal.coverage";
+/// A look-up keeps next to nothing of each file.
+const PARALLEL_FILES_OF_A_LOOK_UP: usize = 32;
 
 /// Which decisions are wanted. They come stream by stream, in the order in which the streams began.
 #[derive(Clone, Default)]
@@ -73,45 +73,41 @@ pub struct Witnessed {
 /// What the store holds of one stream.
 #[derive(Default)]
 struct Inventory {
-    /// Its files of decisions, joined or not.
     names: Vec<String>,
-    closings: Vec<Closing>,
     /// It is no stream, but stands for a day whose list is lost.
     is_unlisted: bool,
 }
 
-struct Part {
-    name: String,
-    rows: Range<u64>,
-    digest: Digest,
-}
-
 /// A file that matches the digest in its name.
-struct Found {
+struct Found<T> {
     previous: Option<Digest>,
     is_forged: bool,
-    /// Those of its decisions that are wanted.
-    tables: Vec<RecordBatch>,
+    /// What was made of its wanted decisions.
+    share: T,
+}
+
+/// What a search makes of each file, on any thread. It is told whether the stream's key has signed the file.
+type Make<T> = fn(&Opened, bool) -> Result<T>;
+
+/// Which of a file's rows are wanted.
+struct Filter {
+    sequence: Option<u64>,
+    /// Columns, and the text that each must have.
+    texts: Vec<(&'static str, String)>,
 }
 
 impl Search {
     /// Writes one JSON object a line.
-    pub async fn print(&self, store: &Store, out: impl Write) -> Result<Coverage> {
-        let mut writer = WriterBuilder::new().with_explicit_nulls(true).build::<_, LineDelimited>(out);
-        let coverage =
-            self.each(store, |table| Ok(writer.write(&columns::with_decision_ids(&table)?)?)).await?;
-        writer.finish()?;
-        Ok(coverage)
+    pub async fn print(&self, store: &Store, mut out: impl Write) -> Result<Coverage> {
+        self.each(store, |file, _| json_lines(&columns::for_users(file)?), |lines| Ok(out.write_all(&lines)?))
+            .await
     }
 
     /// Writes one Parquet file, which states its gaps in its metadata. Also returns how many rows it has.
     pub async fn export(&self, store: &Store, out: impl Write + Send) -> Result<(u64, Coverage)> {
-        let schema = columns::with_decision_ids(&RecordBatch::new_empty(columns::schema()?))?.schema();
-        let mut writer = ArrowWriter::try_new(out, schema, Some(columns::properties()))?;
-        let coverage =
-            self.each(store, |table| Ok(writer.write(&columns::with_decision_ids(&table)?)?)).await?;
-        writer.append_key_value_metadata(KeyValue::new(COVERAGE.into(), serde_json::to_string(&coverage)?));
-        Ok((writer.close()?.file_metadata().num_rows() as u64, coverage))
+        let mut export = Export::to(out)?;
+        let coverage = self.each(store, Share::of, |share| export.add(share)).await?;
+        Ok((export.finish(&coverage)?, coverage))
     }
 
     /// The first record of an answer under this version and revision, as [`Self::print`] would write it.
@@ -121,8 +117,8 @@ impl Search {
         version: Version,
         revision: u64,
     ) -> Result<Option<Map<String, Value>>> {
-        let mut writer = WriterBuilder::new().with_explicit_nulls(true).build::<_, LineDelimited>(Vec::new());
-        let take = |table: RecordBatch| {
+        let mut line = Vec::new();
+        let mut take = |table: RecordBatch| {
             let column = |name| table.column_by_name(name).context("a file of the log lacks a column");
             let (versions, revisions, risks) = (column("version")?, column("revision")?, column("risk")?);
             let number = |column: &ArrayRef, row| Some(column.as_primitive_opt::<UInt64Type>()?.value(row));
@@ -131,11 +127,13 @@ impl Search {
                     && number(versions, row).zip(number(revisions, row)) == Some((version.0, revision))
             };
             let Some(row) = (0..table.num_rows()).find(is_wanted) else { return Ok(()) };
-            writer.write(&table.slice(row, 1))?;
+            line = json_lines(&[table.slice(row, 1)])?;
             bail!("the search need go no further")
         };
-        let searched = self.each(store, take).await;
-        match &writer.into_inner()[..] {
+        let searched = self
+            .each(store, |file, _| file.whole(), |tables| tables.into_iter().try_for_each(&mut take))
+            .await;
+        match &line[..] {
             [] => searched.map(|_| None),
             line => Ok(serde_json::from_slice(line)?),
         }
@@ -143,7 +141,7 @@ impl Search {
 
     /// Reads every file, only to check it.
     pub async fn check(&self, store: &Store) -> Result<Coverage> {
-        self.each(store, |_| Ok(())).await
+        self.each(store, |_, _| Ok(()), Ok).await
     }
 
     /// The same, for a log that is being written. A stream may begin between the witness's word and the listing of the
@@ -162,7 +160,8 @@ impl Search {
             streams.retain(|stream, _| unknown.contains(stream) && later.witnessed.begun.contains(stream));
             coverage.gaps.retain(|gap| !streams.contains_key(&gap.stream));
             coverage.recovered.retain(|stream| !streams.contains_key(stream));
-            let Coverage { gaps, open, recovered, .. } = later.each_of(store, streams, |_| Ok(())).await?;
+            let Coverage { gaps, open, recovered, .. } =
+                later.each_of(store, streams, |_, _| Ok(()), Ok).await?;
             coverage.gaps.extend(gaps);
             coverage.open.extend(open);
             coverage.recovered.extend(recovered);
@@ -191,14 +190,17 @@ impl Search {
         mut take: impl FnMut(Logged<'_>) -> Result<()>,
     ) -> Result<Coverage> {
         let mut repeats = Repeats::new();
-        let sort = |table| {
-            let table = columns::applications(&table)?;
-            let answers = columns::read(&table).context("a file of the log lacks a column")?;
-            let mut challenges = self.challenge(&table).into_iter();
+        let mut sort = |table: &RecordBatch| {
+            let answers = columns::read(table).context("a file of the log lacks a column")?;
+            let mut challenges = self.challenge(table).into_iter();
             let mut answers = answers.map(|it| Logged { challenger: challenges.next().flatten(), ..it });
             answers.try_for_each(|it| if it.application_id.is_some() { repeats.add(&it) } else { take(it) })
         };
-        let coverage = self.each(store, sort).await?;
+        let applications: Make<_> = match self.challenger {
+            Some(_) => |file, _| columns::applications(file, &TERMS),
+            None => |file, _| columns::applications(file, &[]),
+        };
+        let coverage = self.each(store, applications, |tables| tables.iter().try_for_each(&mut sort)).await?;
         repeats.for_each_last(take).map(|()| coverage)
     }
 
@@ -209,44 +211,97 @@ impl Search {
         rows.map(|row| challenger(Application::at(table, row)?)).collect()
     }
 
-    async fn each(&self, store: &Store, take: impl FnMut(RecordBatch) -> Result<()>) -> Result<Coverage> {
-        self.each_of(store, self.inventories(store).await?, take).await
+    async fn each<T: Send + 'static>(
+        &self,
+        store: &Store,
+        make: Make<T>,
+        take: impl FnMut(T) -> Result<()>,
+    ) -> Result<Coverage> {
+        self.each_of(store, self.inventories(store).await?, make, take).await
     }
 
-    async fn each_of(
+    async fn each_of<T: Send + 'static>(
         &self,
         store: &Store,
         streams: BTreeMap<Stream, Inventory>,
-        mut take: impl FnMut(RecordBatch) -> Result<()>,
+        make: Make<T>,
+        mut take: impl FnMut(T) -> Result<()>,
     ) -> Result<Coverage> {
+        let plans =
+            stream::iter(&streams).map(|(stream, inventory)| self.plan(store, stream, &inventory.names));
+        let plans: Vec<_> = plans.buffered(PARALLEL_STREAMS).try_collect().await?;
+        let filter = Arc::new(self.filter());
+        let read = async |(plan, part): (&Plan<'_>, &Part)| {
+            let (file, filter) = (plan.shelf.get(&part.name).await?, filter.clone());
+            anyhow::Ok(blocking(move || filter.read(file?, make).ok()).await)
+        };
+        let parts = plans.iter().flat_map(|(plan, _)| plan.parts().map(move |part| (plan, part)));
+        let at_once = if self.clue().is_some() { PARALLEL_FILES_OF_A_LOOK_UP } else { PARALLEL_FILES };
+        let mut files = stream::iter(parts).map(read).buffered(at_once);
+
         let mut coverage = Coverage::default();
-        for (stream, inventory) in streams {
+        for ((stream, inventory), (plan, closing)) in streams.iter().zip(&plans) {
             if inventory.is_unlisted {
-                coverage.gaps.push(Gap { stream, from: 0, until: None, loss: Loss::Unlisted });
+                coverage.gaps.push(Gap {
+                    stream: stream.clone(),
+                    from: 0,
+                    until: None,
+                    loss: Loss::Unlisted,
+                });
                 continue;
             }
-            let logged = self.witnessed.logged.get(&stream).copied().unwrap_or_default();
-            let closing = Closing::proven(&inventory.closings, logged);
-            let mut chain = Chain::new(&stream, &mut coverage);
-            let shelf = Shelf::of(store, inventory.names).await?;
-            let parts = stream::iter(self.choose(&shelf, closing).await?);
-            let read = async |part: Part| self.read(&shelf, &part).await.map(|found| (part, found));
-            let mut files = parts.map(read).buffered(PARALLEL_FILES);
-            while let Some((part, found)) = files.try_next().await? {
-                match found {
-                    Some(Found { previous, is_forged, tables }) => {
-                        match is_forged {
-                            true => chain.add_forged(part.rows),
-                            false => chain.add_intact(part.rows, part.digest, previous),
+            let mut chain = Chain::new(stream, &mut coverage);
+            for step in &plan.steps {
+                match step {
+                    Step::Skip(rows) => chain.add_unread(rows.clone()),
+                    Step::Read(Part { rows, digest, .. }) => match files.try_next().await?.flatten() {
+                        Some(Found { previous, is_forged, share }) => {
+                            match is_forged {
+                                true => chain.add_forged(rows.clone()),
+                                false => chain.add_intact(rows.clone(), *digest, previous),
+                            }
+                            take(share)?;
                         }
-                        tables.into_iter().try_for_each(&mut take)?;
-                    }
-                    None => chain.add_damaged(part.rows),
+                        None => chain.add_damaged(rows.clone()),
+                    },
                 }
             }
-            chain.end(closing, logged, self.witnessed.open.get(&stream).copied());
+            chain.end(*closing, self.logged(stream), self.witnessed.open.get(stream).copied());
         }
         Ok(coverage)
+    }
+
+    /// Also returns the record that proves where the stream ended.
+    async fn plan<'a>(
+        &self,
+        store: &'a Store,
+        stream: &Stream,
+        names: &[String],
+    ) -> Result<(Plan<'a>, Option<Closing>)> {
+        let closing = Closing::proven(&closings(store, names).await?, self.logged(stream));
+        Ok((Plan::of(store, (stream, names), closing, self.clue()).await?, closing))
+    }
+
+    fn logged(&self, stream: &Stream) -> u64 {
+        self.witnessed.logged.get(stream).copied().unwrap_or_default()
+    }
+
+    fn clue(&self) -> Option<Clue<'_>> {
+        let id = self.application_id.as_deref().or(self.customer.as_ref().map(CustomerId::as_str));
+        self.decision.map(|decision| Clue::Sequence(decision.sequence)).or(id.map(Clue::Id))
+    }
+
+    fn filter(&self) -> Filter {
+        let customer = self.customer.map(|customer| customer.to_string());
+        let texts = [
+            (APPLICATION_ID, self.application_id.clone()),
+            (CUSTOMER_ID, customer),
+            ("token", self.token.clone()),
+        ];
+        Filter {
+            sequence: self.decision.map(|decision| decision.sequence),
+            texts: texts.into_iter().filter_map(|(column, text)| Some((column, text?))).collect(),
+        }
     }
 
     /// Every stream that has left any trace.
@@ -266,122 +321,74 @@ impl Search {
             }
         }
         for name in store.list(&folder).await? {
-            let Some(Name { stream, kind, .. }) = Name::parse(&name) else {
+            let Some(Name { stream, .. }) = Name::parse(&name) else {
                 tracing::warn!("{name} is not a file of the decision log, and is left out");
                 continue;
             };
-            let inventory = streams.entry(stream).or_default();
-            match kind {
-                Kind::Decisions { .. } | Kind::Joined { .. } => inventory.names.push(name),
-                Kind::Closing => inventory.closings.extend(closing(store, &name).await?),
-                Kind::Damaged => {}
-            }
+            streams.entry(stream).or_default().names.push(name);
         }
         streams.retain(|stream, _| is_wanted(stream.day));
         ensure!(!streams.is_empty(), "the bank's store has no decisions under {folder}/");
         streams.retain(|stream, _| self.decision.is_none_or(|id| id.is_in(stream)));
         Ok(streams)
     }
-
-    /// One file for each place in the stream: the one that the next names, or else the longest.
-    async fn choose(&self, shelf: &Shelf<'_>, closing: Option<Closing>) -> Result<Vec<Part>> {
-        // An old disk can add a second file that starts at the same sequence number.
-        let mut parts = BTreeMap::<u64, Vec<Part>>::new();
-        for part in shelf.names().into_iter().filter_map(Part::named) {
-            parts.entry(part.rows.start).or_default().push(part);
-        }
-        let mut chosen: Vec<Part> = Vec::new();
-        for rivals in parts.into_values().rev() {
-            let named = match chosen.last() {
-                _ if rivals.len() == 1 => None,
-                Some(next) => self.read(shelf, next).await?.and_then(|found| found.previous),
-                None => closing.and_then(|closing| closing.last),
-            };
-            // An old image of a disk can make a closing record for a file that was cut short.
-            let trusted = |part: &Part| Some(part.digest) == named && closing.is_none_or(|it| !it.recovered);
-            let rank = |part: &Part| (trusted(part), part.rows.end, Some(part.digest) == named);
-            chosen.extend(rivals.into_iter().max_by_key(rank));
-        }
-        chosen.reverse();
-        Ok(chosen)
-    }
-
-    /// `None` if the file is damaged, or has just been deleted.
-    async fn read(&self, shelf: &Shelf<'_>, part: &Part) -> Result<Option<Found>> {
-        let Some(file) = shelf.get(&part.name).await? else { return Ok(None) };
-        let rows = part.rows.end - part.rows.start;
-        let customer = self.customer.map(|customer| customer.to_string());
-        let wanted = [
-            (CUSTOMER_ID, customer),
-            (APPLICATION_ID, self.application_id.clone()),
-            ("token", self.token.clone()),
-        ];
-        let sequence = self.decision.map(|id| id.sequence);
-        let own = ("stream", Name::parse(&part.name).map(|name| name.stream.to_string()));
-        Ok(blocking(move || {
-            let mut is_forged = file.is_forged();
-            let (previous, reader) = file.open().ok()?;
-            (reader.metadata().file_metadata().num_rows() as u64 == rows).then_some(())?;
-            let schema = columns::schema().ok()?;
-            let mut tables = Vec::new();
-            for table in reader.build().ok()? {
-                let table = columns::brought_up_to_date(&table.ok()?, &schema).ok()?;
-                // Anyone can add a stream, but its rows must not pass for those of another.
-                is_forged |= keep_equal(table.clone(), &own).ok()?.num_rows() < table.num_rows();
-                tables.push(wanted.iter().try_fold(keep_numbered(table, sequence)?, keep_equal).ok()?);
-            }
-            Some(Found { previous, is_forged, tables })
-        })
-        .await)
-    }
 }
 
-impl Part {
-    fn named(name: String) -> Option<Self> {
-        Some(Self { rows: file::numbers(&name)?, digest: Name::parse(&name)?.digest, name })
+impl Filter {
+    /// Fails if the file is damaged.
+    fn read<T>(&self, file: File, make: Make<T>) -> Result<Found<T>> {
+        let Some(Name { stream, kind: Kind::Decisions { first, rows }, .. }) = Name::parse(&file.name) else {
+            bail!("it holds no decisions");
+        };
+        let (lacks_signature, mut file) = (file.is_forged(), Opened::of(file)?);
+        ensure!(file.rows() == rows as usize, "its name counts other rows");
+        if let Some(sequence) = self.sequence {
+            file.want_row(sequence.checked_sub(first));
+        }
+        self.texts.iter().try_for_each(|(column, text)| file.keep_equal(column, text))?;
+        // Anyone can add a stream, but its rows must not pass for those of another.
+        let is_forged = lacks_signature || !file.all_equal("stream", &stream.to_string())?;
+        Ok(Found {
+            previous: file.previous(),
+            is_forged,
+            share: make(&file, stream.is_signed() && !is_forged)?,
+        })
     }
 }
 
 /// Whether the store has a stream's first `logged` decisions, and unless it is `open`, its closing record.
 /// This reads no decisions, so it is cheap enough to wait on.
 pub async fn has_arrived(store: &Store, stream: &Stream, logged: u64, open: bool) -> Result<bool> {
-    let (mut end, mut closings) = (0, Vec::new());
-    for name in store.list(&format!("{}/{stream}", file::folder(stream.day))).await? {
-        match Name::parse(&name).map(|name| name.kind) {
-            Some(Kind::Decisions { first, rows }) => end = end.max(first + u64::from(rows)),
-            Some(Kind::Joined { end: joined, .. }) => end = end.max(joined),
-            Some(Kind::Closing) => closings.extend(closing(store, &name).await?),
-            _ => {}
-        }
-    }
+    let names = store.list(&format!("{}/{stream}", file::folder(stream.day))).await?;
+    let (end, closings) = (end(&names), closings(store, &names).await?);
     Ok(end >= logged && (open || Closing::proven(&closings, logged).is_some_and(|it| it.decisions >= end)))
 }
 
 /// How many decisions this day has had, by the names of its files alone.
 pub async fn count(store: &Store, day: NaiveDate) -> Result<u64> {
-    let end = |name: &String| Some(file::numbers(name).or_else(|| file::joined_numbers(name))?.end);
     let names = store.list(&file::folder(day)).await?;
-    let streams = names.chunk_by(|a, b| file::folder_of(a) == file::folder_of(b));
-    Ok(streams.filter_map(|names| names.iter().filter_map(end).max()).fold(0, u64::saturating_add))
+    Ok(names.chunk_by(|a, b| file::folder_of(a) == file::folder_of(b)).map(end).fold(0, u64::saturating_add))
 }
 
-/// The rows that have this text in this column, or all of them if there is no text.
-fn keep_equal(table: RecordBatch, (column, text): &(&str, Option<String>)) -> Result<RecordBatch> {
-    let Some(text) = text else { return Ok(table) };
-    let texts = table.column_by_name(column).and_then(|texts| texts.as_string_opt::<i32>());
-    let equal = BooleanArray::from_unary(texts.context("a column is absent")?, |found| found == text);
-    Ok(filter_record_batch(&table, &equal)?)
+fn json_lines(tables: &[RecordBatch]) -> Result<Vec<u8>> {
+    let mut writer = WriterBuilder::new().with_explicit_nulls(true).build::<_, LineDelimited>(Vec::new());
+    tables.iter().try_for_each(|table| writer.write(table))?;
+    Ok(writer.into_inner())
 }
 
-/// The same for a sequence number.
-fn keep_numbered(table: RecordBatch, sequence: Option<u64>) -> Option<RecordBatch> {
-    let Some(sequence) = sequence else { return Some(table) };
-    let numbers = table.column_by_name("sequence")?.as_primitive_opt::<UInt64Type>()?;
-    filter_record_batch(&table, &BooleanArray::from_unary(numbers, |found| found == sequence)).ok()
+/// The number after the last that one stream's files hold.
+fn end(names: &[String]) -> u64 {
+    let numbers = names.iter().filter_map(|name| file::numbers(name).or_else(|| file::joined_numbers(name)));
+    numbers.map(|numbers| numbers.end).max().unwrap_or_default()
 }
 
-/// A damaged or forged record counts as absent.
-async fn closing(store: &Store, name: &str) -> Result<Option<Closing>> {
-    let file = store.get(name).await?.and_then(|bytes| File::checked(name, bytes));
-    Ok(file.and_then(|file| file.closing()))
+/// The closing records among one stream's files. A damaged or forged one counts as absent.
+async fn closings(store: &Store, names: &[String]) -> Result<Vec<Closing>> {
+    let mut closings = Vec::new();
+    for name in
+        names.iter().filter(|name| Name::parse(name).is_some_and(|it| matches!(it.kind, Kind::Closing)))
+    {
+        closings.extend(store.get(name).await?.and_then(|bytes| File::checked(name, bytes)?.closing()));
+    }
+    Ok(closings)
 }

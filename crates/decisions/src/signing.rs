@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::stream::Stream;
 
 const KEY_BYTES: usize = 32;
-const PROOF_BYTES: usize = KEY_BYTES + 64;
+pub const PROOF_BYTES: usize = KEY_BYTES + 64;
 /// A Parquet file ends in its footer, the footer's length, and the magic word.
 const TRAILER_BYTES: usize = 8;
 
@@ -25,6 +25,17 @@ impl Proof {
         Self { key: PublicKey::of(secret), signature: Signature::on_decisions(statement, secret) }
     }
 
+    pub fn from_bytes(bytes: &[u8; PROOF_BYTES]) -> Option<Self> {
+        Some(Self {
+            key: PublicKey(*bytes.first_chunk::<KEY_BYTES>()?),
+            signature: Signature(*bytes.last_chunk()?),
+        })
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [&self.key.0[..], &self.signature.0].concat()
+    }
+
     pub fn holds(&self, statement: Digest, stream: &Stream) -> bool {
         stream.names(&self.key) && self.key.has_signed_decisions(statement, &self.signature)
     }
@@ -33,17 +44,15 @@ impl Proof {
 /// Puts the proof just before the footer, where no reader of Parquet looks. `first` is the first sequence number.
 pub fn sign_parquet(bytes: &mut Vec<u8>, first: u64, secret: &Secret) {
     let at = footer_start(bytes).expect("we have just written this file");
-    let Proof { key, signature } = Proof::of(parquet_statement(first, bytes.split_at(at)), secret);
-    bytes.splice(at..at, key.0.into_iter().chain(signature.0));
+    let proof = Proof::of(parquet_statement(first, bytes.split_at(at)), secret);
+    bytes.splice(at..at, proof.to_bytes());
 }
 
 pub fn is_signed_parquet(bytes: &[u8], first: u64, stream: &Stream) -> bool {
     let holds = || {
         let (start, footer) = bytes.split_at(footer_start(bytes)?);
         let (body, proof) = start.split_last_chunk::<PROOF_BYTES>()?;
-        let (key, signature) =
-            (PublicKey(*proof.first_chunk::<KEY_BYTES>()?), Signature(*proof.last_chunk()?));
-        Some(Proof { key, signature }.holds(parquet_statement(first, (body, footer)), stream))
+        Some(Proof::from_bytes(proof)?.holds(parquet_statement(first, (body, footer)), stream))
     };
     holds() == Some(true)
 }

@@ -21,7 +21,6 @@ pub mod strict_json;
 mod versions;
 mod view;
 
-pub use answer::Status;
 use std::{sync::Arc, time::Duration};
 
 use cluster::{Node, config::GatewayConfig, ledger::Ledger};

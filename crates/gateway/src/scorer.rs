@@ -3,6 +3,7 @@
 
 use std::{ops::Range, sync::Arc};
 
+use arrayvec::ArrayVec;
 use bundle::{Bundle, Snapshot};
 use charter::{Charter, FieldValues, MemberSet, Row};
 use decisions::{Decision, DecisionId};
@@ -105,7 +106,7 @@ impl Judged {
         let members = self.view.iter().flat_map(|view| &view.charter().members).map(|it| it.name.as_str());
         let (count, width) =
             (members.clone().count(), self.snapshot().map_or(0, Snapshot::contribution_bytes));
-        let members = if members.clone().eq(usual) { Vec::new() } else { members.collect() };
+        let members = if members.clone().eq(usual) { ArrayVec::new() } else { members.collect() };
         self.all().enumerate().filter_map(move |(at, answer)| {
             let Terms { version, revision, charter, .. } = answer.terms()?;
             let (asked, verdict, alerts) = (answer.asked, answer.verdict(), answer.alerts());
@@ -115,28 +116,16 @@ impl Judged {
                 customer_id: asked.customer.as_str(),
                 version,
                 revision,
-                status: answer.status().name(),
-                prediction: answer.prediction(),
-                action: answer.action().name(),
-                risk: verdict.map(|verdict| verdict.risk),
-                risk_bounds: verdict.map(|verdict| verdict.risk_bounds),
-                could_flip: answer.could_flip(),
+                outcome: match &answer.outcome.ruling {
+                    Ok(ruling) => Ok(decisions::Outcome::new(ruling.verdict, ruling.advice)),
+                    Err(refusal) => Err(refusal.reason()),
+                },
                 missing: answer.outcome.missing,
-                replay: alerts.replay,
-                anomaly: alerts.anomaly,
-                no_record: alerts.no_record,
-                reason: answer.refusal().map(Refusal::reason),
-                offer: answer.offer().map(|offer| [offer.risk, offer.limit]),
-                within_grace: answer.is_within_grace(),
+                alerts,
                 application: asked.field_values(charter).named(charter).collect(),
-                incomplete: alerts.incomplete,
-                out_of_range: alerts.out_of_range,
-                withdrawn: alerts.withdrawn,
-                holds_against: answer.holds_against(),
-                unknown_to: alerts.unknown_to,
                 contributions: verdict.map_or(&[], |_| &self.contributions[at * width..][..width]),
-                positions: self.positions[at * count..][..count].into(),
-                positions_name_rows: true,
+                positions: self.positions[at * count..][..count].iter().copied().collect(),
+                positions_are_cursors: false,
                 cutoff: asked.cutoff,
                 members: members.clone(),
             })

@@ -23,7 +23,7 @@ impl Site {
         mirror.unwrap().joiner()
     }
 
-    async fn join_all(&self) {
+    pub async fn join_all(&self) {
         let mut joiner = self.joiner("mirror").await;
         for _ in 0..3 {
             joiner.round().await.unwrap();

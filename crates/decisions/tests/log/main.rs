@@ -1,7 +1,9 @@
 //! The log from `record` to a search, with crashes, and with harm done to the disk and the store.
 
+mod files;
 mod joining;
 mod lists;
+mod look_ups;
 mod mirrors;
 
 use std::{
@@ -24,9 +26,15 @@ use cluster::{
     wire::mirror::Synced,
 };
 use decisions::{
-    Counts, Decision, Log, Loss, Origin, Progress, Search, Settings, Stream, Unavailable, Witnessed, recent,
+    Counts, Decision, Log, Loss, Origin, Outcome, Progress, Search, Settings, Status, Stream, Unavailable,
+    Witnessed, recent,
 };
 use futures::StreamExt;
+use model::{
+    alerts::Alerts,
+    offer::{Action, Advice, Offer},
+    verdict::Prediction,
+};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
@@ -127,39 +135,32 @@ impl Site {
     }
 }
 
+const APPROVAL: Outcome = Outcome {
+    status: Status::Certified,
+    prediction: Prediction::Approve,
+    risk: 0.1,
+    risk_bounds: [0.05, 0.11],
+    could_flip: MemberSet::EMPTY,
+    holds_against: None,
+    advice: Advice { offer: Offer { risk: 0.105, limit: 1.0 }, action: Action::Approve, within_grace: false },
+};
+
 fn decision(customer_id: &str) -> Decision<'_> {
-    let nobody = MemberSet::EMPTY;
     Decision {
-        members: Vec::new(),
-        token: "branch",
-        application_id: None,
         customer_id,
+        application_id: None,
+        token: "branch",
+        application: Default::default(),
+        cutoff: None,
         version: Version(1),
         revision: Revision(0),
-        positions: Default::default(),
-        positions_name_rows: true,
-        status: "certified",
-        prediction: Some("approve"),
-        action: "approve",
-        risk: Some(0.1),
-        risk_bounds: Some([0.05, 0.11]),
-        could_flip: nobody,
-        missing: nobody,
-
-        replay: nobody,
-        anomaly: nobody,
-        no_record: false,
-        withdrawn: MemberSet::EMPTY,
-        reason: None,
-        offer: Some([0.105, 1.0]),
-        within_grace: false,
-        application: Default::default(),
-        incomplete: false,
-        out_of_range: false,
+        members: Default::default(),
+        outcome: Ok(APPROVAL),
+        missing: MemberSet::EMPTY,
+        alerts: Alerts::default(),
         contributions: &[],
-        holds_against: None,
-        unknown_to: MemberSet::EMPTY,
-        cutoff: None,
+        positions: Default::default(),
+        positions_are_cursors: false,
     }
 }
 
@@ -210,8 +211,8 @@ async fn decisions_are_found_by_day_customer_and_application_with_every_alert() 
     let yesterday = stream_of(&log);
     NOW_US.store(MIDNIGHT_US, SeqCst);
     let (replay, anomaly) = (MemberSet::only(MemberId(2)), MemberSet::all(2));
-    let alerted =
-        Decision { replay, anomaly, no_record: true, application_id: Some("A-1"), ..decision("4999") };
+    let alerts = Alerts { replay, anomaly, no_record: true, ..Alerts::default() };
+    let alerted = Decision { alerts, application_id: Some("A-1"), ..decision("4999") };
     log.record([decision("7"), alerted].into_iter()).await.unwrap();
     stop(log).await;
 
@@ -664,12 +665,12 @@ async fn a_sample_of_recent_applicants_has_each_once_and_no_token_crowds_another
     let log = site.start(&[0..500, 0..20]).await;
     let loan = Decision {
         token: "broker",
-        application: vec![("amount", 900.0)],
+        application: [("amount", 900.0)].into_iter().collect(),
         cutoff: Some(0.2),
         ..decision("11")
     };
-    let refused = Decision { token: "broker", risk: None, ..decision("x") };
-    let superseded = Decision { application: vec![("amount", 100.0)], ..loan.clone() };
+    let refused = Decision { token: "broker", outcome: Err("unknown customer"), ..decision("x") };
+    let superseded = Decision { application: [("amount", 100.0)].into_iter().collect(), ..loan.clone() };
     log.record([superseded, loan, refused, Decision { token: "operator", ..decision("12") }].into_iter())
         .await
         .unwrap();

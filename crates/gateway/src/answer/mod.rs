@@ -5,12 +5,13 @@ mod schema;
 
 use charter::{Charter, MemberId, MemberSet, Revision, TopLayer, Version};
 use decisions::DecisionId;
+pub use decisions::Status;
 use model::{
     Layout,
     alerts::Alerts,
     offer::{Action, Offer},
     scoring::Ruling,
-    verdict::{Prediction, Standing, Verdict},
+    verdict::{Prediction, Verdict},
 };
 
 pub use self::schema::AnswerJson;
@@ -56,33 +57,6 @@ pub enum Refusal {
     CatchingUp,
     /// The answer could not be recorded on this gateway's disk, or on any mirror's.
     LogUnavailable,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Status {
-    Certified,
-    Anchored,
-    Flagged,
-    Degraded,
-    Refused,
-}
-
-impl Status {
-    pub const ALL: [Self; 5] =
-        [Self::Certified, Self::Anchored, Self::Flagged, Self::Degraded, Self::Refused];
-
-    pub fn of(standing: Standing) -> Self {
-        match standing {
-            Standing::Certified(_) => Self::Certified,
-            Standing::Anchored(_) => Self::Anchored,
-            Standing::Flagged { .. } => Self::Flagged,
-            Standing::Degraded { .. } => Self::Degraded,
-        }
-    }
-
-    pub fn name(self) -> &'static str {
-        ["certified", "anchored", "flagged", "degraded", "refused"][self as usize]
-    }
 }
 
 impl Refusal {

@@ -7,7 +7,7 @@ use arrow_array::{ArrayRef, Float64Array, RecordBatch, StringArray, builder::Str
 use charter::{FieldValues, Row};
 use cluster::files::Readers;
 use control::operator::{Book, Choice, Names};
-use gateway::Status;
+use decisions::Status;
 use model::offer::Action;
 use parquet::{
     arrow::{
