@@ -56,6 +56,8 @@ pub struct Bundle {
     /// One entry for each member, in the charter's order.
     members: Vec<SealedRows>,
     alerts: SealedRows,
+    /// The head that the last receipt cited, as the next is likely to.
+    cited: parking_lot::Mutex<Option<entries::SignedHead>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -172,7 +174,18 @@ impl Bundle {
         }
 
         let (recipe, bank_keys) = (Recipe::of(&charter), entries::bank_keys(&charter, trusted));
-        Ok(Self { publication, charter, bank_keys, layout, roster, heads, recipe, members, alerts })
+        Ok(Self {
+            publication,
+            charter,
+            bank_keys,
+            layout,
+            roster,
+            heads,
+            recipe,
+            members,
+            alerts,
+            cited: None.into(),
+        })
     }
 
     pub fn version(&self) -> Version {

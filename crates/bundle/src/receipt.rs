@@ -92,7 +92,7 @@ pub enum NoReceipt {
 }
 
 impl Snapshot {
-    /// Making a receipt hashes a page of every seal, so keep it off the threads that serve. After updates it also reads
+    /// Making a receipt may hash a page of every seal, so keep it off the threads that serve. After updates it also reads
     /// the entries that it cites from the bank's store, since their signatures are not kept in memory.
     pub async fn receipt(&self, row: Row, store: &Store) -> Result<Receipt, NoReceipt> {
         let (shelf, charter) = (Shelf(store.clone()), &self.bundle.charter);
@@ -119,8 +119,15 @@ impl Snapshot {
         if self.revision == Revision(0) {
             return Ok(None);
         }
+        let is_ours = |it: &SignedHead| (it.head.revision, it.head.digest) == (self.revision, self.entry);
+        if let Some(head) = self.bundle.cited.lock().clone().filter(is_ours) {
+            return Ok(Some(head));
+        }
         let head = Shelf(store.clone()).find(self.revision).await?.signed_head();
-        head.filter(|it| it.is_by(&self.bundle.bank_keys)).map(Some).ok_or(ReadError::Lost(self.revision))
+        let head =
+            head.filter(|it| it.is_by(&self.bundle.bank_keys)).ok_or(ReadError::Lost(self.revision))?;
+        *self.bundle.cited.lock() = Some(head.clone());
+        Ok(Some(head))
     }
 
     /// Cites the entry of the revision `source`, or else the seal.

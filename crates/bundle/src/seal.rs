@@ -10,7 +10,7 @@
 //!
 //! The bank seals the alerts in the same way, so a receipt shows nobody else's alerts either.
 
-use std::{io, ops::Range};
+use std::{io, ops::Range, sync::OnceLock};
 
 use bytes::Bytes;
 use charter::{Contents, Digest, Fingerprint, Manifest, MemberId, Row, Seal, Secret};
@@ -23,11 +23,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BundleError,
-    excerpt::{self, Tree},
+    excerpt::{self, Chunks, Tree},
 };
 
 const PAGE_ROWS: usize = 1024;
 const HASH_BYTES: usize = 32;
+/// A proof shows the leaves of so many rows.
+const CHUNK_ROWS: usize = blake3::CHUNK_LEN / HASH_BYTES;
+/// Each takes a kilobyte once a receipt has needed it, so receipts add at most 64 MiB to a seal.
+const REMEMBERED_PAGES: usize = 1 << 16;
 
 /// An embedding has so few possible values that, without a salt, whoever holds a receipt could
 /// work out the neighbours' embeddings from their leaves.
@@ -64,7 +68,14 @@ pub struct SealedRows {
     width: usize,
     salt_key: Secret,
     cap: Bytes,
-    cap_tree: Tree,
+    /// It is made for the first receipt, so serving never pays for it.
+    prover: OnceLock<Prover>,
+}
+
+struct Prover {
+    leaves: Leaves,
+    cap: Tree,
+    pages: Vec<OnceLock<Chunks>>,
 }
 
 /// One customer's embedding or alerts, with the path to the root of their seal.
@@ -78,13 +89,17 @@ pub(crate) struct Opening {
     #[schemars(with = "String", pattern("^[0-9a-f]*$"))]
     salt: Salt,
     /// From the leaf to its page's digest.
-    #[serde(with = "hex")]
+    #[serde(serialize_with = "quickly_in_hex", deserialize_with = "hex::deserialize")]
     #[schemars(with = "String", pattern("^[0-9a-f]*$"))]
     page_proof: Vec<u8>,
     /// From the page's digest to the root.
-    #[serde(with = "hex")]
+    #[serde(serialize_with = "quickly_in_hex", deserialize_with = "hex::deserialize")]
     #[schemars(with = "String", pattern("^[0-9a-f]*$"))]
     cap_proof: Vec<u8>,
+}
+
+fn quickly_in_hex<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&const_hex::encode(bytes))
 }
 
 impl SealedRows {
@@ -100,7 +115,8 @@ impl SealedRows {
         values: &[u8],
     ) -> Self {
         let (leaves, width) = (Leaves::new(contents, subject), values.len() / roster.len());
-        let digest = |(page, values)| Digest::of(&leaves.page(page, roster, salt_key, (values, width))).0;
+        let digest =
+            |(page, values)| Digest::of(&leaves.of(page * PAGE_ROWS, roster, salt_key, (values, width))).0;
         let cap: Vec<_> = values.par_chunks(PAGE_ROWS * width).enumerate().map(digest).collect();
 
         let tensors = [
@@ -130,7 +146,7 @@ impl SealedRows {
                 values: file.slice_ref(values.data()),
                 salt_key: Secret::new(tensors.tensor("salt_key").ok()?.data().try_into().ok()?),
                 cap: file.slice_ref(cap.data()),
-                cap_tree: Tree::default(),
+                prover: OnceLock::new(),
                 file: file.clone(),
             })
         };
@@ -161,6 +177,7 @@ impl SealedRows {
         &self.values[row.0 as usize * self.width..][..self.width]
     }
 
+    /// `contents` and `subject` must be those that it was sealed for.
     pub(crate) fn open(
         &self,
         contents: &Contents,
@@ -168,14 +185,27 @@ impl SealedRows {
         roster: &Roster,
         row: Row,
     ) -> io::Result<Opening> {
+        let prover = self.prover.get_or_init(|| Prover {
+            leaves: Leaves::new(contents, subject),
+            cap: Tree::default(),
+            pages: self.cap.chunks(HASH_BYTES).take(REMEMBERED_PAGES).map(|_| OnceLock::new()).collect(),
+        });
+        let leaves_around = |rows: usize| {
+            let nth = row.0 as usize / rows;
+            let values = self.values.chunks(rows * self.width).nth(nth).unwrap_or_default();
+            prover.leaves.of(nth * rows, roster, &self.salt_key, (values, self.width))
+        };
         let (page, slot) = place(row);
-        let values = self.values.chunks(PAGE_ROWS * self.width).nth(page).unwrap_or_default();
-        let leaves = Leaves::new(contents, subject).page(page, roster, &self.salt_key, (values, self.width));
+        let hash_page = || Chunks::of(&leaves_around(PAGE_ROWS));
+        let prove = |page: &Chunks| page.prove(slot / CHUNK_ROWS, &leaves_around(CHUNK_ROWS));
         Ok(Opening {
             value: self.value(row).into(),
-            salt: salts(&self.salt_key, page)[slot],
-            page_proof: Tree::default().prove(&leaves.into(), hash_at(slot))?,
-            cap_proof: self.cap_tree.prove(&self.cap, hash_at(page))?,
+            salt: salts(&self.salt_key, row.0 as usize, 1)[0],
+            page_proof: match prover.pages.get(page) {
+                Some(remembered) => prove(remembered.get_or_init(hash_page)),
+                None => prove(&hash_page()),
+            },
+            cap_proof: prover.cap.prove(&self.cap, hash_at(page))?,
         })
     }
 }
@@ -221,25 +251,28 @@ impl Leaves {
         hasher.update(&customer.0).update(salt).update(value).finalize().into()
     }
 
-    /// `values` holds this page's rows alone.
-    fn page(
+    /// End to end, for the rows from `first` on, whose `values` these are.
+    fn of(
         &self,
-        page: usize,
+        first: usize,
         roster: &Roster,
         salt_key: &Secret,
         (values, width): (&[u8], usize),
     ) -> Vec<u8> {
-        let rows =
-            ((page * PAGE_ROWS) as u32..).map(Row).zip(values.chunks(width)).zip(salts(salt_key, page));
+        let salts = salts(salt_key, first, values.len() / width);
+        let rows = (first as u32..).map(Row).zip(values.chunks(width)).zip(salts);
         let leaves = rows.map(|((row, value), salt)| self.leaf(roster.fingerprint(row), &salt, value));
         leaves.collect::<Vec<_>>().into_flattened()
     }
 }
 
-fn salts(salt_key: &Secret, page: usize) -> Vec<Salt> {
-    let (mut salts, mut hasher) =
-        (vec![Salt::default(); PAGE_ROWS], blake3::Hasher::new_keyed(salt_key.expose()));
-    hasher.update(&(page as u64).to_le_bytes()).finalize_xof().fill(salts.as_flattened_mut());
+/// For some rows of one page.
+fn salts(salt_key: &Secret, first: usize, rows: usize) -> Vec<Salt> {
+    let (mut salts, (page, slot)) = (vec![Salt::default(); rows], place(Row(first as u32)));
+    let mut stream =
+        blake3::Hasher::new_keyed(salt_key.expose()).update(&(page as u64).to_le_bytes()).finalize_xof();
+    stream.set_position((slot * size_of::<Salt>()) as u64);
+    stream.fill(salts.as_flattened_mut());
     salts
 }
 
@@ -303,7 +336,8 @@ mod tests {
     #[test]
     fn no_two_rows_share_a_salt() {
         let key = Secret::new([7; 32]);
-        let all: std::collections::BTreeSet<_> = (0..3).flat_map(|page| salts(&key, page)).collect();
+        let all: std::collections::BTreeSet<_> =
+            (0..3).flat_map(|page| salts(&key, page * PAGE_ROWS, PAGE_ROWS)).collect();
         assert_eq!(all.len(), 3 * PAGE_ROWS);
     }
 }

@@ -97,7 +97,7 @@ impl Stored {
 }
 
 /// The bank's word that a revision exists, and of how far each member's changes had come by then. It shows no row.
-#[derive(Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct SignedHead {
     #[schemars(with = "serde_json::Map<String, serde_json::Value>")]
