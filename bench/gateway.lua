@@ -33,7 +33,7 @@ local function next_call()
 end
 
 function request()
-  if kind == nil or kind == "fields" or #calls < 20 then calls[#calls + 1] = next_call() end
+  if kind == nil or kind == "fields" or kind == "receipt" or #calls < 20 then calls[#calls + 1] = next_call() end
   turn = turn % #calls + 1
   return calls[turn]
 end
