@@ -59,9 +59,9 @@ impl Checker {
         let mut whole = Report::default();
         for (path, survey) in histories.iter().zip(&self.surveys) {
             let horizon = survey.horizon(&self.surveys, self.clock_skew);
-            let judge = |report: &mut Report, number: usize, entry: Result<Entry, String>| {
+            let judge = |report: &mut Report, number: usize, text: &str| {
                 let place = || format!("{}:{number}", path.display());
-                match entry {
+                match Entry::parse(text) {
                     Ok(entry) => self.judge(&entry, &horizon, report, place),
                     Err(error) => report.note(Promise::Accounted, Err(error), place),
                 }
@@ -103,16 +103,10 @@ impl Checker {
                 report.note(Promise::Recomputed, Err(error), &place)
             }
             Some(Some(reference)) => {
-                report.note(
-                    Promise::Recomputed,
-                    promises::recomputed(line, answer, *customer, reference),
-                    &place,
-                );
-                report.note(
-                    Promise::Unanimous,
-                    promises::unanimous(line, answer, *customer, reference),
-                    &place,
-                );
+                let [recomputed, unanimous] =
+                    promises::recomputed_and_unanimous(line, answer, *customer, reference);
+                report.note(Promise::Recomputed, recomputed, &place);
+                report.note(Promise::Unanimous, unanimous, &place);
                 report.add_evidence(Promise::Recomputed, answer.prediction.is_some());
                 report.add_evidence(Promise::Unanimous, answer.status == Status::Certified);
             }

@@ -22,7 +22,7 @@ pub struct Entry {
 }
 
 impl Entry {
-    fn parse(text: &str) -> Result<Self, String> {
+    pub fn parse(text: &str) -> Result<Self, String> {
         let line: Line = serde_json::from_str(text).map_err(|error| format!("unreadable line: {error}"))?;
         let answer = line.parsed_answer().map_err(|error| format!("unreadable answer: {error}"))?;
         let customer = line.customer_id.parse().map_err(|error| format!("unreadable customer: {error}"))?;
@@ -33,7 +33,7 @@ impl Entry {
 /// Folds runs of lines, numbered from 1, into parts, and hands the parts to `merge` in order.
 pub fn fold_lines<Part: Default + Send>(
     path: &Path,
-    fold: impl Fn(&mut Part, usize, Result<Entry, String>) + Sync,
+    fold: impl Fn(&mut Part, usize, &str) + Sync,
     mut merge: impl FnMut(Part),
 ) -> Result<()> {
     let cannot_read = || format!("cannot read the history {}", path.display());
@@ -50,7 +50,7 @@ pub fn fold_lines<Part: Default + Send>(
         let part = |(at, lines): (usize, &[&str])| {
             let mut part = Part::default();
             for (number, text) in (read + at * LINES_PER_PART + 1..).zip(lines) {
-                fold(&mut part, number, Entry::parse(text));
+                fold(&mut part, number, text);
             }
             part
         };

@@ -45,15 +45,29 @@ pub fn could_go_backwards(line: &Line, horizon: &[(Version, f64)]) -> bool {
     horizon.iter().any(|&(version, seen)| Some(version) > oldest && line.sent > seen)
 }
 
-pub fn unanimous(line: &Line, answer: &Answer, customer: CustomerId, reference: &Reference) -> Kept {
+/// Whether the answer is what its version gives, and whether all the panels agree if it is certified.
+pub fn recomputed_and_unanimous(
+    line: &Line,
+    answer: &Answer,
+    customer: CustomerId,
+    reference: &Reference,
+) -> [Kept; 2] {
     let reference = &reference.at_cutoff_of(answer);
-    let is_certified = answer.status == Status::Certified;
-    let Some(Scored { due, .. }) = Scored::of(line, answer, customer, reference).filter(|_| is_certified)
-    else {
-        return Ok(());
-    };
+    let scored = Scored::of(line, answer, customer, reference);
+    let certified = scored.as_ref().filter(|_| answer.status == Status::Certified);
+    [
+        recomputed(line, answer, customer, reference, scored.as_ref()),
+        certified.map_or(Ok(()), |it| unanimous(answer, it)),
+    ]
+}
+
+fn unanimous(answer: &Answer, Scored { reference, due, .. }: &Scored) -> Kept {
     let charter = reference.charter();
-    let panels = reference.panels().iter().zip(due.panels).filter(|&(&panel, _)| panel != charter.everyone());
+    let panels = reference
+        .panels()
+        .iter()
+        .zip(due.panels.iter().copied())
+        .filter(|&(&panel, _)| panel != charter.everyone());
     let against =
         panels.filter(|&(_, risk)| Some(predict(reference.cutoff, risk)) != answer.prediction).count();
     require!(
@@ -102,10 +116,15 @@ pub fn fair_refusal(
     has_http_status(line, http_status)
 }
 
-pub fn recomputed(line: &Line, answer: &Answer, customer: CustomerId, reference: &Reference) -> Kept {
+fn recomputed(
+    line: &Line,
+    answer: &Answer,
+    customer: CustomerId,
+    reference: &Reference,
+    scored: Option<&Scored>,
+) -> Kept {
     let is_allowed = answer.cutoff.is_none_or(|cutoff| reference.charter().policy.allows_cutoff(cutoff));
     require!(is_allowed, "the charter does not allow its cut-off: {answer:?}")?;
-    let reference = &reference.at_cutoff_of(answer);
     let member =
         |name: &String| reference.charter().member(name).ok_or_else(|| format!("{name} is no member"));
     let missing: MemberSet = answer.missing.iter().map(member).collect::<Result<_, _>>()?;
@@ -115,7 +134,7 @@ pub fn recomputed(line: &Line, answer: &Answer, customer: CustomerId, reference:
         reference.behind.iter().chain(reference.awaited(customer).iter()).all(may_answer),
         "it was given from data that was out of date: {answer:?}"
     )?;
-    let Some(scored) = Scored::of(line, answer, customer, reference).filter(|_| missing.len() < 2) else {
+    let Some(scored) = scored.filter(|_| missing.len() < 2) else {
         return fair_refusal(line, answer, customer, Some(reference), &reference.charter().label_holder);
     };
     let expected = scored.answer(missing, line.explain, answer);

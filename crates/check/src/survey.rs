@@ -8,8 +8,9 @@ use std::{
 
 use anyhow::Result;
 use charter::Version;
+use serde::Deserialize;
 
-use crate::lines::{Entry, fold_lines};
+use crate::lines::fold_lines;
 
 /// More than six hours at the most that a load can send.
 const MAX_REQUESTS: usize = 1 << 34;
@@ -24,26 +25,23 @@ pub struct Survey {
 }
 
 /// What is kept of one line, until it is merged.
+#[derive(Deserialize)]
 struct Sighting {
     request: usize,
     requests: usize,
     started_unix: f64,
     received: f64,
+    answer: Option<Versioned>,
+}
 
+#[derive(Deserialize)]
+struct Versioned {
     version: Option<Version>,
 }
 
 impl Survey {
     pub fn of(path: &Path) -> Result<Self> {
-        let sight = |part: &mut Vec<_>, _, entry: Result<Entry, String>| {
-            part.extend(entry.map(|Entry { line, answer, .. }| Sighting {
-                request: line.request,
-                requests: line.requests,
-                started_unix: line.started_unix,
-                received: line.received,
-                version: answer.and_then(|answer| answer.version).map(Version),
-            }));
-        };
+        let sight = |part: &mut Vec<Sighting>, _, text: &str| part.extend(serde_json::from_str(text));
         let mut survey = Self::default();
         fold_lines(path, sight, |part| part.into_iter().for_each(|sighting| survey.note(sighting)))?;
         Ok(survey)
@@ -52,7 +50,7 @@ impl Survey {
     fn note(&mut self, sighting: Sighting) {
         self.roll.call(sighting.request, sighting.requests);
         self.started_unix = sighting.started_unix;
-        if let Some(version) = sighting.version {
+        if let Some(version) = sighting.answer.and_then(|answer| answer.version) {
             self.versions.insert(version);
             let first = self.first_seen.entry(version).or_insert(f64::INFINITY);
             *first = first.min(sighting.received);
