@@ -2,17 +2,18 @@
 //!
 //! A decision takes these steps, one module each:
 //!
-//! 1. `records`: the thread that made it adds it to a group, and holds the answer back.
+//! 1. `records`: the thread that made it adds its `record` to a group, and holds the answer back.
 //! 2. `sequencer`: the group goes down the `lines` to the gateway's own disk and to every [`Mirror`], where a `writer`
 //!    appends it to a `segment`. Once any two have synced it, the answers may leave.
 //! 3. `converter`: each finished segment becomes a Parquet `file`, which names the digest of the one before.
+//!    `table` and `pages` write it, and its IDs go into an `id_index`.
 //!    The stream's own key signs it (`signing`). The first copy does that, and the others only if it fails to.
 //! 4. `outbox`: the file waits on the disk until the bank's store takes it. It is then kept among the `sent`, in
 //!    case the store loses it.
 //! 5. `joiner`: the mirrors replace the store's small files with `joined` ones, so that it does not run out of names.
 //!
 //! Decisions are numbered within a [`Stream`], and the [`index`] names every stream. A [`Search`] reads them back,
-//! and states every [`Gap`]. `closing` has the rule for where a stream ended.
+//! and states every [`Gap`]. `closing` has the rule for where a stream ended, and `plan` chooses the files to read.
 
 mod closing;
 mod columns;

@@ -30,7 +30,7 @@ pub struct Logged {
     /// Only decisions that the token of this name asked for
     #[arg(long, value_name = "NAME")]
     token: Option<String>,
-    /// Search only this day of the log, in UTC, which is much quicker
+    /// Search only this day of the log, in UTC
     #[arg(long, value_name = "YYYY-MM-DD")]
     day: Option<Day>,
 }
