@@ -20,6 +20,7 @@ use rayon::prelude::*;
 use safetensors::{Dtype, SafeTensors, tensor::TensorView};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 
 use crate::{
     BundleError,
@@ -98,8 +99,10 @@ pub(crate) struct Opening {
     cap_proof: Vec<u8>,
 }
 
+/// These are most of a receipt. As a raw value, the digits are not searched one by one for any to escape.
 fn quickly_in_hex<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_str(&const_hex::encode(bytes))
+    let quoted = RawValue::from_string(["\"", &const_hex::encode(bytes), "\""].concat());
+    quoted.map_err(serde::ser::Error::custom)?.serialize(serializer)
 }
 
 impl SealedRows {
