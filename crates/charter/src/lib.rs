@@ -48,7 +48,7 @@ pub use members::{MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, Panel};
 pub use names::{column_key, plain_letters};
 pub use nightly::{Gates, Night, Schedule, TimeOfDay};
 pub use policy::{FlaggedPolicy, Policy};
-pub use serving::{LONGEST_LEASE, ServingTerms};
+pub use serving::{LONGEST_LEASE, LONGEST_PRESENCE, ServingTerms};
 pub use signatures::{Signatures, SignedCharter};
 pub use signed_cursor::{CursorSet, SignedCursor};
 pub use signing::{PublicKey, Signature};

@@ -8,6 +8,7 @@ use crate::error::{CharterError, require_within};
 
 /// No charter grants a longer lease.
 pub const LONGEST_LEASE: Duration = Duration::from_secs(600);
+pub const LONGEST_PRESENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -41,7 +42,7 @@ impl ServingTerms {
     }
 
     pub(crate) fn validate(&self) -> Result<(), CharterError> {
-        require_within("serving.presence_ms", self.presence_ms, 200..=10_000)?;
+        require_within("serving.presence_ms", self.presence_ms, 200..=LONGEST_PRESENCE.as_millis() as u64)?;
         require_within("serving.lease_seconds", self.lease_seconds, 5..=LONGEST_LEASE.as_secs())
     }
 }

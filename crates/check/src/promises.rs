@@ -1,6 +1,6 @@
 //! One checker for each promise.
 
-use charter::{CustomerId, FieldValues, FlaggedPolicy, MemberSet, Version};
+use charter::{CustomerId, FieldValues, FlaggedPolicy, MemberSet, TopLayer, Version};
 use client::{Action, Answer, Driver, FieldDriver, PanelRisk, Prediction, Status};
 use load::Line;
 
@@ -134,7 +134,10 @@ fn recomputed(
         reference.behind.iter().chain(reference.awaited(customer).iter()).all(may_answer),
         "it was given from data that was out of date: {answer:?}"
     )?;
-    let Some(scored) = scored.filter(|_| missing.len() < 2) else {
+    let charter = reference.charter();
+    let has_enough =
+        missing.len() < 2 || charter.top_layer == TopLayer::Anchored && !missing.contains(charter.bank());
+    let Some(scored) = scored.filter(|_| has_enough) else {
         return fair_refusal(line, answer, customer, Some(reference), &reference.charter().label_holder);
     };
     let expected = scored.answer(missing, line.explain, answer);
@@ -183,7 +186,7 @@ impl<'a> Scored<'a> {
             Status::Flagged
         };
         let within_grace =
-            recorded.within_grace && status == Status::Degraded && charter.policy.absence_grace_seconds > 0;
+            recorded.within_grace && missing.len() == 1 && charter.policy.absence_grace_seconds > 0;
         let action = match prediction {
             _ if !alerts.is_empty() || status == Status::Degraded && !within_grace => Action::Refer,
             _ if !could_flip.is_empty() => self.by_policy(),

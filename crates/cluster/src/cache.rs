@@ -5,11 +5,14 @@ use std::{
     fs::File,
     io::{self, Read},
     path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use charter::Digest;
 use memmap2::{Mmap, MmapMut};
+use parking_lot::Mutex;
 
 use crate::{
     in_background,
@@ -23,11 +26,16 @@ use crate::{
 
 /// When the disk is full or broken, an object up to this size is served from memory.
 pub const MAX_IN_MEMORY_BYTES: usize = 16 << 20;
+/// A disk that takes this long to open a file is left alone for a while.
+const HUNG_AFTER: Duration = Duration::from_secs(1);
+const HUNG_FOR: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub struct Cache {
     disk: Folder,
     store: Store,
+    /// When the disk last failed to open a file in time.
+    hung_at: Arc<Mutex<Option<Instant>>>,
 }
 
 /// An object that is to be read from the disk as it is needed.
@@ -44,7 +52,7 @@ impl Cache {
         let disk = Folder::open(dir, Durability::Unsynced).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot keep a cache at {}: {error}", dir.display()))
         })?;
-        Ok(Self { disk, store })
+        Ok(Self { disk, store, hung_at: Arc::default() })
     }
 
     pub fn store(&self) -> &Store {
@@ -53,7 +61,7 @@ impl Cache {
 
     /// See [`Store::for_shards`]. The copies on the disk are not packed, since they are read in place.
     pub fn for_shards(&self, preprocessing: &data::Preprocessing) -> Self {
-        Self { disk: self.disk.clone(), store: self.store.for_shards(preprocessing) }
+        Self { store: self.store.for_shards(preprocessing), ..self.clone() }
     }
 
     /// For objects that together may not fit in memory. One that is on the disk needs no store.
@@ -83,12 +91,14 @@ impl Cache {
     }
 
     /// The object in memory of its own, which no eviction of pages and no later damage to the disk can
-    /// touch. The work gives way to other threads, and a disk that fails costs only the copy on it.
+    /// touch. The work gives way to other threads, and a disk that fails or has hung costs only the copy on it.
     pub async fn load_resident(&self, folder: &str, digest: Digest) -> Result<Bytes, StoreError> {
         let (name, disk) = (name_by_digest(folder, digest)?, self.disk.paced());
-        match disk.run(&name, Folder::file).await {
-            Ok(None) => {}
-            file => {
+        let found = self.unless_hung(disk.run(&name, Folder::file)).await;
+        let is_hung = found.is_none();
+        match found {
+            None | Some(Ok(None)) => {}
+            Some(file) => {
                 match in_background(move || read_if_intact(&file?.ok_or(io::ErrorKind::NotFound)?, digest))
                     .await
                 {
@@ -101,7 +111,7 @@ impl Cache {
         let bytes = in_background(move || Resident::read(&fetched[..], fetched.len())).await;
         let bytes = bytes.map_err(|error| self.disk_error(&name, &error))?;
         let copy = bytes.clone();
-        if let Err(error) = disk.run(&name, move |disk, name| disk.put(name, &copy)).await {
+        if !is_hung && let Err(error) = disk.run(&name, move |disk, name| disk.put(name, &copy)).await {
             tracing::warn!("{}", self.disk_error(&name, &error));
         }
         Ok(bytes)
@@ -143,6 +153,14 @@ impl Cache {
     pub fn keep_only(&self, folders: Vec<String>) {
         let cache = self.clone();
         tokio::spawn(async move { cache.retain(|folder| folders.iter().any(|kept| kept == folder)).await });
+    }
+
+    async fn unless_hung<T>(&self, opening: impl Future<Output = T>) -> Option<T> {
+        if self.hung_at.lock().is_some_and(|at| at.elapsed() < HUNG_FOR) {
+            return None;
+        }
+        let opened = tokio::time::timeout(HUNG_AFTER, opening).await;
+        opened.inspect_err(|_| *self.hung_at.lock() = Some(Instant::now())).ok()
     }
 
     fn disk_error(&self, name: &str, error: &io::Error) -> StoreError {

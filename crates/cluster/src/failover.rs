@@ -29,6 +29,10 @@ impl<T> FailoverList<T> {
         &self.servers
     }
 
+    pub fn current(&self, lane: usize) -> &T {
+        &self.servers[self.lanes[lane % self.lanes.len()].load(Relaxed)]
+    }
+
     /// Each server once, beginning with the lane's current one. Any number names a lane.
     pub fn attempts(&self, lane: usize) -> impl Iterator<Item = Attempt<'_, T>> {
         let count = self.servers.len();

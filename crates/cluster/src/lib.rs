@@ -27,7 +27,7 @@ use std::error::Error;
 
 pub use floor_file::FloorFile;
 pub use node::Node;
-pub use remembered::{LastRun, LastVersion, Remembered};
+pub use remembered::{LastRun, LastVersion, Remembered, RememberedStays};
 pub use stored_stays::StoredStays;
 pub use threads::{blocking, give_way, in_background, on_own_thread, vital};
 

@@ -1,8 +1,9 @@
 //! What a node remembers on its own disk, where no restore of a store or of the ledger can reach it.
 
-use std::{convert::Infallible, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
 use charter::{RunId, Version};
+use commit::presence::Stays;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{sync::watch, time::sleep};
 
@@ -67,5 +68,20 @@ impl LastVersion {
 impl<T: Copy + Default + Ord + Serialize + DeserializeOwned> Remembered<T> {
     pub fn raise_to(&self, number: T) {
         self.modify(|highest| *highest = number.max(*highest));
+    }
+}
+
+/// A copy of each member's stays, by its name, which outlasts the loss of the ledger and of the bank's store.
+pub type RememberedStays = Remembered<BTreeMap<String, Stays>>;
+
+impl RememberedStays {
+    pub fn of(node: &Node) -> Self {
+        Self::in_file(node, "stays.json")
+    }
+
+    /// Returns all that is then remembered of this member.
+    pub fn merge(&self, member: &str, copy: &Stays) -> Stays {
+        self.value.send_if_modified(|all| all.entry(member.to_owned()).or_default().merge(copy));
+        self.value.borrow()[member].clone()
     }
 }

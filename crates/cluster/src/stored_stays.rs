@@ -92,6 +92,7 @@ mod tests {
         }
         let both = read().await.merge(&Stays::default()).await.unwrap();
         assert_eq!(both.tags(), Some([1, 2].into()));
+        assert_eq!(read().await.merge(&Stays::default()).await.unwrap(), both);
         let names = store.list("").await.unwrap();
         assert_eq!(names.len(), 1);
 

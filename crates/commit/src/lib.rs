@@ -11,6 +11,7 @@ pub mod rollout;
 mod run;
 mod time;
 pub mod training;
+pub mod view;
 
 pub use chain::{Chain, ChainError, Link};
 pub use floor::{Declaration, Floor, Floors, LeaderWait, PATIENCE_FOR_A_LEADER, PresentKeys};

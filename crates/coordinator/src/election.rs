@@ -90,13 +90,17 @@ impl Watch {
             leader.value == hub.node.name.as_bytes() && last_seat.is_none_or(|seat| seat == leader.revision)
         });
         let its_reach = pulse.as_ref().and_then(|pulse| wire::document::<Pulse>(&pulse.value).ok()?.reach);
-        let outreached = its_reach.is_some() && its_reach < *hub.reach.borrow();
+        let own_reach = *hub.reach.borrow();
+        let outreached = its_reach.is_some() && its_reach < own_reach;
+        // That has lasted a while already, and no member can bring it about.
+        let is_hung = its_reach.is_some_and(|it| !it.disk) && own_reach.is_some_and(|it| it.disk);
         let [leader, pulse] =
             [leader, pulse].map(|entry| entry.map_or(Revision::ABSENT, |entry| entry.revision));
 
         let now = clock::now();
         let silent = self.pulse.observe((leader, pulse), now) >= TAKE_OVER_AFTER;
-        let unfit = self.outreached.observe((leader, outreached), now) >= unseatings.wait(now) && outreached;
+        let has_waited = self.outreached.observe((leader, outreached), now) >= unseatings.wait(now);
+        let unfit = outreached && (has_waited || is_hung);
         let unchanged: &[_] = if vacant || unfit {
             &[(LEADER, leader)]
         } else if silent {

@@ -1,6 +1,10 @@
 //! Writing to the ledger as the leader. The ledger refuses every write of one that has been deposed.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use charter::{MemberSet, RunId, Secret, Step};
@@ -18,7 +22,7 @@ use control::{
     },
 };
 use tokio::{
-    sync::{Mutex, OwnedMutexGuard, watch},
+    sync::{Mutex, OwnedRwLockWriteGuard, RwLock, watch},
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
@@ -39,8 +43,9 @@ pub struct Leader {
     /// Random. The coins of noisy labels and the nonces of runs derive from it.
     pub coin_key: Secret,
     seat: Revision,
-    /// The record as the ledger has it. The lock is held across each write, which that entry fences.
-    written: Arc<Mutex<(Record, Entry)>>,
+    /// The record as the ledger has it. The lock is held across each write, which that entry fences. Writes of other
+    /// keys share it, and so can share a sync of the ledger's disk.
+    written: Arc<RwLock<(Record, Entry)>>,
     mirrored: watch::Sender<Arc<Record>>,
     /// What this leader last wrote under [`COPIED`].
     copied: Mutex<Option<(RunId, Step)>>,
@@ -48,6 +53,8 @@ pub struct Leader {
     compared: Mutex<Moment>,
     /// The ledger's `unbroken_since`, just after it last took a record from this leader.
     pub wrote_over: parking_lot::Mutex<Moment>,
+    /// How long the ledger took over the last pulse.
+    pub write_time: parking_lot::Mutex<Duration>,
     pub deposed: CancellationToken,
 }
 
@@ -59,11 +66,12 @@ impl Leader {
             hub,
             coin_key,
             seat,
-            written: Arc::new(Mutex::new(written)),
+            written: Arc::new(RwLock::new(written)),
             mirrored: watch::Sender::default(),
             copied: Mutex::default(),
             compared: Mutex::default(),
             wrote_over: parking_lot::Mutex::default(),
+            write_time: parking_lot::Mutex::default(),
             deposed: CancellationToken::new(),
         }
     }
@@ -85,7 +93,7 @@ impl Leader {
         wanted: impl Fn() -> bool + Send + 'static,
         change: impl FnOnce(&mut Record) + Send + 'static,
     ) -> Arc<Record> {
-        let (leader, written) = (self.clone(), self.written.clone().lock_owned().await);
+        let (leader, written) = (self.clone(), self.written.clone().write_owned().await);
         // A task of its own, so that a caller that gives up cannot leave a write in doubt.
         let write = tokio::spawn(async move {
             let write = async {
@@ -105,13 +113,13 @@ impl Leader {
 
     /// One try at writing another key than the record, if that is still at this revision.
     pub async fn put(&self, key: &str, value: Bytes, at: Revision) -> Result<Option<Revision>, LedgerError> {
-        let written = self.written.lock().await;
+        let written = self.written.read().await;
         self.hub.ledger.put_while(key, value, &[(LEADER, self.seat), (key, at)], Some(&written.1)).await
     }
 
     /// Waits for the writes of callers that gave up, and returns the record after them.
     pub async fn settled(&self) -> Arc<Record> {
-        let sequence = self.written.lock().await.0.sequence;
+        let sequence = self.written.read().await.0.sequence;
         let mut mirrored = self.mirrored.subscribe();
         let settled = mirrored.wait_for(|record| record.sequence >= sequence).await;
         settled.map_or_else(|_| self.record(), |record| record.clone())
@@ -119,7 +127,7 @@ impl Leader {
 
     async fn write(
         &self,
-        mut written: OwnedMutexGuard<(Record, Entry)>,
+        mut written: OwnedRwLockWriteGuard<(Record, Entry)>,
         wanted: impl Fn() -> bool,
         change: impl FnOnce(&mut Record),
     ) -> Option<Record> {
@@ -188,7 +196,7 @@ impl Leader {
         let mut copied = self.copied.lock().await;
         let newest = self.record().active_run().and_then(|run| Some((run.id, run.commits.last()?.step)));
         if newest > *copied {
-            let (written, seat) = (self.written.lock().await, [(LEADER, self.seat)]);
+            let (written, seat) = (self.written.read().await, [(LEADER, self.seat)]);
             let put = self.hub.ledger.put_while(COPIED, wire::json(&newest), &seat, Some(&written.1)).await;
             if let Ok(Some(_)) = put {
                 *copied = newest;
@@ -198,7 +206,7 @@ impl Leader {
 
     /// Returns only if the ledger is no older than the bank's store says it must be.
     pub async fn check_ledger(&self) {
-        let record = self.written.lock().await.0.clone();
+        let record = self.written.read().await.0.clone();
         if !self.is_current(&record).await {
             tracing::error!("{}", mirror::STALE_LEDGER);
             self.progress.refuse(mirror::STALE_LEDGER);
@@ -249,21 +257,24 @@ impl Leader {
     pub async fn beat(self: Arc<Self>) {
         loop {
             self.show_commit().await;
-            let written = self.written.lock().await;
+            let written = self.written.read().await;
             let pulse = self.progress.pulse(self.hub.charter(), &written.0, *self.hub.reach.borrow());
             let (vouches, remembered) = (rollout::vouches(&self.hub), self.hub.highest_floor.get());
-            let lacks_served = self.hub.lacks_served.load(std::sync::atomic::Ordering::Relaxed);
+            let is_ailing = self.hub.lacks_served.load(Relaxed) || self.hub.is_disk_hung.load(Relaxed);
             let (lagging, is_cut_off) =
-                (self.hub.overlay.lagging(), self.hub.overlay.is_cut_off() || lacks_served);
+                (self.hub.overlay.lagging(), self.hub.overlay.is_cut_off() || is_ailing);
             let lost_erasures = self.hub.overlay.erasures.lost();
             let pulse = Pulse { lagging, lost_erasures, is_cut_off, vouches, remembered, ..pulse };
             self.hub.metrics.show(&written.0, &pulse);
             self.hub.metrics.count_pause(&written.0, &pulse, BEAT);
-            let seat = [(LEADER, self.seat)];
+            let (seat, began) = ([(LEADER, self.seat)], clock::now());
             let put = self.hub.ledger.put_while(PULSE, wire::json(&pulse), &seat, Some(&written.1)).await;
             drop(written);
             match put {
-                Ok(Some(_)) => self.hub.node.note_contact(),
+                Ok(Some(_)) => {
+                    *self.write_time.lock() = clock::now().since(began);
+                    self.hub.node.note_contact();
+                }
                 Ok(None) => self.deposed.cancel(),
                 Err(_) => {}
             }

@@ -11,6 +11,7 @@ mod election;
 mod error;
 mod examine;
 mod excusal;
+mod fence;
 mod hearsay;
 mod held_out;
 mod label_checks;
@@ -34,16 +35,11 @@ mod swap_set;
 mod term;
 mod trainers;
 
-use std::{
-    convert::Infallible,
-    path::PathBuf,
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{convert::Infallible, path::PathBuf, sync::Arc, time::Duration};
 
 use charter::{Charter, Role, Secret};
 use cluster::{
-    LastRun, LastVersion, Node, Remembered,
+    LastRun, LastVersion, Node, Remembered, RememberedStays,
     cache::Cache,
     config::{self, CoordinatorConfig},
     identity::Peer,
@@ -58,6 +54,7 @@ use control::ledger::{
     directory::Directory,
     heartbeat::{self, News},
     keys::{self, Reach},
+    seniority::Seniority,
 };
 use tokio::{
     net::TcpListener,
@@ -77,6 +74,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
     let secret = config::read_secret(&config.secret)?;
     let hub = Arc::new(Hub {
         data: config.data,
+        seniority: Seniority::new(&node, ledger.clone()),
         ledger,
         directory: directory.clone(),
         metrics: Metrics::new(&node),
@@ -87,7 +85,9 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         last_revision: Remembered::in_file(&node, "last-revision.json"),
         spent: Remembered::in_file(&node, "spent.json"),
         hearsay: Arc::new(Hearsay::new(node.charter.members.len())),
-        founded: OnceLock::new(),
+        is_disk_hung: false.into(),
+        record: watch::Sender::default(),
+        stays: RememberedStays::of(&node),
         highest_floor: LastVersion::of(&node),
         vouched_at: parking_lot::Mutex::default(),
         bank_alone: BankAlone::default(),
@@ -105,10 +105,10 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         never = election::stand(hub.clone()) => match never {},
         never = heartbeat::keep(&node, &hub.ledger, || async { News::Coordinator(registry.attendance()) }) => match never {},
         never = control::conduct::keep(&node, hub.store(), || hub.metrics.conduct(hub.charter())) => match never {},
-        never = registry.store_stays(hub.store()) => match never {},
+        never = registry.store_stays(hub.store(), &hub.stays) => match never {},
         never = file_charter(&hub) => match never {},
         never = copy_models(&hub) => match never {},
-        never = follow_runs(&hub) => match never {},
+        never = follow_the_record(&hub) => match never {},
         never = hub.last_run.keep() => match never {},
         never = hub.last_revision.keep() => match never {},
         never = hub.highest_floor.keep() => match never {},
@@ -118,17 +118,21 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         never = overlay::handover::keep(&hub) => match never {},
         never = reach::keep(&hub) => match never {},
         never = reach::watch_store(&hub) => match never {},
-        never = rollout::witness_founding(&hub) => match never {},
+        never = hub.seniority.keep() => match never {},
+        never = hub.stays.keep() => match never {},
+        never = reach::watch_disk(&hub) => match never {},
     }
 }
 
 /// A standby remembers the runs and the draws too, since it may be the first to lead after a restore.
-async fn follow_runs(hub: &Hub) -> Infallible {
+async fn follow_the_record(hub: &Hub) -> Infallible {
+    let mut changes = hub.ledger.changes(&[keys::RECORD]);
     loop {
-        if let Ok((record, _)) = keys::record(&hub.ledger).await {
+        let read = keys::record(&hub.ledger).await.map(|(record, _)| {
             hub.remember(&record);
-        }
-        tokio::time::sleep(2 * leader::BEAT).await;
+            hub.record.send_replace(Some(Arc::new(record)));
+        });
+        changes.wait_or_retry(read.is_ok(), 10 * leader::BEAT).await;
     }
 }
 
@@ -181,8 +185,11 @@ struct Hub {
     last_revision: Remembered<charter::Revision>,
     spent: Remembered<Spent>,
     hearsay: Arc<Hearsay>,
-    /// A moment at which no version had ever been served, if this process was there to see it.
-    founded: OnceLock<Moment>,
+    seniority: Seniority,
+    stays: RememberedStays,
+    is_disk_hung: std::sync::atomic::AtomicBool,
+    /// The ledger's record, as it was last read. No promise may rest on it.
+    record: watch::Sender<Option<Arc<Record>>>,
     /// The highest version that a gateway has registered as its floor.
     highest_floor: LastVersion,
     /// When the latest look at the ledger began, if a running node had vouched for it.

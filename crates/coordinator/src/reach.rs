@@ -2,7 +2,7 @@
 //! a run is paused, or the leader cannot collect the updates, each coordinator measures what it can reach, and a standby
 //! that reaches more takes over.
 
-use std::{convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{convert::Infallible, fs::File, pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
 use charter::{MemberId, MemberSet, Role, RunId};
@@ -18,6 +18,8 @@ use super::{Hub, overlay, trainers};
 const MEASURE_EVERY: Duration = Duration::from_millis(500);
 const LOOK_AT_STORE_EVERY: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_millis(1500);
+const LOOK_AT_DISK_EVERY: Duration = Duration::from_secs(1);
+const DISK_HUNG_AFTER: Duration = Duration::from_secs(3);
 const PROBE: &str = "probe";
 static PROBE_BYTES: [u8; 64 << 10] = [0; _];
 /// After this long, a coordinator whose table has failed counts as fit to try again.
@@ -53,10 +55,26 @@ pub async fn keep(hub: &Hub) -> Infallible {
 /// A folder that is not mounted takes every write, so nothing else would hold such a leader up.
 pub async fn watch_store(hub: &Hub) -> Infallible {
     loop {
-        if let Ok((record, _)) = keys::record(&hub.ledger).await {
+        let record = hub.record.borrow().clone();
+        if let Some(record) = record {
             hub.lacks_served.store(lacks_served(hub, &record).await, Relaxed);
         }
         sleep(LOOK_AT_STORE_EVERY).await;
+    }
+}
+
+/// A disk that fails costs a leader only its copies, but one that hangs would hold up its work.
+pub async fn watch_disk(hub: &Hub) -> Infallible {
+    loop {
+        let path = hub.node.data_dir.join(PROBE);
+        let mut probe = pin!(cluster::blocking(move || File::create(path)?.sync_all()));
+        let is_hung = timeout(DISK_HUNG_AFTER, &mut probe).await.is_err();
+        hub.is_disk_hung.store(is_hung, Relaxed);
+        if is_hung {
+            tracing::warn!("this node's disk has not answered for {DISK_HUNG_AFTER:?}");
+            probe.await.ok();
+        }
+        sleep(LOOK_AT_DISK_EVERY).await;
     }
 }
 
@@ -74,7 +92,7 @@ async fn measure(hub: &Hub, pulse: &Pulse) -> Option<Reach> {
     // A member may be down for days, so between pauses the store is written to only if that may decide who leads.
     let is_in_doubt =
         pulse.pause.is_some() || hub.overlay.is_stalled() || pulse.reach.is_some_and(|it| !it.store);
-    let (record, _) = keys::record(&hub.ledger).await.ok()?;
+    let record = hub.record.borrow().clone()?;
     let (lacks_served, store, trainers, embedders) = tokio::join!(
         lacks_served(hub, &record),
         async { !is_in_doubt || takes_writes().await },
@@ -90,7 +108,8 @@ async fn measure(hub: &Hub, pulse: &Pulse) -> Option<Reach> {
     let table = record.active_run().is_none() || !hub.table.is_failing(record.last_run());
     let needs_trainers = record.active_run().is_some() || pulse.pause.is_some();
     let members = trainers_that_count(count(trainers), hub.charter().members.len(), needs_trainers);
-    let mut reach = Reach { served: !lacks_served, store, members, table, embedders: count(embedders) };
+    let disk = !hub.is_disk_hung.load(Relaxed);
+    let mut reach = Reach { served: !lacks_served, store, disk, members, table, embedders: count(embedders) };
     if !is_in_doubt && pulse.reach.is_none_or(|leaders| leaders < reach) {
         reach.store = takes_writes().await;
     }
@@ -140,7 +159,8 @@ mod tests {
 
     #[test]
     fn a_store_that_lacks_the_served_version_is_better_than_one_that_does_not_answer() {
-        let reach = |store, served| Reach { store, served, members: 5, table: true, embedders: 5 };
+        let reach =
+            |store, served| Reach { store, disk: true, served, members: 5, table: true, embedders: 5 };
         assert!(reach(false, true) < reach(true, false) && reach(true, false) < reach(true, true));
     }
 
@@ -149,7 +169,7 @@ mod tests {
     {
         let reach = |trainers, embedders, needs_trainers| {
             let members = trainers_that_count(trainers, 5, needs_trainers);
-            Reach { served: true, store: true, members, table: true, embedders }
+            Reach { served: true, store: true, disk: true, members, table: true, embedders }
         };
         assert_eq!(reach(4, 4, false), reach(5, 4, false));
         assert!(reach(5, 4, false) < reach(4, 5, false));

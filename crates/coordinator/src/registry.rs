@@ -14,7 +14,7 @@ use std::{
 
 use charter::{Charter, Role, RunId};
 use cluster::{
-    Node, StoredStays,
+    Node, RememberedStays, StoredStays,
     identity::Peer,
     ledger::LedgerError,
     quota::{Account, Exceeded, MAX_ADDRESSES, Resource},
@@ -109,12 +109,19 @@ impl Registry {
         }
     }
 
-    /// Keeps each member's stays in the bank's store too. No enlistment waits for that, so the store may be down meanwhile.
-    pub async fn store_stays(&self, store: &Store) -> Infallible {
+    /// Keeps each member's stays in the bank's store and on this node's disk too. No enlistment waits for that, so either may be down meanwhile.
+    pub async fn store_stays(&self, store: &Store, disk: &RememberedStays) -> Infallible {
         let writers = self.writers.iter().filter(|(peer, _)| peer.role == Role::Embedder);
         let mut keeping = Vec::new();
         for (peer, writer) in writers {
-            keeping.push(Box::pin(keep_in_store(&writer.stays, store, self.charter.name(peer.member))));
+            let member = self.charter.name(peer.member);
+            keeping.push(Box::pin(async move {
+                tokio::join!(
+                    keep_on_disk(&writer.stays, disk, member),
+                    keep_in_store(&writer.stays, store, member)
+                )
+                .0
+            }));
         }
         select_all(keeping).await.0
     }
@@ -127,6 +134,15 @@ impl Registry {
             trainers.extend(alive.map(|(address, _)| (member.to_owned(), address.clone())));
         }
         Attendance { trainers, complete: self.opened.elapsed() > ABSENCE }
+    }
+}
+
+async fn keep_on_disk(stays: &watch::Sender<Stays>, disk: &RememberedStays, member: &str) -> Infallible {
+    let mut news = stays.subscribe();
+    loop {
+        let all = disk.merge(member, &news.borrow_and_update());
+        stays.send_if_modified(|stays| stays.merge(&all));
+        news.changed().await.ok();
     }
 }
 

@@ -25,7 +25,7 @@ use tokio::{
     time::sleep,
 };
 
-use super::{Hub, leader::Leader, overlay};
+use super::{Hub, fence, leader::Leader, overlay};
 
 const WATCH_EVERY: Duration = Duration::from_millis(500);
 const DECIDE_EVERY: Duration = Duration::from_millis(25);
@@ -63,15 +63,19 @@ impl Gateways {
 
     /// Declares each head of updates served, by the rule in [`commit::rollout::Attendance`].
     pub async fn keep_declaring(&self, leader: &Leader) -> Infallible {
-        let (mut awaited, mut idle) = (None, None);
+        let ledger = &leader.hub.ledger;
+        let mut heads = ledger.changes(&[keys::OVERLAY, keys::RECORD]);
+        let mut registrations = ledger.changes(&[GATEWAYS]);
+        let mut awaited = None;
         loop {
-            // The ledger is also read now and then with no news, since it may have been restored.
-            let (announced, now) = (leader.hub.overlay.announced(), clock::now());
-            if idle.is_none_or(|(seen, since)| seen != announced || now.since(since) > WATCH_EVERY) {
-                idle =
-                    matches!(self.declare(leader, &mut awaited).await, Ok(false)).then_some((announced, now));
+            let had_one = awaited.is_some();
+            match self.declare(leader, &mut awaited).await {
+                // The ledger is also read now and then with no news, since it may have been restored.
+                Ok(false) => heads.wait(WATCH_EVERY).await,
+                // The gateways may have reached a later head already.
+                Ok(true) if had_one && awaited.is_none() => {}
+                declared => registrations.wait_or_retry(declared.is_ok(), DECLARE_EVERY).await,
             }
-            sleep(DECLARE_EVERY).await;
         }
     }
 
@@ -132,6 +136,11 @@ impl Gateways {
             && let Some(next) = &record.serving.next
         {
             let version = next.publication.version;
+            if self.0.lock().await.wants_a_fence(&record, clock::now())
+                && let Some(presence) = fence::raise(&leader.hub, &record.serving).await
+            {
+                self.0.lock().await.on_fenced(version, presence, clock::now());
+            }
             let (decision, is_loading) = match self.look(leader).await {
                 Ok((mut rollout, gateways)) => {
                     let floors = gateways.iter().map(|(_, gateway)| &gateway.floor);
@@ -184,14 +193,18 @@ impl Gateways {
     async fn look(&self, leader: &Leader) -> Result<(MutexGuard<'_, Rollout>, Listing), LedgerError> {
         let (ledger, mut rollout) = (&leader.hub.ledger, self.0.lock().await);
         let sighting = |entry: &Entry| Sighting {
-            registration: GatewayStatus::of(entry).registration,
+            registration: keys::gateway_status(entry).registration,
             gateway: entry.key.clone(),
             revision: entry.revision.0,
         };
         let entries = ledger.list(GATEWAYS).await?;
-        rollout.founded = leader.hub.founded.get().copied();
+        let unbroken_since = ledger.unbroken_since();
+        let known = leader.hub.seniority.over(unbroken_since);
+        rollout.founded = known.is_since_founding.then_some(unbroken_since);
+        rollout.vouched_since = Some(known.since);
+        rollout.write_time = *leader.write_time.lock();
         let sightings = entries.iter().map(sighting).collect();
-        for expired in rollout.observe(sightings, ledger.unbroken_since(), clock::now()) {
+        for expired in rollout.observe(sightings, unbroken_since, clock::now()) {
             let is_it =
                 |entry: &&Entry| entry.key == expired.gateway && entry.revision == Revision(expired.revision);
             if let Some(entry) = entries.iter().find(is_it) {
@@ -199,7 +212,7 @@ impl Gateways {
             }
         }
         let gateways =
-            Vec::from_iter(entries.iter().map(|entry| (entry.key.clone(), GatewayStatus::of(entry))));
+            Vec::from_iter(entries.iter().map(|entry| (entry.key.clone(), keys::gateway_status(entry))));
         for (_, gateway) in &gateways {
             leader.hub.highest_floor.raise_to(gateway.floor.version);
         }
@@ -227,7 +240,7 @@ pub async fn follow_floors(hub: &Hub) -> Infallible {
             hub.highest_floor.raise_to(floor);
             *hub.vouched_at.lock() = watch.is_vouched_for().then_some(began);
         }
-        sleep(WATCH_EVERY / 2).await;
+        sleep(if watch.is_vouched_for() { WATCH_EVERY } else { WATCH_EVERY / 2 }).await;
     }
 }
 
@@ -276,29 +289,4 @@ async fn blame(hub: &Hub, delay: Delay) -> (MemberSet, String) {
         ),
     };
     (MemberSet::only(hub.charter().bank()), cause)
-}
-
-/// Records that no version had ever been served, so that a new consortium need not wait for old leases to expire. An
-/// empty record might only be a lost one, but the members would then refuse to sign another version 1, and one that
-/// `restore-ledger` brings back is marked.
-pub async fn witness_founding(hub: &Hub) -> Infallible {
-    // A spare server that is connected now can take over later without a break.
-    hub.ledger.survey().await;
-    let mut empty_at = None;
-    let first = loop {
-        let asked = clock::now();
-        if let Ok((record, _)) = keys::record(&hub.ledger).await {
-            if let Some(first) = record.serving.kept().next() {
-                break first.version;
-            }
-            if record.numbered == Version(0) {
-                empty_at = Some(asked);
-            }
-        }
-        sleep(WATCH_EVERY / 5).await;
-    };
-    if let (Version(1), Some(empty_at)) = (first, empty_at) {
-        hub.founded.set(empty_at).ok();
-    }
-    std::future::pending().await
 }

@@ -1,5 +1,5 @@
-//! Answers clients. An application comes in at the [`edge`], passes [`admission`], gets its bundle from
-//! [`versions`] and its missing members from [`presence`], and is judged in [`scorer`]. Its answer is
+//! Answers clients. An application comes in at the [`edge`], passes [`admission`], gets its bundle and
+//! its missing members from a [`view`], and is judged in [`scorer`]. Its answer is
 //! kept in the [`log`], which [`mirroring`] copies to a second node. All that bounds it on the way is in [`limits`].
 
 mod admission;
@@ -12,13 +12,11 @@ mod log;
 mod mark;
 mod metrics;
 mod mirroring;
-mod presence;
 mod quota;
 #[cfg(test)]
 mod races;
 mod scorer;
 pub mod strict_json;
-mod versions;
 mod view;
 
 use std::{sync::Arc, time::Duration};
@@ -29,11 +27,12 @@ use control::{
     ledger::{
         directory::Directory,
         heartbeat::{self, News},
+        seniority::Seniority,
     },
     operator::Operator,
 };
 use tokio::{net::TcpListener, time::timeout};
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 pub use self::edge::request;
 use self::{
@@ -42,8 +41,7 @@ use self::{
     edge::{Api, Edge, listener, tokens::Tokens},
     log::Log,
     metrics::Metrics,
-    presence::Members,
-    versions::Versions,
+    view::Views,
 };
 
 pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) -> anyhow::Result<()> {
@@ -69,13 +67,10 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     let metrics = Arc::new(Metrics::new(&node));
     let operator = Operator::over(node.charter.clone(), ledger.clone(), store.clone());
 
-    let members = Arc::new(Members::new(node.clone(), metrics.clone()));
+    let views = Arc::new(Views::new(node.clone(), ledger.clone(), cache, metrics.clone(), &limits)?);
     // This outlives the rest, so that the mirrors hear that the stream was closed.
     let mut mirroring =
-        AbortOnDropHandle::new(tokio::spawn(mirroring::keep(node.clone(), members.clone(), log.lines())));
-    let versions =
-        Versions::new(node.clone(), ledger.clone(), cache, members.clone(), metrics.clone(), &limits);
-    let versions = Arc::new(versions?);
+        AbortOnDropHandle::new(tokio::spawn(mirroring::keep(node.clone(), views.clone(), log.lines())));
 
     let console = Arc::new(Console::new(operator.reports()));
     let api = Api::new(Edge {
@@ -83,7 +78,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         tokens: tokens.clone(),
         admission: Admission::new(deadline),
         rounds: Default::default(),
-        views: versions.clone(),
+        views: views.clone(),
         log: log.clone(),
         store: store.clone(),
         receipt_timeout: deadline * limits::RECEIPT_DEADLINES,
@@ -94,19 +89,26 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     let directory = Directory { ledger: ledger.clone(), charter: node.charter.clone() };
     let sources = console::Sources {
         node: node.clone(),
-        directory: directory.clone(),
+        directory,
         operator,
-        versions: versions.clone(),
-        members: members.clone(),
+        views: views.clone(),
         metrics: metrics.clone(),
     };
     let mut meter = Meter::new(metrics.totals(&node.charter));
-    let news = || news(&node, &versions, &log, meter.rates(metrics.totals(&node.charter)));
+    let news = || news(&node, &views, &log, meter.rates(metrics.totals(&node.charter)));
+    let seniority = Seniority::new(&node, ledger.clone());
+    let drained = CancellationToken::new();
+    let drain = async {
+        node.stopping.cancelled().await;
+        views.drain().await;
+        drained.cancel();
+        std::future::pending().await
+    };
     tokio::select! {
-        () = listener.serve(api, node.stopping.clone()) => {}
-        never = versions.keep() => match never {},
-        never = members.keep_pinging(directory) => match never {},
-        never = members.keep_reading_stays(&store) => match never {},
+        () = listener.serve(api, drained.clone()) => {}
+        () = drain => {}
+        never = views.keep() => match never {},
+        never = seniority.keep() => match never {},
         never = log.keep_announcing(&ledger) => match never {},
         ended = &mut mirroring => match ended? {},
         never = tokens.watch() => match never {},
@@ -114,13 +116,13 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         never = control::conduct::keep(&node, &store, || metrics.conduct(&node.charter)) => match never {},
         never = console.keep(sources) => match never {},
     }
-    tokio::join!(versions.leave(), log.close(shipping, &ledger));
+    tokio::join!(views.leave(), log.close(shipping, &ledger));
     Ok(())
 }
 
 /// For the heartbeat. It takes an application's first steps, so that it needs no traffic to know of refusals.
-async fn news(node: &Node, versions: &Versions, log: &Log, traffic: Traffic) -> News {
-    let refusal = match timeout(limits::HEARTBEAT_PIN_TIMEOUT, versions.settled()).await {
+async fn news(node: &Node, views: &Views, log: &Log, traffic: Traffic) -> News {
+    let refusal = match timeout(limits::HEARTBEAT_PIN_TIMEOUT, views.settled()).await {
         Ok(Ok(scorer)) => scorer.why_refusing(),
         _ => Some("a gateway has yet to load the version, or to confirm it".into()),
     };

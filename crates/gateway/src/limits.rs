@@ -105,14 +105,8 @@ pub const HEALTH_CHECKS: Rate = Rate::per_second(2).with_burst(4);
 
 /// An etcd leader with a slow disk takes seconds over a call, and a renewal that slow still leaves most of a lease.
 pub const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
-pub const LEDGER_RETRY: Duration = Duration::from_millis(100);
-/// Between reads of the ledger, once a switch may come. A switch lasts until the last gateway has heard of it.
-pub const LEDGER_POLL_BEFORE_SWITCH: Duration = Duration::from_millis(25);
-/// For this long after a read, the gateway takes the ledger to be answering.
-pub const LEDGER_READ_FRESH_FOR: Duration = Duration::from_millis(750);
-/// A gateway with no lease whose last read began this long ago checks the ledger against the bank's store. It is longer
-/// than a read may take, so that a slow ledger does not make a switch need the store.
-pub const AWAY_AFTER: Duration = Duration::from_secs(4);
+/// A key that is watched is read again after this long in any case.
+pub const LEDGER_REREAD: Duration = Duration::from_secs(1);
 /// Between reads of the leader's pulse, while requests are refused for want of a new one.
 pub const PULSE_POLL: Duration = Duration::from_millis(25);
 
@@ -123,29 +117,13 @@ pub const SLOW_STORE_WARNING: Duration = Duration::from_secs(2);
 pub const LOAD_RETRY: Duration = Duration::from_millis(500);
 /// While updates are collected anew, a load waits this long for the members, as the leader does.
 pub const COLLECTION_TIMEOUT: Duration = Duration::from_secs(6);
-/// A gateway that has just started gives the embedders this long before it answers without some.
-pub const FIRST_PING_TIMEOUT: Duration = Duration::from_secs(2);
-/// How often a loaded version is checked for whether every member stands by it yet.
-pub const PRESENCE_POLL: Duration = Duration::from_millis(25);
-
-// Updates. How long a gateway may go without them follows from the charter.
-
-/// Between reads of the ledger's head of updates.
-pub const HEAD_POLL: Duration = Duration::from_millis(100);
-
 /// Between tries at writing the floor to a disk that refuses it.
 pub const FLOOR_RETRY: Duration = Duration::from_millis(200);
 
 // Pings. How often they are sent follows from the charter, in `commit::presence`.
 
-pub const DIRECTORY_REFRESH: Duration = Duration::from_millis(250);
 /// Between reads of the embedders' stays in the bank's store.
 pub const STORED_STAYS_REFRESH: Duration = Duration::from_secs(3);
-/// An embedder that has left the directory is still pinged, since it may return while no coordinator can enlist it.
-pub const EMBEDDER_REMEMBERED_FOR: Duration = Duration::from_hours(2);
-/// If more of a member's embedders than this have answered, those that have left the directory are
-/// forgotten at once.
-pub const MAX_EMBEDDERS: usize = 16;
 /// However many embedders a member lists, together they get the pings of this many, and one dial in
 /// each [`DIAL_SPACING`]. That is the most that a member can make a gateway spend.
 pub const FULLY_PINGED_EMBEDDERS: u32 = 4;
@@ -160,6 +138,14 @@ pub const MAX_PING_REPLY_BYTES: usize = (32 << 10) + commit::presence::Stays::MA
 pub const BACKLOG_SPACING: Duration = Duration::from_millis(250);
 pub const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
 pub const MAX_BACKLOG_REPLY_BYTES: usize = 50 << 10;
+
+// Stopping.
+
+/// A gateway that is told to stop goes on answering for at most this long, while another is starting.
+pub const LONGEST_DRAIN: Duration = Duration::from_secs(15);
+/// It waits this long for a sign of one.
+pub const DRAIN_SILENCE: Duration = Duration::from_secs(1);
+pub const DRAIN_POLL: Duration = Duration::from_millis(25);
 
 // The decision log.
 

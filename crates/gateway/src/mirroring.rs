@@ -11,10 +11,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Status};
 
-use crate::{limits, presence::Members};
+use crate::{limits, view::Views};
 
 /// The embedders are those that the gateway pings, so it finds them just as well while the ledger is away.
-pub async fn keep(node: Arc<Node>, members: Arc<Members>, lines: Lines) -> Infallible {
+pub async fn keep(node: Arc<Node>, views: Arc<Views>, lines: Lines) -> Infallible {
     let help = "The bank's embedders that hold a copy of what this gateway logs";
     let count = node.register("decision_mirrors", help, Gauge::<i64>::default());
     let help = "Whether this gateway's own disk holds a copy of what it logs";
@@ -23,7 +23,7 @@ pub async fn keep(node: Arc<Node>, members: Arc<Members>, lines: Lines) -> Infal
     let one_site = node.register("decision_one_site", help, Gauge::<i64>::default());
     let mut calls = BTreeMap::<String, AbortOnDropHandle<()>>::new();
     loop {
-        let addresses = members.embedders(node.charter.bank());
+        let addresses = views.embedders(node.charter.bank());
         calls.retain(|address, call| addresses.contains(address) && !call.is_finished());
         for address in addresses {
             calls.entry(address).or_insert_with_key(|address| {

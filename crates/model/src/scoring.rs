@@ -59,7 +59,7 @@ impl Recipe {
         &self.layer
     }
 
-    /// There is no ruling while two members are missing.
+    /// There is no ruling while too many members are missing for the top layer.
     pub fn apply(&self, heads: &Heads, case: &Case, explain: bool) -> Option<Ruling> {
         let Case { embeddings, fields, missing, recently_present, .. } = *case;
         let outputs = &mut [0.0; Layer::MAX_OUTPUTS][..self.layer.width()];
@@ -85,6 +85,8 @@ impl Recipe {
     ) -> Option<Ruling> {
         let verdict = self.layer.judge(missing, alerts, outputs)?;
         let assessment = self.layer.assess(outputs);
+        // The grace covers only one member.
+        let recently_present = recently_present && missing.len() < 2;
         let advice = assessment.advise((&self.policy, self.cutoff), &verdict, alerts, recently_present);
         Some(Ruling { verdict, advice, alerts, explanation: None })
     }

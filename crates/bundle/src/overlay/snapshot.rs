@@ -15,6 +15,10 @@ use charter::{
     Cursor, CustomerId, CustomerKey, Fingerprint, LogCursor, MAX_MEMBERS, MemberId, MemberSet, Revision,
     RosterChange, Row,
 };
+use commit::{
+    presence::Applied,
+    view::{Loaded, Progress},
+};
 use model::alerts::Alerts;
 use parking_lot::RwLock;
 
@@ -53,6 +57,21 @@ pub struct Snapshot {
     /// The number of rows: those of the roster, and one for each addition.
     rows: u32,
     changes: Arc<Changed>,
+}
+
+impl Loaded for Snapshot {
+    fn progress(&self) -> Progress {
+        let Self { revision, entry, behind, lacks_positions, .. } = *self;
+        Progress { revision, entry, behind, lacks_positions }
+    }
+
+    fn applied(&self, place: MemberId) -> Applied<'_> {
+        Applied { cursor: &self.cursors[place.index()], rows: self.rows, numbering: self.numbering() }
+    }
+
+    fn grace(&self) -> std::time::Duration {
+        self.bundle.charter.policy.absence_grace()
+    }
 }
 
 /// What all the snapshots of a version share.

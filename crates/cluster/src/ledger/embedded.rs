@@ -9,15 +9,24 @@ use std::{
     },
 };
 
+use bytes::Bytes;
 use charter::Role;
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
 use parking_lot::Mutex;
-use tokio::net::TcpListener;
+use tokio::{
+    net::TcpListener,
+    sync::{broadcast, mpsc, oneshot},
+};
 use tokio_util::sync::CancellationToken;
-use tonic::{Request, Response, Status, service::Routes};
+use tonic::{Request, Response, Status, Streaming, service::Routes};
 
 use super::{
     LedgerError,
-    etcd::{self, compare::Target, kv_server},
+    etcd::{self, compare::Target, kv_server, request_op::Request as Change, watch_server},
+    life::Life,
     records::Records,
 };
 use crate::{
@@ -27,12 +36,19 @@ use crate::{
     net,
 };
 
+/// The most writes that are synced together.
+const MAX_GROUP: usize = 256;
+/// A watch that falls this many changes behind is ended, and its client begins another.
+const MAX_UNSENT_CHANGES: usize = 4 * MAX_GROUP;
+const MAX_WATCHED_RANGES: usize = 64;
+
 /// Serves the ledger in `file`, which is made if absent, to the bank's coordinators, gateways and operator.
 /// After each use of the file, `on_use` hears whether that worked.
 pub async fn serve_embedded(
     listener: TcpListener,
     identity: &Identity,
     file: &Path,
+    data_dir: &Path,
     on_use: impl Fn(bool) + Send + Sync + 'static,
     shutdown: CancellationToken,
 ) -> Result<(), LedgerError> {
@@ -42,12 +58,46 @@ pub async fn serve_embedded(
         confirmed: AtomicI64::default(),
         on_use: Box::new(on_use),
     });
-    ledger.with_records(|_| Ok(())).await?;
+    let disk = data_dir.to_owned();
+    let life = ledger.with_records(move |records| Life::begin(records, &disk)).await?;
+    let (writes, queue) = mpsc::channel(MAX_GROUP);
+    let changed = broadcast::Sender::new(MAX_UNSENT_CHANGES);
+    let service = Service {
+        ledger: ledger.clone(),
+        life,
+        writes,
+        changed: changed.clone(),
+        shutdown: shutdown.clone(),
+    };
     let bank = identity.charter().bank();
     let admit = move |peer: Peer| {
         peer.member == bank && matches!(peer.role, Role::Coordinator | Role::Gateway | Role::Operator)
     };
-    Ok(net::serve(listener, identity, admit, Routes::new(kv_server::KvServer::new(ledger)), shutdown).await?)
+    let routes = Routes::new(kv_server::KvServer::new(service.clone()))
+        .add_service(watch_server::WatchServer::new(service));
+    let drained = CancellationToken::new();
+    let serve = async {
+        let _drained = drained.clone().drop_guard();
+        net::serve(listener, identity, admit, routes, shutdown).await
+    };
+    tokio::join!(serve, ledger.write_in_groups(queue, &changed, &drained)).0?;
+    let disk = data_dir.to_owned();
+    if let Err(error) = ledger.with_records(move |records| life.end(records, &disk)).await {
+        tracing::warn!("the next start will be taken for a restore: {error}");
+    }
+    Ok(())
+}
+
+type Write = (etcd::TxnRequest, oneshot::Sender<Result<etcd::TxnResponse, Status>>);
+
+#[derive(Clone)]
+struct Service {
+    ledger: Arc<Embedded>,
+    life: Life,
+    writes: mpsc::Sender<Write>,
+    /// Each key that has been written or deleted.
+    changed: broadcast::Sender<Bytes>,
+    shutdown: CancellationToken,
 }
 
 struct Embedded {
@@ -72,6 +122,38 @@ impl Embedded {
         Ok(records)
     }
 
+    /// All the writes that come during one sync share the next, so a slow disk delays each by two syncs at most.
+    async fn write_in_groups(
+        self: &Arc<Self>,
+        mut queue: mpsc::Receiver<Write>,
+        changed: &broadcast::Sender<Bytes>,
+        drained: &CancellationToken,
+    ) {
+        let mut group = Vec::new();
+        while drained.run_until_cancelled(queue.recv_many(&mut group, MAX_GROUP)).await > Some(0) {
+            let (requests, callers): (Vec<_>, Vec<_>) = group.drain(..).unzip();
+            let changed = changed.clone();
+            let write = move |records: &Records| {
+                let replies = records.write_all(&requests)?;
+                let made = requests.into_iter().zip(&replies).filter(|(_, reply)| reply.succeeded);
+                for change in made.flat_map(|(request, _)| request.success).filter_map(|it| it.request) {
+                    let (Change::Put(etcd::PutRequest { key, .. })
+                    | Change::DeleteRange(etcd::DeleteRangeRequest { key })) = change;
+                    // The key shares its memory with the whole request.
+                    changed.send(Bytes::copy_from_slice(&key)).ok();
+                }
+                Ok(replies)
+            };
+            let written = self.with_records(write).await.map_err(unavailable);
+            for header in written.iter().flatten().filter_map(|reply| reply.header) {
+                self.confirmed.fetch_max(header.revision, SeqCst);
+            }
+            for (at, caller) in callers.into_iter().enumerate() {
+                caller.send(written.as_ref().map(|replies| replies[at]).map_err(Status::clone)).ok();
+            }
+        }
+    }
+
     async fn with_records<T: Send + 'static>(
         self: &Arc<Self>,
         work: impl FnOnce(&Records) -> Result<T, redb::Error> + Send + 'static,
@@ -92,9 +174,10 @@ impl Embedded {
 }
 
 #[tonic::async_trait]
-impl kv_server::Kv for Arc<Embedded> {
+impl kv_server::Kv for Service {
     async fn range(&self, request: Request<etcd::RangeRequest>) -> Reply<etcd::RangeResponse> {
-        reply(self.with_records(move |records| records.read(request.get_ref())).await)
+        let found = self.ledger.with_records(move |records| records.read(request.get_ref())).await;
+        Ok(self.life.sign(Response::new(found.map_err(unavailable)?)))
     }
 
     async fn txn(&self, request: Request<etcd::TxnRequest>) -> Reply<etcd::TxnResponse> {
@@ -103,16 +186,56 @@ impl kv_server::Kv for Arc<Embedded> {
                 "the embedded ledger compares only `mod_revision` and `value`",
             ));
         }
-        let written = self.with_records(move |records| records.write(request.get_ref())).await;
-        if let Ok(etcd::TxnResponse { header: Some(header), .. }) = &written {
-            self.confirmed.fetch_max(header.revision, SeqCst);
+        let (caller, written) = oneshot::channel();
+        self.writes.send((request.into_inner(), caller)).await.ok();
+        let written = written.await.map_err(|_| Status::unavailable("the ledger is stopping"))?;
+        Ok(self.life.sign(Response::new(written?)))
+    }
+}
+
+#[tonic::async_trait]
+impl watch_server::Watch for Service {
+    type WatchStream = BoxStream<'static, Result<etcd::WatchResponse, Status>>;
+
+    async fn watch(&self, request: Request<Streaming<etcd::WatchRequest>>) -> Reply<Self::WatchStream> {
+        let watch =
+            Watch { requests: request.into_inner(), changed: self.changed.subscribe(), ranges: Vec::new() };
+        let replies = stream::unfold(watch, async |mut watch| Some((Ok(watch.next().await?), watch)));
+        Ok(Response::new(replies.take_until(self.shutdown.clone().cancelled_owned()).boxed()))
+    }
+}
+
+/// One client's watch.
+struct Watch {
+    requests: Streaming<etcd::WatchRequest>,
+    changed: broadcast::Receiver<Bytes>,
+    ranges: Vec<std::ops::Range<Bytes>>,
+}
+
+impl Watch {
+    /// `None` ends the watch.
+    async fn next(&mut self) -> Option<etcd::WatchResponse> {
+        loop {
+            tokio::select! {
+                request = self.requests.message() => {
+                    let wanted = request.ok()??.create_request.filter(|_| self.ranges.len() < MAX_WATCHED_RANGES)?;
+                    self.ranges.push(wanted.key..wanted.range_end);
+                    return Some(etcd::WatchResponse { created: true, ..Default::default() });
+                }
+                key = self.changed.recv() => {
+                    let key = key.ok()?;
+                    if self.ranges.iter().any(|range| range.contains(&key)) {
+                        let events = vec![etcd::Event { kv: Some(etcd::KeyValue { key, ..Default::default() }) }];
+                        return Some(etcd::WatchResponse { events, ..Default::default() });
+                    }
+                }
+            }
         }
-        reply(written)
     }
 }
 
 type Reply<T> = Result<Response<T>, Status>;
 
-fn reply<T>(result: Result<T, LedgerError>) -> Reply<T> {
-    result.map(Response::new).map_err(|error| Status::unavailable(error.to_string()))
+fn unavailable(error: impl ToString) -> Status {
+    Status::unavailable(error.to_string())
 }

@@ -5,13 +5,20 @@
 mod config;
 mod continuity;
 mod embedded;
+mod follower;
+mod life;
 mod records;
 
 pub mod etcd {
     tonic::include_proto!("etcdserverpb");
 }
 
-use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fmt,
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use commit::Moment;
@@ -19,7 +26,10 @@ pub use config::{LedgerConfig, TlsFiles};
 use continuity::Continuity;
 pub use embedded::serve_embedded;
 use etcd::{kv_client::KvClient, request_op::Request as Change};
+pub use follower::Changes;
+use follower::Follower;
 use futures::{StreamExt, stream::FuturesUnordered};
+use life::Life;
 use parking_lot::Mutex;
 pub use records::Records;
 use serde::{Deserialize, Serialize};
@@ -37,6 +47,9 @@ use crate::{
 
 /// How long one server gets to answer one call, unless the caller is [more patient](Ledger::patient).
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+const LONE_WRITE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How soon a call that has failed is tried again.
+pub const RETRY: Duration = Duration::from_millis(100);
 /// A read that takes longer is put to the next server too. While versions switch, applications wait for reads.
 const HEDGE_AFTER: Duration = Duration::from_millis(20);
 /// A write carries the value that it replaces too, and the two must fit in etcd's 1.5 MiB. Both ledgers refuse the same.
@@ -86,10 +99,13 @@ pub struct Ledger {
     prefix: Arc<str>,
     patience: Duration,
     continuity: Arc<Mutex<Continuity>>,
+    /// It starts when it is first needed.
+    follower: Arc<OnceLock<Follower>>,
 }
 
 struct Server {
     url: String,
+    channel: Channel,
     client: KvClient<Channel>,
     /// When the latest connection to it was made.
     connected: Arc<Mutex<Moment>>,
@@ -100,8 +116,8 @@ impl Ledger {
     pub fn connect(config: &LedgerConfig, identity: &Identity) -> Result<Self, LedgerError> {
         let server = |url: &String| {
             let (channel, connected) = config.channel(url, identity)?;
-            let client = KvClient::new(channel).max_decoding_message_size(MAX_REPLY_BYTES);
-            Ok(Server { url: url.clone(), client, connected })
+            let client = KvClient::new(channel.clone()).max_decoding_message_size(MAX_REPLY_BYTES);
+            Ok(Server { url: url.clone(), channel, client, connected })
         };
         let servers = config.urls.iter().map(server).collect::<Result<_, LedgerError>>()?;
         let servers =
@@ -111,6 +127,7 @@ impl Ledger {
             prefix: config.key_prefix().into(),
             patience: CALL_TIMEOUT,
             continuity: Arc::default(),
+            follower: Arc::default(),
         })
     }
 
@@ -124,6 +141,12 @@ impl Ledger {
         self.continuity.lock().since
     }
 
+    /// The changes to the keys that begin with any of these. It must be made before the read that it follows on from.
+    pub fn changes(&self, prefixes: &[&'static str]) -> Changes {
+        let start = || Follower::start(Self { follower: Arc::default(), ..self.clone() });
+        self.follower.get_or_init(start).changes(prefixes)
+    }
+
     pub async fn get(&self, key: &str) -> Result<Option<Entry>, LedgerError> {
         Ok(self.read(self.full_key(key), Bytes::new()).await?.pop())
     }
@@ -131,9 +154,7 @@ impl Ledger {
     /// Every entry whose key starts with `prefix`, in order of key, as of one moment.
     pub async fn list(&self, prefix: &str) -> Result<Vec<Entry>, LedgerError> {
         let first = self.full_key(prefix);
-        // UTF-8 never uses this byte, so it sorts after whatever follows the prefix.
-        let end = [&first[..], &[0xff]].concat();
-        self.read(first, end.into()).await
+        self.read(first.clone(), end_of(&first)).await
     }
 
     /// Writes `key` if every key in `unchanged` is still at the given revision; if not, returns `None`.
@@ -226,7 +247,9 @@ impl Ledger {
             let request = request.clone();
             async move { client.txn(request).await }
         };
-        let reply = self.ask(1, call).await?;
+        // With no other server to turn to, giving up on a slow write would only leave it in doubt.
+        let patience = if self.servers.all().len() == 1 { LONE_WRITE_TIMEOUT } else { Duration::ZERO };
+        let reply = self.clone().patient(patience.max(self.patience)).ask(1, call).await?;
         Ok(reply.succeeded.then_some(Revision(reply.header.unwrap_or_default().revision)))
     }
 
@@ -245,8 +268,8 @@ impl Ledger {
             }
             match timeout(HEDGE_AFTER, calls.next()).await {
                 Ok(Some(Ok((server, reply)))) => {
-                    self.continuity.lock().extend(*server.connected.lock(), asked);
-                    return Ok(reply);
+                    self.continuity.lock().extend(*server.connected.lock(), asked, Life::of(&reply));
+                    return Ok(reply.into_inner());
                 }
                 Ok(Some(Err(failure))) => failures.push(failure),
                 Err(_overdue) => {}
@@ -262,17 +285,22 @@ impl Ledger {
     }
 }
 
+/// The first key past all that begin with this. UTF-8 never uses that byte, so it sorts after whatever follows.
+fn end_of(prefix: &[u8]) -> Bytes {
+    [prefix, &[0xff]].concat().into()
+}
+
 /// The call is a task of its own. Dropped while connecting, it would leave a dead connection for the next.
 async fn hear<T: Send + 'static>(
     attempt: Attempt<'_, Server>,
     patience: Duration,
     reply: impl Future<Output = Result<Response<T>, Status>> + Send + 'static,
-) -> Result<(&Server, T), String> {
+) -> Result<(&Server, Response<T>), String> {
     let (server, url) = (attempt.server, &attempt.server.url);
     match tokio::spawn(timeout(patience, reply)).await.map_err(|error| format!("{url}: {error}"))? {
         Ok(Ok(reply)) => {
             attempt.answered();
-            Ok((server, reply.into_inner()))
+            Ok((server, reply))
         }
         Ok(Err(status)) => Err(format!("{url}: {}", explain(&status))),
         Err(_) => Err(format!("{url}: silent for {patience:?}")),
@@ -292,6 +320,7 @@ mod tests {
     fn ledger() -> Ledger {
         let server = |url: &'static str| Server {
             url: url.into(),
+            channel: in_the_clear(Endpoint::from_static(url)).0,
             client: KvClient::new(in_the_clear(Endpoint::from_static(url)).0),
             connected: Arc::default(),
         };
@@ -301,6 +330,7 @@ mod tests {
             prefix: "/".into(),
             patience: CALL_TIMEOUT,
             continuity: Arc::default(),
+            follower: Arc::default(),
         }
     }
 

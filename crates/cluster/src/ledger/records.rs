@@ -1,4 +1,4 @@
-//! The embedded ledger's file. redb runs one write at a time, and syncs it before anyone sees it.
+//! The embedded ledger's file. redb runs one group of writes at a time, and syncs it before anyone sees it.
 
 use std::{fs, ops::Bound, path::Path};
 
@@ -15,6 +15,8 @@ use super::{
 const ENTRIES: TableDefinition<&[u8], (i64, &[u8])> = TableDefinition::new("entries");
 /// The newest revision, which outlives the key that it was given to.
 const NEWEST: TableDefinition<(), i64> = TableDefinition::new("newest revision");
+/// The [`super::life::Life`] that last stopped in good order, unless another has begun since.
+const LAST_LIFE: TableDefinition<(), u64> = TableDefinition::new("last life");
 
 pub struct Records(Database);
 
@@ -62,31 +64,67 @@ impl Records {
     }
 
     pub fn write(&self, request: &etcd::TxnRequest) -> Result<etcd::TxnResponse, redb::Error> {
+        Ok(self.write_all(std::slice::from_ref(request))?.remove(0))
+    }
+
+    /// Carries the writes out in turn, and syncs them together.
+    pub fn write_all(&self, requests: &[etcd::TxnRequest]) -> Result<Vec<etcd::TxnResponse>, redb::Error> {
         let transaction = self.0.begin_write()?;
         let mut entries = transaction.open_table(ENTRIES)?;
-        for condition in &request.compare {
-            let found = entries.get(&condition.key[..])?;
-            let holds = match condition.target() {
-                etcd::compare::Target::Value => {
-                    found.is_some_and(|found| found.value().1 == condition.value())
-                }
-                _ => found.map_or(Revision::ABSENT.0, |found| found.value().0) == condition.mod_revision(),
-            };
-            if !holds {
-                return Ok(etcd::TxnResponse { header: None, succeeded: false });
-            }
-        }
         let mut newest = transaction.open_table(NEWEST)?;
-        let revision = newest.get(())?.map_or(0, |found| found.value()) + 1;
-        newest.insert((), revision)?;
-        for change in request.success.iter().filter_map(|change| change.request.as_ref()) {
-            match change {
-                Change::Put(put) => entries.insert(&put.key[..], (revision, &put.value[..]))?,
-                Change::DeleteRange(delete) => entries.remove(&delete.key[..])?,
-            };
+        let mut revision = newest.get(())?.map_or(0, |found| found.value());
+        let mut replies = Vec::new();
+        for request in requests {
+            if !all_hold(&request.compare, &entries)? {
+                replies.push(etcd::TxnResponse { header: None, succeeded: false });
+                continue;
+            }
+            revision += 1;
+            newest.insert((), revision)?;
+            for change in request.success.iter().filter_map(|change| change.request.as_ref()) {
+                match change {
+                    Change::Put(put) => entries.insert(&put.key[..], (revision, &put.value[..]))?,
+                    Change::DeleteRange(delete) => entries.remove(&delete.key[..])?,
+                };
+            }
+            replies
+                .push(etcd::TxnResponse { header: Some(etcd::ResponseHeader { revision }), succeeded: true });
         }
         drop((entries, newest));
-        transaction.commit()?;
-        Ok(etcd::TxnResponse { header: Some(etcd::ResponseHeader { revision }), succeeded: true })
+        if replies.iter().any(|reply| reply.succeeded) {
+            transaction.commit()?;
+        }
+        Ok(replies)
     }
+
+    pub(super) fn replace_last_life(&self, life: Option<u64>) -> Result<Option<u64>, redb::Error> {
+        let transaction = self.0.begin_write()?;
+        let mut table = transaction.open_table(LAST_LIFE)?;
+        let before = table.remove(())?.map(|found| found.value());
+        if let Some(life) = life {
+            table.insert((), life)?;
+        }
+        drop(table);
+        if before != life {
+            transaction.commit()?;
+        }
+        Ok(before)
+    }
+}
+
+fn all_hold(
+    conditions: &[etcd::Compare],
+    entries: &redb::Table<&[u8], (i64, &[u8])>,
+) -> Result<bool, redb::Error> {
+    for condition in conditions {
+        let found = entries.get(&condition.key[..])?;
+        let holds = match condition.target() {
+            etcd::compare::Target::Value => found.is_some_and(|found| found.value().1 == condition.value()),
+            _ => found.map_or(Revision::ABSENT.0, |found| found.value().0) == condition.mod_revision(),
+        };
+        if !holds {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }

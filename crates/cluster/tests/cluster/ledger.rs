@@ -30,6 +30,7 @@ async fn conforms(ledger: &Ledger) {
     an_exact_condition_needs_the_revision_and_the_bytes(ledger).await;
     a_list_has_exactly_the_keys_with_the_prefix(ledger).await;
     the_largest_value_fits(ledger).await;
+    a_watcher_is_woken_by_each_change(ledger).await;
     no_racing_increment_is_lost(ledger).await;
     for entry in ledger.list("").await.unwrap() {
         assert!(ledger.delete(&entry.key, &[]).await.unwrap());
@@ -101,6 +102,22 @@ async fn no_racing_increment_is_lost(ledger: &Ledger) {
     assert_eq!(ledger.get("race").await.unwrap().unwrap().value.len(), 60);
 }
 
+async fn a_watcher_is_woken_by_each_change(ledger: &Ledger) {
+    let (mut changes, day) = (ledger.changes(&["watched/"]), Duration::from_hours(24));
+    let story = async {
+        for is_put in [true, false] {
+            // Until the watch has begun, each wait is a short poll.
+            while timeout(Duration::from_millis(300), changes.wait(day)).await.is_ok() {}
+            match is_put {
+                true => assert!(ledger.put("watched/key", "1".into(), &[]).await.unwrap().is_some()),
+                false => assert!(ledger.delete("watched/key", &[]).await.unwrap()),
+            }
+            changes.wait(day).await;
+        }
+    };
+    timeout(Duration::from_mins(2), story).await.expect("no watch wakes it");
+}
+
 /// One compare-and-swap that adds a byte to a record.
 async fn append(ledger: &Ledger, key: &str, byte: u8) -> Result<bool, LedgerError> {
     let found = ledger.get(key).await?;
@@ -112,8 +129,29 @@ async fn append(ledger: &Ledger, key: &str, byte: u8) -> Result<bool, LedgerErro
 fn embedded(consortium: &Consortium, listener: TcpListener, file: &Path) -> Node {
     let (identity, file) = (consortium.identity(Peer { member: BANK, role: Role::Ledger }), file.to_owned());
     Node::spawn(listener, |listener, shutdown| async move {
-        serve_embedded(listener, &identity, &file, drop, shutdown).await.unwrap();
+        serve_embedded(listener, &identity, &file, file.parent().unwrap(), drop, shutdown).await.unwrap();
     })
+}
+
+#[tokio::test]
+async fn a_planned_restart_of_the_embedded_ledger_is_told_from_a_restore_of_the_file_that_it_left() {
+    let (consortium, dir) = (Consortium::new(), tempfile::tempdir().unwrap());
+    let ((listener, address), file) = (listen_anywhere(), dir.path().join("ledger"));
+    let ledger = Ledger::connect(&LedgerConfig::embedded(address), &consortium.identity(GATEWAY)).unwrap();
+    let live = async |listener| {
+        let node = embedded(&consortium, listener, &file);
+        while ledger.get("key").await.is_err() {}
+        node.stop().await;
+        ledger.unbroken_since()
+    };
+    let first = live(listener).await;
+    assert_eq!(live(net::listen(address).unwrap()).await, first);
+
+    // This client misses a whole life, which the backup then undoes.
+    let backup = std::fs::read(&file).unwrap();
+    embedded(&consortium, net::listen(address).unwrap(), &file).stop().await;
+    std::fs::write(&file, backup).unwrap();
+    assert!(live(net::listen(address).unwrap()).await > first);
 }
 
 #[tokio::test]

@@ -80,8 +80,8 @@ impl Doubt {
         }
     }
 
-    pub fn hears(&self, member: MemberId, now: Moment) -> bool {
-        now < self.lines[member.index()].prompt_until
+    pub fn heard_until(&self, member: MemberId) -> Moment {
+        self.lines[member.index()].prompt_until
     }
 
     pub fn excuses(&self, member: MemberId, now: Moment) -> bool {

@@ -41,6 +41,11 @@ impl Memory {
     pub fn agrees_with_ledger(&self, lease: Duration, now: Moment) -> bool {
         self.last_agreed.is_some_and(|asked| now.since(asked) < lease)
     }
+
+    /// Whether it disagreed when it last replied, and no read since has found what it remembers.
+    pub fn has_disowned(&self, lease: Duration) -> bool {
+        !self.agrees_with_ledger(lease, self.asked)
+    }
 }
 
 #[cfg(test)]

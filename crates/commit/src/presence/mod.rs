@@ -96,6 +96,8 @@ pub struct Absence {
     pub unheard: MemberSet,
     /// Those of them that say that the gateway lacks an overdue update.
     pub overdue: MemberSet,
+    /// Those of them whose last word was that they remember more of the ledger than this gateway has read.
+    pub disowning: MemberSet,
     /// For each member that is present only for the customers outside its backlog, the cursors that it must cover.
     pub backlogs: [Option<Listed>; MAX_MEMBERS],
 }
@@ -311,7 +313,10 @@ impl Presence {
                 Some(until) => now.since(until),
                 None => Duration::MAX,
             };
-            let is_heard = self.doubt.hears(member, now);
+            if self.embedders[member.index()].values().any(|it| it.memory.has_disowned(self.timers.lease)) {
+                absence.disowning = absence.disowning.with(member);
+            }
+            let is_heard = now < self.doubt.heard_until(member);
             absence = Absence {
                 unheard: if is_heard { absence.unheard } else { absence.unheard.with(member) },
                 overdue: if now < standing.overdue_until {
@@ -328,9 +333,14 @@ impl Presence {
         absence
     }
 
-    /// The moment until which all the `needed` members are sure to be present for every customer of this version.
-    pub fn all_present_until(&self, version: Version, needed: MemberSet) -> Moment {
-        needed.iter().map(|member| self.standing(member, version).whole_until).min().unwrap_or_default()
+    /// Until when the [`Absence`] of this moment may be relied on, if no reply comes. Whether to doubt an absence is
+    /// judged again at each ping.
+    pub fn unchanged_until(&self, version: Version, needed: MemberSet, now: Moment) -> Moment {
+        let changes = needed.iter().flat_map(|member| match self.standing(member, version) {
+            Standing { until: Some(until), whole_until, .. } if now < until => [until, whole_until],
+            _ => [self.doubt.heard_until(member), now + self.timers.ping],
+        });
+        changes.filter(|&at| now < at).min().unwrap_or(now + self.timers.ping)
     }
 
     /// The members that answer, and remember more of the ledger than this gateway has read.
@@ -344,7 +354,7 @@ impl Presence {
 
     /// Whether the members have had their say on what was served, in replies to pings that were sent after `since`.
     ///
-    /// That takes all of them but one, however long they are away, since nothing can be scored with fewer. It also takes
+    /// That takes all of them but one, however long they are away, since any two may be the only ones to know. It also takes
     /// two, since one may be the bank, whose embedders were restored together with this gateway.
     pub fn has_heard_since(&self, since: Moment, now: Moment) -> bool {
         let heard = |member: MemberId| self.heard[member.index()].filter(|&(_, latest)| latest >= since);

@@ -2,8 +2,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use charter::Version;
 
-use super::Registration;
-use crate::{Moment, Phase, Record, UnchangedTimer};
+use super::{RENEWAL, Registration};
+use crate::{Job, Moment, Phase, Record, UnchangedTimer};
 
 /// The coordinator waits a fifteenth longer than a lease lasts, in case the clocks tick at different rates.
 const LEASE_SLACK_PART: u32 = 15;
@@ -12,6 +12,8 @@ const LEASE_SLACK_PART: u32 = 15;
 const UNRESPONSIVE: Duration = Duration::from_millis(700);
 /// A gateway that takes this much longer to load than the first is left to catch up afterwards.
 const LOADING_PATIENCE: Duration = Duration::from_secs(60);
+/// A rollback is urgent, so the others get only as long again as the first took, or this if it is longer.
+const LEAST_LOADING_PATIENCE: Duration = Duration::from_secs(3);
 
 /// One gateway's entry, as listed from the ledger.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -48,6 +50,14 @@ pub struct Rollout {
     unbroken_since: Moment,
     /// No version had ever been served at this moment, so no lease from before it can matter.
     pub founded: Option<Moment>,
+    /// Another node's connection shows that the ledger was not restored between this moment and `unbroken_since`.
+    pub vouched_since: Option<Moment>,
+    /// How long the ledger has lately taken over a write. That much of a gateway's silence is not its own.
+    pub write_time: Duration,
+    /// From this moment no gateway answers from below this version, whatever lease it holds. See [`Self::on_fenced`].
+    fence: Option<(Version, Moment)>,
+    /// Only rollbacks are timed.
+    announced: UnchangedTimer<Option<Version>>,
     first_ready: UnchangedTimer<Option<Version>>,
     /// A switch is postponed only once, or a gateway that comes and goes could put it off for ever.
     postponed: Option<Version>,
@@ -100,9 +110,14 @@ impl Rollout {
         let version = Some(next.publication.version);
         Some(match (next.phase, self.forgotten_leases(record, now)) {
             (Phase::Decided, _) if self.decided == Some(record.sequence) => Decision::Activate,
+            (Phase::Decided, _)
+                if self.fence.is_some_and(|(it, from)| Some(it) == version && from <= now) =>
+            {
+                Decision::Activate
+            }
             (Phase::Switching, Some(_)) => Decision::Enter(Phase::Announced),
             (_, Some(remaining)) => Decision::Wait(Delay::ForgottenLeases(remaining)),
-            (Phase::Announced, None) => self.begin(version, now),
+            (Phase::Announced, None) => self.begin(record, version, now),
             (Phase::Switching, None) => self.finish(version, record.sequence),
             (Phase::Decided, None) => Decision::Activate,
         })
@@ -115,6 +130,20 @@ impl Rollout {
         let is_own =
             record.phase() == Some(Phase::Decided) && yields == Some((record.sequence, unbroken_since));
         self.decided = is_own.then_some(record.sequence);
+    }
+
+    /// Whether a decision waits for leases that may have been forgotten, and has no fence yet. Nothing is scored meanwhile.
+    pub fn wants_a_fence(&self, record: &Record, now: Moment) -> bool {
+        let next = record.serving.next.as_ref().filter(|next| next.phase == Phase::Decided);
+        next.is_some_and(|next| self.fence.is_none_or(|(version, _)| version != next.publication.version))
+            && self.decided != Some(record.sequence)
+            && self.forgotten_leases(record, now).is_some()
+    }
+
+    /// Every one of the bank's embedders has this version in its floor. A gateway names a version only while one of
+    /// them has answered a ping sent within the `presence` limit, and from now on each answer raises its floor.
+    pub fn on_fenced(&mut self, version: Version, presence: Duration, now: Moment) {
+        self.fence = Some((version, now + with_slack(presence)));
     }
 
     /// Whether the last listing, which began after `began`, has every gateway that holds a lease.
@@ -133,19 +162,30 @@ impl Rollout {
         if !record.was_restored && Some(self.unbroken_since) <= self.founded {
             return None;
         }
-        with_slack(record.serving.longest_lease.unwrap_or(self.lease))
-            .checked_sub(now.since(self.unbroken_since))
+        with_slack(record.serving.longest_lease.unwrap_or(self.lease)).checked_sub(
+            now.since(self.vouched_since.map_or(self.unbroken_since, |it| it.min(self.unbroken_since))),
+        )
     }
 
     pub fn is_silent(&self, gateway: &str) -> bool {
-        self.gateways.get(gateway).is_none_or(|watched| watched.quiet > UNRESPONSIVE)
+        self.gateways.get(gateway).is_none_or(|watched| self.is_unresponsive(watched))
     }
 
-    fn begin(&mut self, version: Option<Version>, now: Moment) -> Decision {
+    fn is_unresponsive(&self, gateway: &Watched) -> bool {
+        gateway.quiet > UNRESPONSIVE.max(RENEWAL + 3 * self.write_time)
+    }
+
+    fn begin(&mut self, record: &Record, version: Option<Version>, now: Moment) -> Decision {
         let any_ready = self.gateways.values().any(|gateway| gateway.registration.ready == version);
-        let patient = self.first_ready.observe(version.filter(|_| any_ready), now) < LOADING_PATIENCE;
+        let waited = self.first_ready.observe(version.filter(|_| any_ready), now);
+        let mut patience = LOADING_PATIENCE;
+        if record.active_run().is_some_and(|run| matches!(run.job, Job::Rollback { .. })) {
+            let first_took = self.announced.observe(version, now).saturating_sub(waited);
+            patience = first_took.clamp(LEAST_LOADING_PATIENCE, LOADING_PATIENCE);
+        }
+        let patient = waited < patience;
         let late = self.names(|gateway| {
-            gateway.quiet > UNRESPONSIVE || gateway.registration.ready != version && (patient || !any_ready)
+            self.is_unresponsive(gateway) || gateway.registration.ready != version && (patient || !any_ready)
         });
         if any_ready && late.is_empty() {
             Decision::Enter(Phase::Switching)
@@ -156,7 +196,7 @@ impl Rollout {
 
     fn finish(&mut self, version: Option<Version>, sequence: u64) -> Decision {
         let holds = |gateway: &Watched| gateway.registration.yielded_at != Some(sequence);
-        let stalled = self.gateways.values().any(|gateway| holds(gateway) && gateway.quiet > UNRESPONSIVE);
+        let stalled = self.gateways.values().any(|gateway| holds(gateway) && self.is_unresponsive(gateway));
         let others_wait = !self.gateways.values().all(holds);
         if stalled && others_wait && self.postponed != version {
             self.postponed = version;

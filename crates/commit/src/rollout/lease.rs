@@ -58,8 +58,13 @@ impl Lease {
         Some(arrived) < self.until
     }
 
+    /// The first moment that it does not cover.
+    pub fn until(&self) -> Moment {
+        self.until.unwrap_or_default()
+    }
+
     pub fn remaining(&self, now: Moment) -> Duration {
-        self.until.unwrap_or_default().since(now)
+        self.until().since(now)
     }
 
     pub fn version(&self) -> Option<Version> {

@@ -237,9 +237,7 @@ fn only_the_leader_that_saw_every_yield_and_wrote_the_decision_activates_straigh
     assert_eq!(after_a_restart(founded(), &record, at(0)), wait, "it has inherited the decision");
 }
 
-/// V7, a known issue.
 #[test]
-#[should_panic(expected = "nothing is scored")]
 fn scoring_goes_on_if_the_ledger_and_the_leader_restart_just_after_the_decision() {
     let (mut record, mut lease, mut successor) = (announced(), Lease::new(LEASE), founded());
     write(&mut record, |record| record.enter(Phase::Switching));
@@ -251,8 +249,26 @@ fn scoring_goes_on_if_the_ledger_and_the_leader_restart_just_after_the_decision(
     let reading = Reading { began: at(101), unbroken_since: at(100), renewed_at: None };
     let copy = StoredCopy { record: record.clone(), asked: at(101) };
     let is_answering = lease.observe(&record, reading, Some(&copy)).is_ok();
+    assert!(successor.wants_a_fence(&record, at(101)));
+    successor.on_fenced(Version(2), Duration::from_millis(250), at(101));
+    assert_ne!(decide(&mut successor, &record, at(101)), Decision::Activate, "an earlier reply still counts");
     assert!(
-        is_answering || decide(&mut successor, &record, at(101)) == Decision::Activate,
+        is_answering
+            || decide(&mut successor, &record, at(101) + Duration::from_millis(267)) == Decision::Activate,
         "nothing is scored"
     );
+}
+
+#[test]
+fn a_rollback_gives_a_gateway_that_does_not_load_only_as_long_again_as_the_first_took() {
+    let (mut record, mut rollout) = (announced(), founded());
+    record.run_mut().job = Job::Rollback { to: Version(1) };
+    let switches_at = (0..99).find(|&second| {
+        let [mut first, mut stuck] = ["first", "stuck"].map(|name| seen(name, second as i64, None));
+        first.registration.ready = if second < 8 { V1 } else { V2 };
+        stuck.registration.ready = V1;
+        rollout.observe(vec![first, stuck], at(0), at(second));
+        decide(&mut rollout, &record, at(second)) == Decision::Enter(Phase::Switching)
+    });
+    assert_eq!(switches_at, Some(16));
 }

@@ -13,7 +13,7 @@ use cluster::{
 use serde::{Deserialize, Serialize};
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::keys::HEARTBEATS;
+use super::keys::{HEARTBEATS, SENIORITY};
 use crate::{clock, traffic::Traffic};
 
 const BEAT: Duration = Duration::from_secs(1);
@@ -98,6 +98,8 @@ async fn sweep(ledger: &Ledger) -> Result<(), LedgerError> {
     for entry in ledger.list(HEARTBEATS).await? {
         if Heartbeat::of(&entry).is_none_or(|beat| beat.is_forgotten()) {
             ledger.delete(&entry.key, &[(&entry.key, entry.revision)]).await?;
+            let name = entry.key.rsplit('/').next().unwrap_or_default();
+            ledger.delete(&format!("{SENIORITY}{name}"), &[]).await?;
         }
     }
     Ok(())

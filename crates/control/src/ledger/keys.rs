@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use charter::{Charter, Digest, MemberSet, RunId, Step, Version};
+use charter::{Charter, MemberSet, RunId, Step, Version};
 use cluster::{
     ledger::{Entry, Ledger, LedgerError, Revision},
     release::{Incompatible, Release},
 };
-use commit::{Declaration, Floor, rollout::Registration};
+pub use commit::view::GatewayStatus;
+use commit::{Declaration, Floor};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The name of the coordinator that leads. Its revision fences every write that the leader makes.
@@ -37,6 +38,8 @@ pub const GATEWAYS: &str = "gateways/";
 pub const NODES: &str = "nodes/";
 /// Followed by `<role>/<name>`: a coordinator's or a gateway's [`super::heartbeat::Heartbeat`].
 pub const HEARTBEATS: &str = "heartbeats/";
+/// Followed by a node's name: its question about [`super::seniority`], and the best answer so far.
+pub const SENIORITY: &str = "seniority/";
 /// Followed by the name of a stream of the decision log: the name of the gateway that writes it.
 pub const LOG_STREAMS: &str = "log-streams/";
 /// Followed by a day, some of whose streams have left those: the digest of the list of its streams in the bank's store.
@@ -93,6 +96,9 @@ pub struct Pause {
 pub struct Reach {
     /// Whether the bank's store takes its writes.
     pub store: bool,
+    /// False while its own disk hangs.
+    #[serde(default)]
+    pub disk: bool,
     /// False if its store answers, but has nothing of the served version, as when a folder is not mounted.
     #[serde(default)]
     pub served: bool,
@@ -106,32 +112,9 @@ pub struct Reach {
     pub embedders: usize,
 }
 
-/// A gateway's registration and its floor, with what operators want to know of it. No promise rests on the last.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct GatewayStatus {
-    #[serde(flatten)]
-    pub registration: Registration,
-    /// It will answer from nothing below this.
-    pub floor: Floor,
-    /// The version that it last saw active.
-    pub serving: Option<Version>,
-    /// The members that are not present for the newest version which it has loaded.
-    pub lacking: MemberSet,
-    /// The charter that gives those members their places.
-    pub charter: Digest,
-    /// It is loading a version, and has met no trouble.
-    pub loading: bool,
-    /// The members have had their say in `floor`, since the gateway started or was last away.
-    #[serde(default)]
-    pub has_heard: bool,
-}
-
-impl GatewayStatus {
-    /// An entry that cannot be read counts as a gateway that has reported nothing.
-    pub fn of(entry: &Entry) -> Self {
-        serde_json::from_slice(&entry.value).unwrap_or_default()
-    }
+/// An entry that cannot be read counts as a gateway that has reported nothing.
+pub fn gateway_status(entry: &Entry) -> GatewayStatus {
+    serde_json::from_slice(&entry.value).unwrap_or_default()
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -198,7 +181,7 @@ pub async fn served(ledger: &Ledger) -> Result<(Served, Revision), ReadError> {
 
 /// The floors that the gateways have registered.
 pub async fn floors(ledger: &Ledger) -> Result<Vec<Floor>, LedgerError> {
-    Ok(ledger.list(GATEWAYS).await?.iter().map(|entry| GatewayStatus::of(entry).floor).collect())
+    Ok(ledger.list(GATEWAYS).await?.iter().map(|entry| gateway_status(entry).floor).collect())
 }
 
 /// One try at raising [`REMEMBERED`] to this version. Returns the higher of the two.
@@ -220,7 +203,7 @@ pub async fn report_lost_entries(ledger: &Ledger) {
 pub async fn lacking_everywhere(ledger: &Ledger, charter: &Charter) -> Option<MemberSet> {
     let entries = ledger.list(GATEWAYS).await.ok()?;
     let charter = charter.digest();
-    let alike = entries.iter().map(GatewayStatus::of).filter(|status| status.charter == charter);
+    let alike = entries.iter().map(gateway_status).filter(|status| status.charter == charter);
     let lacking = alike.map(|status| status.lacking.bits());
     lacking.reduce(|all, one| all & one).map(MemberSet::from_bits).filter(|members| !members.is_empty())
 }

@@ -4,5 +4,6 @@ pub mod directory;
 pub mod heartbeat;
 pub mod keys;
 pub mod mirror;
+pub mod seniority;
 pub mod streams;
 pub mod vouching;

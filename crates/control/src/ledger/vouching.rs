@@ -8,7 +8,7 @@ use charter::Version;
 use cluster::ledger::{Entry, Ledger, LedgerError};
 use commit::Moment;
 
-use super::keys::{GATEWAYS, GatewayStatus, PULSE, Pulse};
+use super::keys::{GATEWAYS, PULSE, Pulse, gateway_status};
 use crate::clock;
 
 pub struct Watch {
@@ -52,6 +52,6 @@ fn word(entry: &Entry) -> (Version, bool) {
         let pulse: Pulse = serde_json::from_slice(&entry.value).unwrap_or_default();
         return (pulse.remembered, pulse.vouches);
     }
-    let gateway = GatewayStatus::of(entry);
+    let gateway = gateway_status(entry);
     (gateway.floor.version, gateway.has_heard)
 }

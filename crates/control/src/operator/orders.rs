@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::{Operator, Status, Training, status::Seen};
-use crate::ledger::keys::{GATEWAYS, GatewayStatus, ORDER, ReadError};
+use crate::ledger::keys::{GATEWAYS, ORDER, ReadError, gateway_status};
 
 const POLL: Duration = Duration::from_millis(100);
 /// A gateway that has not taken up a new version by then has died or frozen since the switch.
@@ -145,7 +145,7 @@ impl Operator {
 
     /// Until a gateway has seen that the switch is over, it holds no lease, and cannot outlive the ledger.
     async fn taken_up(&self, version: Version) {
-        let serves = |entry| GatewayStatus::of(&entry).serving >= Some(version);
+        let serves = |entry| gateway_status(&entry).serving >= Some(version);
         while !self.ledger.list(GATEWAYS).await.is_ok_and(|entries| entries.into_iter().all(serves)) {
             sleep(POLL / 4).await;
         }

@@ -18,7 +18,7 @@ use control::{
 use serde::Serialize;
 
 use crate::limits;
-use crate::presence::Members;
+use crate::view::Views;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -102,7 +102,7 @@ impl Roll {
     }
 
     /// Every node but the ledger's.
-    pub fn nodes(&self, charter: &Charter, presence: &Members) -> Vec<NodeHealth> {
+    pub fn nodes(&self, charter: &Charter, views: &Views) -> Vec<NodeHealth> {
         let hub = self.hearts.values().map(|heart| NodeHealth {
             name: heart.beat.name.clone(),
             member: charter.label_holder.clone(),
@@ -114,7 +114,7 @@ impl Roll {
             let member = charter.name(listing.peer.member).to_owned();
             let condition = match listing.peer.role {
                 Role::Trainer => self.trainer(&(member.clone(), listing.address.clone())),
-                _ => embedder(listing, presence),
+                _ => embedder(listing, views),
             };
             let (name, address) = (listing.name.clone(), Some(listing.address.clone()));
             NodeHealth { name, member, role: listing.peer.role, address, condition }
@@ -170,8 +170,8 @@ impl Roll {
     }
 }
 
-fn embedder(listing: &Listing, members: &Members) -> Condition {
-    match members.is_up(listing.peer.member, &listing.address) {
+fn embedder(listing: &Listing, views: &Views) -> Condition {
+    match views.is_up(listing.peer.member, &listing.address) {
         Some(true) => Condition::Up,
         Some(false) => Condition::Down,
         None => Condition::Unknown,

@@ -20,15 +20,14 @@ use super::{
     headlines::Headlines,
     health::{Condition, NodeHealth, Roll},
 };
-use crate::{limits, metrics::Metrics, presence::Members, versions::Versions};
+use crate::{limits, metrics::Metrics, view::Views};
 
 /// Where an overview comes from.
 pub struct Sources {
     pub node: Arc<Node>,
     pub directory: Directory,
     pub operator: Operator,
-    pub versions: Arc<Versions>,
-    pub members: Arc<Members>,
+    pub views: Arc<Views>,
     pub metrics: Arc<Metrics>,
 }
 
@@ -119,20 +118,20 @@ impl Observer {
     }
 
     pub async fn look(&mut self) -> Overview {
-        let Sources { node, directory, operator, versions, members, metrics } = &self.sources;
+        let Sources { node, directory, operator, views, metrics } = &self.sources;
         let (_, servers, status, record, served) = tokio::join!(
             promptly(self.roll.take(directory)),
             directory.ledger.survey(),
             promptly(operator.status_after(Some(&mut self.glances))),
             promptly(operator.record()),
-            versions.pin(),
+            views.served(),
         );
-        let (charter, served) = (&node.charter, served.ok().map(|served| served.snapshot));
+        let (charter, served) = (&node.charter, served.ok());
         let is_newest = |version| {
-            served.as_ref().map_or_else(|| versions.vouches_for(version), |it| it.bundle.version() <= version)
+            served.as_ref().map_or_else(|| views.vouches_for(version), |it| it.bundle.version() <= version)
         };
         let status = status.map(|it| if it.version.is_some_and(is_newest) { it } else { it.unconfirmed() });
-        let mut nodes = self.roll.nodes(charter, members);
+        let mut nodes = self.roll.nodes(charter, views);
         nodes.extend(servers.into_iter().map(|(url, answered)| NodeHealth {
             name: url,
             member: charter.label_holder.clone(),

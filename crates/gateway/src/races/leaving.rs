@@ -3,33 +3,32 @@ use control::ledger::keys;
 use std::sync::Arc;
 
 use super::{Gateway, with_the_clock_stopped};
-use crate::versions::Versions;
+use crate::view::Views;
 
-fn versions(Gateway { node, metrics, members, ledger, store, .. }: &Gateway) -> Arc<Versions> {
+fn views(Gateway { node, metrics, ledger, store, .. }: &Gateway) -> Arc<Views> {
     let (cache, limits) = (node.cache(store).unwrap(), Limits::default());
-    let versions =
-        Versions::new(node.clone(), ledger.clone(), cache, members.clone(), metrics.clone(), &limits);
-    Arc::new(versions.unwrap())
+    let views = Views::new(node.clone(), ledger.clone(), cache, metrics.clone(), &limits);
+    Arc::new(views.unwrap())
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_write_under_way_at_sigterm_leaves_no_registration_for_a_roll_out_to_wait_for() {
     with_the_clock_stopped(async {
         let gateway = &mut Gateway::new();
-        let versions = versions(gateway);
+        let views = views(gateway);
         let Gateway { ledger, registrations, .. } = gateway;
 
         // SIGTERM drops the keeping, wherever it has got to.
         let write = tokio::select! {
             write = registrations.recv() => write.unwrap(),
-            never = versions.keep() => match never {},
+            never = views.keep() => match never {},
         };
         let land_late = async {
             // Calls share one line, so a deletion that did not wait has been carried out when this returns.
             ledger.list(keys::GATEWAYS).await.unwrap();
             write.land();
         };
-        tokio::join!(biased; versions.leave(), land_late);
+        tokio::join!(biased; views.leave(), land_late);
         assert_eq!(ledger.list(keys::GATEWAYS).await.unwrap(), []);
     })
     .await;
@@ -39,7 +38,7 @@ async fn a_write_under_way_at_sigterm_leaves_no_registration_for_a_roll_out_to_w
 #[tokio::test]
 async fn no_two_renewals_have_the_same_bytes() {
     let gateway = &mut Gateway::new();
-    let versions = versions(gateway);
+    let views = views(gateway);
     let Gateway { ledger, registrations, .. } = gateway;
     let watch = async {
         let mut seen = Vec::new();
@@ -54,6 +53,6 @@ async fn no_two_renewals_have_the_same_bytes() {
     };
     tokio::select! {
         () = watch => {}
-        never = versions.keep() => match never {},
+        never = views.keep() => match never {},
     }
 }

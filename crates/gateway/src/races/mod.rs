@@ -24,7 +24,7 @@ use tempfile::TempDir;
 use tokio::{sync::mpsc::UnboundedReceiver, task::spawn_blocking};
 
 use self::ledger::HeldWrite;
-use super::{metrics::Metrics, presence::Members};
+use super::metrics::Metrics;
 
 /// In real time, so that a test that would hang fails.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -33,7 +33,6 @@ const PATIENCE: Duration = Duration::from_secs(120);
 struct Gateway {
     node: Arc<Node>,
     metrics: Arc<Metrics>,
-    members: Arc<Members>,
     ledger: Ledger,
     registrations: UnboundedReceiver<HeldWrite>,
     store: StoreConfig,
@@ -68,9 +67,8 @@ impl Gateway {
         });
         let node = node.unwrap();
         let metrics = Arc::new(Metrics::new(&node));
-        let members = Arc::new(Members::new(node.clone(), metrics.clone()));
         let ledger = Ledger::connect(&ledger, &node.identity).unwrap();
-        Self { node, metrics, members, ledger, registrations, store, _folder: folder }
+        Self { node, metrics, ledger, registrations, store, _folder: folder }
     }
 }
 

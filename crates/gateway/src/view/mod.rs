@@ -1,72 +1,251 @@
-//! What a request is answered from.
+//! What a request is answered from. [`commit::view`] decides that. This carries out its reads and writes, in [`ledger`],
+//! [`loading`] and [`members`], and lets requests read what it makes of them.
 
-use std::sync::Arc;
+mod backlogs;
+mod drain;
+mod ledger;
+mod loading;
+mod members;
+mod pings;
+
+use std::{collections::BTreeMap, convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
 use bundle::Snapshot;
-use charter::MemberSet;
-use commit::presence::Absence;
-use futures::FutureExt;
+use charter::{MemberSet, Version};
+use cluster::{FloorFile, Node, cache::Cache, config::Limits, ledger::Ledger, metrics::Reading};
+use commit::{
+    Moment,
+    overlay::Head,
+    presence::Timers,
+    view::{GatewayStatus, Hold, Partly},
+};
+use control::clock;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, watch},
+    time::{sleep, timeout},
+};
 
-pub use crate::versions::Versions as Views;
-use crate::{answer::Refusal, presence::Partly, versions::Served};
+use self::pings::{Allowance, ticks};
+use crate::{answer::Refusal, limits, metrics::Metrics};
 
-/// How often one request may pin a version.
-const PINS: usize = 3;
+type Viewer = commit::view::Viewer<Snapshot>;
+type Outlook = commit::view::Outlook<Snapshot, View>;
 
-/// One version at one revision, and who was missing for it at one moment. All the answers of a call come from one.
+/// A [`commit::view::View`], which [`crate::scorer`] can score from.
 pub struct View {
     pub snapshot: Arc<Snapshot>,
     pub missing: MemberSet,
     pub partly: Vec<Partly>,
-    /// Whether every missing member was present within the charter's grace.
     pub recently_present: bool,
-    /// No answer may name the version. Anyone's erasure may be overdue, or none of the bank's embedders, which
-    /// keep the second copy of each decision, has answered a ping in time.
     pub is_withheld: bool,
 }
 
+impl From<commit::view::View<Snapshot>> for View {
+    fn from(view: commit::view::View<Snapshot>) -> Self {
+        let commit::view::View { snapshot, missing, partly, recently_present, is_withheld } = view;
+        Self { snapshot, missing, partly, recently_present, is_withheld }
+    }
+}
+
+pub struct Views {
+    node: Arc<Node>,
+    ledger: Ledger,
+    cache: Cache,
+    metrics: Arc<Metrics>,
+    floor_file: FloorFile,
+    timers: Timers,
+    /// How long a request waits for a read of the ledger when the lease does not cover it, or for replies to pings.
+    patience: Duration,
+    /// How long a request waits for the disk to take a new version's floor.
+    disk_patience: Duration,
+    /// It is changed only through [`Self::tell`], which publishes the next three.
+    viewer: Mutex<Viewer>,
+    outlook: watch::Sender<Outlook>,
+    status: watch::Sender<GatewayStatus>,
+    announced: watch::Sender<Head>,
+    /// A request is waiting for a fresh read of the ledger.
+    read_wanted: Notify,
+    /// The gateway's key in the ledger. The lock is held until a write of the registration has ended.
+    key: Arc<tokio::sync::Mutex<String>>,
+    /// By member.
+    allowances: Vec<Allowance>,
+}
+
 impl Views {
-    /// The view for every request that arrived before this call. With `None`, ask [`Self::settled`].
+    pub fn new(
+        node: Arc<Node>,
+        ledger: Ledger,
+        cache: Cache,
+        metrics: Arc<Metrics>,
+        limits: &Limits,
+    ) -> anyhow::Result<Self> {
+        let (timers, now) = (Timers::new(&node.charter.serving), clock::now());
+        let floor_file = FloorFile::new(&node.data_dir, &node.charter);
+        let viewer = Viewer::new(node.charter.clone(), timers, floor_file.read(), now);
+        Ok(Self {
+            ledger: ledger.patient(limits::LEDGER_TIMEOUT),
+            cache,
+            metrics,
+            floor_file,
+            timers,
+            patience: Duration::from_millis(limits.deadline_ms),
+            disk_patience: Duration::from_millis(limits.log_timeout_ms),
+            outlook: watch::Sender::new(viewer.outlook(now)),
+            status: watch::Sender::new(viewer.status(now)),
+            announced: watch::Sender::default(),
+            viewer: Mutex::new(viewer),
+            read_wanted: Notify::new(),
+            key: Arc::new(ledger::new_key(&node)?.into()),
+            allowances: node.charter.members.iter().map(|_| Allowance::new(timers)).collect(),
+            node,
+        })
+    }
+
+    /// The view for every request that arrived before this call. Its version is never below one that any client had seen
+    /// by then, at any gateway. With `None`, ask [`Self::settled`].
     pub fn current(&self) -> Option<Arc<View>> {
-        self.wait().now_or_never()?.ok()
+        let (outlook, now) = (self.outlook.borrow(), clock::now());
+        outlook.view(now).ok().filter(|_| now < outlook.valid_until)
     }
 
     /// The same, but it may wait for the ledger, the members or the disk.
     pub async fn settled(&self) -> Result<Arc<View>, Refusal> {
         match self.current() {
             Some(view) => Ok(view),
-            None => self.wait().await,
+            None => Box::pin(self.wait_for(Outlook::view)).await,
         }
     }
 
-    async fn wait(&self) -> Result<Arc<View>, Refusal> {
-        // The replies to pings may raise the floor, so it is checked again after the roll call. A request that a switch
-        // has overtaken meanwhile starts afresh.
-        for _ in 0..PINS {
-            let Served { presence, .. } = self.pin().await?;
-            let absence = presence.roll_call(self.patience).await?;
-            let partly = presence.partly(&absence);
-            // Those who are missing may be the only ones to remember a later version.
-            let is_unsure = absence.missing.len() > 1 && !self.has_heard();
-            if let Some((snapshot, behind)) = self.confirm(&presence) {
-                let mut view = View::new(snapshot, &absence, partly, behind);
-                view.is_withheld |= is_unsure;
-                return Ok(Arc::new(view));
+    /// The served version, whoever is present.
+    pub async fn served(&self) -> Result<Arc<Snapshot>, Refusal> {
+        self.wait_for(Outlook::served).await
+    }
+
+    /// Whether this gateway would know of a later version than this, and knows of none.
+    pub fn vouches_for(&self, version: Version) -> bool {
+        let status = self.viewer.lock().status(clock::now());
+        status.has_heard && status.floor.version <= version
+    }
+
+    pub async fn keep(self: &Arc<Self>) -> Infallible {
+        let views = Arc::downgrade(self);
+        self.node
+            .ready_while(move || views.upgrade().is_some_and(|it| it.viewer.lock().is_ready(clock::now())));
+        let outlook = self.outlook.subscribe();
+        let lease = Reading::new(move || outlook.borrow().covers_until.since(clock::now()).as_secs_f64());
+        self.node.register("lease_remaining_seconds", "How long it could serve without the ledger", lease);
+        tokio::join!(self.follow_the_ledger(), self.follow_the_members(), self.keep_the_floor(), self.tick())
+            .0
+    }
+
+    /// Tells the viewer something, and publishes what follows from it.
+    fn tell<T>(&self, event: impl FnOnce(&mut Viewer, Moment) -> T) -> T {
+        let (mut viewer, now) = (self.viewer.lock(), clock::now());
+        let outcome = event(&mut viewer, now);
+        self.outlook.send_if_modified(|outlook| {
+            let earlier = std::mem::replace(outlook, viewer.outlook(now));
+            outlook.is_news_after(&earlier)
+        });
+        let status = viewer.status(now);
+        if *self.status.borrow() != status {
+            self.status.send_replace(status);
+        }
+        if *self.announced.borrow() != *viewer.announced() {
+            self.announced.send_replace(viewer.announced().clone());
+        }
+        outcome
+    }
+
+    async fn wait_for<T>(&self, part: fn(&Outlook, Moment) -> Result<T, Hold>) -> Result<T, Refusal> {
+        let arrived = clock::now();
+        let mut outlooks = self.outlook.subscribe();
+        let mut deadlines = BTreeMap::new();
+        loop {
+            let now = clock::now();
+            if outlooks.borrow().valid_until <= now {
+                self.tell(|_, _| ());
             }
+            let hold = match part(&outlooks.borrow_and_update(), arrived) {
+                Ok(found) => return Ok(found),
+                Err(hold) => hold,
+            };
+            let (patience, refusal) = match hold {
+                Hold::NoVersion => return Err(Refusal::NoVersion),
+                Hold::CatchingUp => return Err(Refusal::CatchingUp),
+                Hold::DiskFailing => return Err(Refusal::LogUnavailable),
+                // A ledger that answered lately is only slow, and is as slow for every other gateway.
+                Hold::Unconfirmed if self.viewer.lock().has_news(now) => {
+                    (self.patience * 2, Refusal::CatchingUp)
+                }
+                Hold::Unconfirmed => (self.patience, Refusal::CatchingUp),
+                Hold::Unremembered => (self.disk_patience, Refusal::LogUnavailable),
+                Hold::InDoubt => (self.patience, Refusal::Overload),
+            };
+            let deadline = *deadlines.entry(hold).or_insert_with(|| {
+                if hold == Hold::Unconfirmed {
+                    self.read_wanted.notify_one();
+                }
+                now + patience
+            });
+            if deadline <= now {
+                return Err(refusal);
+            }
+            timeout(deadline.since(now), outlooks.changed()).await.ok();
         }
-        Err(Refusal::CatchingUp)
     }
-}
 
-impl View {
-    /// A member that is `behind`, whose acknowledged updates the snapshot lacks, is missing too, and has no grace.
-    fn new(snapshot: Arc<Snapshot>, absence: &Absence, partly: Vec<Partly>, behind: MemberSet) -> Self {
-        let (charter, bank) = (&snapshot.bundle.charter, snapshot.bundle.charter.bank());
-        let unlisted = partly.iter().filter(|it| !it.holds_for(&snapshot)).map(|it| it.member);
-        let behind: MemberSet = unlisted.chain(behind.iter()).collect();
-        let missing = MemberSet::from_bits(absence.missing.bits() | behind.bits());
-        let recently_present = behind.is_empty() && absence.longest < charter.policy.absence_grace();
-        let is_withheld = [absence.unheard, absence.overdue, behind].iter().any(|it| it.contains(bank));
-        Self { snapshot, missing, partly, recently_present, is_withheld }
+    /// Writes the floor to the disk whenever it has risen.
+    async fn keep_the_floor(&self) -> Infallible {
+        let mut status = self.status.subscribe();
+        let mut is_failing = false;
+        loop {
+            let floor = status.borrow().floor.clone();
+            let mut write = pin!(self.floor_file.write(&floor));
+            let written = match timeout(self.disk_patience, &mut write).await {
+                Ok(written) => written,
+                Err(_) => {
+                    self.tell(|viewer, _| viewer.on_floor_written(None));
+                    write.await
+                }
+            };
+            self.tell(|viewer, _| viewer.on_floor_written(written.is_ok().then_some(floor.version)));
+            match &written {
+                Ok(()) => drop(status.wait_for(|it| it.floor != floor).await),
+                Err(error) => {
+                    if !is_failing {
+                        tracing::warn!("cannot remember what has been served: {error:#}");
+                    }
+                    sleep(limits::FLOOR_RETRY).await;
+                }
+            }
+            is_failing = written.is_err();
+        }
+    }
+
+    async fn tick(&self) -> Infallible {
+        let mut ticks = ticks(self.timers.ping);
+        loop {
+            ticks.tick().await;
+            self.tell(|viewer, now| {
+                viewer.tick(now);
+                self.show(viewer, now);
+            });
+        }
+    }
+
+    fn show(&self, viewer: &Viewer, now: Moment) {
+        let served = viewer.lease().version();
+        self.metrics.version.set(served.map_or(0, |version| version.0 as i64));
+        if let Some(snapshot) = viewer.snapshots().find(|it| Some(it.bundle.version()) == served) {
+            self.metrics.note_freshness(snapshot, viewer.announced().revision);
+        }
+        for member in self.node.charter.everyone().iter() {
+            let is_up = |it: &&String| viewer.presence().replied_within(member, it, self.timers.silence, now);
+            self.metrics
+                .of(member)
+                .embedders_up
+                .set(viewer.pinged(member).iter().filter(is_up).count() as i64);
+        }
     }
 }

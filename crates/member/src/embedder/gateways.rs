@@ -67,8 +67,8 @@ pub struct Gateways {
     served: Option<(Version, Revision, CursorSet)>,
     /// At the bank: what the other members would know of its log, if its whole site were put back.
     pub kept_by_others: CursorSet,
-    /// The revision of the declaration on this node's disk.
-    kept: watch::Sender<Revision>,
+    /// What the floor on this node's disk has under the bank's signature: a version, and a declaration's revision.
+    kept: watch::Sender<(Version, Revision)>,
     /// The highest floor that any gateway has sent, which this node remembers on the bank's behalf.
     floor: watch::Sender<Floor>,
 }
@@ -100,7 +100,7 @@ impl Gateways {
         self.note_listed();
     }
 
-    pub fn kept(&self) -> Revision {
+    pub fn kept(&self) -> (Version, Revision) {
         *self.kept.borrow()
     }
 
@@ -147,7 +147,7 @@ impl Gateways {
         let (mut floor, mut failing) = (self.floor.subscribe(), false);
         let kept = self.kept.clone();
         // The declaration may have come from the store, and not be on this disk yet.
-        if floor.borrow().declaration.is_some() {
+        if *floor.borrow() != Floor::default() {
             floor.mark_changed();
         }
         async move {
@@ -162,7 +162,8 @@ impl Gateways {
                 }
                 failing = written.is_err();
                 if !failing {
-                    kept.send_replace(newest.last_declared().1);
+                    let proven = newest.signed_version().map(|it| it.version).unwrap_or_default();
+                    kept.send_replace((proven, newest.last_declared().1));
                 }
                 sleep(FLOOR_WRITE_SPACING).await;
             }

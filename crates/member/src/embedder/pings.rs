@@ -52,12 +52,14 @@ impl Home {
         };
 
         let [cursor, lost] = self.signed_cursors();
+        let (kept_version, kept) = self.gateways().kept();
         let mut reply = PresenceReply {
             served: remembered.as_ref().map(Into::into),
             head_json: wire::json(&*self.head.borrow()),
             cursor: cursor.to_bytes().into(),
             lost: lost.to_bytes().into(),
-            kept: self.gateways().kept().0,
+            kept: kept.0,
+            kept_version: kept_version.0,
             unseen_ms: self.log_unseen_for().as_millis() as u64,
             stays_json: stays_json.unwrap_or_default(),
             ..PresenceReply::default()

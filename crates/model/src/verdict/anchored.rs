@@ -71,7 +71,7 @@ impl AnchoredRule {
         Self { edge: edge(cutoff), ..self.clone() }
     }
 
-    /// The verdict to serve. There is none if two members are missing.
+    /// The verdict to serve. There is none if the bank and another member are missing.
     pub fn judge(&self, missing: MemberSet, alerts: Alerts, scores: &[f32]) -> Option<Verdict> {
         let mut verdict = self.full(scores);
         if alerts.unknown_to.contains(self.bank) {
@@ -79,7 +79,7 @@ impl AnchoredRule {
             let holders = self.others.iter().filter(|&other| !alerts.unknown_to.contains(other)).count();
             verdict.holds_against = verdict.holds_against.min(Some(holders.saturating_sub(1) as u8));
         }
-        verdict.served(missing, alerts)
+        (missing.len() < 2 || !missing.contains(self.bank)).then(|| verdict.served(missing, alerts))
     }
 
     /// The verdict when every member is present, and the bank holds a record of the customer.

@@ -63,14 +63,12 @@ pub struct Verdict {
 
 impl Verdict {
     /// A missing member's last sealed contribution still counts, but may be out of date, so the verdict is degraded.
-    /// There is none if two members are missing.
-    fn served(self, missing: MemberSet, alerts: Alerts) -> Option<Self> {
-        let standing = match missing.len() {
-            0 => self.standing.demoted_by(alerts),
-            1 => Standing::Degraded { could_flip: self.standing.could_flip() },
-            _ => return None,
+    fn served(self, missing: MemberSet, alerts: Alerts) -> Self {
+        let standing = match missing.is_empty() {
+            true => self.standing.demoted_by(alerts),
+            false => Standing::Degraded { could_flip: self.standing.could_flip() },
         };
-        Some(Self { standing, ..self })
+        Self { standing, ..self }
     }
 }
 

@@ -32,7 +32,7 @@ impl PanelRule {
 
     /// The verdict to serve. There is none if two members are missing.
     pub fn judge(&self, missing: MemberSet, alerts: Alerts, risks: &[f32]) -> Option<Verdict> {
-        self.full(risks).served(missing, alerts)
+        (missing.len() < 2).then(|| self.full(risks).served(missing, alerts))
     }
 
     /// The verdict when every member is present.

@@ -108,7 +108,8 @@ fn alerts_and_absence_only_demote_and_a_thin_file_holds_against_fewer_than_its_h
     assert_eq!(alerted, Some(Verdict { standing: Standing::Flagged { could_flip: nobody }, ..full }));
     let degraded = rule.judge(set(&[2]), none, &scores);
     assert_eq!(degraded, Some(Verdict { standing: Standing::Degraded { could_flip: nobody }, ..full }));
-    assert_eq!(rule.judge(set(&[1, 2]), none, &scores), None);
+    assert_eq!(rule.judge(set(&[1, 2, 3, 4]), none, &scores), degraded);
+    assert_eq!(rule.judge(set(&[0, 2]), none, &scores), None);
 
     for (unknown_to, holds) in [(&[1, 2, 3, 4][..], 4), (&[0], 3), (&[0, 3], 2), (&[0, 1, 4], 1)] {
         let verdict = rule.judge(nobody, Alerts { unknown_to: set(unknown_to), ..none }, &scores);

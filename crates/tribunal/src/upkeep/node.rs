@@ -91,7 +91,15 @@ async fn serve(config: NodeConfig) -> anyhow::Result<()> {
         RoleConfig::Ledger { file } => {
             let own = node.clone();
             let on_use = move |worked| own.ready_while(move || worked);
-            Ok(ledger::serve_embedded(listener, &node.identity, &file, on_use, node.stopping.clone()).await?)
+            Ok(ledger::serve_embedded(
+                listener,
+                &node.identity,
+                &file,
+                &node.data_dir,
+                on_use,
+                node.stopping.clone(),
+            )
+            .await?)
         }
     }
 }

@@ -3,21 +3,25 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use charter::{LogCursor, MemberId, MemberSet, Row, ServingTerms, Version};
+use charter::{LogCursor, MemberId, Row, ServingTerms};
 use commit::{
-    Chain, Moment,
-    presence::{Applied, Backlog, Listing, Presence, Reply, Stay, Stays, Timers, tag_of},
+    Moment,
+    overlay::Head,
+    presence::{Applied, Backlog, Listing, Reply, Stay, Stays, Timers, tag_of},
+    view::{HeldBacklog, Told},
 };
 use rand::RngExt;
 
-use super::{Broken, Flaw, Simulation, Tally, agenda::Agenda, promise::require};
+use super::{
+    Broken, Flaw, Simulation, Tally,
+    agenda::Agenda,
+    promise::require,
+    viewer::{Gateway, ROWS, Snapshot, VERSION},
+};
 
-const VERSION: Version = Version(1);
 const MEMBER: MemberId = MemberId(0);
 const LONGEST_STORM_MS: u64 = 60_000;
 const TICK_MS: u64 = 100;
-/// The last row is never updated.
-const ROWS: u32 = 12;
 
 #[derive(Debug)]
 enum Event {
@@ -40,10 +44,9 @@ struct World {
     agenda: Agenda<Event, bool>,
     flaw: Option<Flaw>,
     timers: Timers,
-    machine: Presence,
-    backlog: Backlog,
+    gateway: Gateway,
     applied: LogCursor,
-    /// Each entry's row, and when it was acknowledged.
+    /// Each entry's row, and when it was acknowledged. The last row is never updated.
     log: Vec<(u32, u64)>,
     embedders: [Embedder; 2],
     has_coordinator: bool,
@@ -57,28 +60,31 @@ pub(super) fn simulate(Simulation { flaw, trace, .. }: Simulation, seed: u64) ->
         agenda: Agenda::new(seed, LONGEST_STORM_MS, trace),
         flaw,
         timers,
-        machine: Presence::new(1, timers),
-        backlog: Backlog::default(),
+        gateway: Gateway::leased(1, timers),
         applied: LogCursor::EMPTY,
         log: Vec::new(),
         embedders: Default::default(),
         has_coordinator: true,
         well_since_ms: Some(0),
     };
-    world.machine.on_ledger(&[VERSION], Chain::default(), at(0));
-    world.machine.on_the_banks_stays_read();
     world.agenda.add(0, Event::Tick);
     world.agenda.add(0, Event::Weather);
     while let Some(event) = world.agenda.next(|_| false).filter(|_| world.agenda.is_stormy()) {
         if trace {
             eprintln!("{:>7} ms  {event:?}", world.agenda.now_ms);
         }
+        let now = at(world.agenda.now_ms);
         match event {
             Event::Tick => world.tick(),
             Event::Reply(from, reply) => {
-                world.machine.on_reply(MEMBER, &from.to_string(), &reply, at(world.agenda.now_ms))
+                world.gateway.tell(now).on_reply(MEMBER, &from.to_string(), Told::default(), &reply, now)
             }
-            Event::Listed(cursor, listing) => world.backlog.extend(applied(&cursor), &listing),
+            Event::Listed(cursor, listing) => {
+                let HeldBacklog { load, backlog, .. } = world.held();
+                let mut backlog = Backlog::clone(&backlog);
+                backlog.extend(applied(&cursor), &listing);
+                world.gateway.tell(now).on_backlog(load, MEMBER, backlog);
+            }
             Event::Weather => world.change_weather(),
         }
         world.request()?;
@@ -95,6 +101,10 @@ fn at(ms: u64) -> Moment {
 }
 
 impl World {
+    fn held(&self) -> HeldBacklog<Snapshot> {
+        self.gateway.viewer.backlog(VERSION, MEMBER).expect("the version is loaded")
+    }
+
     fn change_weather(&mut self) {
         let (now_ms, rng) = (self.agenda.now_ms, &mut self.agenda.rng);
         self.has_coordinator = rng.random_bool(0.3);
@@ -118,9 +128,9 @@ impl World {
             };
             let mut stays = Stays::default();
             stays.end(Stay { unix_ms: 0, tag: tag_of("1"), random: 0 }, &LogCursor::converted(known as u64));
-            self.machine.on_stays(MEMBER, &stays, at(now_ms));
+            self.gateway.tell(at(now_ms)).on_stays(MEMBER, &stays, at(now_ms));
         }
-        self.machine.on_directory(MEMBER, &addresses, listed);
+        self.gateway.tell(at(now_ms)).on_directory(MEMBER, listed, &Stays::default(), at(now_ms));
         for from in 0..listed.len() {
             self.follow_log(from);
             self.ping(from);
@@ -138,6 +148,11 @@ impl World {
         embedder.read_ms = now_ms;
         if self.has_coordinator {
             self.applied = LogCursor::converted(self.log.len() as u64);
+            self.gateway.apply(
+                Snapshot { revision: 0, cursor: self.applied.clone() },
+                &Head::default(),
+                at(now_ms),
+            );
         }
         if self.agenda.rng.random_bool(0.02) {
             self.log.push((self.agenda.rng.random_range(0..ROWS - 1), now_ms));
@@ -150,7 +165,7 @@ impl World {
         let waited = |position: u64| {
             embedder.arrivals_ms.get(position as usize).map_or(Duration::ZERO, |&ms| now.since(at(ms)))
         };
-        let listed = self.backlog.reach(applied(&self.applied)).position();
+        let listed = self.held().backlog.reach(applied(&self.applied)).position();
         let reply = Reply {
             sent: now,
             stands_by: Vec::from_iter((waited(listed) <= limit).then_some(VERSION)),
@@ -174,18 +189,15 @@ impl World {
 
     fn request(&mut self) -> Result<(), Broken> {
         let now = at(self.agenda.now_ms);
-        let absence = self.machine.absence(VERSION, MemberSet::only(MEMBER), now);
-        let listed = absence.backlogs[MEMBER.index()].as_deref();
+        let view = self.gateway.outlook(now).view(now).ok();
+        let backlog = view.as_ref().and_then(|it| it.partly.first()).map(|it| &*it.backlog);
         let is_present = |row| {
-            let is_spared = |listed: &[LogCursor]| match self.flaw {
+            let is_spared = |backlog: &Backlog| match self.flaw {
                 Some(Flaw::IgnoredBacklog) => true,
                 Some(Flaw::OverdueDisownsAll) => false,
-                _ => {
-                    listed.iter().all(|it| self.backlog.reach(applied(&self.applied)).covers(it))
-                        && !self.backlog.concerns(Row(row))
-                }
+                _ => !backlog.concerns(Row(row)),
             };
-            absence.missing.is_empty() && listed.is_none_or(is_spared)
+            view.as_ref().is_some_and(|it| it.missing.is_empty()) && backlog.is_none_or(is_spared)
         };
         let Timers { staleness, limit, recovery, .. } = self.timers;
         let mut waiting = self.log[self.applied.position() as usize..].iter();
@@ -193,7 +205,7 @@ impl World {
         require(!is_stale, Broken::UpdateLost { member: MEMBER })?;
         let is_well = self.well_since_ms.is_some_and(|ms| now.since(at(ms)) > recovery);
         require(!is_well || is_present(ROWS - 1), Broken::WronglyMissing { member: MEMBER })?;
-        self.agenda.tally.add("answers beside a backlog", u64::from(listed.is_some()));
+        self.agenda.tally.add("answers beside a backlog", u64::from(backlog.is_some()));
         Ok(())
     }
 }

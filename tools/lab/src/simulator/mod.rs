@@ -17,6 +17,7 @@ mod rollout;
 mod served;
 mod training;
 mod updates;
+mod viewer;
 
 use std::{collections::BTreeMap, fmt, ops::Range, panic};
 

@@ -2,16 +2,21 @@
 
 use std::time::Duration;
 
-use charter::{MemberId, MemberSet, ServingTerms, Version};
+use charter::{MemberId, MemberSet, ServingTerms};
 use commit::{
-    Chain, Moment,
-    presence::{Absence, Presence, Reply, Timers},
+    Moment,
+    presence::{Absence, Reply, Timers},
+    view::{Hold, Told},
 };
 use rand::RngExt;
 
-use super::{Broken, Flaw, Simulation, Tally, agenda::Agenda, promise::require};
+use super::{
+    Broken, Flaw, Simulation, Tally,
+    agenda::Agenda,
+    promise::require,
+    viewer::{Gateway, VERSION},
+};
 
-const VERSION: Version = Version(1);
 const LONGEST_STORM_MS: u64 = 20_000;
 /// Everyone has replied by then, and the first fault may come.
 const START_MS: u64 = 1_000;
@@ -69,7 +74,7 @@ struct World {
     agenda: Agenda<Event, bool>,
     flaw: Option<Flaw>,
     timers: Timers,
-    machine: Presence,
+    gateway: Gateway,
     embedders: Vec<Embedder>,
     /// The one member that may misbehave.
     culprit: MemberSet,
@@ -119,8 +124,7 @@ impl World {
             Some(Flaw::SilenceIsCongestion) => Timers { silence: timers.lease, ..timers },
             _ => timers,
         };
-        let mut machine = Presence::new(members, flawed_timers);
-        machine.on_ledger(&[VERSION], Chain::default(), at(0));
+        let gateway = Gateway::leased(members, flawed_timers);
         agenda.add(0, Event::Tick);
         agenda.add(START_MS, Event::Request);
         agenda.add(START_MS, Event::Weather);
@@ -131,7 +135,7 @@ impl World {
             agenda,
             flaw,
             timers,
-            machine,
+            gateway,
             embedders,
             culprit: culprit.into_iter().collect(),
             conduct: Conduct::Honest,
@@ -186,7 +190,7 @@ impl World {
 
     fn tick(&mut self) {
         let sent_ms = self.agenda.now_ms;
-        self.machine.tick(at(sent_ms));
+        self.gateway.tell(at(sent_ms)).tick(at(sent_ms));
         for embedder in 0..self.embedders.len() {
             let is_culprit = self.culprit.contains(self.embedders[embedder].member);
             let (late_ms, stands_by) = match if is_culprit { self.conduct } else { Conduct::Honest } {
@@ -218,15 +222,20 @@ impl World {
         };
         let stands_by = Vec::from_iter(stands_by.then_some(VERSION));
         let reply = Reply { sent: at(sent_ms), stands_by, ..Reply::default() };
-        self.machine.on_reply(member, address, &reply, at(now_ms));
+        self.gateway.tell(at(now_ms)).on_reply(member, address, Told::default(), &reply, at(now_ms));
     }
 
-    fn absence(&self) -> Absence {
-        let absence = self.machine.absence(
-            VERSION,
-            MemberSet::all(self.present_until_ms.len()),
-            at(self.agenda.now_ms),
-        );
+    fn absence(&mut self) -> Absence {
+        let (now, everyone) = (at(self.agenda.now_ms), MemberSet::all(self.present_until_ms.len()));
+        // The flaws and the check of the grace need more than a view shows.
+        let within = self.gateway.viewer.presence().absence(VERSION, everyone, now);
+        let absence = match self.gateway.outlook(now).view(now) {
+            Ok(view) => Absence { missing: view.missing, in_doubt: false, ..within },
+            Err(hold) => {
+                assert_eq!(hold, Hold::InDoubt);
+                Absence { in_doubt: true, ..within }
+            }
+        };
         match self.flaw {
             Some(Flaw::NoSelfDoubt) => Absence { in_doubt: false, ..absence },
             Some(Flaw::DoubtForgives) if absence.in_doubt => Absence::default(),

@@ -5,17 +5,23 @@
 
 use std::time::Duration;
 
-use charter::{Contents, CursorSet, Manifest, MemberId, Publication, Revision, Version};
+use charter::{CursorSet, LogCursor, MemberId, Revision, ServingTerms};
 use commit::{
-    Floor, Floors, Moment, Record, Serving,
+    Floor, Floors, Moment,
     overlay::{Head, Summary},
-    rollout::{Attendance, Lease, RENEWAL, Reading, Registration, Rollout, Sighting, StoredCopy},
+    presence::{Reply, Timers},
+    rollout::{RENEWAL, Registration, Rollout, Sighting, StoredCopy},
+    view::{self, Need, Told},
 };
 use rand::RngExt;
 
-use super::{Broken, Flaw, Simulation, Tally, agenda::Agenda, promise::require};
+use super::{
+    Broken, Flaw, Simulation, Tally,
+    agenda::Agenda,
+    promise::require,
+    viewer::{self, BANK as MEMBER, Snapshot, VERSION},
+};
 
-const MEMBER: &str = "bank";
 const LEASE: Duration = Duration::from_secs(5);
 const LONGEST_STORM_MS: u64 = 60_000;
 const LONGEST_TROUBLE_MS: u64 = 9_000;
@@ -29,16 +35,14 @@ const SILENCE_MS: u64 = 3_000;
 enum Event {
     /// The gateway begins to read the record, ...
     Read,
-    /// ... has it, and reads the head if it must, ...
-    RecordRead {
-        began: Moment,
-        renewed_at: Option<Moment>,
-    },
-    /// ... and takes both in.
+    /// ... has it, and may read the heads in the ledger and the store, ...
+    RecordRead(Box<view::Read>),
+    /// ... and takes in those that it needs.
     HeadRead {
-        read: Reading,
-        head: u64,
-        asked: Option<Moment>,
+        read: Box<view::Read>,
+        heads: [u64; 2],
+        asked: Moment,
+        unbroken_since: Moment,
     },
     Write,
     WriteLands {
@@ -105,10 +109,7 @@ struct Embedder {
 }
 
 struct Gateway {
-    lease: Lease,
-    attendance: Attendance,
-    floors: Floors,
-    written: Option<Moment>,
+    node: viewer::Gateway,
     applied: u64,
     /// Until when it cannot reach the ledger, cannot write to it, and cannot read the store.
     cut_until_ms: u64,
@@ -119,7 +120,6 @@ struct Gateway {
 struct Scene {
     agenda: Agenda<Event, Party>,
     flaw: Option<Flaw>,
-    record: Record,
     ledger: Ledger,
     backup: Ledger,
     /// When the ledger was last restored, which breaks every connection to it.
@@ -165,25 +165,20 @@ impl Scene {
         for event in [Weather, Read, Write, Poll, Request, Update, Look].into_iter().chain(pings) {
             agenda.add(0, event);
         }
-        let contents = Contents { members: vec![MEMBER.into()], ..Contents::default() };
-        let manifest = Manifest { contents, ..Manifest::default() };
-        let active = Some(Publication { version: Version(1), manifest, ..Publication::default() });
-        let serving = Serving { active, longest_lease: Some(LEASE), ..Serving::default() };
         let mut rollout = Rollout::new(LEASE);
         rollout.founded = Some(Moment::default());
         let gateway = Gateway {
-            lease: Lease::new(LEASE),
-            attendance: Attendance::default(),
-            floors: Floors::default(),
-            written: None,
+            node: viewer::Gateway::started(
+                1,
+                Timers { lease: LEASE, ..Timers::new(&ServingTerms::default()) },
+            ),
             applied: 0,
             cut_until_ms: 0,
             mute_until_ms: 0,
             stalled_until_ms: 0,
         };
         let (ledger, backup, restored, stored, embedders, reported) = Default::default();
-        let record = Record { serving, ..Record::default() };
-        Self { agenda, flaw, record, ledger, backup, restored, stored, rollout, gateway, embedders, reported }
+        Self { agenda, flaw, ledger, backup, restored, stored, rollout, gateway, embedders, reported }
     }
 
     fn now(&self) -> Moment {
@@ -201,41 +196,41 @@ impl Scene {
         self.agenda.add(after_ms + 1, event);
     }
 
-    fn answers(&self) -> bool {
-        let Gateway { lease, floors, applied, .. } = &self.gateway;
-        lease.covers(self.now()) && *applied >= floors.own().revision.0
+    fn answers(&mut self) -> bool {
+        let now = self.now();
+        self.gateway.node.outlook(now).served(now).is_ok()
     }
 
     fn apply(&mut self, event: Event) -> Result<(), Broken> {
         let (now, now_ms) = (self.now(), self.agenda.now_ms);
         let (is_cut, renewal_ms) = (now_ms < self.gateway.cut_until_ms, RENEWAL.as_millis() as u64);
         match event {
-            Event::Read => self.send(Event::RecordRead { began: now, renewed_at: self.gateway.written }),
-            Event::RecordRead { .. } if is_cut => self.agenda.add(POLL_MS, Event::Read),
-            Event::RecordRead { began, renewed_at } => {
-                let attendance = self.gateway.attendance;
-                let needs_head = attendance.needs_head(began) && !self.has(Flaw::NoHeadAfterLapse);
-                let needs_store =
-                    attendance.needs_store(self.restored) && !self.has(Flaw::HeadFromLedgerAlone);
-                let (head, asked) = match (needs_head, needs_store) {
-                    (false, _) => (0, None),
-                    (true, false) => (self.ledger.announced, None),
-                    (true, true) => (self.stored, Some(now)),
+            Event::Read => self.send(Event::RecordRead(Box::new(self.gateway.node.viewer.begin_read(now)))),
+            Event::RecordRead(_) if is_cut => self.agenda.add(POLL_MS, Event::Read),
+            Event::RecordRead(read) => {
+                let heads = match self.flaw {
+                    Some(Flaw::NoHeadAfterLapse) => [0, 0],
+                    Some(Flaw::HeadFromLedgerAlone) => [self.ledger.announced; 2],
+                    _ => [self.ledger.announced, self.stored],
                 };
-                let read = Reading { began, unbroken_since: self.restored, renewed_at };
-                self.send(Event::HeadRead { read, head, asked });
+                self.send(Event::HeadRead { read, heads, asked: now, unbroken_since: self.restored });
             }
-            Event::HeadRead { read, head: revision, asked } => {
-                let Gateway { lease, attendance, floors, .. } = &mut self.gateway;
-                let copy = StoredCopy { record: self.record.clone(), asked: now };
-                lease.observe(&self.record, read, Some(&copy)).expect("the record never changes");
-                attendance.on_read(read, asked, lease.term(&self.record));
-                floors.on_record(&self.record.serving, MEMBER);
-                floors.pledge(&head(revision));
+            Event::HeadRead { mut read, heads: [announced, stored], asked, unbroken_since } => {
+                let record = self.gateway.node.record;
+                while let Err(need) =
+                    self.gateway.node.tell(now).on_record(&read, record, unbroken_since, now)
+                {
+                    match need {
+                        Need::Copy => read.copy = Some(StoredCopy { record: record.clone(), asked: now }),
+                        Need::Head => read.head = Some(head(announced)),
+                        Need::StoredHead => read.stored_head = Some((head(stored), asked)),
+                        Need::NewKey | Need::Belief(_) => unreachable!("the record never changes"),
+                    }
+                }
                 self.agenda.add(renewal_ms, Event::Read);
             }
             Event::Write => {
-                let mut floor = self.gateway.floors.own().clone();
+                let mut floor = self.gateway.node.viewer.status(now).floor;
                 if self.has(Flaw::UnkeptFloor) {
                     floor.raise_to(&head(self.ledger.announced));
                 }
@@ -250,26 +245,33 @@ impl Scene {
                 self.send(Event::Written { began });
             }
             Event::Written { began } => {
-                self.gateway.written = Some(began);
+                self.gateway.node.tell(now).on_registered(Some(began));
                 self.agenda.add(renewal_ms, Event::Write);
             }
             Event::Poll if is_cut => self.agenda.add(POLL_MS, Event::Poll),
             Event::Poll => {
-                self.gateway.floors.on_served(&head(self.ledger.served));
+                let viewer = self.gateway.node.tell(now);
+                viewer.on_head(&head(self.ledger.announced), now, now);
+                viewer.on_served(&head(self.ledger.served), None);
+                viewer.on_pulse(Some(now_ms as i64), VERSION, now, self.restored);
                 let stalled_ms = self.gateway.stalled_until_ms.saturating_sub(now_ms);
                 self.agenda.add(stalled_ms + 1, Event::Applied { head: self.ledger.announced });
             }
             Event::Applied { head: revision } => {
                 self.gateway.applied = self.gateway.applied.max(revision);
-                self.gateway.floors.pledge(&head(revision));
+                let applied = self.gateway.applied;
+                let snapshot = Snapshot { revision: applied, cursor: LogCursor::converted(applied) };
+                self.gateway.node.apply(snapshot, &head(revision), now);
                 self.agenda.add(POLL_MS, Event::Poll);
             }
             Event::Ping { embedder: at } => {
                 let embedder = &mut self.embedders[at];
                 if now_ms >= embedder.cut_until_ms {
                     embedder.heard = Some((now_ms, self.gateway.applied));
-                    embedder.told.remember(self.gateway.floors.shared());
-                    self.gateway.floors.on_reply(MemberId(0), Some(&embedder.told));
+                    embedder.told.remember(self.gateway.node.viewer.floors().shared());
+                    let told = Told { floor: Some(embedder.told.clone()), ..Told::default() };
+                    let reply = Reply { sent: now, stands_by: vec![VERSION], ..Reply::default() };
+                    self.gateway.node.tell(now).on_reply(MemberId(0), &at.to_string(), told, &reply, now);
                 }
                 self.agenda.add(POLL_MS, Event::Ping { embedder: at });
             }
@@ -311,7 +313,7 @@ impl Scene {
             }
             Event::Relay { embedder, served } => {
                 let mut other = Floors::default();
-                other.on_record(&self.record.serving, MEMBER);
+                other.on_record(&self.gateway.node.record.serving, MEMBER);
                 other.on_served(&head(served));
                 self.embedders[embedder].told.remember(other.shared());
             }
@@ -339,7 +341,7 @@ impl Scene {
             self.ledger.registration = None;
             self.agenda.tally.add("expired leases", 1);
         }
-        (self.has(Flaw::ForgottenLease) || self.rollout.lists_every_lease(&self.record, began))
+        (self.has(Flaw::ForgottenLease) || self.rollout.lists_every_lease(self.gateway.node.record, began))
             && listed.is_none_or(|(floor, _)| floor.has_reached(head))
     }
 

@@ -87,7 +87,7 @@ impl Model {
         if self.name != NAME {
             return Err(Failure::NoSuchModel);
         }
-        let bundle = edge.views.pin().await.map_err(Failure::Refused)?.snapshot.bundle.clone();
+        let bundle = edge.views.served().await.map_err(Failure::Refused)?.bundle.clone();
         self.accept(bundle.version()).map(|_| bundle)
     }
 

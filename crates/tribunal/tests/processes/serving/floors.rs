@@ -468,7 +468,7 @@ async fn a_gateway_that_slept_through_a_restore_does_not_serve_its_candidate_und
     eventually("the gateway has loaded the candidate", async || {
         let entries = scene.ledger().list(GATEWAYS).await.unwrap_or_default();
         let mut own = entries.iter().filter(|it| it.key.contains("gateway-1"));
-        own.any(|it| GatewayStatus::of(it).registration.ready == Some(Version(2)))
+        own.any(|it| keys::gateway_status(it).registration.ready == Some(Version(2)))
     })
     .await;
     scene.signal("gateway-1", Signal::STOP);
@@ -791,9 +791,8 @@ async fn an_embedder_that_starts_learns_of_a_forgotten_peer_from_its_members_sto
     both_records_forget_an_embedder(true).await;
 }
 
-/// What is left of R26, a known issue. The peer is left as if it had been cut off for the whole life of the other.
+/// The peer is left as if it had been cut off for the whole life of the other.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "one embedder's word is taken for the member's")]
 async fn a_new_gateway_allows_for_a_forgotten_embedder_of_which_its_peer_never_heard() {
     let mut scene = Scene::with_short_leases().await;
     let store = scene.cluster.store("payroll");
@@ -845,4 +844,43 @@ async fn an_erasure_is_reported_only_once_two_members_have_it_and_so_outlasts_th
     .await;
     success(repairing.await.unwrap());
     assert!(!is_scored(erased).await, "the erased customer is scored");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_anchored_layer_answers_with_any_members_away_unless_the_bank_may_have_been_restored() {
+    let terms = [LEASE, crate::anchored::ANCHORED, "policy.absence_grace_seconds = 600"];
+    let mut scene = Scene::up_with(|settings| settings.amendments.extend(terms.map(String::from))).await;
+    let (customer, ledger) = (scene.world.customer(0), scene.back_up_the_bank());
+    scene.publish(&["refresh"]).await;
+    scene.until_remembered("embedder", |floor| floor.version == Version(2)).await;
+    let others = Vec::from_iter(scene.operator.charter.member_names().into_iter().filter(|it| it != "bank"));
+    for away in 1..=others.len() {
+        scene.kill(&format!("{}-", others[away - 1])).await;
+        let names_them = |it: &Answer| it.status == Status::Degraded && it.missing == others[..away];
+        eventually("they are named", async || scene.ask(0, customer).await.is_some_and(|it| names_them(&it)))
+            .await;
+        let is_referred = |it: &Answer| !it.within_grace && it.action == client::Action::Refer;
+        scene
+            .sample(&[0])
+            .await
+            .assert_all(|it| it.version.is_none() || names_them(it) && (away == 1 || is_referred(it)));
+    }
+    scene.check().await;
+
+    // Only the members that are away know of version 2.
+    scene.kill("").await;
+    scene.wipe("bank-");
+    scene.put_the_bank_back(ledger);
+    scene.start("bank-");
+    for gateway in scene.nodes("gateway") {
+        let hears_the_bank =
+            async || gateway.metric(r#"tribunal_embedders_up{member="bank"}"#).await > Some(0.0);
+        eventually("it has the old version", async || gateway.metric("tribunal_version").await == Some(1.0))
+            .await;
+        eventually("it hears the bank", hears_the_bank).await;
+    }
+    scene.ready("gateway").await;
+    assert_eq!(scene.sample(BOTH).await.versions(), [0; 0]);
+    others.iter().for_each(|member| scene.start(&format!("{member}-embedder")));
+    scene.assert_refuses_below(2).await;
 }

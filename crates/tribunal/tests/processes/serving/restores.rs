@@ -4,7 +4,7 @@ use std::{fs, process::Output};
 
 use cluster::store::Store;
 use control::ledger::{
-    keys::{GATEWAYS, GatewayStatus},
+    keys::{GATEWAYS, gateway_status},
     mirror,
 };
 use lab::campaign::disk::StoreOutage;
@@ -56,14 +56,14 @@ async fn a_lease_that_the_backup_lacks_is_waited_out() {
 }
 
 /// A switch in which the coordinator has stopped, since it cannot copy the record. Both gateways have yielded.
-struct StalledSwitch {
+pub struct StalledSwitch {
     command: JoinHandle<Output>,
-    copies: StoreOutage,
+    pub copies: StoreOutage,
     /// From when the version was only announced.
     earlier_backup: Vec<u8>,
 }
 
-async fn stall_a_switch(scene: &Scene, job: &[&str]) -> StalledSwitch {
+pub async fn stall_a_switch(scene: &Scene, job: &[&str]) -> StalledSwitch {
     let ledger = scene.ledger();
     let store = Store::open(&scene.cluster.operator_config().unwrap().store).unwrap();
 
@@ -76,8 +76,7 @@ async fn stall_a_switch(scene: &Scene, job: &[&str]) -> StalledSwitch {
     scene.signal("gateway-1", Signal::CONT);
     eventually("both gateways have yielded", async || {
         let (record, entries) = (scene.operator.record().await, ledger.list(GATEWAYS).await);
-        let mut yields =
-            entries.iter().flatten().map(|entry| GatewayStatus::of(entry).registration.yielded_at);
+        let mut yields = entries.iter().flatten().map(|entry| gateway_status(entry).registration.yielded_at);
         record.is_ok_and(|it| it.is_switching() && yields.all(|at| at == Some(it.sequence)))
     })
     .await;

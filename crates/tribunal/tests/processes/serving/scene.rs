@@ -47,7 +47,7 @@ impl Scene {
             histories: Vec::new(),
         };
         scene.publish(&["train", "--epochs", "2"]).await;
-        scene.settle(BOTH).await;
+        scene.settle(&Vec::from_iter(0..scene.cluster.gateways.len())).await;
         scene
     }
 

@@ -7,13 +7,16 @@
 
 use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
-use charter::{Digest, MemberId, Role};
+use charter::{Digest, MemberId, Role, Version};
 use cluster::{
     identity::Peer,
     net::{self, Channel},
     wire::{self, embedder_client::EmbedderClient},
 };
-use commit::presence::{Reply, Timers};
+use commit::{
+    presence::{Reply, Timers},
+    view::Told,
+};
 use control::clock;
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
@@ -22,7 +25,7 @@ use tokio::{
 };
 
 use super::{
-    Members,
+    Views,
     backlogs::{self, Lister, Waiting},
 };
 use crate::limits;
@@ -68,27 +71,27 @@ impl Allowance {
     }
 }
 
-pub async fn keep_pinging(members: Arc<Members>, member: MemberId, address: String) {
+pub async fn keep_pinging(views: Arc<Views>, member: MemberId, address: String) {
     let waiting = watch::Sender::default();
     tokio::join!(
-        keep_connected(&members, member, &address, &waiting),
-        backlogs::keep_listing(&members, member, &address, &waiting)
+        keep_connected(&views, member, &address, &waiting),
+        backlogs::keep_listing(&views, member, &address, &waiting)
     );
 }
 
 async fn keep_connected(
-    members: &Members,
+    views: &Views,
     member: MemberId,
     address: &str,
     waiting: &watch::Sender<Option<Waiting>>,
 ) -> Infallible {
-    let (timers, allowance) = (members.timers, &members.pools[member.index()].allowance);
+    let (timers, allowance) = (views.timers, &views.allowances[member.index()]);
     let agreed = parking_lot::Mutex::default();
-    let ping = |connection| ping(members, member, address, connection, waiting, &agreed);
+    let ping = |connection| ping(views, member, address, connection, waiting, &agreed);
     // The first ping has to connect, and takes no turn from the embedders that are answering.
     let dial = async || {
         allowance.dials.lock().await.tick().await;
-        let channel = net::channel(&members.node.identity, address, Peer { member, role: Role::Embedder });
+        let channel = net::channel(&views.node.identity, address, Peer { member, role: Role::Embedder });
         let connection =
             EmbedderClient::new(channel.ok()?).max_decoding_message_size(limits::MAX_PING_REPLY_BYTES);
         timeout(timers.recovery, ping(connection.clone())).await.ok()?.map(|()| connection)
@@ -143,32 +146,31 @@ async fn keep_connected(
 
 /// Returns `None` if the connection has failed, or the reply makes no sense.
 async fn ping(
-    members: &Members,
+    views: &Views,
     member: MemberId,
     address: &str,
     mut connection: Connection,
     waiting: &watch::Sender<Option<Waiting>>,
     agreed: &parking_lot::Mutex<Agreed>,
 ) -> Option<()> {
-    let before = *agreed.lock();
-    let (mut request, asked) = members.ping_for(member, address, before.floor);
-    let stays_json = wire::json(members.machine.borrow().stays(member));
-    request.stays_digest = wire::bytes(Digest::of(&stays_json));
-    if !before.stays {
-        request.stays_json = stays_json;
-    }
+    let (request, asked) = request(views, member, address, *agreed.lock());
     let sent = clock::now();
     let listed = wire::log_cursor(&request.listed).ok()?;
     let told = wire::digest(&request.served_digest).ok();
     let mut reply = connection.ping(request).await.ok()?.into_inner();
     *agreed.lock() =
         Agreed { floor: told.filter(|_| reply.served.is_none()), stays: reply.stays_json.is_empty() };
-    if !reply.stays_json.is_empty() {
-        members.hear_stays(member, &wire::stays(&reply.stays_json).ok()?);
-    }
+    let stays =
+        Some(&reply.stays_json).filter(|it| !it.is_empty()).map(|it| wire::stays(it)).transpose().ok()?;
     let head = wire::document(&reply.head_json).ok()?;
-    let cursor = members.hear_of_the_past(member, &mut reply)?;
-    let Timers { staleness, recovery, .. } = members.timers;
+    let told = Told {
+        cursor: wire::signed_cursor(&reply.cursor).ok()?,
+        lost: wire::signed_cursor(&reply.lost).ok()?,
+        kept: reply.kept,
+        floor: reply.served.take().map(|floor| floor.parse(&views.node.charter)),
+    };
+    let cursor = told.cursor.cursor().clone();
+    let Timers { staleness, recovery, .. } = views.timers;
     let waits = Vec::from_iter(reply.waited_ms.iter().map(|&ms| Duration::from_millis(ms)));
     let overdue = asked
         .iter()
@@ -186,9 +188,50 @@ async fn ping(
     }));
     let unseen = Duration::from_millis(reply.unseen_ms);
     let waited = waits.first().copied().max(Some(unseen).filter(|&it| it > recovery)).unwrap_or_default();
-    members.metrics.of(member).update_wait_seconds.set(waited.as_secs_f64());
-    members.hear(member, address, &Reply { sent, stands_by, head, overdue, unseen, cursor });
+    views.metrics.of(member).update_wait_seconds.set(waited.as_secs_f64());
+    views.tell(|viewer, now| {
+        if let Some(stays) = &stays {
+            viewer.on_stays(member, stays, now);
+        }
+        viewer.on_reply(
+            member,
+            address,
+            told,
+            &Reply { sent, stands_by, head, overdue, unseen, cursor },
+            now,
+        );
+    });
     Some(())
+}
+
+/// The next ping to this embedder, and the versions that it asks about.
+fn request(
+    views: &Views,
+    member: MemberId,
+    address: &str,
+    agreed: Agreed,
+) -> (wire::PresenceRequest, Vec<Version>) {
+    let viewer = views.viewer.lock();
+    let ping = viewer.ping(member, address, clock::now());
+    let floor = viewer.floors().shared();
+    let digest = floor.digest();
+    let stays_json = wire::json(viewer.presence().stays(member));
+    let (own, kept) = ping.for_the_bank.unzip();
+    let request = wire::PresenceRequest {
+        gateway: if ping.is_serving { views.node.name.clone() } else { String::new() },
+        versions: ping.versions.iter().map(|(_, signed, _)| signed.into()).collect(),
+        cursors: ping.versions.iter().map(|(_, _, cursor)| cursor.to_bytes().into()).collect(),
+        revision: ping.revision.0,
+        listed: ping.listed.to_bytes().into(),
+        shown: ping.shown.map(|it| it.to_bytes().into()).into(),
+        served: (agreed.floor != Some(digest)).then(|| floor.into()),
+        served_digest: wire::bytes(digest),
+        own: own.as_ref().map(Into::into),
+        kept: kept.map(|it| it.to_bytes().into()).unwrap_or_default(),
+        stays_digest: wire::bytes(Digest::of(&stays_json)),
+        stays_json: if agreed.stays { Default::default() } else { stays_json },
+    };
+    (request, ping.versions.iter().map(|&(version, ..)| version).collect())
 }
 
 pub fn ticks(period: Duration) -> Interval {

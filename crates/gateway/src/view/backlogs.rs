@@ -16,13 +16,16 @@ use cluster::{
     net,
     wire::{self, BacklogReply, BacklogRequest, MAX_ASKED_CUSTOMERS, embedder_client::EmbedderClient},
 };
-use commit::presence::{Applied, Backlog, Listing};
+use commit::{
+    presence::{Applied, Backlog, Listing},
+    view::{HeldBacklog, LoadId, Loaded},
+};
 use tokio::{
     sync::watch,
     time::{Interval, timeout},
 };
 
-use super::{Members, Presence};
+use super::Views;
 use crate::limits;
 
 /// What an embedder last said of the updates that a version lacks.
@@ -41,7 +44,7 @@ pub struct Waiting {
 pub struct Lister {
     turns: Interval,
     /// With the version and the snapshot that it was begun for.
-    draft: Option<(Arc<Presence>, Arc<Snapshot>, Draft)>,
+    draft: Option<(LoadId, Arc<Snapshot>, Draft)>,
 }
 
 /// A backlog that has yet to be asked for in full.
@@ -70,16 +73,8 @@ struct Question {
     through: LogCursor,
 }
 
-pub fn applied(snapshot: &Snapshot, place: MemberId) -> Applied<'_> {
-    Applied {
-        cursor: &snapshot.cursors[place.index()],
-        rows: snapshot.rows(),
-        numbering: snapshot.numbering(),
-    }
-}
-
 pub async fn keep_listing(
-    members: &Members,
+    views: &Views,
     member: MemberId,
     address: &str,
     waiting: &watch::Sender<Option<Waiting>>,
@@ -88,16 +83,16 @@ pub async fn keep_listing(
     loop {
         replies.changed().await.ok();
         // The member's other embedders wait, and may then find that the work is done.
-        let mut lister = members.pools[member.index()].allowance.listings.lock().await;
+        let mut lister = views.allowances[member.index()].listings.lock().await;
         loop {
             let Some(waiting) = replies.borrow_and_update().clone() else { break };
-            match lister.ask(members, member, address, waiting).await {
+            match lister.ask(views, member, address, waiting).await {
                 Ok(true) => failing = false,
                 Ok(false) => break,
                 Err(error) => {
                     if !std::mem::replace(&mut failing, true) {
                         let (member, error) =
-                            (members.node.charter.name(member), cluster::quote(format!("{error:#}")));
+                            (views.node.charter.name(member), cluster::quote(format!("{error:#}")));
                         tracing::warn!(
                             "cannot learn which customers the waiting updates of {member} are for: {error}"
                         );
@@ -117,26 +112,25 @@ impl Lister {
     /// Puts the next question, if there is one, and returns whether the reply took the list further.
     async fn ask(
         &mut self,
-        members: &Members,
+        views: &Views,
         member: MemberId,
         address: &str,
         waiting: Waiting,
     ) -> Result<bool> {
-        let staleness = members.timers.staleness;
+        let staleness = views.timers.staleness;
         // The backlog is fetched early, so that it is there when it is needed.
         let is_due = waiting.unlisted > staleness / 2;
         if !is_due && self.draft.is_none() {
             return Ok(false);
         }
-        let Some(presence) = members.versions.lock().get(&waiting.version).cloned() else { return Ok(false) };
-        let Some((place, snapshot)) = presence.place_of(member).zip(presence.applied.borrow().clone()) else {
+        let Some(HeldBacklog { load, place, signed, snapshot, backlog: before }) =
+            views.viewer.lock().backlog(waiting.version, member)
+        else {
             return Ok(false);
         };
-        let (applied, held) = (applied(&snapshot, place), &presence.backlogs[place.index()]);
-        let before = held.lock().clone();
+        let applied = snapshot.applied(place);
         let is_current = waiting.listed == *before.listed(applied).unwrap_or(&LogCursor::EMPTY);
-        self.draft
-            .take_if(|(begun_for, _, draft)| !Arc::ptr_eq(begun_for, &presence) || !draft.is_of_use(applied));
+        self.draft.take_if(|(begun_for, _, draft)| *begun_for != load || !draft.is_of_use(applied));
         if self.draft.is_none() && is_due && is_current {
             let sealed = snapshot.bundle.roster.len() as u32;
             // Asking about every one of very many added customers would take until the updates were overdue.
@@ -144,12 +138,12 @@ impl Lister {
             let added = sealed..applied.rows.min(sealed.saturating_add(pages * MAX_ASKED_CUSTOMERS as u32));
             // Requests go on reading the old list meanwhile.
             let draft = Draft::new(Backlog::clone(&before), applied, added, waiting.head.clone());
-            self.draft = Some((presence.clone(), snapshot.clone(), draft));
+            self.draft = Some((load, snapshot.clone(), draft));
         }
         let Some((_, snapshot, draft)) = &mut self.draft else { return Ok(false) };
         let publish = |draft: &Draft| {
-            let backlog = Arc::new(draft.so_far());
-            *held.lock() = backlog;
+            let backlog = draft.so_far();
+            views.tell(|viewer, _| viewer.on_backlog(load, place, backlog));
         };
         // When time is short, it is better for the member to be missing for the added customers than for everyone.
         if waiting.unlisted > staleness * 3 / 4 && is_current {
@@ -163,14 +157,14 @@ impl Lister {
         let question = draft.question();
         let added = question.added.clone().unwrap_or_default();
         let request = BacklogRequest {
-            version: Some((&presence.signed[place.index()]).into()),
+            version: Some((&signed).into()),
             since: question.since.to_bytes().into(),
             through: question.through.to_bytes().into(),
             first_added: added.start,
             added: added.filter_map(|row| Some(snapshot.fingerprint(Row(row))?.stable())).collect(),
         };
         self.turns.tick().await;
-        let channel = net::channel(&members.node.identity, address, Peer { member, role: Role::Embedder })?;
+        let channel = net::channel(&views.node.identity, address, Peer { member, role: Role::Embedder })?;
         let mut embedder =
             EmbedderClient::new(channel).max_decoding_message_size(limits::MAX_BACKLOG_REPLY_BYTES);
         let reply =

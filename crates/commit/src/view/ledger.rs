@@ -1,0 +1,169 @@
+//! What the viewer takes from the ledger, and from the bank's store when the ledger may have been restored.
+
+use charter::Version;
+
+use super::{Loaded, Tenure, Viewer};
+use crate::{
+    Declaration, Floor, LeaderWait, Moment, Record,
+    overlay::Head,
+    rollout::{Disbelief, Lease, Reading, StoredCopy},
+};
+
+/// One read of the ledger's record, and what has been fetched to go with it. One is under way at a time.
+#[derive(Debug)]
+pub struct Read {
+    began: Moment,
+    renewed_at: Option<Moment>,
+    /// A ledger can go back with no connection breaking, as when one of etcd's servers starts from an old copy. So a
+    /// gateway that has been away without a lease trusts its connection no more than one made at this moment.
+    returned: Option<Moment>,
+    floor: Floor,
+    pub copy: Option<StoredCopy>,
+    /// The ledger's head of updates, read after the record.
+    pub head: Option<Head>,
+    /// The later of that and the newest entry in the bank's store, and when the store was asked.
+    pub stored_head: Option<(Head, Moment)>,
+}
+
+/// What a record cannot be taken in without.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Need {
+    /// [`Read::copy`], and then the record once more, after [`Viewer::read_again`].
+    Copy,
+    /// [`Read::head`].
+    Head,
+    /// [`Read::stored_head`].
+    StoredHead,
+    /// The ledger and the bank's store have both gone back to before the version that this gateway served. The viewer
+    /// has gone on as if it had restarted, so that it can register its floor, and load the version that is numbered above it.
+    /// That takes a new key in the ledger, and [`Viewer::read_again`].
+    NewKey,
+    /// Another record, since this one is not believed.
+    Belief(Disbelief),
+}
+
+impl<S: Loaded> Viewer<S> {
+    pub fn begin_read(&self, now: Moment) -> Read {
+        Read {
+            began: now,
+            renewed_at: self.tenure.written,
+            returned: self.tenure.has_been_away(now).then_some(now),
+            floor: self.floors.own().clone(),
+            copy: None,
+            head: None,
+            stored_head: None,
+        }
+    }
+
+    pub fn read_again(&self, read: Read, now: Moment) -> Read {
+        Read { began: now, renewed_at: self.tenure.written, head: None, stored_head: None, ..read }
+    }
+
+    /// The ledger was not restored between `unbroken_since` and the last of its answers in this read.
+    pub fn on_record(
+        &mut self,
+        read: &Read,
+        record: &Record,
+        unbroken_since: Moment,
+        now: Moment,
+    ) -> Result<(), Need> {
+        let unbroken_since = unbroken_since.max(read.returned.unwrap_or_default());
+        let reading = Reading { began: read.began, unbroken_since, renewed_at: read.renewed_at };
+        let mut lease = self.tenure.lease.clone();
+        match lease.observe(record, reading, read.copy.as_ref()) {
+            Ok(()) => {}
+            Err(Disbelief::NeedsCopy) => return Err(Need::Copy),
+            Err(Disbelief::BehindGateway) if lease.has_passed(record) => {
+                self.tenure = Tenure::new(self.timers, now);
+                self.versions.clear();
+                return Err(Need::NewKey);
+            }
+            Err(disbelief) => return Err(Need::Belief(disbelief)),
+        }
+        let tenure = &mut self.tenure;
+        if tenure.lease.version() != lease.version() || tenure.attendance.needs_head(read.began) {
+            read.head.as_ref().ok_or(Need::Head)?;
+            if tenure.attendance.needs_store(unbroken_since) && read.stored_head.is_none() {
+                return Err(Need::StoredHead);
+            }
+        }
+
+        let (stored_head, asked) = read.stored_head.as_ref().map(|(head, asked)| (head, *asked)).unzip();
+        self.floors.on_record(&record.serving, &self.charter.label_holder);
+        if let Some(head) = stored_head.or(read.head.as_ref()) {
+            self.floors.pledge(head);
+        }
+        if let Some(returned) = read.returned {
+            tenure.returned = returned;
+            tenure.leader_wait = LeaderWait::default();
+        }
+        tenure.attendance.on_read(reading, asked, lease.term(record));
+        tenure.lease = lease;
+        tenure.read = Some(read.began);
+        tenure.is_below_floor = read.floor.is_above(&record.serving);
+        self.track_versions(record, read.began);
+        self.advance(now);
+        Ok(())
+    }
+
+    /// Whether the last record had an earlier version than the floor.
+    pub fn is_below_floor(&self) -> bool {
+        self.tenure.is_below_floor
+    }
+
+    /// Whether the ledger has answered lately.
+    pub fn has_news(&self, now: Moment) -> bool {
+        self.tenure.has_news(now)
+    }
+
+    /// The ledger has taken a write of the registration that began at this moment. Under a new key there is `None`.
+    pub fn on_registered(&mut self, began: Option<Moment>) {
+        self.tenure.written = began;
+    }
+
+    /// Gives the lease up, so that the registration may be deleted.
+    pub fn leave(&mut self) {
+        self.tenure.lease = Lease::new(self.timers.lease);
+    }
+
+    /// The newest head of updates that has been seen.
+    pub fn announced(&self) -> &Head {
+        &self.tenure.announced
+    }
+
+    /// Takes in a head of updates from a read that `began` then. Reads overlap, so an older head may come second.
+    pub fn on_head(&mut self, head: &Head, began: Moment, now: Moment) {
+        let Tenure { announced, sightings, overdue, .. } = &mut self.tenure;
+        if announced.revision < head.revision {
+            announced.clone_from(head);
+            self.announced_cursors.clone_from(&head.summary.floors);
+        }
+        if sightings.back().map_or(*overdue, |&(_, revision)| revision) != head.revision {
+            sightings.push_back((began, head.revision));
+        }
+        self.advance(now);
+    }
+
+    /// The ledger says that the leader has declared this head served.
+    pub fn on_served(&mut self, head: &Head, declaration: Option<Declaration>) {
+        self.floors.on_served(head);
+        if let Some(declaration) = declaration.filter(|it| it.is_by_the_bank(&self.charter)) {
+            self.floors.on_declared(declaration);
+        }
+    }
+
+    /// Takes in the revision of the leader's pulse, and the highest version that the coordinators remember.
+    pub fn on_pulse(
+        &mut self,
+        pulse: Option<i64>,
+        remembered: Version,
+        began: Moment,
+        unbroken_since: Moment,
+    ) {
+        self.floors.on_pulse(remembered);
+        // The floors take in nothing until a record has been accepted.
+        if self.tenure.read.is_some() && began >= self.tenure.returned {
+            self.tenure.leader_wait.on_look(pulse, began, unbroken_since);
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! A gateway that is told to stop says that it is not ready, and goes on answering while another is still starting. So a
+//! rolling restart leaves clients with a gateway, however hasty it is.
+
+use commit::view::Service;
+use control::{clock, ledger::keys};
+use tokio::time::{sleep, timeout};
+
+use super::Views;
+use crate::limits;
+
+impl Views {
+    pub async fn drain(&self) {
+        let is_of_use = self.tell(|viewer, now| {
+            viewer.on_stopping();
+            viewer.is_ready(now) && viewer.lease().version().is_some()
+        });
+        if is_of_use {
+            timeout(limits::LONGEST_DRAIN, self.until_relieved()).await.ok();
+        }
+    }
+
+    /// Returns once another gateway serves, or none is starting, or the ledger cannot say.
+    async fn until_relieved(&self) -> Option<()> {
+        let list = async || timeout(limits::DRAIN_SILENCE, self.ledger.list(keys::GATEWAYS)).await.ok()?.ok();
+        let mut before = list().await?;
+        let mut last_sign = clock::now();
+        while clock::now().since(last_sign) < limits::DRAIN_SILENCE {
+            sleep(limits::DRAIN_POLL).await;
+            let entries = list().await?;
+            // A gateway that has died leaves its registration behind, so only renewals count.
+            for renewal in entries.iter().filter(|it| !before.contains(it)) {
+                match keys::gateway_status(renewal).service {
+                    Service::Serving => return Some(()),
+                    Service::Starting => last_sign = clock::now(),
+                    Service::Out => {}
+                }
+            }
+            before = entries;
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,223 @@
+//! The viewer's reads and writes of the ledger. They go on side by side: during a switch every request waits for a read
+//! of the record, and must not also wait for the ledger's disk.
+
+use std::{convert::Infallible, pin::pin, sync::Arc};
+
+use cluster::{
+    Node,
+    ledger::{LedgerError, RETRY},
+    store::StoreError,
+    wire,
+};
+use commit::{
+    overlay::Head,
+    rollout::{RENEWAL, StoredCopy},
+    view::{GatewayStatus, Need},
+};
+use control::{
+    clock,
+    ledger::{keys, mirror},
+};
+use tokio::time::{sleep, timeout};
+
+use super::{Views, loading::Loads};
+use crate::limits;
+
+/// A restart takes a new key, since the old process may only be paused.
+pub fn new_key(node: &Node) -> anyhow::Result<String> {
+    let incarnation = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
+    Ok(format!("{}{}/{incarnation:016x}", keys::GATEWAYS, node.name))
+}
+
+impl Views {
+    pub(super) async fn follow_the_ledger(self: &Arc<Self>) -> Infallible {
+        tokio::join!(
+            self.keep_reading(),
+            self.keep_registering(),
+            self.follow_updates(),
+            self.follow_the_leader()
+        )
+        .0
+    }
+
+    /// Gives the lease up, so that no roll-out and no update waits for it to run out.
+    pub async fn leave(&self) {
+        self.tell(|viewer, _| viewer.leave());
+        let key = self.key.lock().await;
+        self.ledger.delete(&key, &[]).await.ok();
+    }
+
+    /// Otherwise nobody might read the entry again, and the receipts that cite it would fail for the version's life.
+    pub async fn report_lost_entries(&self) {
+        keys::report_lost_entries(&self.ledger).await;
+    }
+
+    async fn keep_reading(self: &Arc<Self>) -> Infallible {
+        let mut changes = self.ledger.changes(&[keys::RECORD]);
+        let mut loads = Loads::new();
+        let mut logged = None;
+        loop {
+            let read = self.read(&mut loads).await;
+            let trouble = match &read {
+                Ok(()) => self.what_the_ledger_lacks(),
+                Err(error) => Some(format!("cannot renew the lease: {error:#}")),
+            };
+            if let Some(trouble) = trouble.as_ref().filter(|_| trouble != logged) {
+                tracing::warn!("{trouble}");
+            }
+            logged = trouble;
+            tokio::select! {
+                () = changes.wait_or_retry(read.is_ok(), 2 * RENEWAL) => {}
+                () = self.read_wanted.notified(), if read.is_ok() => {}
+            }
+        }
+    }
+
+    fn what_the_ledger_lacks(&self) -> Option<String> {
+        const SEE: &str = "see \"An old ledger\" in docs/recovery.md";
+        let viewer = self.viewer.lock();
+        let disputing = self.node.charter.names(viewer.presence().ahead_of_ledger(clock::now())).join(", ");
+        if !disputing.is_empty() {
+            return Some(format!("the ledger is behind the memory of {disputing}; if this lasts, {SEE}"));
+        }
+        viewer.is_below_floor().then(|| format!("the ledger has forgotten a version that was served; {SEE}"))
+    }
+
+    /// Reads the record, and whatever the viewer needs in order to believe it.
+    async fn read(self: &Arc<Self>, loads: &mut Loads) -> anyhow::Result<()> {
+        let mut read = self.viewer.lock().begin_read(clock::now());
+        let (mut record, _) = keys::record(&self.ledger).await?;
+        while let Err(need) = self.tell(|viewer, now| {
+            viewer
+                .on_record(&read, &record, self.ledger.unbroken_since(), now)
+                .map(|()| self.show(viewer, now))
+        }) {
+            match need {
+                Need::Head => read.head = Some(self.read_head().await?),
+                Need::StoredHead => {
+                    let (asked, head) = (clock::now(), read.head.clone().unwrap_or_default());
+                    read.stored_head = Some((self.or_stored_head(head, loads).await?, asked));
+                }
+                Need::Copy | Need::NewKey => {
+                    match need {
+                        Need::Copy => read.copy = Some(self.copy_of_record().await?),
+                        _ => self.take_a_new_key().await?,
+                    }
+                    read = self.viewer.lock().read_again(read, clock::now());
+                    (record, _) = keys::record(&self.ledger).await?;
+                }
+                Need::Belief(commit::rollout::Disbelief::BehindCopy) => anyhow::bail!(mirror::STALE_LEDGER),
+                Need::Belief(disbelief) => return Err(disbelief.into()),
+            }
+        }
+        self.start_loads(loads);
+        Ok(())
+    }
+
+    async fn take_a_new_key(&self) -> anyhow::Result<()> {
+        let mut key = self.key.lock().await;
+        let old = std::mem::replace(&mut *key, new_key(&self.node)?);
+        self.tell(|viewer, _| viewer.on_registered(None));
+        self.ledger.delete(&old, &[]).await.ok();
+        Ok(())
+    }
+
+    async fn copy_of_record(&self) -> Result<StoredCopy, StoreError> {
+        let (asked, mut copy) = (clock::now(), pin!(mirror::newest(self.cache.store())));
+        let record = match timeout(limits::SLOW_STORE_WARNING, &mut copy).await {
+            Ok(record) => record,
+            Err(_) => {
+                tracing::warn!("not serving until the bank's store gives its copy of the ledger's record");
+                copy.await
+            }
+        };
+        Ok(StoredCopy { record: record?, asked })
+    }
+
+    async fn keep_registering(self: &Arc<Self>) -> Infallible {
+        let mut outlooks = self.outlook.subscribe();
+        let mut statuses = self.status.subscribe();
+        let mut began = None;
+        let mut is_failing = false;
+        loop {
+            outlooks.wait_for(|it| it.read > began).await.ok();
+            began = Some(clock::now());
+            let written = self.register().await;
+            match &written {
+                Ok(status) => {
+                    timeout(RENEWAL, statuses.wait_for(|it| it != status)).await.ok();
+                }
+                Err(error) => {
+                    if !is_failing {
+                        tracing::warn!("cannot write to the ledger: {error:#}");
+                    }
+                    sleep(RETRY).await;
+                }
+            }
+            self.read_wanted.notify_one();
+            is_failing = written.is_err();
+        }
+    }
+
+    /// The write is a task of its own, so that it cannot be abandoned and then land after [`Self::leave`].
+    async fn register(self: &Arc<Self>) -> anyhow::Result<GatewayStatus> {
+        let (views, key) = (self.clone(), self.key.clone().lock_owned().await);
+        let (status, began) = self.tell(|viewer, now| (viewer.status(now), now));
+        let sent = GatewayStatus { registration: status.registration.sent_at(began), ..status.clone() };
+        let put = tokio::spawn(async move {
+            let put = views.ledger.put(&key, wire::json(&sent), &[]).await;
+            put.map(|_| views.tell(|viewer, _| viewer.on_registered(Some(began))))
+        });
+        put.await??;
+        Ok(status)
+    }
+
+    /// Follows the head of updates, and what is declared served. The reads of the record report any failing ledger.
+    async fn follow_updates(&self) -> Infallible {
+        let mut changes = self.ledger.changes(&[keys::OVERLAY, keys::SERVED]);
+        loop {
+            let read = async {
+                let head = self.read_head().await?;
+                if self.viewer.lock().floors().awaits_a_declaration(&head) {
+                    let (keys::Served { head, declaration }, _) = keys::served(&self.ledger).await?;
+                    self.tell(|viewer, _| viewer.on_served(&head, declaration));
+                }
+                anyhow::Ok(())
+            };
+            changes.wait_or_retry(read.await.is_ok(), limits::LEDGER_REREAD).await;
+        }
+    }
+
+    pub(super) async fn read_head(&self) -> anyhow::Result<Head> {
+        let began = clock::now();
+        let (head, _) = keys::overlay(&self.ledger).await?;
+        self.tell(|viewer, now| viewer.on_head(&head, began, now));
+        Ok(head)
+    }
+
+    /// Follows what the coordinators remember, and the leader's pulse while requests are refused for want of a new one.
+    async fn follow_the_leader(&self) -> Infallible {
+        let mut changes = self.ledger.changes(&[keys::REMEMBERED]);
+        let mut outlooks = self.outlook.subscribe();
+        loop {
+            let read = self.read_pulse().await;
+            sleep(limits::PULSE_POLL).await;
+            tokio::select! {
+                () = changes.wait_or_retry(read.is_ok(), limits::LEDGER_REREAD) => {}
+                _ = outlooks.wait_for(|it| it.read.is_some() && it.awaits_the_leader) => {}
+            }
+        }
+    }
+
+    async fn read_pulse(&self) -> Result<(), LedgerError> {
+        let began = clock::now();
+        let (pulse, word) =
+            tokio::try_join!(self.ledger.get(keys::PULSE), self.ledger.get(keys::REMEMBERED))?;
+        let leaders = pulse.as_ref().and_then(|it| wire::document::<keys::Pulse>(&it.value).ok());
+        let anyones = word.and_then(|it| wire::document(&it.value).ok());
+        let remembered = leaders.map(|it| it.remembered).max(anyones).unwrap_or_default();
+        let pulse = pulse.map(|it| it.revision.0);
+        self.tell(|viewer, _| viewer.on_pulse(pulse, remembered, began, self.ledger.unbroken_since()));
+        Ok(())
+    }
+}

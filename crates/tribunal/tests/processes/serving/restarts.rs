@@ -1,0 +1,111 @@
+//! Planned restarts, and a ledger that fails in a switch, cost nobody a lease. Here a lease is longer than any test waits.
+
+use cluster::{config::RoleConfig, ledger::LedgerConfig};
+use commit::Phase;
+use control::ledger::keys::{self, RECORD};
+use lab::relay::{Flow, Relay};
+use rustix::process::Signal;
+
+use super::{
+    restores::{StalledSwitch, stall_a_switch},
+    scene::{BOTH, Scene},
+};
+use crate::support::{edit_config, eventually, success};
+
+impl Scene {
+    async fn with_the_longest_leases() -> Self {
+        Self::up_with(|settings| settings.amendments.push("serving.lease_seconds = 600".into())).await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_erasure_is_served_after_each_of_the_hubs_nodes_has_restarted_in_turn() {
+    let mut scene = Scene::with_the_longest_leases().await;
+    for (at, part) in (1..).zip(["gateway-0", "gateway-1", "ledger", "coordinator-0", "coordinator-1"]) {
+        scene.stop(part).await;
+        scene.start(part);
+        scene.ready(part).await;
+        let erasing = tokio::spawn(scene.command(&["erase", scene.world.customer(at).as_str()]));
+        eventually("the erasure is served", async || erasing.is_finished()).await;
+        success(erasing.await.unwrap());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_that_is_told_to_stop_goes_on_answering_while_the_other_is_starting() {
+    let mut scene = Scene::up().await;
+    scene.stop("gateway-0").await;
+    scene.wipe("gateway-0");
+    let run = scene.operator.record().await.unwrap().serving.active.unwrap().manifest.contents.run;
+    let bundle = scene.cluster.store("bank").join(bundle::folder(run));
+    let outage = lab::campaign::disk::StoreOutage::begin(&bundle).unwrap();
+    scene.start("gateway-0");
+    let ledger = scene.ledger();
+    eventually("it has registered", async || ledger.list(keys::GATEWAYS).await.is_ok_and(|it| it.len() == 2))
+        .await;
+
+    let stopping = scene.nodes("gateway-1").remove(0);
+    stopping.signal(Signal::TERM);
+    eventually("it is not ready", async || stopping.metric("tribunal_ready").await == Some(0.0)).await;
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    scene.sample(&[1]).await.assert_full();
+    outage.end().unwrap();
+    scene.settle(&[0]).await;
+    eventually("it has stopped", async || stopping.running().is_none()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_that_inherits_a_decision_from_a_restarted_ledger_stops_a_forgotten_gateway_and_activates() {
+    let mut scene = Scene::with_the_longest_leases().await;
+    // It keeps its lease on version 1, and the ledger forgets it.
+    scene.add("bank-gateway-2", "bank-gateway-0").await;
+    let forgotten = scene.nodes("gateway-2").remove(0);
+    let line =
+        Relay::start(([127, 0, 0, 1], 0).into(), scene.nodes("ledger")[0].address.parse().unwrap()).unwrap();
+    scene.stop("gateway-2").await;
+    edit_config(&forgotten, |config| match &mut config.role {
+        RoleConfig::Gateway(gateway) => gateway.ledger = LedgerConfig::embedded(line.address()),
+        _ => unreachable!(),
+    });
+    scene.start("gateway-2");
+    scene.settle(&[2]).await;
+    eventually("it has a lease", async || {
+        forgotten.metric("tribunal_lease_remaining_seconds").await > Some(500.0)
+    })
+    .await;
+    line.set(Flow::Cut, Flow::Cut);
+    let ledger = scene.ledger();
+    eventually("the ledger has forgotten it", async || {
+        let mut entries = ledger.list(&format!("{}bank-gateway-2", keys::GATEWAYS)).await.unwrap();
+        let Some(entry) = entries.pop() else { return true };
+        ledger.delete(&entry.key, &[]).await.unwrap();
+        false
+    })
+    .await;
+
+    let StalledSwitch { copies, .. } = stall_a_switch(&scene, &["refresh"]).await;
+    scene.kill("coordinator").await;
+    let (mut record, revision) = keys::record(&ledger).await.unwrap();
+    record.enter(Phase::Decided);
+    record.sequence += 1;
+    ledger.put(RECORD, cluster::wire::json(&record), &[(RECORD, revision)]).await.unwrap().unwrap();
+    scene.kill("ledger").await;
+    copies.end().unwrap();
+    let store = cluster::store::Store::open(&scene.cluster.operator_config().unwrap().store).unwrap();
+    control::ledger::mirror::write(&store, &record).await.unwrap();
+
+    // While one of the bank's embedders cannot be told, a forgotten gateway might be hearing that one alone.
+    scene.signal("bank-embedder-1", Signal::STOP);
+    ["ledger", "coordinator"].into_iter().for_each(|part| scene.start(part));
+    eventually("the leader waits", async || {
+        let pulse = keys::read::<keys::Pulse>(&ledger, keys::PULSE).await.ok().and_then(|(it, _)| it?.pause);
+        pulse.is_some_and(|it| it.reason.contains("version 2 waits"))
+    })
+    .await;
+    assert_eq!(scene.sample(BOTH).await.versions(), [0; 0]);
+    scene.signal("bank-embedder-1", Signal::CONT);
+    scene.settle(BOTH).await;
+    assert_eq!(scene.sample(BOTH).await.versions(), [2]);
+    assert!(forgotten.metric("tribunal_lease_remaining_seconds").await > Some(0.0));
+    assert_eq!(scene.sample(&[2]).await.versions(), [0; 0]);
+}
