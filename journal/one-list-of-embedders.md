@@ -45,4 +45,4 @@ Whoever has once known of a writer must want its word or its batches, whatever t
 A copy has at most 32 open stays and 64 tombstones, in under 16 KiB. One that is full vouches for nothing. Each embedder lists one folder and reads one object a second. Each gateway and coordinator does so for each member every 3 s.
 What 4.0.0 left under `embedders/`, `peers/` and the ledger's `stays/` is not read: every embedder stops for the upgrade, and needs its store to start.
 
-[R26](bugs/R26-an-embedder-that-both-records-forgot.md) is narrower, and still open.
+[R26](bugs/R26-an-embedder-that-both-records-forgot.md) needed one more copy, on the disks of the gateways and coordinators.

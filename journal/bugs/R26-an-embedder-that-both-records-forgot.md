@@ -1,6 +1,6 @@
 # R26. A new gateway did not allow for an embedder that the ledger and the bank's store had both forgotten
 
-Found by a developer, who checked whether the stated limit of [R18](R18-a-new-gateway-knows-no-forgotten-embedder.md) is one. It is not. **It is fixed wherever a peer has heard of that embedder. The rest is open, and has no fix within the other promises.**
+Found by a developer, who checked whether the stated limit of [R18](R18-a-new-gateway-knows-no-forgotten-embedder.md) is one. It is not. **It is fixed wherever a peer, a gateway or a coordinator that has heard of that embedder can be reached. The rest is a limit.**
 
 **How it showed.** An embedder is cut off from the bank, and both of the bank's records are lost, or put back to before it enlisted. Its peer loses the member's store. A gateway that started afterwards took that peer's word for the member's,
 although the first embedder might go on taking updates for an hour.
@@ -28,5 +28,7 @@ An outage of that store then makes the member missing. An embedder whose store h
 
 **Since 5.0.0,** [one list of embedders](../one-list-of-embedders.md) has replaced `peers.rs` and its cost. The gap is narrower in two ways: an embedder acknowledges nothing until its member's store has its stay, and gateways' pings tell its peers of it too.
 
-**Why the rest stays open.** The peer has reached neither its store nor the bank since the other embedder started, and the bank has lost both records and restarted its nodes. Compare a history in which that embedder never existed, and the peer's line was merely cut during an outage of its store.
+Gateways and coordinators also keep the list on their own disks. An embedder takes no update until a gateway has pinged it, so the loss of both records no longer hides it, and the test that was expected to fail passes.
+
+**Why the rest is a limit.** The peer has reached neither its store nor the bank since the other embedder started, and the bank has lost both records and all of those disks. Compare a history in which that embedder never existed, and the peer's line was merely cut during an outage of its store.
 Every node that a gateway can reach holds the same in both. In the second, answers must be full within a second of the line's return. To refuse in both breaks that promise. To make them differ, a new embedder must wait for every peer, and then it cannot replace a dead one.

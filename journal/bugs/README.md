@@ -5,12 +5,6 @@ what an independent attempt to break the fix found, and what the fix cost. A *ca
 
 ## What is left
 
-These gaps remain behind a fix. Each has a test that is expected to fail, and a row in the README's known issues.
-
-| bug | what is left |
-|---|---|
-| R26 | An embedder that both of the bank's records have forgotten has no say at a new gateway, if none of its peers ever heard of it. |
-
 Testers read these leads from the code, or saw them only in passing, and had no time to follow them:
 
 - A return that the bank's repair left to its table, or handed in without `--first-at`, may add the customer on an older row than the table's, until the next version (U107).

@@ -35,3 +35,12 @@ and an independent check found that release 1.0.0 does no better. So the check w
 [A copy](V7-witness.diff) keeps the 75 s, but under that family alone it counts only the time in which the coordinators are up. Once 75 s have passed by the clock, it also ends an order whose run has come no further while they were up for 12.5 s in a row.
 An earlier copy allowed more time only for a roll-out, and ended sound trainings. An independent reviewer then saw it catch a hang before the roll-out and one in it, but miss a command that stalled for 150 s. The rule about progress is that reviewer's remedy.
 A second reviewer modelled it, and found that it still misses 662 of 1,500 such stalls, since the coordinators are seldom up for so long. So the copy is not yet as strict as it could be. It should also end an order that no `status` has shown within 75 s.
+
+**Since 5.0.0** the second way is built, with the bank's embedders in place of two members', since the anchored layer scores without the others. No gateway names a version unless one of the bank's embedders has answered a ping within the presence limit.
+So a leader that cannot vouch for a decision has each of them sync the new version into its floor, waits out that limit, and activates (`coordinator/src/fence.rs`). It takes the list of them from the ledger, the store, its own disk and their replies.
+The story above passes. `a_leader_that_inherits_a_decision_from_a_restarted_ledger_stops_a_forgotten_gateway_and_activates` shows it on real processes, with a gateway that holds a lease which the ledger lacks. The simulator has no fence, and still waits.
+
+We also considered trusting a store whose copy says `decided` and shows no fork. That needs no embedder, but is wrong in the second history above.
+
+**The limit.** While one of the bank's embedders cannot be reached, the leader waits for it or for the lease. A dead embedder cannot be told from one that is cut off together with a forgotten gateway, and that pair goes on answering from the old version.
+It also waits if the switch replaces the bank's key, since such a gateway would not believe the new one.

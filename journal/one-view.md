@@ -1,0 +1,42 @@
+# One machine decides what a gateway answers from
+
+## The problem
+
+In 4.0.0 that decision was spread over nine loops and three locks. A request pinned a version, took a roll call, read the backlogs and then checked the floors again, and started over if a switch had come between.
+Four functions had to be called in an order that only their comments gave. The simulator ran `Lease`, `Floors` and `Presence`, but inside its own imitation of the code that joins them, which is where most of the bugs had been.
+
+## The design
+
+`commit::view::Viewer` is told what the ledger, the store, the disk and the members said. After each event the driver publishes its `Outlook` and its registration under one lock, so a registration never promises what requests do not yet see.
+A request reads the clock once, and takes one `Arc`. An outlook says until when it holds, so a gateway that was frozen finds nobody present when it wakes, although no timer has fired.
+
+| option | outcome |
+|---|---|
+| The machine also schedules each read, and returns a list of actions | Not built. The only sequence that safety rests on is the record, the store's copy, the head and the store's head. The machine asks for those in turn, as a `Need`. |
+| Publish only on a timer | Not built. A yield or a floor would be registered before requests saw it. |
+| Publish after each event, with an expiry | Chosen. |
+
+The simulator's `served`, `presence` and `backlogs` protocols drive this machine, with the same seeds and planted flaws as before. `rollout` and `restores` still drive the bare `Lease`, since the model checker must hash every state.
+
+## The anchored layer
+
+With two members missing the panels refuse, and that refusal had also been hiding a restored bank. The anchored layer answers, so the view now withholds the version itself: until all members but one have been heard, and while two disown the ledger.
+The existing test for disowning looked only at the last half second, so two members that disowned it and then fell silent would have let an old version through. A member's last word now stands.
+
+## Watching the ledger
+
+Each node has one watch, which only wakes its readers. We did not keep a copy fed by the watch: leases need linearizable reads anyway, and a copy would have to survive restores and compaction. A lost watch falls back to polling.
+
+# Restarts that cost no lease
+
+A coordinator cannot tell a restarted ledger from a restored one, nor vouch for the time before it started. So each planned restart of either held up every `update`, `erase` and roll-out for 64 s.
+
+| option | outcome |
+|---|---|
+| List the gateways in the bank's store too | Not built. It fails when both are restored, which the wait covers today. |
+| The embedded ledger marks its file as it stops | Not enough. A cold backup has that mark. |
+| The same, with a note on the node's own disk that the next process removes, and a client that knew the very process before, within 30 s | Chosen for the ledger. To fool it, the whole machine must stop, be imaged, run and be put back within those 30 s, unseen by that client. |
+| Gateways register how long they have been connected | Not built. A write may be delayed across a restore, and gateways that restarted just before know nothing. |
+| A new connection asks the other nodes, with a random number, and answers are passed on | Chosen for coordinators (`seniority.rs`). |
+
+With etcd, each node now keeps all the servers connected, so restarting them in turn breaks nobody's continuity.
