@@ -381,6 +381,8 @@ async fn a_new_key_and_one_training_undo_a_thiefs_cursors_and_lose_no_true_updat
     let mut scene = Scene::with_short_leases().await;
     scene.kill("telecom-embedder-1").await;
     scene.flooder = Some("telecom");
+    let displaced = scene.nodes("telecom-embedder-0").remove(0).config;
+    let own_config = std::fs::read(&displaced).unwrap();
     let liar = Liar::stand_before(&mut scene.cluster, "telecom-embedder-0").await.unwrap();
     let mut desk = Desk::new(&scene);
     desk.change().await;
@@ -392,6 +394,7 @@ async fn a_new_key_and_one_training_undo_a_thiefs_cursors_and_lose_no_true_updat
 
     scene.stop("").await;
     drop(liar);
+    std::fs::write(displaced, own_config).unwrap();
     crate::onboarding::rotation::replace_secret(&mut scene, "telecom").await;
     scene.reconnect();
     scene.publish(&["train", "--epochs", "1"]).await;
