@@ -45,7 +45,7 @@ use cluster::{
     identity::Peer,
     ledger::Ledger,
     net,
-    store::{Store, StoreConfig},
+    store::{Store, StoreConfig, StoreError},
     wire::directory_server::DirectoryServer,
 };
 use commit::{Moment, Record, Spent};
@@ -141,9 +141,9 @@ async fn follow_the_record(hub: &Hub) -> Infallible {
 async fn file_charter(hub: &Hub) -> Infallible {
     const AGAIN: Duration = Duration::from_mins(1);
     loop {
-        let Node { signed_charter, charter, data_dir, .. } = &*hub.node;
+        let Node { signed_charter, charter, .. } = &*hub.node;
         let filed = charters::file(hub.store(), signed_charter).await;
-        if let Ok(disk) = Store::open(&StoreConfig::folder(&data_dir.join("kept"))) {
+        if let Ok(disk) = hub.kept().await {
             charters::file(&disk, signed_charter).await.ok();
             charters::reconcile(hub.store(), &disk, charter).await.ok();
         }
@@ -157,7 +157,7 @@ async fn copy_models(hub: &Hub) -> Infallible {
     let mut read: Option<std::time::Instant> = None;
     loop {
         let thorough = read.is_none_or(|at| at.elapsed() > READ_COPIES_EVERY);
-        let disk = Store::open(&StoreConfig::folder(&hub.node.data_dir.join("kept")));
+        let disk = hub.kept().await;
         match async { control::models::reconcile(hub.store(), &disk?, thorough).await }.await {
             Ok(()) if thorough => read = Some(std::time::Instant::now()),
             Ok(()) => {}
@@ -208,6 +208,12 @@ impl Hub {
     fn remember(&self, record: &Record) {
         self.last_run.raise_to(record.last_run());
         self.spent.modify(|spent| spent.take_in(record));
+    }
+
+    /// The copies on this node's disk. That may hang, and must not stop the task that would then give up the lead.
+    async fn kept(&self) -> Result<Store, StoreError> {
+        let folder = StoreConfig::folder(&self.node.data_dir.join("kept"));
+        cluster::blocking(move || Store::open(&folder)).await
     }
 
     fn store(&self) -> &Store {
