@@ -52,7 +52,6 @@ pub async fn raise(hub: &Hub, serving: &Serving) -> Option<Duration> {
 /// Gives the embedder's copy of the stays, if it has this floor on its disk.
 async fn tell(hub: &Hub, address: &str, floor: &Floor) -> Option<Stays> {
     let channel = net::channel(&hub.node.identity, address, hub.node.bank(Role::Embedder)).ok()?;
-    let ping = wire::PresenceRequest { served: Some(floor.into()), ..Default::default() };
-    let reply = EmbedderClient::new(channel).ping(ping).await.ok()?.into_inner();
+    let reply = EmbedderClient::new(channel).fence(wire::Floor::from(floor)).await.ok()?.into_inner();
     wire::stays(&reply.stays_json).ok().filter(|_| reply.kept_version >= floor.version.0)
 }

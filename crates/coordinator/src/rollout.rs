@@ -25,7 +25,11 @@ use tokio::{
     time::sleep,
 };
 
-use super::{Hub, fence, leader::Leader, overlay};
+use super::{
+    Hub, fence,
+    leader::{BEAT, Leader},
+    overlay,
+};
 
 const WATCH_EVERY: Duration = Duration::from_millis(500);
 const DECIDE_EVERY: Duration = Duration::from_millis(25);
@@ -136,10 +140,11 @@ impl Gateways {
             && let Some(next) = &record.serving.next
         {
             let version = next.publication.version;
-            if self.0.lock().await.wants_a_fence(&record, clock::now())
-                && let Some(presence) = fence::raise(&leader.hub, &record.serving).await
-            {
-                self.0.lock().await.on_fenced(version, presence, clock::now());
+            if self.0.lock().await.wants_a_fence(&record, clock::now()) {
+                match fence::raise(&leader.hub, &record.serving).await {
+                    Some(presence) => self.0.lock().await.on_fenced(version, presence, clock::now()),
+                    None => sleep(BEAT).await,
+                }
             }
             let (decision, is_loading) = match self.look(leader).await {
                 Ok((mut rollout, gateways)) => {

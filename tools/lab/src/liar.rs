@@ -180,6 +180,10 @@ impl Embedder for Service {
         Ok(Response::new(reply))
     }
 
+    async fn fence(&self, request: Request<wire::Floor>) -> Result<Response<wire::FenceReply>, Status> {
+        self.changes.clone().fence(request.into_inner()).await
+    }
+
     async fn recall(&self, request: Request<wire::Empty>) -> Result<Response<wire::Floor>, Status> {
         if *self.told.borrow() == Some(Lie::Remembering) {
             return Ok(Response::new(forged_floor()));

@@ -87,12 +87,16 @@ impl Gateways {
             }
             served => *served = Some((told.version, told.revision, told.of(member).clone())),
         }
+        self.remember(told);
+        Some(self.floor.borrow().clone()).filter(|floor| floor != told)
+    }
+
+    pub fn remember(&self, told: &Floor) {
         self.floor.send_if_modified(|floor| {
             let before = floor.clone();
             floor.remember(told);
             *floor != before
         });
-        Some(self.floor.borrow().clone()).filter(|floor| floor != told)
     }
 
     pub fn hear_of_version(&mut self, active: SignedVersion) {

@@ -327,6 +327,11 @@ impl embedder_server::Embedder for Embedder {
         self.0.exchange(request.into_inner()).await.map(Response::new)
     }
 
+    async fn fence(&self, request: Request<wire::Floor>) -> Result<Response<wire::FenceReply>, Status> {
+        self.0.admit(&request, Role::Coordinator, 0)?;
+        self.0.fence(request.into_inner()).map(Response::new)
+    }
+
     async fn recall(&self, request: Request<wire::Empty>) -> Result<Response<wire::Floor>, Status> {
         self.0.admit(&request, Role::Coordinator, 0)?;
         Ok(Response::new((&self.0.gateways().remembered()).into()))

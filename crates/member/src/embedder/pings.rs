@@ -52,14 +52,13 @@ impl Home {
         };
 
         let [cursor, lost] = self.signed_cursors();
-        let (kept_version, kept) = self.gateways().kept();
+        let (_, kept) = self.gateways().kept();
         let mut reply = PresenceReply {
             served: remembered.as_ref().map(Into::into),
             head_json: wire::json(&*self.head.borrow()),
             cursor: cursor.to_bytes().into(),
             lost: lost.to_bytes().into(),
             kept: kept.0,
-            kept_version: kept_version.0,
             unseen_ms: self.log_unseen_for().as_millis() as u64,
             stays_json: stays_json.unwrap_or_default(),
             ..PresenceReply::default()
@@ -87,6 +86,18 @@ impl Home {
         self.metrics.pings.inc();
         self.node.note_contact();
         Ok(reply)
+    }
+
+    pub fn fence(&self, floor: wire::Floor) -> Result<wire::FenceReply, Status> {
+        if !self.is_bank {
+            return Err(Status::permission_denied("only the bank's embedders take a fence"));
+        }
+        self.gateways().remember(&floor.parse(&self.node.charter));
+        let (kept_version, _) = self.gateways().kept();
+        Ok(wire::FenceReply {
+            kept_version: kept_version.0,
+            stays_json: wire::json(&self.stay.lock().own.copy),
+        })
     }
 
     /// The batches in those of these cursors that this member has signed have existed, whatever its store holds now.
