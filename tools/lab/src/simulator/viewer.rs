@@ -92,12 +92,15 @@ impl Gateway {
     /// The same, with a lease that outlasts any schedule.
     pub fn leased(members: usize, timers: Timers) -> Self {
         let mut gateway = Self::started(members, Timers { lease: Duration::from_hours(1), ..timers });
-        let (Self { viewer, record, .. }, start) = (&mut gateway, Moment::default());
-        viewer.on_registered(Some(start));
-        let mut read = viewer.begin_read(start);
-        read.head = Some(Head::default());
-        viewer.on_record(&read, record, start, start).expect("the connection is the same");
+        gateway.viewer.on_registered(Some(Moment::default()));
+        gateway.read(Moment::default());
         gateway
+    }
+
+    fn read(&mut self, now: Moment) {
+        let (mut read, record) = (self.viewer.begin_read(now), self.record);
+        read.head = Some(Head::default());
+        self.tell(now).on_record(&read, record, Moment::default(), now).expect("the connection is the same");
     }
 
     pub fn tell(&mut self, now: Moment) -> &mut Viewer<Snapshot> {
@@ -137,6 +140,7 @@ mod tests {
             for _ in 0..100 {
                 now = now + timers.ping;
                 gateway.tell(now).tick(now);
+                gateway.read(now);
                 for (member, &height) in (0..).map(MemberId).zip(heights) {
                     let head = Link { height, ..Link::default() };
                     let reply = Reply { sent: now, stands_by: vec![VERSION], head, ..Reply::default() };
