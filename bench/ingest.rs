@@ -3,8 +3,14 @@
 //!     cargo run --release --example ingest -- DATA MEMBER SCRATCH
 //!
 //! It prints JSON: each stage's seconds by the clock and of processor time, and a digest of all that was made.
+//! With `COMPARE=1` it also times the search for rows that have passed to other customers, which a first night lacks.
 
-use std::{env, fs, path::PathBuf, sync::atomic::AtomicBool, time::Instant};
+use std::{
+    env, fs,
+    path::{Path, PathBuf},
+    sync::atomic::AtomicBool,
+    time::Instant,
+};
 
 use anyhow::{Context, Result};
 use charter::Digest;
@@ -14,7 +20,7 @@ use cluster::{
     store::{Store, StoreConfig},
     tables::watched,
 };
-use data::{Preprocessing, Roster, Shard, SortedFile};
+use data::{Preprocessing, Profile, Roster, Shard, SortedFile, Source};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Map, Value, json};
 
@@ -41,6 +47,26 @@ fn processor_seconds() -> Result<f64> {
     Ok(stat.split(' ').skip(13).take(2).flat_map(str::parse::<f64>).sum::<f64>() / 100.0)
 }
 
+/// The table's profile, as if some cells of every row had been different. That sets off the search for rows that have moved.
+fn last_nights(
+    source: &Source,
+    bins: &Preprocessing,
+    (roster, scratch): (&Roster, &Path),
+    one_cell_in: usize,
+) -> Result<Profile> {
+    let never = AtomicBool::default();
+    let (profile, _) =
+        SortedFile::read(source, bins, scratch, &never)?.into_shards(roster, &never, |_| Ok(()))?;
+    let mut profile = json!(profile);
+    for (at, row) in profile["cohort"].as_object_mut().context("no cohort")?.values_mut().enumerate() {
+        let mut cells = hex::decode(row.as_str().unwrap_or_default())?;
+        let step = one_cell_in.min(cells.len() / 2);
+        cells.iter_mut().skip(at % step).step_by(step).for_each(|cell| *cell = cell.wrapping_add(9));
+        *row = hex::encode(cells).into();
+    }
+    Ok(serde_json::from_value(profile)?)
+}
+
 #[tokio::main]
 async fn main() -> Result<()> {
     let argument = |at| env::args().nth(at).context("usage: ingest DATA MEMBER SCRATCH");
@@ -54,8 +80,16 @@ async fn main() -> Result<()> {
     let source = watched::find(&data, &member)?;
     let bins = Preprocessing::fit(&source, false)?;
     watch.lap("fit")?;
-    let sorted = SortedFile::read(&source, &bins, scratch.path(), &AtomicBool::default())?;
+    let mut sorted = SortedFile::read(&source, &bins, scratch.path(), &AtomicBool::default())?;
     watch.lap("bin")?;
+    if env::var_os("COMPARE").is_some() {
+        for (stage, one_cell_in) in [("compare_few", 20), ("compare_all", 1)] {
+            let earlier = last_nights(&source, &bins, (&roster, scratch.path()), one_cell_in)?;
+            watch.lap("setup")?;
+            sorted.seek_former_rows(&earlier, [&bins; 2], &AtomicBool::default())?;
+            watch.lap(stage)?;
+        }
+    }
     source.digest()?;
     watch.lap("digest")?;
 

@@ -1,21 +1,30 @@
+//! A table that has been binned, and what is merged from it. Each task there takes one range of keys, so its memory
+//! does not grow with the table.
+
 use std::{
     collections::{HashMap, HashSet},
     io,
+    ops::Range,
     path::Path,
     sync::atomic::{AtomicBool, Ordering},
 };
 
 use bytes::Bytes;
-use charter::CustomerKey;
+use charter::{CustomerKey, Row};
 use rayon::prelude::*;
 
 use crate::{
-    DataError, Doubt, MISSING, Preprocessing, Problem, Profile, Roster, SHARD_ROWS, Source, doubt::Concern,
-    preprocessing::Search, profile::Counts, source::ROWS_PER_TASK, spill::Spill, table::SHARD,
+    DataError, Doubt, MISSING, Preprocessing, Problem, Profile, Roster, SHARD_ROWS, Source,
+    binning::Binning,
+    doubt::Concern,
+    preprocessing::Search,
+    source::{ROWS_PER_TASK, first_error},
+    spill::{Entry, PARTS, Spill, part_of},
+    table::SHARD,
 };
 
-/// Rows transposed at a time: a few cache lines of each column.
-const TILE_ROWS: usize = 256;
+/// Bounds the memory of the ranges that are merged at once.
+const MAX_TASKS: usize = 16;
 
 /// A member's whole file, binned and checked. Making one is nearly all of an ingest, and needs no roster.
 /// So it can begin before the bank has one, and no roster can steer what it finds.
@@ -34,38 +43,27 @@ pub struct KeyedRows {
 }
 
 impl SortedFile {
-    /// `scratch` needs a byte for each cell, and gives the room back as the shards are emitted.
+    /// `scratch` needs a byte for each cell and 37 for each row, and gives the room back as the shards are emitted.
     pub fn read(
         source: &Source,
         preprocessing: &Preprocessing,
         scratch: &Path,
         cancelled: &AtomicBool,
     ) -> Result<Self, DataError> {
-        let width = preprocessing.columns().len();
-        let mut spill = Spill::new(scratch, width).map_err(DataError::disk(scratch))?;
-        let (mut counts, mut rows, mut deleted) = (Counts::new(width), 0, HashSet::new());
-        let mut doubts = source.for_each_of_table(preprocessing, |binned| {
-            carry_on(cancelled)?;
-            let (keys, cells) = (binned.keys(), &binned.cells);
-            rows += keys.len();
-            deleted.extend(binned.batch.deleted_customers());
-            if rows > Roster::MAX_ROWS {
-                return Err(source.error(Problem::TooMany { what: "rows", limit: Roster::MAX_ROWS }));
-            }
-            let (spilled, ()) = rayon::join(|| spill.put(keys, cells), || counts.add(keys, cells));
-            spilled.map_err(DataError::disk(scratch))
-        })?;
+        let mut spill = Spill::new(scratch, preprocessing.columns().len())?;
+        let (runs, counts, mut doubts) =
+            Binning { source, preprocessing, spill: &spill, cancelled }.whole_table()?;
+        spill.runs = runs;
         let unread = preprocessing.unread(&source.features(true));
         doubts.extend(Doubt::merge(unread.into_iter().map(|name| Concern::NewColumn.about(name))));
-        let twice = |[first, row]: [u32; 2]| Problem::DuplicateRow {
-            column: source.id_column(),
-            row: u64::from(row) + 1,
-            first: u64::from(first) + 1,
+        let twice = |[first, row]: [u64; 2]| {
+            Err(source.error(Problem::DuplicateRow { column: source.id_column(), row, first }))
         };
-        spill.sort().map_err(|rows| source.error(twice(rows)))?;
-        if !deleted.is_empty() {
-            spill.parts.par_iter_mut().for_each(|part| part.entries.retain(|it| !deleted.contains(&it.key)));
-        }
+        in_order(
+            &spill.ranges(),
+            |parts| spill.entries(parts).map(|entries| repeated_rows(&entries)),
+            |rows| rows.map_or(carry_on(cancelled), twice),
+        )?;
         Ok(Self { spill, profile: Profile::of(preprocessing, &counts), doubts })
     }
 
@@ -78,15 +76,15 @@ impl SortedFile {
         cancelled: &AtomicBool,
     ) -> Result<(), DataError> {
         let search = Search::new((&earlier.cohort, bins[0]), (&self.profile.cohort, bins[1]));
-        let (Some(mut search), width, mut cells) = (search, self.spill.columns, Vec::new()) else {
+        let (Some(mut search), width) = (search, self.spill.columns) else {
             return Ok(());
         };
-        for part in &self.spill.parts {
+        for parts in self.spill.ranges() {
             carry_on(cancelled)?;
-            part.read(&mut cells).map_err(DataError::disk(&self.spill.scratch))?;
-            let rows =
-                part.entries.iter().map(|it| (it.key.prefix(), &cells[it.slot as usize * width..][..width]));
-            search.add(&rows.collect::<Vec<_>>());
+            let rows = self.rows_in(&parts, |entries| (0..entries.len()).collect())?;
+            search.add(&Vec::from_iter(
+                rows.keys.iter().map(CustomerKey::prefix).zip(rows.cells.chunks(width)),
+            ));
         }
         self.profile.has_others_rows = search.rows_have_passed_to_others();
         Ok(())
@@ -97,24 +95,94 @@ impl SortedFile {
         &self,
         wanted: &HashSet<CustomerKey>,
     ) -> Result<HashMap<CustomerKey, Vec<u8>>, DataError> {
-        let (width, mut cells, mut found) = (self.spill.columns, Vec::new(), HashMap::new());
-        for part in &self.spill.parts {
-            let entries: Vec<_> = part.entries.par_iter().filter(|it| wanted.contains(&it.key)).collect();
-            if !entries.is_empty() {
-                part.read(&mut cells).map_err(DataError::disk(&self.spill.scratch))?;
-                found.extend(
-                    entries.iter().map(|it| (it.key, cells[it.slot as usize * width..][..width].to_vec())),
-                );
-            }
-        }
+        let (width, mut ranges, mut found) = (self.spill.columns, self.spill.ranges(), HashMap::new());
+        let mut is_wanted = [false; PARTS];
+        wanted.iter().for_each(|key| is_wanted[part_of(key.prefix())] = true);
+        ranges.retain(|parts| is_wanted[parts.clone()].contains(&true));
+        let choose = |entries: &[Entry]| {
+            (0..entries.len()).filter(|&at| wanted.contains(&entries[at].key())).collect()
+        };
+        let keep = |KeyedRows { keys, cells }| {
+            found.extend(
+                keys.into_iter().enumerate().map(|(at, key)| (key, cells[at * width..][..width].to_vec())),
+            );
+            Ok(())
+        };
+        in_order(&ranges, |parts| self.rows_in(parts, choose), keep)?;
         Ok(found)
     }
 
+    /// The live rows among some that are chosen by their positions, in the order of their keys.
+    fn rows_in(
+        &self,
+        parts: &Range<usize>,
+        choose: impl Fn(&[Entry]) -> Vec<usize>,
+    ) -> Result<KeyedRows, DataError> {
+        let (entries, width) = (self.spill.entries(parts)?, self.spill.columns);
+        let mut chosen = choose(&entries);
+        chosen.retain(|&at| entries[at].is_live());
+        chosen.sort_by_cached_key(|&at| (entries[at].key().prefix(), entries[at].key()));
+        let mut cells = vec![MISSING; chosen.len() * width];
+        if !chosen.is_empty() {
+            let mut places = vec![None; entries.len()];
+            chosen.iter().enumerate().for_each(|(place, &at)| places[at] = Some(place));
+            self.spill.for_each_row(parts, |at, row| {
+                places[at].into_iter().for_each(|place| cells[place * width..][..width].copy_from_slice(row));
+            })?;
+        }
+        Ok(KeyedRows { keys: chosen.into_iter().map(|at| entries[at].key()).collect(), cells })
+    }
+
     /// The file's customers who are not on the roster, unless there are more than so many.
-    pub fn strangers(&self, roster: &Roster, most: usize) -> Option<Vec<CustomerKey>> {
-        let keys = self.spill.parts.par_iter().flat_map(|part| &part.entries).map(|entry| entry.key);
-        let found: Vec<_> = keys.filter(|key| roster.row_of_key(key).is_none()).take_any(most + 1).collect();
-        (found.len() <= most).then_some(found)
+    pub fn strangers(&self, roster: &Roster, most: usize) -> Result<Option<Vec<CustomerKey>>, DataError> {
+        let mut found = Vec::new();
+        for ranges in self.spill.ranges().chunks(MAX_TASKS) {
+            let more = first_error(ranges.par_iter().map(|parts| self.split_by(roster, parts)))?;
+            found.extend(more.into_iter().flat_map(|(_, strangers)| strangers));
+            if found.len() > most {
+                return Ok(None);
+            }
+        }
+        found.sort_unstable();
+        Ok(Some(found))
+    }
+
+    /// How many of some parts' customers are on the roster, and those who are not.
+    fn split_by(
+        &self,
+        roster: &Roster,
+        parts: &Range<usize>,
+    ) -> Result<(usize, Vec<CustomerKey>), DataError> {
+        let mut entries = self.spill.entries(parts)?;
+        entries.retain(Entry::is_live);
+        let strangers = Vec::from_iter(strangers_among(&entries, roster).map(|at| entries[at].key()));
+        Ok((entries.len() - strangers.len(), strangers))
+    }
+
+    /// Emits the rows of everyone who is neither on the roster nor erased, in the order of their keys.
+    pub fn emit_strangers(
+        &self,
+        roster: &Roster,
+        is_erased: impl Fn(&CustomerKey) -> bool + Sync,
+        cancelled: &AtomicBool,
+        mut emit: impl FnMut(KeyedRows) -> io::Result<()>,
+    ) -> Result<(), DataError> {
+        let (width, mut piece) = (self.spill.columns, KeyedRows::default());
+        let choose = |entries: &[Entry]| {
+            strangers_among(entries, roster).filter(|&at| !is_erased(&entries[at].key())).collect()
+        };
+        let take = |KeyedRows { keys, cells }| {
+            for (at, key) in keys.into_iter().enumerate() {
+                piece.keys.push(key);
+                piece.cells.extend(&cells[at * width..][..width]);
+                if piece.keys.len() == SHARD_ROWS {
+                    emit(std::mem::take(&mut piece)).map_err(DataError::Emit)?;
+                }
+            }
+            carry_on(cancelled)
+        };
+        in_order(&self.spill.ranges(), |parts| self.rows_in(parts, choose), take)?;
+        if piece.keys.is_empty() { Ok(()) } else { emit(piece).map_err(DataError::Emit) }
     }
 
     /// Emits the rows of everyone who is neither on the roster nor erased, in the order of their keys.
@@ -148,69 +216,114 @@ impl SortedFile {
     }
 
     /// Whether the roster has exactly the file's customers, apart from any that it may leave off.
-    pub fn matches(&self, roster: &Roster, may_be_left_off: impl Fn(&CustomerKey) -> bool + Sync) -> bool {
-        let entries = self.spill.parts.par_iter().flat_map(|part| &part.entries);
-        let listed = entries.map(|entry| match roster.row_of_key(&entry.key) {
-            Some(_) => Some(1),
-            None => may_be_left_off(&entry.key).then_some(0),
-        });
-        listed.sum::<Option<usize>>() == Some(roster.len())
+    pub fn matches(
+        &self,
+        roster: &Roster,
+        may_be_left_off: impl Fn(&CustomerKey) -> bool + Sync,
+    ) -> Result<bool, DataError> {
+        let count = |parts| {
+            let (listed, strangers) = self.split_by(roster, &parts)?;
+            Ok(strangers.iter().all(&may_be_left_off).then_some(listed))
+        };
+        let listed = first_error(self.spill.ranges().into_par_iter().map(count))?;
+        Ok(listed.into_iter().sum::<Option<usize>>() == Some(roster.len()))
     }
 
     /// Emits the rows of the roster's customers, and returns what was found in the whole file. A customer
     /// whom the file lacks is all missing.
     pub fn into_shards(
-        self,
+        mut self,
         roster: &Roster,
         cancelled: &AtomicBool,
         mut emit: impl FnMut(Bytes) -> io::Result<()>,
     ) -> Result<(Profile, Vec<Doubt>), DataError> {
         roster.check_order()?;
-        let Spill { scratch, columns: width, parts, .. } = self.spill;
-        let (mut shard, mut cells, mut emitted) =
-            (vec![MISSING; SHARD_ROWS.min(roster.len()) * width], Vec::new(), 0);
-        let mut finish = |shard: &mut [u8], first_row: usize| {
-            carry_on(cancelled)?;
-            let rows = SHARD_ROWS.min(roster.len() - first_row);
-            emit(SHARD.write(&[rows, width], &shard[..rows * width])?).map_err(DataError::Emit)?;
-            shard.fill(MISSING);
-            Ok::<_, DataError>(first_row + rows)
+        // Neighbouring tasks both read the part between them, so each takes at least four.
+        let step = SHARD_ROWS * roster.len().div_ceil(SHARD_ROWS * PARTS / 4);
+        let tasks = Vec::from_iter(
+            (0..roster.len()).step_by(step).map(|first| first..roster.len().min(first + step)),
+        );
+        let mut emit_all = |shards: Vec<Vec<Bytes>>| {
+            shards.into_iter().flatten().try_for_each(|shard| {
+                carry_on(cancelled)?;
+                emit(shard).map_err(DataError::Emit)
+            })
         };
-        for part in parts {
-            let rows = part.entries.par_chunks(ROWS_PER_TASK).flat_map_iter(|entries| {
-                roster.rows_of_keys(&entries.iter().map(|entry| entry.key).collect::<Vec<_>>())
-            });
-            let (rows, read) = rayon::join(|| rows.collect::<Vec<_>>(), || part.read(&mut cells));
-            read.map_err(DataError::disk(&scratch))?;
-            for (entry, row) in part.entries.iter().zip(rows) {
-                let Some(row) = row.map(|row| row.0 as usize).filter(|&row| row >= emitted) else { continue };
-                while row >= emitted + SHARD_ROWS {
-                    emitted = finish(&mut shard, emitted)?;
-                }
-                shard[(row - emitted) * width..][..width]
-                    .copy_from_slice(&cells[entry.slot as usize * width..][..width]);
+        let mut merged = Vec::new();
+        for wave in tasks.chunks(tasks_at_once()) {
+            self.spill.release_below(parts_of(roster, &wave[0]).start);
+            let mut next = Ok(Vec::new());
+            // The store takes one wave's shards while the next is merged.
+            rayon::in_place_scope(|scope| {
+                scope.spawn(|_| next = first_error(wave.par_iter().map(|rows| self.merge(roster, rows))));
+                emit_all(merged)
+            })?;
+            merged = next?;
+        }
+        self.spill.release_below(PARTS);
+        emit_all(merged).map(|()| (self.profile, self.doubts))
+    }
+
+    /// The shards for some of the roster's rows.
+    fn merge(&self, roster: &Roster, rows: &Range<usize>) -> Result<Vec<Bytes>, DataError> {
+        let (parts, width) = (parts_of(roster, rows), self.spill.columns);
+        let places = rows_of(&self.spill.entries(&parts)?, roster);
+        let heights = rows.clone().step_by(SHARD_ROWS).map(|first| SHARD_ROWS.min(rows.end - first));
+        let mut shards: Vec<_> =
+            heights.map(|height| SHARD.zeros(&[height, width])).collect::<Result<_, _>>()?;
+        self.spill.for_each_row(&parts, |at, cells| {
+            if let Some(row) = places[at].map(|row| row.0 as usize).filter(|row| rows.contains(row)) {
+                let (file, start) = &mut shards[(row - rows.start) / SHARD_ROWS];
+                file[*start + row % SHARD_ROWS * width..][..width].copy_from_slice(cells);
             }
-        }
-        while emitted < roster.len() {
-            emitted = finish(&mut shard, emitted)?;
-        }
-        Ok((self.profile, self.doubts))
+        })?;
+        Ok(shards.into_iter().map(|(file, _)| file.into()).collect())
     }
 }
 
-fn carry_on(cancelled: &AtomicBool) -> Result<(), DataError> {
-    if cancelled.load(Ordering::Relaxed) { Err(DataError::Cancelled) } else { Ok(()) }
+fn tasks_at_once() -> usize {
+    rayon::current_num_threads().min(MAX_TASKS)
 }
 
-pub(crate) fn transpose(columns: &[Vec<u8>], rows: usize) -> Vec<u8> {
-    let width = columns.len();
-    let mut cells = vec![0; rows * width];
-    cells.par_chunks_mut(TILE_ROWS * width.max(1)).enumerate().for_each(|(tile, cells)| {
-        for (index, column) in columns.iter().enumerate() {
-            for (row, &byte) in cells.chunks_exact_mut(width).zip(&column[tile * TILE_ROWS..]) {
-                row[index] = byte;
-            }
-        }
-    });
-    cells
+/// Runs a task for each range, several at once, and hands on their results in order.
+fn in_order<T: Send>(
+    ranges: &[Range<usize>],
+    task: impl Fn(&Range<usize>) -> Result<T, DataError> + Sync,
+    mut take: impl FnMut(T) -> Result<(), DataError>,
+) -> Result<(), DataError> {
+    let mut waves = ranges.chunks(tasks_at_once());
+    waves.try_for_each(|wave| first_error(wave.par_iter().map(&task))?.into_iter().try_for_each(&mut take))
+}
+
+/// The parts that hold the keys of some of a roster's rows.
+fn parts_of(roster: &Roster, rows: &Range<usize>) -> Range<usize> {
+    let [first, last] = [rows.start, rows.end - 1].map(|row| part_of(roster.fingerprints()[row].stable()));
+    first..last + 1
+}
+
+fn rows_of(entries: &[Entry], roster: &Roster) -> Vec<Option<Row>> {
+    let mut rows = Vec::with_capacity(entries.len());
+    for entries in entries.chunks(ROWS_PER_TASK) {
+        rows.extend(roster.rows_of_keys(&Vec::from_iter(entries.iter().map(Entry::key))));
+    }
+    rows
+}
+
+fn strangers_among(entries: &[Entry], roster: &Roster) -> impl Iterator<Item = usize> + use<> {
+    rows_of(entries, roster).into_iter().enumerate().filter_map(|(at, row)| row.is_none().then_some(at))
+}
+
+/// The first two rows of a customer who has more than one.
+fn repeated_rows(entries: &[Entry]) -> Option<[u64; 2]> {
+    let mut prefixes = Vec::from_iter(entries.iter().map(|entry| entry.key().prefix()));
+    prefixes.sort_unstable();
+    let shared = Vec::from_iter(prefixes.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]));
+    let suspects = entries.iter().filter(|entry| shared.binary_search(&entry.key().prefix()).is_ok());
+    let mut suspects = Vec::from_iter(suspects.map(|entry| (entry.key(), entry.row())));
+    suspects.sort_unstable();
+    suspects.windows(2).find(|pair| pair[0].0 == pair[1].0).map(|pair| [pair[0].1, pair[1].1])
+}
+
+pub(crate) fn carry_on(cancelled: &AtomicBool) -> Result<(), DataError> {
+    if cancelled.load(Ordering::Relaxed) { Err(DataError::Cancelled) } else { Ok(()) }
 }

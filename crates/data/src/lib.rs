@@ -7,6 +7,7 @@
 //! alone: not on threads, the processor, or the order of the file's rows and columns.
 
 mod binned;
+mod binning;
 mod customer_list;
 mod doubt;
 mod error;
@@ -25,6 +26,7 @@ mod spill;
 pub mod synth;
 mod table;
 mod tensor;
+mod transpose;
 
 pub use binned::Binned;
 pub use customer_list::{CustomerList, CustomerListBuilder};

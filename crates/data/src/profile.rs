@@ -3,13 +3,17 @@
 //! A [`Change`] is told to the bank, so it names a column but gives no value of it, and no count either. A
 //! profile covers the whole file: if it covered the roster, the bank could ask about one customer's cells.
 
-use charter::CustomerKey;
+use std::num::Wrapping;
+
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     Kind, MISSING, Preprocessing, has_record,
     preprocessing::{Cohort, OTHER},
+    source::ROWS_PER_TASK,
+    spill::Entry,
 };
 
 /// Counts of what a member's file holds, and a sample of its cells. They stay in the member's store.
@@ -104,19 +108,20 @@ impl Change {
 impl Profile {
     pub(crate) fn of(preprocessing: &Preprocessing, counts: &Counts) -> Self {
         let column = |(at, (name, kind)): (usize, (&str, Kind))| {
-            let unrecognised = if kind == Kind::Categories { counts.other[at] } else { 0 };
+            let ColumnCounts { present, other, lowest, highest } = counts.columns[at];
+            let unrecognised = if kind == Kind::Categories { other } else { 0 };
             ColumnProfile {
                 name: name.into(),
                 kind,
-                present: counts.present[at].into(),
-                recognised: (counts.present[at] - unrecognised).into(),
-                varies: counts.lowest[at] < counts.highest[at].saturating_sub(1),
+                present,
+                recognised: present - unrecognised,
+                varies: lowest < highest.saturating_sub(1),
             }
         };
         let columns = preprocessing.columns().zip(preprocessing.kinds()).enumerate().map(column).collect();
         Self {
             customers: counts.customers,
-            checksum: counts.checksum,
+            checksum: counts.checksum.0,
             columns,
             cohort: counts.cohort.clone(),
             has_others_rows: false,
@@ -162,50 +167,74 @@ impl Profile {
     }
 }
 
-/// The counts for some rows, with one entry for each column so that the loops over a row vectorise.
+/// The counts for some rows.
 pub(crate) struct Counts {
     customers: u64,
-    checksum: u64,
+    checksum: Wrapping<u64>,
     cohort: Cohort,
-    present: Vec<u32>,
-    other: Vec<u32>,
+    columns: Vec<ColumnCounts>,
+}
+
+#[derive(Clone)]
+struct ColumnCounts {
+    present: u64,
+    other: u64,
     /// One less than the lowest byte. That wraps [`MISSING`] round, so that it is never the lowest.
-    lowest: Vec<u8>,
-    highest: Vec<u8>,
+    lowest: u8,
+    highest: u8,
 }
 
 impl Counts {
     pub fn new(width: usize) -> Self {
-        let (present, other) = (vec![0; width], vec![0; width]);
-        Self {
-            customers: 0,
-            checksum: 0,
-            cohort: Cohort::default(),
-            present,
-            other,
-            lowest: vec![u8::MAX; width],
-            highest: vec![0; width],
-        }
+        let columns = vec![ColumnCounts { present: 0, other: 0, lowest: u8::MAX, highest: 0 }; width];
+        Self { customers: 0, checksum: Wrapping(0), cohort: Cohort::default(), columns }
     }
 
-    /// Takes a row of cells for each customer.
-    pub fn add(&mut self, customers: &[CustomerKey], cells: &[u8]) {
-        for (customer, cells) in customers.iter().zip(cells.chunks_exact(self.present.len().max(1))) {
-            if has_record(cells) {
-                self.customers += 1;
-                self.cohort.offer(customer, cells);
+    /// Takes the same cells twice: by column, and as a row for each customer.
+    pub fn add(&mut self, entries: &[Entry], columns: &[&[u8]], cells: &[u8]) {
+        (&mut self.columns, columns).into_par_iter().for_each(|(counts, column)| counts.add(column));
+        let rows =
+            entries.par_iter().zip(cells.par_chunks_exact(columns.len().max(1))).with_min_len(ROWS_PER_TASK);
+        let checksums =
+            rows.clone().map(|(entry, cells)| Wrapping(xxh3_64_with_seed(cells, entry.key().prefix())));
+        self.checksum += checksums.sum::<Wrapping<u64>>();
+        let mut highest = self.cohort.highest();
+        for (entry, cells) in entries.iter().zip(cells.chunks_exact(columns.len().max(1))) {
+            if entry.key().prefix() <= highest && has_record(cells) {
+                self.cohort.offer(entry.key().prefix(), cells);
+                highest = self.cohort.highest();
             }
-            self.checksum = self.checksum.wrapping_add(xxh3_64_with_seed(cells, customer.prefix()));
-            update(&mut self.present, cells, |count, cell| count + u32::from(cell != MISSING));
-            update(&mut self.other, cells, |count, cell| count + u32::from(cell == OTHER));
-            update(&mut self.lowest, cells, |lowest, cell| lowest.min(cell.wrapping_sub(1)));
-            update(&mut self.highest, cells, u8::max);
+        }
+        self.customers += rows.filter(|(_, cells)| has_record(cells)).count() as u64;
+    }
+
+    pub fn join(&mut self, other: &Self) {
+        self.customers += other.customers;
+        self.checksum += other.checksum;
+        other.cohort.rows().for_each(|(customer, cells)| self.cohort.offer(customer, cells));
+        for (ours, theirs) in self.columns.iter_mut().zip(&other.columns) {
+            ours.present += theirs.present;
+            ours.other += theirs.other;
+            ours.lowest = ours.lowest.min(theirs.lowest);
+            ours.highest = ours.highest.max(theirs.highest);
         }
     }
 }
 
-fn update<T: Copy>(totals: &mut [T], cells: &[u8], combine: impl Fn(T, u8) -> T) {
-    totals.iter_mut().zip(cells).for_each(|(total, &cell)| *total = combine(*total, cell));
+impl ColumnCounts {
+    fn add(&mut self, cells: &[u8]) {
+        self.present += cells.len() as u64 - count(cells, MISSING);
+        self.other += count(cells, OTHER);
+        self.lowest = cells.iter().map(|cell| cell.wrapping_sub(1)).fold(self.lowest, u8::min);
+        self.highest = cells.iter().copied().fold(self.highest, u8::max);
+    }
+}
+
+/// It sums in bytes, of which a register holds eight times as many as of words.
+pub(crate) fn count(cells: &[u8], byte: u8) -> u64 {
+    let in_piece =
+        |piece: &[u8]| piece.iter().fold(0u8, |sum, &cell| sum.wrapping_add(u8::from(cell == byte)));
+    cells.chunks(224).map(|piece| u64::from(in_piece(piece))).sum()
 }
 
 #[cfg(test)]

@@ -1,7 +1,10 @@
 //! Rosters, shards and labels are safetensors files, read in place at any alignment.
 
 use bytes::Bytes;
-use safetensors::{Dtype, SafeTensorError, SafeTensors, tensor::TensorView};
+use safetensors::{
+    Dtype, SafeTensorError, SafeTensors,
+    tensor::{Metadata, TensorInfo, TensorView},
+};
 
 use crate::DataError;
 
@@ -14,6 +17,21 @@ pub struct Tensor {
 impl Tensor {
     pub fn write(&self, shape: &[usize], elements: &[u8]) -> Result<Bytes, DataError> {
         Self::write_all(&[(self, shape, elements)])
+    }
+
+    /// The file that [`Self::write`] makes of bytes that are all zero, and where they begin in it. Filling it in
+    /// spares a copy.
+    pub(crate) fn zeros(&self, shape: &[usize]) -> Result<(Vec<u8>, usize), DataError> {
+        let len = shape.iter().product();
+        let info = TensorInfo { dtype: self.dtype, shape: shape.to_vec(), data_offsets: (0, len) };
+        let header =
+            Metadata::new(None, vec![(self.name.into(), info)]).map_err(|error| self.damaged(error))?;
+        let mut header = serde_json::to_vec(&header).map_err(|error| self.damaged(error))?;
+        header.resize(header.len().next_multiple_of(8), b' ');
+        let head = [&(header.len() as u64).to_le_bytes()[..], &header].concat();
+        let mut file = vec![0; head.len() + len];
+        file[..head.len()].copy_from_slice(&head);
+        Ok((file, head.len()))
     }
 
     /// One file of several tensors, each with its shape and its elements.

@@ -130,7 +130,7 @@ impl Waiting {
         lives: &Lives,
         keeps_strangers: bool,
     ) -> Result<Self, DataError> {
-        let strangers = file.strangers(roster, LISTED_STRANGERS);
+        let strangers = file.strangers(roster, LISTED_STRANGERS)?;
         let strangers = strangers.map(|all| BTreeSet::from_iter(all.iter().map(hint)).into_iter().collect());
         Ok(Self {
             contains,

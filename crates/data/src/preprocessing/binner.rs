@@ -13,14 +13,14 @@ use super::{
 use crate::{
     Doubt, ID_COLUMN, Problem, Rows,
     doubt::Concern,
-    ingest::transpose,
-    source::{Batch, Cells, Notation, may_mark_deletions},
+    source::{Batch, Cells, Notation, first_error, may_mark_deletions},
+    transpose::transpose,
 };
 
 /// Bins one file's batches, and refuses a column that is no longer of the kind it was fitted on.
 pub(crate) struct Binner<'a> {
-    columns: Vec<ColumnBinner<'a>>,
-    ids: IdTally,
+    pub columns: Vec<ColumnBinner<'a>>,
+    pub ids: IdTally,
     extent: Extent,
 }
 
@@ -34,32 +34,67 @@ pub(crate) enum Extent {
 /// A file with fewer rows may be a selection that happens to hold only rare codes.
 const MIN_TABLE_ROWS: u64 = 1000;
 
-struct ColumnBinner<'a> {
+pub(crate) struct ColumnBinner<'a> {
     column: &'a Column,
     index: OnceLock<NumberIndex>,
     /// What the earlier batches have shown.
     notation: Option<Notation>,
     tally: Tally,
+    extent: Extent,
+    /// What it has made since this was last emptied.
+    pub bytes: Vec<u8>,
 }
 
 impl<'a> Binner<'a> {
     pub fn new(preprocessing: &'a Preprocessing, extent: Extent) -> Self {
-        let start =
-            |column| ColumnBinner { column, index: OnceLock::new(), notation: None, tally: Tally::default() };
+        let start = |column| ColumnBinner {
+            column,
+            index: OnceLock::new(),
+            notation: None,
+            tally: Tally::default(),
+            extent,
+            bytes: Vec::new(),
+        };
         Self { columns: preprocessing.columns.iter().map(start).collect(), ids: IdTally::default(), extent }
     }
 
     /// The bytes of each column of a batch that was read by [`Preprocessing::columns`].
     pub fn bin(&mut self, batch: &Batch) -> Result<Vec<Vec<u8>>, Problem> {
-        let first_row = batch.row_number(0);
         let columns = self.columns.par_iter_mut().zip(&batch.columns).map(|(binner, cells)| {
-            binner
-                .bin(cells, first_row, self.extent)
-                .map_err(|refusal| binner.column.problem(refusal, first_row))
+            binner.add(cells, batch.row_number(0)).map(|()| std::mem::take(&mut binner.bytes))
         });
-        let note_ids = || batch.ids.text.iter().flatten().for_each(|id| self.ids.add(id));
-        // Collected twice, so that the error is the first column's whichever thread finishes first.
-        rayon::join(|| columns.collect::<Vec<_>>(), note_ids).0.into_iter().collect()
+        rayon::join(|| first_error(columns), || self.ids.add_all(&batch.ids)).0
+    }
+
+    /// A binner for some later rows, which knows what this one knows so far.
+    pub fn fork(&self) -> Self {
+        let fork = |it: &ColumnBinner<'a>| ColumnBinner {
+            index: it.index.clone(),
+            tally: it.tally.fork(),
+            bytes: Vec::new(),
+            ..*it
+        };
+        Self {
+            columns: self.columns.iter().map(fork).collect(),
+            ids: IdTally::default(),
+            extent: self.extent,
+        }
+    }
+
+    /// Whether a fork has read its numbers and dates as this binner now would.
+    pub fn agrees_with(&self, fork: &Self) -> bool {
+        let mut both = self.columns.iter().zip(&fork.columns).filter_map(|(a, b)| a.notation.zip(b.notation));
+        both.all(|(ours, theirs)| ours.agrees_with(theirs))
+    }
+
+    /// Takes in the fork that has binned the next rows.
+    pub fn join(&mut self, fork: Self) {
+        for (ours, theirs) in self.columns.iter_mut().zip(fork.columns) {
+            ours.notation = ours.notation.into_iter().chain(theirs.notation).reduce(Notation::or);
+            ours.index = theirs.index;
+            ours.tally.join(theirs.tally);
+        }
+        self.ids.join(&fork.ids);
     }
 
     pub fn finish(self, id_column: &str) -> Result<Vec<Doubt>, Problem> {
@@ -77,7 +112,13 @@ impl<'a> Binner<'a> {
 }
 
 impl ColumnBinner<'_> {
-    fn bin(&mut self, cells: &Cells, first_row: u64, extent: Extent) -> Result<Vec<u8>, Refusal> {
+    pub fn add(&mut self, cells: &Cells, first_row: u64) -> Result<(), Problem> {
+        let bytes = self.bin(cells, first_row).map_err(|refusal| self.column.problem(refusal, first_row))?;
+        self.bytes.extend(bytes);
+        Ok(())
+    }
+
+    fn bin(&mut self, cells: &Cells, first_row: u64) -> Result<Vec<u8>, Refusal> {
         let (bytes, numbers) = self.column.read(cells, &self.index, false, self.notation)?;
         if let Some(numbers) = &numbers {
             self.notation = Some(numbers.notation);
@@ -92,7 +133,7 @@ impl ColumnBinner<'_> {
             }
         }
         // A whole table's numbers are compared with the last table's instead.
-        if extent != Extent::WholeTable || !self.column.is_scored() {
+        if self.extent != Extent::WholeTable || !self.column.is_scored() {
             self.tally.add(self.column, cells, (&bytes, numbers.as_ref()), first_row);
         }
         Ok(bytes)

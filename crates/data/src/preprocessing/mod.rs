@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use self::numbers::NumberBins;
 pub use self::{binner::RowBinner, exposure::BinMeans};
 pub(crate) use self::{
-    binner::{Binner, Extent},
+    binner::{Binner, ColumnBinner, Extent},
     categories::{CategoryBins, OTHER},
     column::Column,
     layout::Layout,

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use charter::{CustomerKey, Input};
+use charter::Input;
 use serde::{Deserialize, Serialize};
 
 use super::{Bins, MISSING, Preprocessing};
@@ -27,9 +27,14 @@ pub(crate) struct Cohort(BTreeMap<u64, RowOfCells>);
 struct RowOfCells(#[serde(with = "hex")] Vec<u8>);
 
 impl Cohort {
-    pub fn offer(&mut self, customer: &CustomerKey, cells: &[u8]) {
-        if self.0.len() < CUSTOMERS || self.0.keys().next_back() > Some(&customer.prefix()) {
-            self.0.insert(customer.prefix(), RowOfCells(cells.into()));
+    /// The highest prefix of a key that it would still take.
+    pub fn highest(&self) -> u64 {
+        self.0.keys().next_back().filter(|_| self.0.len() >= CUSTOMERS).copied().unwrap_or(u64::MAX)
+    }
+
+    pub fn offer(&mut self, prefix: u64, cells: &[u8]) {
+        if prefix <= self.highest() {
+            self.0.insert(prefix, RowOfCells(cells.into()));
             if self.0.len() > CUSTOMERS {
                 self.0.pop_last();
             }

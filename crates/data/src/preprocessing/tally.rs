@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     doubt::Concern,
-    source::{Cells, Notation, Numbers, Value, id_form},
+    source::{Cells, Ids, Notation, Numbers, Value, id_form},
 };
 
 /// Once a column has shown this many words, and fewer numbers, the rest of it is not parsed. So many of its unknown
@@ -25,7 +25,8 @@ pub(super) struct Tally {
     first_unknown: Option<u64>,
     /// How many have each byte, in a column of categories.
     counts: [u64; FIRST_FREQUENT as usize + MAX_FREQUENT],
-    first_number: Option<f64>,
+    /// With its row.
+    first_number: Option<(f64, u64)>,
     near_miss: Option<u64>,
     mixture: Mixture,
 }
@@ -52,8 +53,9 @@ impl Tally {
             }
             (_, Some(numbers)) if column.is_scored() => self.note_unknown(column.far_out(numbers), first_row),
             (_, Some(Numbers { values, .. })) => {
-                self.first_number = self.first_number.or(values.iter().copied().find(|it| !it.is_nan()));
-                let known = column.only.or(self.first_number);
+                let first = values.iter().copied().zip(first_row..).find(|it| !it.0.is_nan());
+                self.first_number = self.first_number.or(first.filter(|_| column.only.is_none()));
+                let known = column.only.or(self.first_number.map(|it| it.0));
                 self.note_unknown(values.iter().map(|&it| !it.is_nan() && Some(it) != known), first_row);
             }
             (_, None) if self.unknown == 0 => {
@@ -68,6 +70,26 @@ impl Tally {
     /// Only then can there be a [novelty](Self::novelty).
     pub fn has_unknown(&self) -> bool {
         self.unknown > 0
+    }
+
+    /// An empty tally for some later rows.
+    pub fn fork(&self) -> Self {
+        let mixture = if self.mixture.is_settled() { self.mixture.clone() } else { Mixture::default() };
+        Self { mixture, ..Self::default() }
+    }
+
+    pub fn join(&mut self, next: Self) {
+        self.rows += next.rows;
+        self.values += next.values;
+        self.unknown += next.unknown;
+        if let Some((_, (_, row))) = self.first_number.zip(next.first_number).filter(|(a, b)| a.0 != b.0) {
+            self.note_unknown([true].into_iter(), row);
+        }
+        self.first_unknown = self.first_unknown.or(next.first_unknown);
+        self.counts.iter_mut().zip(next.counts).for_each(|(count, more)| *count += more);
+        self.first_number = self.first_number.or(next.first_number);
+        self.near_miss = self.near_miss.or(next.near_miss);
+        self.mixture.join(&next.mixture);
     }
 
     fn note_unknown(&mut self, mut are_unknown: impl Iterator<Item = bool> + Clone, first_row: u64) {
@@ -148,7 +170,7 @@ impl Mixture {
         self.is_typed = matches!(cells, Cells::Typed(_));
         self.shown = cells.notation().or(self.shown);
         for (row, cell) in (first_row..).zip(cells.text().iter().flatten()) {
-            if self.words > self.readable().max(ENOUGH_WORDS) {
+            if self.is_settled() {
                 return;
             }
             let cell = cell.unwrap_or_default();
@@ -167,6 +189,22 @@ impl Mixture {
         }
     }
 
+    fn is_settled(&self) -> bool {
+        self.words > self.readable().max(ENOUGH_WORDS)
+    }
+
+    fn join(&mut self, next: &Self) {
+        self.is_typed = next.is_typed;
+        if !self.is_settled() {
+            self.numbers += next.numbers;
+            self.dates += next.dates;
+            self.ambiguous += next.ambiguous;
+            self.words += next.words;
+            self.mismarked += next.mismarked;
+            self.first_word_row = self.first_word_row.or(next.first_word_row);
+        }
+    }
+
     fn readable(&self) -> u64 {
         self.numbers + self.dates + self.ambiguous
     }
@@ -182,7 +220,7 @@ impl Mixture {
 
 /// The tally of the column of IDs.
 #[derive(Default)]
-pub(super) struct IdTally {
+pub(crate) struct IdTally {
     pub rows: u64,
     first_formatted: Option<u64>,
     /// The IDs that are words, and the row of the last.
@@ -199,6 +237,21 @@ impl IdTally {
         if id_form::is_words(id.as_bytes()) && !id.bytes().all(|byte| byte.is_ascii_hexdigit()) {
             (self.words, self.last_word) = (self.words + 1, Some(self.rows));
         }
+    }
+
+    pub fn add_all(&mut self, ids: &Ids) {
+        if ids.are_integers() {
+            self.rows += ids.keys.len() as u64;
+        } else {
+            ids.text.iter().flatten().for_each(|id| self.add(id));
+        }
+    }
+
+    pub fn join(&mut self, next: &Self) {
+        self.first_formatted = self.first_formatted.or(next.first_formatted.map(|row| self.rows + row));
+        self.last_word = next.last_word.map(|row| self.rows + row).or(self.last_word);
+        self.words += next.words;
+        self.rows += next.rows;
     }
 
     pub fn concerns(&self) -> impl Iterator<Item = Concern> {

@@ -66,6 +66,10 @@ impl Ids {
         Ok(Self { keys: positions.map(|at| CustomerKey::of(text.value(at))).collect(), text, integers })
     }
 
+    pub fn are_integers(&self) -> bool {
+        self.integers.is_some()
+    }
+
     /// For another file about the same customers.
     pub fn column(&self) -> ArrayRef {
         self.integers.clone().unwrap_or_else(|| Arc::new(self.text.clone()))

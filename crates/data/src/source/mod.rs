@@ -11,11 +11,13 @@ mod header;
 pub(crate) mod id_form;
 mod ids;
 mod label_copies;
+mod lowest;
 mod names;
 mod notation;
 mod parquet;
 mod parts;
 mod storage;
+mod stretch;
 mod survey;
 mod world;
 
@@ -27,16 +29,16 @@ use std::{
     time::SystemTime,
 };
 
-use arrow_array::NullArray;
 use charter::{CustomerKey, Digest, Row};
 use rayon::prelude::*;
 
 pub(crate) use self::{
     cells::{Cells, Misfit, Numbers},
     deletions::may_mark_deletions,
-    ids::{FileIds, ROWS_PER_TASK},
+    ids::{FileIds, Ids, ROWS_PER_TASK},
     names::find_columns,
     notation::{DecimalMark, NO_NUMBER, Notation, Value, unless_null},
+    stretch::{Stretch, slab_rows},
 };
 pub use self::{
     comparison::Comparison,
@@ -47,7 +49,6 @@ pub use self::{
 use self::{
     deletions::marks_deletions,
     description::ContainsUpdates,
-    ids::Ids,
     parts::{Format, Header, Part, Schema},
 };
 use crate::{CustomerList, DataError, HISTORY, ID_COLUMN, Kind, LABEL_COLUMN, Problem, Roster};
@@ -78,6 +79,8 @@ pub struct Source {
     header: OnceLock<Header>,
     /// For each file. A CSV file's is known once it has been read.
     rows: Vec<OnceLock<u64>>,
+    /// For each file of Parquet, the rows in each of its row groups.
+    groups: Arc<[Option<Vec<u64>>]>,
     /// The name that each column has here, with the name that it has in the files.
     columns: BTreeMap<String, String>,
     ignored: BTreeSet<String>,
@@ -152,9 +155,19 @@ impl Source {
         let files = parts::list(&*storage).map_err(|problem| problem.at(&description.source))?;
         let (rows, (columns, ignored)) = (vec![OnceLock::new(); files.len()], Default::default());
         let header = header.map(OnceLock::from).unwrap_or_default();
-        let mut source =
-            Self { description, storage, files, header, rows, columns, ignored, mixes_ids: false };
+        let mut source = Self {
+            description,
+            storage,
+            files,
+            header,
+            rows,
+            groups: [].into(),
+            columns,
+            ignored,
+            mixes_ids: false,
+        };
         let schema = source.unless_changed(source.schema())?;
+        source.groups = schema.groups.into();
         source.mixes_ids = schema.id_types.len() > 1;
         for name in schema.kinds.into_keys() {
             let table = &source.description;
@@ -180,6 +193,7 @@ impl Source {
             let parts: Vec<_> = files.par_iter().map(|&file| self.part(file)).collect();
             for (&file, part) in files.iter().zip(parts) {
                 let part = part?;
+                schema.groups.push(part.footer().ok().map(|footer| footer.groups().collect()));
                 if part.rows().is_none_or(|rows| *self.rows[file].get_or_init(|| rows) > 0) {
                     schema.admit(&self.description, &part).map_err(|problem| self.error_in(file, problem))?;
                 }
@@ -389,8 +403,11 @@ impl Source {
             for file in self.filled() {
                 let (part, first_row) = (self.part(file)?, next_row);
                 let blame = |problem| self.error_in(file, part.file.blame(problem));
-                let mut reader = part.reader(&names).map_err(blame)?;
-                let mut read = |row| self.next_batch(&part, reader.as_mut(), &names, row).map_err(blame);
+                let mut reader = part.reader(&names, None).map_err(blame)?;
+                let mut read = |row| {
+                    let stored = reader.read(row).map_err(blame)?;
+                    stored.map(|stored| self.batch_of(&part, stored, &names, row)).transpose().map_err(blame)
+                };
                 let mut next = read(next_row)?;
                 while let Some(batch) = next {
                     next_row = batch.row_number(batch.ids.keys.len());
@@ -405,14 +422,13 @@ impl Source {
     }
 
     /// `names` are the files' own, and end with any mark of deletions, and then that of the IDs.
-    fn next_batch(
+    fn batch_of(
         &self,
         part: &Part,
-        reader: &mut dyn Reader,
+        stored: Vec<Cells>,
         names: &[&str],
         first_row: u64,
-    ) -> Result<Option<Batch>, Problem> {
-        let Some(stored) = reader.read(first_row)? else { return Ok(None) };
+    ) -> Result<Batch, Problem> {
         let rows = stored.first().map_or(0, Cells::len);
         let mut columns = part.complete(names, stored, rows)?;
         let ids = columns.pop().ok_or(Problem::Changed)?;
@@ -423,71 +439,37 @@ impl Source {
         if let Some(column) = self.deletion_mark() {
             let unclear =
                 |Misfit(at)| Problem::BadDeletion { column: column.into(), row: first_row + at as u64 };
-            let marks = deleted.insert(columns.pop().ok_or(Problem::Changed)?.deletions().map_err(unclear)?);
-            if marks.contains(&true) {
-                columns.par_iter_mut().for_each(|cells| cells.blank(marks));
-            }
+            deleted = Some(columns.pop().ok_or(Problem::Changed)?.deletions().map_err(unclear)?);
         }
-        let column = self.description.label_column();
-        if let Some(label) = &self.description.label
-            && let Some((cells, _)) = columns.iter_mut().zip(names).find(|(_, name)| **name == column)
-        {
-            let unlisted =
-                |Misfit(at)| Problem::UnlistedLabel { column: column.into(), row: first_row + at as u64 };
-            *cells = label.translate(cells).map_err(unlisted)?;
+        for (cells, name) in columns.iter_mut().zip(names) {
+            self.interpret(name, cells, deleted.as_deref(), first_row)?;
         }
-        Ok(Some(Batch { first_row, ids, columns, deleted }))
+        Ok(Batch { first_row, ids, columns, deleted })
     }
 
-    /// Visits some rows alone, given in rising order and counted from 0. Each call gets columns, and the
-    /// positions in them of the next few rows. The cells between are not even decoded, unless the file is
-    /// CSV, where any of them can show that a column does not hold numbers, or it marks some rows as deleted.
-    pub(crate) fn pick(
+    /// Blanks the deleted rows of one column, and turns a label's words into booleans.
+    fn interpret(
         &self,
-        names: &[&str],
-        mut rows: &[u64],
-        mut visit: impl FnMut(&[Cells], &[usize]) + Send,
-    ) -> Result<(), DataError> {
-        let (in_files, mut first) = (self.names_in_files(names)?, 0);
-        for file in self.filled() {
-            let part = self.unless_changed(self.part(file))?;
-            let mut visit_all = |columns: &[Cells], rows: usize| visit(columns, &Vec::from_iter(0..rows));
-            match &part.format {
-                Format::Parquet(footer) if self.deletion_mark().is_none() => {
-                    let within = take_within(&mut rows, first, footer.rows() as usize);
-                    first += footer.rows();
-                    if !within.is_empty() {
-                        let picked = footer.pick(&part.file, &part.stored(&in_files), &within);
-                        let picked = picked.and_then(|it| part.complete(&in_files, it, within.len()));
-                        match picked.map_err(|problem| self.error_in(file, part.file.blame(problem))) {
-                            Ok(columns) => visit_all(&columns, within.len()),
-                            Err(error) => return self.unless_changed(Err(error)),
-                        }
-                    } else {
-                        // A partition's value is text, so it too can show that a column does not hold numbers.
-                        let null = |_| Cells::Typed(Arc::new(NullArray::new(1)));
-                        let columns =
-                            part.complete(&in_files, part.stored(&in_files).iter().map(null).collect(), 1);
-                        visit(&columns.map_err(|problem| self.error_in(file, problem))?, &[]);
-                    }
-                }
-                Format::World(recipe) => recipe.pick(&part.stored(&in_files), rows, visit_all),
-                Format::Csv(_) | Format::Feed(_) | Format::Parquet(_) => {
-                    return self.scan(names, |batch| {
-                        visit(
-                            &batch.columns,
-                            &take_within(&mut rows, batch.first_row - 1, batch.ids.keys.len()),
-                        );
-                        Ok(())
-                    });
-                }
-            }
+        name: &str,
+        cells: &mut Cells,
+        deleted: Option<&[bool]>,
+        first_row: u64,
+    ) -> Result<(), Problem> {
+        if let Some(marks) = deleted.filter(|marks| marks.contains(&true)) {
+            cells.blank(marks);
         }
-        self.unless_changed(Ok(()))
+        if let Some(label) =
+            self.description.label.as_ref().filter(|_| name == self.description.label_column())
+        {
+            let unlisted =
+                |Misfit(at)| Problem::UnlistedLabel { column: name.into(), row: first_row + at as u64 };
+            *cells = label.translate(cells).map_err(unlisted)?;
+        }
+        Ok(())
     }
 
     /// A change explains any other error, so it takes precedence.
-    fn unless_changed<T>(&self, outcome: Result<T, DataError>) -> Result<T, DataError> {
+    pub(crate) fn unless_changed<T>(&self, outcome: Result<T, DataError>) -> Result<T, DataError> {
         match parts::list(&*self.storage) {
             Ok(files) if files == self.files => outcome,
             Err(problem) if problem.may_pass() => Err(self.error(problem)),
@@ -526,6 +508,13 @@ impl Source {
         let (name, files) = (parts::discreet_name(&self.files[file]), self.files.len());
         (!name.is_empty()).then(|| format!("{name}, which is file {} of {files} by name", file + 1))
     }
+}
+
+/// The error is the first item's, whichever thread finishes first.
+pub(crate) fn first_error<T: Send, E: Send>(
+    all: impl ParallelIterator<Item = Result<T, E>>,
+) -> Result<Vec<T>, E> {
+    all.collect::<Vec<_>>().into_iter().collect()
 }
 
 /// Takes those of `rows` that are among the `count` from `first` on, and returns their positions there.

@@ -76,6 +76,11 @@ impl Notation {
         }
     }
 
+    pub fn agrees_with(self, other: Self) -> bool {
+        self.mark.zip(other.mark).is_none_or(|(a, b)| a == b)
+            && self.order.zip(other.order).is_none_or(|(a, b)| a == b)
+    }
+
     /// Reads a cell, and takes note of anything that it settles.
     #[inline]
     pub fn read(&mut self, cell: &[u8]) -> Value {

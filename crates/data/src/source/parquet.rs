@@ -2,6 +2,7 @@
 //! column, however many threads there are and however the writer sized its row groups.
 
 use std::{
+    ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
 };
@@ -19,7 +20,7 @@ use parquet::basic::{LogicalType, Type};
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use rayon::prelude::*;
 
-use super::{BATCH_ROWS, Cells, Kind, Reader, cells::is_string, storage::Window};
+use super::{BATCH_ROWS, Cells, Kind, Reader, cells::is_string, first_error, storage::Window};
 use crate::Problem;
 
 type Builder = ParquetRecordBatchReaderBuilder<Window>;
@@ -34,6 +35,7 @@ impl Footer {
         guarded(|| ArrowReaderMetadata::load(file, options).and_then(with_true_times))
             .map(Self)
             .filter(|footer| i64::try_from(footer.rows()).is_ok())
+            .filter(|footer| footer.groups().try_fold(0, u64::checked_add) == Some(footer.rows()))
             .ok_or(Problem::Corrupt)
     }
 
@@ -77,45 +79,80 @@ impl Footer {
         }
     }
 
-    fn windows<'a>(&self, file: &'a Window) -> Result<impl Fn() -> Window + Sync + use<'a>, Problem> {
-        let chunks = self.0.metadata().row_groups().iter().flat_map(RowGroupMetaData::columns);
-        let end = |chunk: &ColumnChunkMetaData| {
+    /// How many rows each row group has.
+    pub fn groups(&self) -> impl Iterator<Item = u64> {
+        self.0.metadata().row_groups().iter().map(|group| group.num_rows() as u64)
+    }
+
+    pub fn all_groups(&self) -> Range<usize> {
+        0..self.0.metadata().num_row_groups()
+    }
+
+    fn windows(
+        &self,
+        file: &Window,
+        columns: &[usize],
+        groups: &Range<usize>,
+    ) -> Result<impl Fn() -> Window + Sync + use<>, Problem> {
+        let wanted = ProjectionMask::roots(self.0.parquet_schema(), columns.iter().copied());
+        let groups = self.0.metadata().row_groups().get(groups.clone()).ok_or(Problem::Changed)?;
+        let chunks = groups.iter().flat_map(|group| group.columns().iter().enumerate());
+        let place = |(_, chunk): (_, &ColumnChunkMetaData)| {
             let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
-            start.saturating_add(chunk.compressed_size()) as u64
+            start as u64..start.saturating_add(chunk.compressed_size()) as u64
         };
-        file.for_columns(chunks.map(end).collect())
+        file.for_chunks(chunks.filter(|&(leaf, _)| wanted.leaf_included(leaf)).map(place).collect())
     }
 
-    pub fn reader(&self, file: &Window, columns: &[usize]) -> Result<ParquetReader, Problem> {
-        let window = self.windows(file)?;
-        let open =
-            |&column: &usize| self.open(window(), column, |builder| builder.with_batch_size(BATCH_ROWS));
-        Ok(ParquetReader { columns: columns.iter().map(open).collect::<Result<_, _>>()?, left: self.rows() })
+    pub fn readers(
+        &self,
+        file: &Window,
+        columns: &[usize],
+        groups: &Range<usize>,
+    ) -> Result<Vec<ColumnReader>, Problem> {
+        let window = self.windows(file, columns, groups)?;
+        let left = self.groups().take(groups.end).skip(groups.start).sum();
+        let open = |&column: &usize| {
+            let batches =
+                self.open(window(), column, groups, |builder| builder.with_batch_size(BATCH_ROWS))?;
+            Ok(ColumnReader {
+                name: self.0.schema().field(column).name().clone(),
+                batches: Some(batches),
+                left,
+            })
+        };
+        first_error(columns.par_iter().map(open))
     }
 
-    /// These rows of these columns. The pages between are still decompressed, but their values are skipped.
-    pub fn pick(&self, file: &Window, columns: &[usize], rows: &[usize]) -> Result<Vec<Cells>, Problem> {
-        let (window, ranges) = (self.windows(file)?, rows.iter().map(|&row| row..row + 1));
+    /// These rows of these columns, counted within these groups. The pages between are still decompressed, but their values are skipped.
+    pub fn pick(
+        &self,
+        file: &Window,
+        columns: &[usize],
+        groups: &Range<usize>,
+        rows: &[usize],
+    ) -> Result<Vec<Cells>, Problem> {
+        let (window, ranges) = (self.windows(file, columns, groups)?, rows.iter().map(|&row| row..row + 1));
         let selection =
             RowSelection::from_consecutive_ranges(ranges, rows.last().map_or(0, |&last| last + 1));
         let pick = |&column: &usize| {
             let select =
                 |builder: Builder| builder.with_batch_size(rows.len()).with_row_selection(selection.clone());
-            let (_, mut reader) = self.open(window(), column, select)?;
+            let mut reader = self.open(window(), column, groups, select)?;
             let batch = guarded(|| reader.next().transpose()).flatten();
             let batch = batch.filter(|batch| batch.num_rows() == rows.len() && batch.num_columns() == 1);
             batch.map(|batch| Cells::Typed(batch.column(0).clone())).ok_or(Problem::Corrupt)
         };
-        // Collected twice, so that the error is the first column's whichever thread finishes first.
-        columns.par_iter().map(pick).collect::<Vec<_>>().into_iter().collect()
+        first_error(columns.par_iter().map(pick))
     }
 
     fn open(
         &self,
         file: Window,
         column: usize,
+        groups: &Range<usize>,
         adjust: impl FnOnce(Builder) -> Builder,
-    ) -> Result<(String, ParquetRecordBatchReader), Problem> {
+    ) -> Result<ParquetRecordBatchReader, Problem> {
         let field = self.0.schema().field(column);
         if !Cells::supports(field.data_type()) {
             return Err(Problem::Unsupported {
@@ -125,10 +162,11 @@ impl Footer {
             });
         }
         let reader = guarded(|| {
-            let builder = Builder::new_with_metadata(file, self.0.clone());
+            let builder =
+                Builder::new_with_metadata(file, self.0.clone()).with_row_groups(groups.clone().collect());
             adjust(builder.with_projection(ProjectionMask::roots(self.0.parquet_schema(), [column]))).build()
         });
-        Ok((field.name().clone(), reader.ok_or(Problem::Corrupt)?))
+        reader.ok_or(Problem::Corrupt)
     }
 }
 
@@ -162,27 +200,39 @@ fn with_true_times(plain: ArrowReaderMetadata) -> parquet::errors::Result<ArrowR
     ArrowReaderMetadata::try_new(plain.metadata().clone(), options)
 }
 
-pub(super) struct ParquetReader {
-    columns: Vec<(String, ParquetRecordBatchReader)>,
+pub(super) struct ColumnReader {
+    name: String,
+    /// Its pages and dictionary are let go as soon as the last row has been read.
+    batches: Option<ParquetRecordBatchReader>,
     /// The rows that are still to be read.
     left: u64,
 }
 
-impl Reader for ParquetReader {
-    fn read(&mut self, first_row: u64) -> Result<Option<Vec<Cells>>, Problem> {
+impl ColumnReader {
+    pub fn read(&mut self, first_row: u64) -> Result<Option<Cells>, Problem> {
+        let Some(batches) = &mut self.batches else { return Ok(None) };
         // Every column must yield just the rows that the footer promised, or they would fall out of step.
-        let due = self.left.min(BATCH_ROWS as u64) as usize;
-        self.left -= due as u64;
-        let columns: Vec<_> = (self.columns.par_iter_mut())
-            .map(|(name, reader)| match guarded(|| reader.next().transpose()) {
-                Some(None) if due == 0 => Ok(None),
-                Some(Some(batch)) if batch.num_rows() == due && batch.num_columns() == 1 => {
-                    Ok(Some(Cells::Typed(batch.column(0).clone())))
-                }
-                _ => Err(Problem::CorruptColumn { column: name.clone(), row: first_row }),
-            })
-            .collect();
-        columns.into_iter().collect()
+        let mut next = |due| match guarded(|| batches.next().transpose()) {
+            Some(None) if due == 0 => Ok(None),
+            Some(Some(batch)) if batch.num_rows() == due && batch.num_columns() == 1 => {
+                Ok(Some(Cells::Typed(batch.column(0).clone())))
+            }
+            _ => Err(Problem::CorruptColumn { column: self.name.clone(), row: first_row }),
+        };
+        let due = self.left.min(BATCH_ROWS as u64);
+        let cells = next(due as usize)?;
+        self.left -= due;
+        if self.left == 0 {
+            next(0)?;
+            self.batches = None;
+        }
+        Ok(cells)
+    }
+}
+
+impl Reader for Vec<ColumnReader> {
+    fn read(&mut self, first_row: u64) -> Result<Option<Vec<Cells>>, Problem> {
+        Ok(first_error(self.par_iter_mut().map(|column| column.read(first_row)))?.into_iter().collect())
     }
 }
 

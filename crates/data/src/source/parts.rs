@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io::Read,
     iter,
+    ops::Range,
     path::Path,
     sync::{Arc, OnceLock},
 };
@@ -190,6 +191,11 @@ impl Part {
         names.map(String::as_str).enumerate().filter(counts).map(|(_, name)| name)
     }
 
+    /// For a file that was Parquet when the table was opened.
+    pub fn footer(&self) -> Result<&Footer, Problem> {
+        if let Format::Parquet(footer) = &self.format { Ok(footer) } else { Err(Problem::Changed) }
+    }
+
     pub fn has_uuids(&self) -> bool {
         matches!((&self.format, self.id_column), (Format::Parquet(footer), Some(ids)) if footer.has_uuids(ids))
     }
@@ -213,7 +219,7 @@ impl Part {
         if let Format::Parquet(footer) = &self.format { Some(footer.rows()) } else { None }
     }
 
-    fn position(&self, name: &str) -> Option<usize> {
+    pub fn position(&self, name: &str) -> Option<usize> {
         self.names.iter().position(|stored| stored == name)
     }
 
@@ -222,15 +228,23 @@ impl Part {
         names.iter().filter_map(|name| self.position(name)).collect()
     }
 
-    /// A reader of the [`Self::stored`] columns.
-    pub fn reader(&self, names: &[&str]) -> Result<Box<dyn Reader + '_>, Problem> {
+    /// A reader of the [`Self::stored`] columns. Parquet may be limited to some row groups.
+    pub fn reader(
+        &self,
+        names: &[&str],
+        groups: Option<&Range<usize>>,
+    ) -> Result<Box<dyn Reader + '_>, Problem> {
         let mut columns = self.stored(names);
         if columns.is_empty() {
             // Something has to count the rows.
             columns.push(0);
         }
         Ok(match &self.format {
-            Format::Parquet(footer) => Box::new(footer.reader(&self.file, &columns)?),
+            Format::Parquet(footer) => Box::new(footer.readers(
+                &self.file,
+                &columns,
+                &groups.cloned().unwrap_or(footer.all_groups()),
+            )?),
             &Format::Csv(layout) => {
                 Box::new(CsvReader::open(&self.file, layout, &columns)?.with_ids_in(self.id_column))
             }
@@ -273,6 +287,7 @@ fn as_described<'a>(table: &Description, names: impl Iterator<Item = &'a String>
 #[derive(Default)]
 pub(super) struct Schema {
     pub kinds: BTreeMap<String, Kind>,
+    pub groups: Vec<Option<Vec<u64>>>,
     pub id_types: BTreeSet<Option<DataType>>,
 }
 

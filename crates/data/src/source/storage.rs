@@ -16,15 +16,19 @@ use parquet::{
     errors::ParquetError,
     file::reader::{ChunkReader, Length},
 };
+use rayon::prelude::*;
 
 use crate::Problem;
 
 /// Deeper than any real partitioning, and a stop to links that go round in a circle.
 const MAX_DEPTH: usize = 16;
 /// The least that is read at once from a disk, and over a network.
-const READ_AHEAD: [u64; 2] = [8 << 10, 1 << 20];
-/// A remote file of up to this size is fetched in one request, and not column by column.
-const SMALL_FILE_BYTES: u64 = 32 << 20;
+const READ_AHEAD: [u64; 2] = [512 << 10, 2 << 20];
+/// About how many bytes could be read in the time that one more call takes, likewise.
+const COST_OF_A_CALL: [u64; 2] = [64 << 10, 1 << 20];
+/// The most that one call fetches of several chunks, and the most that one reader holds of those.
+const MAX_SPAN_BYTES: u64 = 8 << 20;
+const MAX_FETCHED_BYTES: u64 = 256 << 20;
 
 pub trait Storage: Send + Sync {
     /// Every file, as it stands now.
@@ -146,6 +150,8 @@ pub(super) struct Window {
     file: Arc<Entry>,
     /// Reading ahead stops at these offsets, in rising order.
     stops: Arc<[u64]>,
+    /// What was read beforehand, each with where it begins, in rising order.
+    fetched: Arc<[(u64, Bytes)]>,
     /// The bytes last read, and where they begin.
     held: Arc<Mutex<(u64, Bytes)>>,
     /// The parsers would take a failed read for a corrupt file.
@@ -154,16 +160,44 @@ pub(super) struct Window {
 
 impl Window {
     pub fn new(storage: Arc<dyn Storage>, file: Entry) -> Self {
-        Self { storage, file: file.into(), stops: [].into(), held: Arc::default(), failure: Arc::default() }
+        Self {
+            storage,
+            file: file.into(),
+            stops: [].into(),
+            fetched: [].into(),
+            held: Arc::default(),
+            failure: Arc::default(),
+        }
     }
 
-    /// Gives a function that makes a window for each column, given where the columns' chunks end.
-    pub fn for_columns(&self, mut stops: Vec<u64>) -> Result<impl Fn() -> Self + Sync, Problem> {
-        let is_small = self.storage.is_remote() && self.len() <= SMALL_FILE_BYTES;
-        let whole = if is_small { self.storage.read(&self.file, 0..self.len())? } else { Bytes::new() };
-        stops.sort_unstable();
-        let shared = Self { stops: stops.into(), ..self.clone() };
-        Ok(move || Self { held: Mutex::new((0, whole.clone())).into(), ..shared.clone() })
+    /// Gives a function that makes a window for each column, given where the columns' chunks are. Where calls would
+    /// cost more than bytes, neighbouring chunks are read together, now.
+    pub fn for_chunks(
+        &self,
+        mut chunks: Vec<Range<u64>>,
+    ) -> Result<impl Fn() -> Self + Sync + use<>, Problem> {
+        chunks.retain(|chunk| chunk.start < chunk.end && chunk.end <= self.len());
+        chunks.sort_unstable_by_key(|chunk| chunk.end);
+        let size = |ranges: &[Range<u64>]| ranges.iter().map(|it| it.end - it.start).sum::<u64>();
+        let (is_remote, mut spans) = (self.storage.is_remote(), Vec::<Range<u64>>::new());
+        let call = COST_OF_A_CALL[usize::from(is_remote)];
+        for chunk in &chunks {
+            match spans.last_mut() {
+                Some(span) if chunk.start < span.end => {}
+                Some(span) if chunk.start <= span.end + call && chunk.end <= span.start + MAX_SPAN_BYTES => {
+                    span.end = chunk.end;
+                }
+                _ => spans.push(chunk.clone()),
+            }
+        }
+        if size(&spans) > MAX_FETCHED_BYTES || !is_remote && size(&chunks) > call * chunks.len() as u64 {
+            spans.clear();
+        }
+        let fetch = |span: Range<u64>| Ok((span.start, self.storage.read(&self.file, span)?));
+        let fetched: Result<Vec<_>, Problem> = spans.into_par_iter().map(fetch).collect();
+        let stops = chunks.iter().map(|chunk| chunk.end).collect();
+        let shared = Self { stops, fetched: fetched?.into(), ..self.clone() };
+        Ok(move || Self { held: Arc::default(), ..shared.clone() })
     }
 
     pub fn cursor(&self, offset: u64) -> Cursor {
@@ -180,6 +214,11 @@ impl Window {
         // Checked before allocating, because the range comes from the file.
         let end = start.checked_add(least as u64).filter(|&end| end <= self.len());
         let end = end.ok_or(io::ErrorKind::UnexpectedEof)?;
+        if let Some((at, bytes)) = self.fetched[..self.fetched.partition_point(|it| it.0 <= start)].last()
+            && end <= at + bytes.len() as u64
+        {
+            return Ok(bytes.slice((start - at) as usize..));
+        }
         let mut held = self.held.lock();
         if start < held.0 || end > held.0 + held.1.len() as u64 {
             let stop = self.stops.get(self.stops.partition_point(|&stop| stop < end));

@@ -337,7 +337,7 @@ impl Session {
         let keeps_strangers = self.keeps_strangers();
         blocking(move || {
             let agrees = || log.agrees_with(&roster, &lives, &file, &table).map_err(TableError::Lost);
-            if must_agree && !agrees()? {
+            if must_agree && !agrees()?? {
                 return Err(TrainerError::TwoReadings);
             }
             let waiting = Waiting::of(&log, &file, table, &roster, &lives, keeps_strangers)?;

@@ -49,13 +49,13 @@ impl MembersLog {
         lives: &Lives,
         file: &SortedFile,
         table: &Contains,
-    ) -> Result<bool, Loss> {
+    ) -> Result<Result<bool, DataError>, Loss> {
         let gone = self.erased(table)?.gone;
         let index = self.view.index();
         let register = index.register();
         let is_premature = |(customer, life)| gone.contains(&customer) && register.life(&customer) == life;
-        Ok(file.matches(roster, |customer| !register.of(customer).is_empty())
-            && !lives.iter().any(is_premature))
+        let matches = file.matches(roster, |customer| !register.of(customer).is_empty());
+        Ok(matches.map(|matches| matches && !lives.iter().any(is_premature)))
     }
 
     /// Everyone whom the bank has erased, even if they have returned.

@@ -1,0 +1,201 @@
+//! Reading a table in stretches, each by itself and as often as need be.
+//!
+//! Within a stretch the threads share out the columns. Each takes its column through a whole slab of rows, while that
+//! column's dictionary and bins are in the processor's cache, and no other column's pages need be in memory.
+
+use std::ops::Range;
+
+use arrow_array::new_null_array;
+use arrow_schema::DataType;
+use rayon::prelude::*;
+
+use super::{
+    BATCH_ROWS, Batch, Cells, Source, first_error,
+    parts::{Format, Part},
+    take_within,
+};
+use crate::{DataError, Problem};
+
+const MIN_STRETCH_ROWS: u64 = 100_000;
+const MAX_SLAB_BATCHES: usize = 8;
+const MAX_SLAB_CELLS: usize = 64 << 20;
+/// Bounds the memory of the stretches that are read at once. A wide table's columns keep the threads busy anyway.
+const MAX_WAVE_CELLS: u64 = 128 << 20;
+/// However long a stretch is, a column's pages take about as much memory as so many of its binned cells.
+const PAGES_IN_CELLS: u64 = 1 << 20;
+
+/// Some whole row groups. They follow from the files alone, so any process finds the same ones.
+pub(crate) struct Stretch {
+    pub first_row: u64,
+    /// There are none if the table is not Parquet, and the stretch is then all of it.
+    pieces: Vec<Piece>,
+}
+
+struct Piece {
+    file: usize,
+    groups: Range<usize>,
+    /// Counted from 1, through the whole table.
+    rows: Range<u64>,
+}
+
+impl Stretch {
+    fn rows(&self) -> u64 {
+        self.pieces.last().map_or(0, |last| last.rows.end - self.first_row)
+    }
+}
+
+/// The most rows that [`Source::scan_stretch`] visits at once.
+pub(crate) fn slab_rows(columns: usize) -> usize {
+    BATCH_ROWS * (MAX_SLAB_CELLS / BATCH_ROWS / columns.max(1)).clamp(1, MAX_SLAB_BATCHES)
+}
+
+impl Source {
+    fn stretches(&self) -> Vec<Stretch> {
+        let (mut all, mut next_row) = (vec![Stretch { first_row: 1, pieces: Vec::new() }], 1);
+        if self.groups.contains(&None) {
+            return all;
+        }
+        for (file, groups) in self.groups.iter().flatten().enumerate() {
+            for (group, &count) in groups.iter().enumerate().filter(|it| *it.1 > 0) {
+                if all.last().is_some_and(|last| last.rows() >= MIN_STRETCH_ROWS) {
+                    all.push(Stretch { first_row: next_row, pieces: Vec::new() });
+                }
+                let (pieces, rows) =
+                    (&mut all.last_mut().expect("there is one").pieces, next_row..next_row + count);
+                next_row = rows.end;
+                match pieces.last_mut() {
+                    Some(last) if (last.file, last.groups.end) == (file, group) => {
+                        (last.groups.end, last.rows.end) = (group + 1, rows.end);
+                    }
+                    _ => pieces.push(Piece { file, groups: group..group + 1, rows }),
+                }
+            }
+        }
+        all
+    }
+
+    /// Every stretch in order, in groups that may be read at once.
+    pub(crate) fn waves(&self, columns: usize) -> Vec<Vec<Stretch>> {
+        let cells = |stretch: &Stretch| stretch.rows().min(PAGES_IN_CELLS) * (columns as u64 + 1);
+        let mut waves = Vec::<Vec<Stretch>>::new();
+        for stretch in self.stretches() {
+            let has_room = |wave: &&mut Vec<Stretch>| {
+                wave.len() < rayon::current_num_threads()
+                    && wave.iter().chain([&stretch]).map(cells).sum::<u64>() <= MAX_WAVE_CELLS
+            };
+            match waves.last_mut().filter(has_room) {
+                Some(wave) => wave.push(stretch),
+                None => waves.push(vec![stretch]),
+            }
+        }
+        waves
+    }
+
+    /// Gives `take` each named column's cells in order, with that column's state and the number of their first row.
+    /// After each slab it gives `visit` those rows' batches, which may lack their columns.
+    ///
+    /// Nothing seen may be relied on until [`Self::unless_changed`] has passed it.
+    pub(crate) fn scan_stretch<S: Send>(
+        &self,
+        stretch: &Stretch,
+        (names, states): (&[&str], &mut [S]),
+        take: impl Fn(&mut S, &Cells, u64) -> Result<(), Problem> + Sync,
+        mut visit: impl FnMut(&mut [S], &[Batch]) -> Result<(), DataError> + Send,
+    ) -> Result<(), DataError> {
+        if stretch.pieces.is_empty() {
+            return self.scan(names, |batch| {
+                let columns = states.par_iter_mut().zip(&batch.columns);
+                first_error(columns.map(|(state, cells)| take(state, cells, batch.first_row)))
+                    .map_err(|problem| self.error(problem))?;
+                visit(states, &[batch])
+            });
+        }
+        let names = self.names_in_files(names)?;
+        let id_names = Vec::from_iter(self.deletion_mark().into_iter().chain([self.description.id()]));
+        for Piece { file, groups, rows } in &stretch.pieces {
+            let part = self.part(*file)?;
+            let blame = |problem| self.error_in(*file, part.file.blame(problem));
+            let mut ids = part.reader(&id_names, Some(groups)).map_err(blame)?;
+            let stored = part.footer().and_then(|it| it.readers(&part.file, &part.stored(&names), groups));
+            let mut stored = stored.map_err(blame)?.into_iter();
+            let mut readers =
+                Vec::from_iter(names.iter().map(|name| part.position(name).and_then(|_| stored.next())));
+            for starts in
+                Vec::from_iter(rows.clone().step_by(BATCH_ROWS)).chunks(slab_rows(names.len()) / BATCH_ROWS)
+            {
+                let read = starts.iter().map(|&row| ids.read(row)?.ok_or(Problem::Changed));
+                let read: Vec<_> = read.collect::<Result<_, _>>().map_err(blame)?;
+                let batches =
+                    (read, starts).into_par_iter().map(|(it, &row)| self.batch_of(&part, it, &id_names, row));
+                let batches = first_error(batches).map_err(blame)?;
+                let columns = (&mut *states, &mut readers, &names).into_par_iter().with_max_len(1);
+                let taken = columns.map(|(state, reader, &name)| {
+                    batches.iter().try_for_each(|batch| {
+                        let mut cells = match reader {
+                            Some(reader) => reader.read(batch.first_row)?,
+                            None => part.complete(&[name], Vec::new(), batch.ids.keys.len())?.pop(),
+                        }
+                        .ok_or(Problem::Changed)?;
+                        self.interpret(name, &mut cells, batch.deleted.as_deref(), batch.first_row)?;
+                        take(state, &cells, batch.first_row)
+                    })
+                });
+                first_error(taken).map_err(blame)?;
+                visit(states, &batches)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Visits some rows alone, given in rising order and counted from 0. Each call gets columns, and the
+    /// positions in them of the next few rows. The cells between are not even decoded, unless the file is
+    /// CSV, where any of them can show that a column does not hold numbers, or it marks some rows as deleted.
+    pub(crate) fn pick(
+        &self,
+        names: &[&str],
+        mut rows: &[u64],
+        mut visit: impl FnMut(&[Cells], &[usize]) + Send,
+    ) -> Result<(), DataError> {
+        let in_files = self.names_in_files(names)?;
+        if let Some((_, Format::World(recipe))) = self.header.get() {
+            let columns = self.part(0)?.stored(&in_files);
+            recipe.pick(&columns, rows, |columns, count| visit(columns, &Vec::from_iter(0..count)));
+            return self.unless_changed(Ok(()));
+        }
+        if self.groups.contains(&None) || self.deletion_mark().is_some() {
+            return self.scan(names, |batch| {
+                visit(&batch.columns, &take_within(&mut rows, batch.first_row - 1, batch.ids.keys.len()));
+                Ok(())
+            });
+        }
+        let pick = |piece: &Piece| {
+            let part = self.part(piece.file)?;
+            piece
+                .pick(&part, &in_files, rows)
+                .map_err(|problem| self.error_in(piece.file, part.file.blame(problem)))
+        };
+        self.unless_changed(self.waves(names.len()).iter().try_for_each(|wave| {
+            for (columns, count) in
+                first_error(wave.par_iter().flat_map(|stretch| &stretch.pieces).map(pick))?
+            {
+                visit(&columns, &Vec::from_iter(0..count));
+            }
+            Ok(())
+        }))
+    }
+}
+
+impl Piece {
+    /// The cells of those of the table's `rows` that it has, and how many they are.
+    fn pick(&self, part: &Part, names: &[&str], rows: &[u64]) -> Result<(Vec<Cells>, usize), Problem> {
+        let (first, stored) = (self.rows.start - 1, part.stored(names));
+        let mut rows = &rows[rows.partition_point(|&row| row < first)..];
+        let within = take_within(&mut rows, first, (self.rows.end - self.rows.start) as usize);
+        let picked = match within[..] {
+            // A partition's value is text, so it too can show that a column does not hold numbers.
+            [] => stored.iter().map(|_| Cells::Typed(new_null_array(&DataType::Null, 1))).collect(),
+            _ => part.footer()?.pick(&part.file, &stored, &self.groups, &within)?,
+        };
+        Ok((part.complete(names, picked, within.len().max(1))?, within.len()))
+    }
+}
