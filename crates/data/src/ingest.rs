@@ -17,7 +17,7 @@ use crate::{
     DataError, Doubt, MISSING, Preprocessing, Problem, Profile, Roster, SHARD_ROWS, Source,
     binning::Binning,
     doubt::Concern,
-    preprocessing::Search,
+    preprocessing::{Pass, Search},
     source::{ROWS_PER_TASK, first_error},
     spill::{Entry, PARTS, Spill, part_of},
     table::SHARD,
@@ -76,15 +76,24 @@ impl SortedFile {
         cancelled: &AtomicBool,
     ) -> Result<(), DataError> {
         let search = Search::new((&earlier.cohort, bins[0]), (&self.profile.cohort, bins[1]));
-        let (Some(mut search), width) = (search, self.spill.columns) else {
-            return Ok(());
-        };
-        for parts in self.spill.ranges() {
-            carry_on(cancelled)?;
-            let rows = self.rows_in(&parts, |entries| (0..entries.len()).collect())?;
-            search.add(&Vec::from_iter(
-                rows.keys.iter().map(CustomerKey::prefix).zip(rows.cells.chunks(width)),
-            ));
+        let Some(mut search) = search else { return Ok(()) };
+        for pass in [Pass::Former, Pass::Todays] {
+            for wave in self.spill.ranges().chunks(tasks_at_once()) {
+                carry_on(cancelled)?;
+                let sift = |parts| {
+                    let (entries, mut sieve) = (self.spill.entries(parts)?, search.sieve(pass));
+                    let add = |at: usize, row: &[u8]| {
+                        if entries[at].is_live() {
+                            sieve.add(entries[at].key().prefix(), row);
+                        }
+                    };
+                    self.spill.for_each_row(parts, add).map(|()| sieve)
+                };
+                first_error(wave.par_iter().map(sift))?.into_iter().for_each(|sieve| search.join(sieve));
+            }
+            if !search.rows_have_passed_to_others() {
+                break;
+            }
         }
         self.profile.has_others_rows = search.rows_have_passed_to_others();
         Ok(())

@@ -231,10 +231,11 @@ impl ColumnCounts {
 }
 
 /// It sums in bytes, of which a register holds eight times as many as of words.
+#[multiversion::multiversion(targets("x86_64+avx2"))]
 pub(crate) fn count(cells: &[u8], byte: u8) -> u64 {
     let in_piece =
         |piece: &[u8]| piece.iter().fold(0u8, |sum, &cell| sum.wrapping_add(u8::from(cell == byte)));
-    cells.chunks(224).map(|piece| u64::from(in_piece(piece))).sum()
+    cells.chunks(128).map(|piece| u64::from(in_piece(piece))).sum()
 }
 
 #[cfg(test)]

@@ -1,7 +1,8 @@
 //! Binning a whole file, or the rows of updates.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock, Weak};
 
+use arrow_array::Array;
 use rayon::prelude::*;
 
 use super::{
@@ -13,7 +14,7 @@ use super::{
 use crate::{
     Doubt, ID_COLUMN, Problem, Rows,
     doubt::Concern,
-    source::{Batch, Cells, Notation, first_error, may_mark_deletions},
+    source::{Batch, Cells, Coded, Notation, Numbers, Stored, first_error, may_mark_deletions},
     transpose::transpose,
 };
 
@@ -41,6 +42,8 @@ pub(crate) struct ColumnBinner<'a> {
     notation: Option<Notation>,
     tally: Tally,
     extent: Extent,
+    /// The values that it last met, and their bytes.
+    dictionary: Option<(Weak<dyn Array>, Vec<u8>)>,
     /// What it has made since this was last emptied.
     pub bytes: Vec<u8>,
 }
@@ -53,6 +56,7 @@ impl<'a> Binner<'a> {
             notation: None,
             tally: Tally::default(),
             extent,
+            dictionary: None,
             bytes: Vec::new(),
         };
         Self { columns: preprocessing.columns.iter().map(start).collect(), ids: IdTally::default(), extent }
@@ -61,7 +65,7 @@ impl<'a> Binner<'a> {
     /// The bytes of each column of a batch that was read by [`Preprocessing::columns`].
     pub fn bin(&mut self, batch: &Batch) -> Result<Vec<Vec<u8>>, Problem> {
         let columns = self.columns.par_iter_mut().zip(&batch.columns).map(|(binner, cells)| {
-            binner.add(cells, batch.row_number(0)).map(|()| std::mem::take(&mut binner.bytes))
+            binner.add(Stored::Cells(cells), batch.row_number(0)).map(|()| std::mem::take(&mut binner.bytes))
         });
         rayon::join(|| first_error(columns), || self.ids.add_all(&batch.ids)).0
     }
@@ -71,6 +75,7 @@ impl<'a> Binner<'a> {
         let fork = |it: &ColumnBinner<'a>| ColumnBinner {
             index: it.index.clone(),
             tally: it.tally.fork(),
+            dictionary: None,
             bytes: Vec::new(),
             ..*it
         };
@@ -112,13 +117,47 @@ impl<'a> Binner<'a> {
 }
 
 impl ColumnBinner<'_> {
-    pub fn add(&mut self, cells: &Cells, first_row: u64) -> Result<(), Problem> {
-        let bytes = self.bin(cells, first_row).map_err(|refusal| self.column.problem(refusal, first_row))?;
+    pub fn add(&mut self, stored: Stored, first_row: u64) -> Result<(), Problem> {
+        let start = self.bytes.len();
+        if let Stored::Coded(pieces) = stored
+            && (!self.is_tallied() || self.tally.needs_only_bytes(self.column))
+        {
+            if pieces.iter().all(|piece| self.add_coded(piece).is_some()) {
+                if self.is_tallied() {
+                    self.tally.add_bytes(&self.bytes[start..], first_row);
+                }
+                return Ok(());
+            }
+            // Only the rows can show whether a refused value is in use, and where.
+            self.bytes.truncate(start);
+        }
+        let cells = stored.cells();
+        let (bytes, numbers) = self.bin(&cells).map_err(|refusal| self.column.problem(refusal, first_row))?;
+        if self.is_tallied() {
+            self.tally.add(self.column, &cells, (&bytes, numbers.as_ref()), first_row);
+        }
         self.bytes.extend(bytes);
         Ok(())
     }
 
-    fn bin(&mut self, cells: &Cells, first_row: u64) -> Result<Vec<u8>, Refusal> {
+    /// A whole table's numbers are compared with the last table's instead.
+    fn is_tallied(&self) -> bool {
+        self.extent != Extent::WholeTable || !self.column.is_scored()
+    }
+
+    fn add_coded(&mut self, piece: &Coded) -> Option<()> {
+        let identity = Arc::downgrade(&piece.values);
+        if self.dictionary.as_ref().is_none_or(|(known, _)| !known.ptr_eq(&identity)) {
+            // What text means as numbers can depend on the order of its rows.
+            let values = Some(Cells::Typed(piece.values.clone()))
+                .filter(|it| !self.column.is_scored() || it.text().is_none())?;
+            self.dictionary = Some((identity, self.bin(&values).ok()?.0));
+        }
+        piece.look_up(&self.dictionary.as_ref()?.1, &mut self.bytes);
+        Some(())
+    }
+
+    fn bin(&mut self, cells: &Cells) -> Result<(Vec<u8>, Option<Numbers>), Refusal> {
         let (bytes, numbers) = self.column.read(cells, &self.index, false, self.notation)?;
         if let Some(numbers) = &numbers {
             self.notation = Some(numbers.notation);
@@ -132,11 +171,7 @@ impl ColumnBinner<'_> {
                 return Err(Refusal::Scale(rescaled[0]));
             }
         }
-        // A whole table's numbers are compared with the last table's instead.
-        if self.extent != Extent::WholeTable || !self.column.is_scored() {
-            self.tally.add(self.column, cells, (&bytes, numbers.as_ref()), first_row);
-        }
-        Ok(bytes)
+        Ok((bytes, numbers))
     }
 }
 

@@ -8,11 +8,12 @@
 //! which shows how often that happens in this file.
 
 use std::{
+    array::from_fn,
     cmp::Reverse,
     collections::{HashMap, HashSet},
 };
 
-use rayon::prelude::*;
+use multiversion::multiversion;
 
 use super::{Cohort, MISSING, Preprocessing};
 
@@ -27,7 +28,10 @@ const MIN_FOUND: usize = 16;
 const FOUND_FOR_EACH_BY_CHANCE: usize = 8;
 /// By how much the nearest row must lead. Chance gives a wide table longer leads, so each of these is tried.
 const LEADS: [u32; 6] = [3, 6, 12, 24, 48, 96];
-const ROWS_PER_TASK: usize = 256;
+/// A row is compared with so many sought ones at once, and given up once it is too far from them all. That is asked
+/// after every few columns.
+const LANES: usize = 64;
+const COLUMNS_PER_LOOK: usize = 16;
 
 pub(crate) struct Search {
     former: Vec<Sought>,
@@ -36,10 +40,31 @@ pub(crate) struct Search {
 
 struct Sought {
     cells: Vec<u8>,
-    /// The customer whose row this is today, and who is passed over.
-    holder: Option<u64>,
+    /// This customer is passed over.
     owner: u64,
     nearest: Nearest,
+}
+
+/// Today's rows can only speak against a finding, so they need not be sought unless the former ones have made one.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Pass {
+    Former,
+    Todays,
+}
+
+/// One pass of a search, over some of the file's rows.
+pub(crate) struct Sieve {
+    pass: Pass,
+    groups: Vec<Lanes>,
+}
+
+/// Sought rows, side by side.
+struct Lanes {
+    columns: Vec<[u8; LANES]>,
+    bounds: [u16; LANES],
+    owners: Vec<u64>,
+    /// Among this sieve's rows alone.
+    nearest: [Nearest; LANES],
 }
 
 /// The two least distances so far, each with its customer.
@@ -61,12 +86,18 @@ impl Search {
             });
             Vec::from_iter(cells.map(|cell| cell.unwrap_or(MISSING)))
         };
-        let sought = |cells, owner, holder| Sought { cells, holder, owner, nearest: Nearest::NONE };
+        // A row that is no nearer than the owner's can neither be found, nor shorten the lead of one that is.
+        let sought = |cells, owner, own| Sought { cells, owner, nearest: Nearest([(own, owner); 2]) };
 
         let todays_rows: HashMap<_, _> = now.rows().collect();
         let changed = earlier.rows().filter_map(|(customer, row)| {
             let cells = in_new_bins(row);
-            Some((distance(&cells, todays_rows.get(&customer)?), sought(cells, customer, None)))
+            let own: u32 = cells
+                .iter()
+                .zip(*todays_rows.get(&customer)?)
+                .map(|(&a, &b)| u32::from(distance(a, b)))
+                .sum();
+            Some((own, sought(cells, customer, own)))
         });
         let mut changed: Vec<_> = changed.filter(|&(distance, _)| distance >= LEADS[0]).collect();
         changed.sort_by_key(|&(distance, _)| Reverse(distance));
@@ -76,26 +107,27 @@ impl Search {
         let mut holders = HashMap::<_, usize>::new();
         now.rows().for_each(|(_, row)| *holders.entry(row).or_default() += 1);
         let todays = now.rows().filter(|(_, row)| holders[row] <= 2).take(former.len().max(FEWEST));
-        let todays: Vec<_> = todays.map(|(owner, row)| sought(row.into(), owner, Some(owner))).collect();
+        let todays: Vec<_> = todays.map(|(owner, row)| sought(row.into(), owner, u32::MAX)).collect();
         (former.len() >= MIN_FOUND && todays.len() >= FEWEST).then_some(Self { former, todays })
     }
 
-    /// Takes some of today's rows, each with the prefix of its customer's key.
-    pub fn add(&mut self, rows: &[(u64, &[u8])]) {
-        for sought in [&mut self.former, &mut self.todays] {
-            let nearest_among = |rows: &[(u64, &[u8])]| {
-                let nearest = |sought: &Sought| {
-                    let others = rows.iter().filter(|&&(customer, _)| Some(customer) != sought.holder);
-                    let others = others.map(|&(customer, row)| (distance(&sought.cells, row), customer));
-                    others.fold(Nearest::NONE, Nearest::with)
-                };
-                Vec::from_iter(sought.iter().map(nearest))
-            };
-            for nearest in rows.par_chunks(ROWS_PER_TASK).map(nearest_among).collect::<Vec<_>>() {
-                for (sought, Nearest(two)) in sought.iter_mut().zip(nearest) {
-                    sought.nearest = two.into_iter().fold(sought.nearest, Nearest::with);
-                }
-            }
+    pub fn sieve(&self, pass: Pass) -> Sieve {
+        let lanes = |sought: &[Sought]| Lanes {
+            columns: (0..sought[0].cells.len())
+                .map(|at| from_fn(|lane| sought.get(lane).map_or(0, |it| it.cells[at])))
+                .collect(),
+            bounds: from_fn(|lane| sought.get(lane).map_or(0, |it| it.nearest.bound())),
+            owners: sought.iter().map(|it| it.owner).collect(),
+            nearest: [Nearest([(u32::MAX, u64::MAX); 2]); LANES],
+        };
+        let sought = if pass == Pass::Former { &self.former } else { &self.todays };
+        Sieve { pass, groups: sought.chunks(LANES).map(lanes).collect() }
+    }
+
+    pub fn join(&mut self, sieve: Sieve) {
+        let sought = if sieve.pass == Pass::Former { &mut self.former } else { &mut self.todays };
+        for (sought, Nearest(two)) in sought.iter_mut().zip(sieve.groups.iter().flat_map(|it| it.nearest)) {
+            sought.nearest = two.into_iter().fold(sought.nearest, Nearest::with);
         }
     }
 
@@ -124,8 +156,26 @@ impl Search {
     }
 }
 
+impl Sieve {
+    /// Takes one of today's rows, with the prefix of its customer's key.
+    pub fn add(&mut self, customer: u64, row: &[u8]) {
+        for Lanes { columns, bounds, owners, nearest } in &mut self.groups {
+            let Some(distances) = distances(row, columns, bounds) else { continue };
+            for (lane, &owner) in owners.iter().enumerate() {
+                if distances[lane] < bounds[lane] && owner != customer {
+                    nearest[lane] = nearest[lane].with((distances[lane].into(), customer));
+                    bounds[lane] = bounds[lane].min(nearest[lane].bound());
+                }
+            }
+        }
+    }
+}
+
 impl Nearest {
-    const NONE: Self = Self([(u32::MAX, 0); 2]);
+    /// A row that only ties with the second changes no lead.
+    fn bound(self) -> u16 {
+        self.0[1].0.try_into().unwrap_or(u16::MAX)
+    }
 
     fn with(self, row: (u32, u64)) -> Self {
         let [first, second] = self.0;
@@ -135,6 +185,51 @@ impl Nearest {
 
 /// A cell counts 2 if it differs, or 1 if only by one bin, as after a small drift. So a column that is new every night
 /// adds much the same to every distance, and hides nothing.
-fn distance(a: &[u8], b: &[u8]) -> u32 {
-    a.iter().zip(b).map(|(&a, &b)| u32::from(a.abs_diff(b).min(2))).sum()
+#[inline(always)]
+fn distance(a: u8, b: u8) -> u8 {
+    a.abs_diff(b).min(2)
+}
+
+/// A row's distance from each lane's, unless none is below that lane's bound.
+#[multiversion(targets("x86_64+avx512f+avx512bw", "x86_64+avx2"))]
+fn distances(row: &[u8], columns: &[[u8; LANES]], bounds: &[u16; LANES]) -> Option<[u16; LANES]> {
+    let mut totals = [0; LANES];
+    for (cells, columns) in row.chunks(COLUMNS_PER_LOOK).zip(columns.chunks(COLUMNS_PER_LOOK)) {
+        let mut sums = [0u8; LANES];
+        for (&cell, column) in cells.iter().zip(columns) {
+            for lane in 0..LANES {
+                sums[lane] = sums[lane].wrapping_add(distance(cell, column[lane]));
+            }
+        }
+        let mut room = 0;
+        for lane in 0..LANES {
+            totals[lane] = u16::from(sums[lane]).wrapping_add(totals[lane]);
+            room |= bounds[lane].saturating_sub(totals[lane]);
+        }
+        if room == 0 {
+            return None;
+        }
+    }
+    Some(totals)
+}
+
+#[test]
+fn a_sieve_finds_the_nearest_rows_that_comparing_every_pair_does() {
+    let row = |customer: u64| {
+        Vec::from_iter((0..40).map(|at| xxhash_rust::xxh3::xxh3_64_with_seed(&[at], customer) as u8 % 7))
+    };
+    let sought = |owner| Sought { cells: row(owner), owner, nearest: Nearest([(u32::MAX, owner); 2]) };
+    let mut search = Search { former: Vec::new(), todays: (0..100).map(sought).collect() };
+    for customers in [0..300, 300..1000] {
+        let mut sieve = search.sieve(Pass::Todays);
+        customers.for_each(|customer| sieve.add(customer, &row(customer)));
+        search.join(sieve);
+    }
+    for Sought { cells, owner, nearest } in search.todays {
+        let apart =
+            |other| cells.iter().zip(row(other)).map(|(&a, b)| u32::from(distance(a, b))).sum::<u32>();
+        let mut all = Vec::from_iter((0..1000).filter(|&other| other != owner).map(apart));
+        all.sort_unstable();
+        assert_eq!(nearest.0.map(|(distance, other)| [distance, apart(other)]), [[all[0]; 2], [all[1]; 2]]);
+    }
 }

@@ -26,7 +26,7 @@ pub(crate) use self::{
     categories::{CategoryBins, OTHER},
     column::Column,
     layout::Layout,
-    lookalikes::Search,
+    lookalikes::{Pass, Search},
     movement::Cohort,
     sample::{ColumnSample, SAMPLE_ROWS, Sample},
 };

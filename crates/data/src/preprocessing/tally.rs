@@ -2,12 +2,13 @@
 //! a grader and `doctor` all count in this one way.
 
 use super::{
-    Bins, CategoryBins, Column, MISSING,
+    CategoryBins, Column, MISSING,
     categories::{FIRST_FREQUENT, MAX_FREQUENT, OTHER},
     is_common,
 };
 use crate::{
     doubt::Concern,
+    profile::count,
     source::{Cells, Ids, Notation, Numbers, Value, id_form},
 };
 
@@ -40,36 +41,56 @@ impl Tally {
         (bytes, numbers): (&[u8], Option<&Numbers>),
         first_row: u64,
     ) {
-        self.rows += bytes.len() as u64;
-        self.values += bytes.iter().filter(|&&byte| byte != MISSING).count() as u64;
-        match (&column.bins, numbers) {
-            (Bins::Categories(bins), _) => {
-                bytes.iter().for_each(|&byte| self.counts[usize::from(byte)] += 1);
-                if bytes.contains(&OTHER) {
-                    self.seek_near_miss(bins, cells, bytes, first_row);
-                    self.note_unknown(bytes.iter().map(|&byte| byte == OTHER), first_row);
-                }
-                self.mixture.add(cells, first_row);
-            }
-            (_, Some(numbers)) if column.is_scored() => self.note_unknown(column.far_out(numbers), first_row),
-            (_, Some(Numbers { values, .. })) => {
+        if let Some(bins) = column.categories() {
+            self.seek_near_miss(bins, cells, bytes, first_row);
+            self.mixture.add(cells, first_row);
+            return self.add_bytes(bytes, first_row);
+        }
+        self.add_rows(bytes);
+        match numbers {
+            Some(numbers) if column.is_scored() => self.note_unknown(column.far_out(numbers), first_row),
+            Some(Numbers { values, .. }) => {
                 let first = values.iter().copied().zip(first_row..).find(|it| !it.0.is_nan());
                 self.first_number = self.first_number.or(first.filter(|_| column.only.is_none()));
                 let known = column.only.or(self.first_number.map(|it| it.0));
                 self.note_unknown(values.iter().map(|&it| !it.is_nan() && Some(it) != known), first_row);
             }
-            (_, None) if self.unknown == 0 => {
+            None if self.unknown == 0 => {
                 let are_null =
                     cells.numbers(Notation::default()).is_ok_and(|all| all.iter().all(|it| it.is_nan()));
                 self.note_unknown([!are_null].into_iter(), first_row);
             }
-            (_, None) => {}
+            None => {}
         }
     }
 
     /// Only then can there be a [novelty](Self::novelty).
     pub fn has_unknown(&self) -> bool {
         self.unknown > 0
+    }
+
+    /// Whether [`Self::add_bytes`] will do from here on.
+    pub fn needs_only_bytes(&self, column: &Column) -> bool {
+        let seeks_misses = |bins: &CategoryBins| bins.matches_only_exactly() && self.unknown < ENOUGH_WORDS;
+        self.mixture.is_settled() && column.categories().is_some_and(|bins| !seeks_misses(bins))
+    }
+
+    /// For a column of categories.
+    pub fn add_bytes(&mut self, bytes: &[u8], first_row: u64) {
+        self.add_rows(bytes);
+        for byte in FIRST_FREQUENT..=bytes.iter().copied().fold(0, u8::max) {
+            self.counts[usize::from(byte)] += count(bytes, byte);
+        }
+        let others = count(bytes, OTHER);
+        if others > 0 && self.first_unknown.is_none() {
+            self.first_unknown = bytes.iter().position(|&byte| byte == OTHER).map(|at| first_row + at as u64);
+        }
+        self.unknown += others;
+    }
+
+    fn add_rows(&mut self, bytes: &[u8]) {
+        self.rows += bytes.len() as u64;
+        self.values += bytes.len() as u64 - count(bytes, MISSING);
     }
 
     /// An empty tally for some later rows.

@@ -21,6 +21,7 @@ const NULL_FOLDERS: [&[u8]; 6] = [b"", b"NULL", b"null", b"NaN", b"nan", b"\\N"]
 pub(crate) struct Misfit(pub usize);
 
 /// One column of a batch.
+#[derive(Clone)]
 pub(crate) enum Cells {
     /// From Parquet, where the column has a type.
     Typed(ArrayRef),

@@ -1,8 +1,15 @@
-//! CSV, split into cells by one thread. What the cells mean is left to [`Cells`].
+//! CSV, split into cells. What the cells mean is left to [`Cells`].
+//!
+//! The text is cut into chunks at line breaks, and several are split at once. That is a guess: a break may lie within
+//! quotes, and earlier rows can bear on later ones. A chunk for which the guess was wrong is split again, in its turn.
 
-use std::io::{self, Chain, Read, Take};
+use std::{
+    collections::VecDeque,
+    io::{self, Read},
+    mem::take,
+};
 
-use arrow_array::BinaryArray;
+use arrow_array::{BinaryArray, builder::BinaryBuilder};
 use csv::ByteRecord;
 use rayon::prelude::*;
 
@@ -14,114 +21,276 @@ use super::{
 };
 use crate::Problem;
 
-const BATCH_BYTES: usize = 4 << 20;
+const CHUNK_BYTES: usize = 4 << 20;
+const HEADER_BYTES: usize = 64 << 10;
+const MAX_CHUNKS_AT_ONCE: usize = 16;
 pub(super) const MAX_ROW_BYTES: u64 = 16 << 20;
-/// A line of our own, read after the file's. The csv crate lets an unclosed quote swallow every later row
+/// A line of our own, which ends each chunk. The csv crate lets an unclosed quote swallow every later row
 /// in silence; it then swallows this one too, which is how we can tell.
 const LAST_LINE: &[u8] = b"\n\0end";
 
-type Lines = csv::Reader<Take<Quotes<Chain<Box<dyn Read + Send>, &'static [u8]>>>>;
-
 pub(super) struct CsvReader {
-    lines: Lines,
+    text: Chunks,
+    splitter: Splitter,
+    /// The chunks that have been read ahead.
+    ahead: Vec<Vec<u8>>,
+    /// A row that the last chunk has left within quotes.
+    unfinished: Vec<u8>,
+    seen: Seen,
+    ready: VecDeque<Result<Vec<Cells>, Problem>>,
+}
+
+struct Chunks {
+    text: Box<dyn Read + Send>,
+    /// What follows the last cut.
+    rest: Vec<u8>,
+}
+
+struct Splitter {
     header: ByteRecord,
     layout: CsvLayout,
     columns: Vec<usize>,
+}
+
+/// All that earlier rows mean for later ones.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Seen {
     swallowing: Swallowing,
     totals: Totals,
-    records: Vec<ByteRecord>,
-    finished: bool,
+}
+
+/// One chunk's rows, up to any problem.
+#[derive(Default)]
+struct Split {
+    batches: Vec<Vec<Cells>>,
+    rows: u64,
+    seen: Seen,
+    unfinished: Vec<u8>,
+    problem: Option<Problem>,
+}
+
+impl Chunks {
+    /// About so many more bytes, cut just before a line break, and then the [`LAST_LINE`].
+    fn next(&mut self, bytes: usize) -> io::Result<Option<Vec<u8>>> {
+        let mut chunk = take(&mut self.rest);
+        while chunk.len() as u64 <= 2 * MAX_ROW_BYTES {
+            let (known, mut text) = (chunk.len(), self.text.by_ref().take(bytes as u64));
+            // A small update needs no room for a whole chunk.
+            if text.by_ref().take(HEADER_BYTES as u64).read_to_end(&mut chunk)? == HEADER_BYTES {
+                chunk.reserve(bytes);
+                text.read_to_end(&mut chunk)?;
+            }
+            if text.limit() > 0 {
+                break;
+            }
+            if let Some(at) =
+                chunk[known..].iter().rposition(|byte| b"\r\n".contains(byte)).filter(|at| known + at > 0)
+            {
+                self.rest = chunk.split_off(known + at);
+                break;
+            }
+        }
+        if chunk.is_empty() {
+            return Ok(None);
+        }
+        chunk.extend(LAST_LINE);
+        Ok(Some(chunk))
+    }
+
+    fn several(&mut self) -> io::Result<Vec<Vec<u8>>> {
+        let count = rayon::current_num_threads().min(MAX_CHUNKS_AT_ONCE);
+        (0..count).map_while(|_| self.next(CHUNK_BYTES).transpose()).collect()
+    }
 }
 
 impl CsvReader {
     pub fn open(file: &Window, layout: CsvLayout, columns: &[usize]) -> Result<Self, Problem> {
-        let (mut text, delimiter) = (header::text(file, layout.encoding), layout.delimiter);
-        io::copy(&mut text.by_ref().take(layout.start), &mut io::sink())?;
-        let mut lines = csv::ReaderBuilder::new()
-            .delimiter(delimiter)
-            .has_headers(false)
-            .flexible(true)
-            .buffer_capacity(1 << 18)
-            .from_reader(Quotes::new(text.chain(LAST_LINE), delimiter).take(MAX_ROW_BYTES));
-        let mut header = ByteRecord::new();
-        if !next_record(&mut lines, &mut header, 0)? {
-            return Err(Problem::Empty);
+        let mut text = Chunks { text: header::text(file, layout.encoding), rest: Vec::new() };
+        io::copy(&mut text.text.by_ref().take(layout.start), &mut io::sink())?;
+        let (mut header, mut chunk) = (ByteRecord::new(), Vec::new());
+        loop {
+            let lack = if chunk.is_empty() { Problem::Empty } else { Problem::Endless { row: 0 } };
+            chunk.extend(text.next(HEADER_BYTES.max(chunk.len()))?.ok_or(lack)?);
+            let mut lines = Lines::of(&chunk, layout.delimiter);
+            if lines.next(&mut header, 0)? {
+                text.rest.splice(..0, lines.unread().iter().copied());
+                break;
+            }
+            chunk = lines.unread().to_vec();
         }
         // UTF-16 with no byte-order mark passes for UTF-8 that is half NULs.
         if header.iter().any(|name| str::from_utf8(name).is_err() || name.contains(&0)) {
             return Err(Problem::NotUtf8 { row: 0 });
         }
         // Such a name may hold whole rows, and names are shown to the bank.
-        if header.iter().any(|name| name.trim_ascii().iter().any(|byte| b"\r\n".contains(byte))) {
+        if header.iter().any(|name| spans_lines(name.trim_ascii())) {
             return Err(Problem::BreakInHeader);
         }
+        let (ahead, unfinished, seen, ready) = Default::default();
         Ok(Self {
-            lines,
-            header,
-            layout,
-            columns: columns.to_vec(),
-            swallowing: Swallowing::default(),
-            totals: Totals::default(),
-            records: Vec::new(),
-            finished: false,
+            text,
+            splitter: Splitter { header, layout, columns: columns.to_vec() },
+            ahead,
+            unfinished,
+            seen,
+            ready,
         })
     }
 
     /// Says where the IDs are, which helps to tell a cell of several lines from several rows.
-    pub fn with_ids_in(self, id_column: Option<usize>) -> Self {
-        Self { swallowing: Swallowing { id_column, ..Swallowing::default() }, ..self }
+    pub fn with_ids_in(mut self, id_column: Option<usize>) -> Self {
+        self.seen.swallowing.id_column = id_column;
+        self
     }
 
     pub fn names(&self) -> Vec<String> {
-        self.header.iter().map(|name| String::from_utf8_lossy(name.trim_ascii()).into_owned()).collect()
-    }
-}
-
-impl CsvLayout {
-    /// Columns that nobody reads may be in any encoding.
-    fn cells(&self, records: &[ByteRecord], column: usize, first_row: u64) -> Result<Cells, Problem> {
-        let cells = BinaryArray::from_iter_values(records.iter().map(|record| &record[column]));
-        if !cells.value_data().is_ascii()
-            && let Some(at) = records.iter().position(|record| str::from_utf8(&record[column]).is_err())
-        {
-            return Err(Problem::NotUtf8 { row: first_row + at as u64 });
-        }
-        Ok(Cells::Text(cells, self.notation))
+        self.splitter
+            .header
+            .iter()
+            .map(|name| String::from_utf8_lossy(name.trim_ascii()).into_owned())
+            .collect()
     }
 }
 
 impl Reader for CsvReader {
-    fn read(&mut self, first_row: u64) -> Result<Option<Vec<Cells>>, Problem> {
-        let (mut rows, mut bytes) = (0, 0);
-        while !self.finished && rows < BATCH_ROWS && bytes < BATCH_BYTES {
-            if rows == self.records.len() {
-                self.records.push(ByteRecord::new());
-            }
-            let (record, row) = (&mut self.records[rows], first_row + rows as u64);
-            if !next_record(&mut self.lines, record, row)? {
-                self.finished = true;
-            } else if is_blank(record)
-                || repeats(record, &self.header)
-                || self.totals.are_in(record, self.swallowing.id_column, row)?
-            {
-                // It is no customer's row.
-            } else if record.len() != self.header.len() {
-                return Err(Problem::Ragged { row, found: record.len(), expected: self.header.len() });
-            } else {
-                self.swallowing.check(record, self.layout.delimiter, row)?;
-                rows += 1;
-                bytes += record.as_slice().len() + record.len();
-            }
-        }
+    fn read(&mut self, mut row: u64) -> Result<Option<Vec<Cells>>, Problem> {
+        let splitter = &self.splitter;
         // The header was read afresh for this pass, and is only narrower if the file has changed.
-        if self.columns.iter().any(|&column| column >= self.header.len()) {
+        if splitter.columns.iter().any(|&column| column >= splitter.header.len()) {
             return Err(Problem::Changed);
         }
-        let (records, layout) = (&self.records[..rows], self.layout);
-        let columns = self.columns.par_iter().map(|&column| layout.cells(records, column, first_row));
-        // Collected twice, so that the error is the first column's whichever thread finishes first.
-        (rows > 0).then(|| columns.collect::<Vec<_>>().into_iter().collect()).transpose()
+        while self.ready.is_empty() {
+            let chunks = if self.ahead.is_empty() { self.text.several()? } else { take(&mut self.ahead) };
+            if chunks.is_empty() {
+                return if self.unfinished.is_empty() { Ok(None) } else { Err(Problem::Endless { row }) };
+            }
+            let assumed = self.seen;
+            let guess =
+                || chunks.par_iter().map(|chunk| splitter.split(chunk, assumed, row)).collect::<Vec<_>>();
+            let (ahead, guesses) = rayon::join(|| self.text.several(), guess);
+            self.ahead = ahead?;
+            for (chunk, mut split) in chunks.iter().zip(guesses) {
+                // A guess does not know the numbers of its rows, so it must not have noted any.
+                if !self.unfinished.is_empty()
+                    || [self.seen, split.seen] != [assumed; 2]
+                    || split.problem.is_some()
+                {
+                    split = splitter.split(&[&self.unfinished[..], chunk].concat(), self.seen, row);
+                }
+                (row, self.seen, self.unfinished) = (row + split.rows, split.seen, split.unfinished);
+                self.ready.extend(split.batches.into_iter().map(Ok).chain(split.problem.map(Err)));
+                if matches!(self.ready.back(), Some(Err(_))) {
+                    break;
+                }
+            }
+        }
+        self.ready.pop_front().transpose()
     }
+}
+
+impl Splitter {
+    fn split(&self, chunk: &[u8], seen: Seen, first_row: u64) -> Split {
+        let (mut lines, mut split) =
+            (Lines::of(chunk, self.layout.delimiter), Split { seen, ..Split::default() });
+        loop {
+            match self.batch(&mut lines, &mut split.seen, first_row + split.rows) {
+                Err(problem) => return Split { problem: Some(problem), ..split },
+                Ok((columns, rows)) => {
+                    split.batches.extend((rows > 0).then_some(columns));
+                    split.rows += rows as u64;
+                    if rows < BATCH_ROWS {
+                        return Split { unfinished: lines.unread().to_vec(), ..split };
+                    }
+                }
+            }
+        }
+    }
+
+    /// The chosen columns of the next rows, and how many those are.
+    fn batch(
+        &self,
+        lines: &mut Lines,
+        seen: &mut Seen,
+        first_row: u64,
+    ) -> Result<(Vec<Cells>, usize), Problem> {
+        let mut columns = Vec::from_iter(self.columns.iter().map(|_| BinaryBuilder::with_capacity(0, 0)));
+        let (record, mut rows) = (&mut ByteRecord::new(), 0);
+        while rows < BATCH_ROWS && lines.next(record, first_row + rows as u64)? {
+            let row = first_row + rows as u64;
+            if is_blank(record)
+                || repeats(record, &self.header)
+                || seen.totals.are_in(record, seen.swallowing.id_column, row)?
+            {
+                continue;
+            }
+            if record.len() != self.header.len() {
+                return Err(Problem::Ragged { row, found: record.len(), expected: self.header.len() });
+            }
+            seen.swallowing.check(record, self.layout.delimiter, lines.spans_lines, row)?;
+            columns.iter_mut().zip(&self.columns).for_each(|(cells, &at)| cells.append_value(&record[at]));
+            rows += 1;
+        }
+        let columns = columns.iter_mut().map(|cells| self.checked(cells.finish(), first_row));
+        Ok((columns.collect::<Result<_, _>>()?, rows))
+    }
+
+    /// Columns that nobody reads may be in any encoding.
+    fn checked(&self, cells: BinaryArray, first_row: u64) -> Result<Cells, Problem> {
+        if !cells.value_data().is_ascii()
+            && let Some(at) = cells.iter().flatten().position(|cell| str::from_utf8(cell).is_err())
+        {
+            return Err(Problem::NotUtf8 { row: first_row + at as u64 });
+        }
+        Ok(Cells::Text(cells, self.layout.notation))
+    }
+}
+
+/// The records of one chunk.
+struct Lines<'a> {
+    reader: csv::Reader<&'a [u8]>,
+    chunk: &'a [u8],
+    delimiter: u8,
+    /// Where the last whole record ended, and whether it had several lines.
+    end: usize,
+    spans_lines: bool,
+}
+
+impl<'a> Lines<'a> {
+    fn of(chunk: &'a [u8], delimiter: u8) -> Self {
+        let reader = csv::ReaderBuilder::new()
+            .delimiter(delimiter)
+            .has_headers(false)
+            .flexible(true)
+            .from_reader(chunk);
+        Self { reader, chunk, delimiter, end: 0, spans_lines: false }
+    }
+
+    /// Returns false once no whole record is left.
+    fn next(&mut self, record: &mut ByteRecord, row: u64) -> Result<bool, Problem> {
+        self.reader.read_byte_record(record).map_err(io::Error::from)?;
+        let end = self.reader.position().byte() as usize;
+        let written = &self.chunk[self.end..end];
+        if written.len() as u64 > MAX_ROW_BYTES {
+            return Err(Problem::Endless { row });
+        }
+        if end == self.chunk.len() && record.as_slice() != &LAST_LINE[1..] {
+            return Ok(false);
+        }
+        (self.end, self.spans_lines) = (end, spans_lines(record.as_slice()));
+        if self.spans_lines && has_stray_quotes(written, self.delimiter) {
+            return Err(if row == 0 { Problem::BreakInHeader } else { Problem::StrayQuote { row } });
+        }
+        Ok(end < self.chunk.len())
+    }
+
+    fn unread(&self) -> &'a [u8] {
+        self.chunk.get(self.end..self.chunk.len() - LAST_LINE.len()).unwrap_or_default()
+    }
+}
+
+/// It does not stop at the first break, so that it vectorises.
+fn spans_lines(text: &[u8]) -> bool {
+    text.iter().fold(false, |found, &byte| found | (byte == b'\n') | (byte == b'\r'))
 }
 
 /// A spreadsheet writes rows that were once used as bare delimiters, SQL consoles rule a line under the header,
@@ -138,7 +307,7 @@ fn repeats(record: &ByteRecord, header: &ByteRecord) -> bool {
 }
 
 /// Tells a row of totals from a customer. If the file has bare words for IDs, then `total` may be one of them.
-#[derive(Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 struct Totals {
     first_row: Option<u64>,
     has_names_for_ids: bool,
@@ -159,19 +328,6 @@ impl Totals {
     }
 }
 
-/// Returns false at the end of the file.
-fn next_record(lines: &mut Lines, record: &mut ByteRecord, row: u64) -> Result<bool, Problem> {
-    lines.get_mut().set_limit(MAX_ROW_BYTES);
-    let found = lines.read_byte_record(record).map_err(io::Error::from)?;
-    if !found || lines.get_ref().limit() == 0 || record.as_slice().ends_with(LAST_LINE) {
-        return Err(Problem::Endless { row });
-    }
-    if lines.get_ref().get_ref().stray_at.is_some_and(|at| at < lines.position().byte()) {
-        return Err(if row == 0 { Problem::BreakInHeader } else { Problem::StrayQuote { row } });
-    }
-    Ok(record.as_slice() != &LAST_LINE[1..])
-}
-
 /// If a cell could be the rows between two stray quotes, the second of which ended its cell, these are the cells that
 /// those rows would have. Its first and its last line must then make whole rows.
 fn swallowed_rows(record: &ByteRecord, delimiter: u8) -> impl Iterator<Item = Vec<&[u8]>> {
@@ -183,15 +339,12 @@ fn swallowed_rows(record: &ByteRecord, delimiter: u8) -> impl Iterator<Item = Ve
         last.extend(record.iter().skip(column + 1));
         (first.len() == record.len() && last.len() == record.len()).then_some(rows)
     };
-    let text = record.as_slice();
-    let spans_lines = text.contains(&b'\n') || text.contains(&b'\r');
-    let cells = record.iter().enumerate().take(if spans_lines { record.len() } else { 0 });
-    cells.filter_map(rows_in).flatten().filter(|row| row.len() == record.len())
+    record.iter().enumerate().filter_map(rows_in).flatten().filter(|row| row.len() == record.len())
 }
 
 /// Tells a cell of several lines from several rows. An address can have the shape of rows, so such a cell is read if
 /// those rows would have words for IDs, and no other ID in the file is like that.
-#[derive(Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 struct Swallowing {
     id_column: Option<usize>,
     first_address: Option<u64>,
@@ -199,9 +352,15 @@ struct Swallowing {
 }
 
 impl Swallowing {
-    fn check(&mut self, record: &ByteRecord, delimiter: u8, row: u64) -> Result<(), Problem> {
+    fn check(
+        &mut self,
+        record: &ByteRecord,
+        delimiter: u8,
+        spans_lines: bool,
+        row: u64,
+    ) -> Result<(), Problem> {
         let id_column = self.id_column.filter(|&at| at < record.len());
-        let rows = Vec::from_iter(swallowed_rows(record, delimiter));
+        let rows = if spans_lines { Vec::from_iter(swallowed_rows(record, delimiter)) } else { Vec::new() };
         // One of them has this record's own ID.
         if rows.iter().filter(|row| id_column.is_none_or(|at| !is_words(row[at]))).count() > 1 {
             return Err(Problem::StrayQuote { row });
@@ -211,17 +370,6 @@ impl Swallowing {
         let doubtful = self.first_address.filter(|_| self.has_words_for_ids);
         doubtful.map_or(Ok(()), |row| Err(Problem::StrayQuote { row }))
     }
-}
-
-/// Follows the quotes on their way to the csv crate, which allows text after a closing one. On one line, as in
-/// `"Best" Bakery`, that is harmless. Over several, it means that two stray quotes have swallowed the rows between them.
-struct Quotes<R> {
-    bytes: R,
-    delimiter: u8,
-    position: u64,
-    place: Place,
-    /// Where text first follows a quoted cell that spans lines.
-    stray_at: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -237,40 +385,20 @@ enum Place {
     },
 }
 
-impl<R> Quotes<R> {
-    fn new(bytes: R, delimiter: u8) -> Self {
-        Self { bytes, delimiter, position: 0, place: Place::StartOfCell, stray_at: None }
-    }
-
-    fn follow(&mut self, byte: u8) {
+/// The csv crate allows text after a closing quote. On one line, as in `"Best" Bakery`, that is harmless. Over several,
+/// it means that two stray quotes have swallowed the rows between them.
+fn has_stray_quotes(written: &[u8], delimiter: u8) -> bool {
+    let follow = |place, &byte: &u8| {
         let ends_line = matches!(byte, b'\r' | b'\n');
-        self.place = match (self.place, byte) {
+        Some(match (place, byte) {
             (Place::Quoted { spans_lines }, b'"') => Place::AfterQuote { spans_lines },
             (Place::Quoted { spans_lines }, _) => Place::Quoted { spans_lines: spans_lines || ends_line },
             (Place::AfterQuote { spans_lines }, b'"') => Place::Quoted { spans_lines },
             (Place::StartOfCell, b'"') => Place::Quoted { spans_lines: false },
-            _ if ends_line || byte == self.delimiter => Place::StartOfCell,
-            (Place::AfterQuote { spans_lines: true }, _) => {
-                self.stray_at.get_or_insert(self.position);
-                Place::Unquoted
-            }
+            _ if ends_line || byte == delimiter => Place::StartOfCell,
+            (Place::AfterQuote { spans_lines: true }, _) => return None,
             _ => Place::Unquoted,
-        };
-        self.position += 1;
-    }
-}
-
-impl<R: Read> Read for Quotes<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = self.bytes.read(buffer)?;
-        let read = &buffer[..count];
-        // The csv crate drops a byte order mark. And where there is no quote, only the last byte matters.
-        let mut skipped = if self.position == 0 && read.starts_with("\u{feff}".as_bytes()) { 3 } else { 0 };
-        if matches!(self.place, Place::StartOfCell | Place::Unquoted) && !read.contains(&b'"') {
-            skipped = skipped.max(count.saturating_sub(1));
-        }
-        self.position += skipped as u64;
-        read[skipped..].iter().for_each(|&byte| self.follow(byte));
-        Ok(count)
-    }
+        })
+    };
+    written.iter().try_fold(Place::StartOfCell, follow).is_none()
 }

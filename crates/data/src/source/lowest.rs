@@ -70,9 +70,12 @@ impl Source {
         self.scan_stretch(
             stretch,
             (label, &mut labels),
-            |labels, cells, first_row| {
+            |labels, stored, first_row| {
                 labels.extend(
-                    cells.labels().map_err(|Misfit(at)| Problem::BadLabel { row: first_row + at as u64 })?,
+                    stored
+                        .cells()
+                        .labels()
+                        .map_err(|Misfit(at)| Problem::BadLabel { row: first_row + at as u64 })?,
                 );
                 Ok(())
             },

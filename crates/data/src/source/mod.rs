@@ -1,6 +1,7 @@
 //! A member's table, read as batches of rows whatever its format, and wherever it is kept.
 
 mod cells;
+mod coded;
 mod comparison;
 mod csv;
 mod dates;
@@ -8,12 +9,14 @@ mod deletions;
 mod description;
 mod feed;
 mod header;
+mod hybrid;
 pub(crate) mod id_form;
 mod ids;
 mod label_copies;
 mod lowest;
 mod names;
 mod notation;
+mod pages;
 mod parquet;
 mod parts;
 mod storage;
@@ -34,6 +37,7 @@ use rayon::prelude::*;
 
 pub(crate) use self::{
     cells::{Cells, Misfit, Numbers},
+    coded::{Coded, Stored},
     deletions::may_mark_deletions,
     ids::{FileIds, Ids, ROWS_PER_TASK},
     names::find_columns,

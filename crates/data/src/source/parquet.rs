@@ -1,5 +1,4 @@
-//! Parquet, with one reader for each column. Threads share out the columns, so memory is a page for each
-//! column, however many threads there are and however the writer sized its row groups.
+//! Parquet, with one reader for each column, which holds a page at a time however the writer sized its row groups.
 
 use std::{
     ops::Range,
@@ -18,9 +17,17 @@ use parquet::arrow::{
 };
 use parquet::basic::{LogicalType, Type};
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
+use parquet::{column::page::PageReader, file::serialized_reader::SerializedPageReader};
 use rayon::prelude::*;
 
-use super::{BATCH_ROWS, Cells, Kind, Reader, cells::is_string, first_error, storage::Window};
+use super::{
+    BATCH_ROWS, Cells, Kind, Reader,
+    cells::is_string,
+    coded::{Coded, Stored},
+    first_error,
+    pages::Pages,
+    storage::Window,
+};
 use crate::Problem;
 
 type Builder = ParquetRecordBatchReaderBuilder<Window>;
@@ -64,10 +71,14 @@ impl Footer {
         note["index_columns"][0]["name"] == name
     }
 
+    fn leaf(&self, column: usize) -> Option<usize> {
+        let schema = self.0.parquet_schema();
+        (0..schema.num_columns()).find(|&leaf| schema.get_column_root_idx(leaf) == column)
+    }
+
     /// A writer gives a column of nulls whatever type it likes, so that counts as holding nothing.
     pub fn kind(&self, column: usize) -> Kind {
-        let schema = self.0.parquet_schema();
-        let leaf = (0..schema.num_columns()).find(|&leaf| schema.get_column_root_idx(leaf) == column);
+        let leaf = self.leaf(column);
         let is_null = |group: &RowGroupMetaData| {
             let nulls = leaf.and_then(|leaf| group.columns().get(leaf)?.statistics()?.null_count_opt());
             nulls == Some(group.num_rows() as u64)
@@ -113,15 +124,11 @@ impl Footer {
         let window = self.windows(file, columns, groups)?;
         let left = self.groups().take(groups.end).skip(groups.start).sum();
         let open = |&column: &usize| {
-            let batches =
-                self.open(window(), column, groups, |builder| builder.with_batch_size(BATCH_ROWS))?;
-            Ok(ColumnReader {
-                name: self.0.schema().field(column).name().clone(),
-                batches: Some(batches),
-                left,
-            })
+            let (place, file) = (Place { footer: self.clone(), column, groups: groups.clone() }, window());
+            place.require_support()?;
+            Ok(ColumnReader { pages: place.pages(&file), batches: None, place, file, read: 0, left })
         };
-        first_error(columns.par_iter().map(open))
+        columns.iter().map(open).collect()
     }
 
     /// These rows of these columns, counted within these groups. The pages between are still decompressed, but their values are skipped.
@@ -136,37 +143,71 @@ impl Footer {
         let selection =
             RowSelection::from_consecutive_ranges(ranges, rows.last().map_or(0, |&last| last + 1));
         let pick = |&column: &usize| {
+            let (place, file) = (Place { footer: self.clone(), column, groups: groups.clone() }, window());
+            place.require_support()?;
+            if let Some(cells) = guarded(|| place.pages(&file).and_then(|pages| pages.pick(rows)).ok_or(())) {
+                return Ok(Cells::Typed(cells));
+            }
             let select =
                 |builder: Builder| builder.with_batch_size(rows.len()).with_row_selection(selection.clone());
-            let mut reader = self.open(window(), column, groups, select)?;
+            let mut reader = place.batches(file, select).ok_or(Problem::Corrupt)?;
             let batch = guarded(|| reader.next().transpose()).flatten();
             let batch = batch.filter(|batch| batch.num_rows() == rows.len() && batch.num_columns() == 1);
             batch.map(|batch| Cells::Typed(batch.column(0).clone())).ok_or(Problem::Corrupt)
         };
         first_error(columns.par_iter().map(pick))
     }
+}
 
-    fn open(
+/// One column of some row groups.
+struct Place {
+    footer: Footer,
+    column: usize,
+    groups: Range<usize>,
+}
+
+impl Place {
+    fn name(&self) -> String {
+        self.footer.0.schema().field(self.column).name().clone()
+    }
+
+    fn require_support(&self) -> Result<(), Problem> {
+        let kind = self.footer.type_of(self.column);
+        Cells::supports(kind).then_some(()).ok_or_else(|| Problem::Unsupported {
+            column: self.name(),
+            found: kind.to_string(),
+            wanted: "flat columns of numbers, booleans, dates or strings, or list it under `ignore`",
+        })
+    }
+
+    fn batches(
         &self,
         file: Window,
-        column: usize,
-        groups: &Range<usize>,
         adjust: impl FnOnce(Builder) -> Builder,
-    ) -> Result<ParquetRecordBatchReader, Problem> {
-        let field = self.0.schema().field(column);
-        if !Cells::supports(field.data_type()) {
-            return Err(Problem::Unsupported {
-                column: field.name().clone(),
-                found: field.data_type().to_string(),
-                wanted: "flat columns of numbers, booleans, dates or strings, or list it under `ignore`",
-            });
-        }
-        let reader = guarded(|| {
-            let builder =
-                Builder::new_with_metadata(file, self.0.clone()).with_row_groups(groups.clone().collect());
-            adjust(builder.with_projection(ProjectionMask::roots(self.0.parquet_schema(), [column]))).build()
+    ) -> Option<ParquetRecordBatchReader> {
+        guarded(|| {
+            let builder = Builder::new_with_metadata(file, self.footer.0.clone());
+            let column = ProjectionMask::roots(self.footer.0.parquet_schema(), [self.column]);
+            adjust(builder.with_row_groups(self.groups.clone().collect()).with_projection(column)).build()
+        })
+    }
+
+    fn pages(&self, file: &Window) -> Option<Pages> {
+        let leaf = self.footer.leaf(self.column)?;
+        let stored = self.footer.0.parquet_schema().column(leaf);
+        (stored.max_rep_level() == 0 && stored.max_def_level() <= 1).then_some(())?;
+        let (metadata, file) = (self.footer.0.metadata().clone(), Arc::new(file.clone()));
+        let chunks = self.groups.clone().map(move |group| -> Option<(Box<dyn PageReader>, _)> {
+            let group = metadata.row_group(group);
+            let (chunk, rows) = (group.columns().get(leaf)?, group.num_rows() as usize);
+            Some((Box::new(SerializedPageReader::new(file.clone(), chunk, rows, None).ok()?), rows))
         });
-        reader.ok_or(Problem::Corrupt)
+        Pages::new(
+            Box::new(chunks),
+            self.footer.type_of(self.column),
+            stored.physical_type(),
+            stored.max_def_level() == 1,
+        )
     }
 }
 
@@ -201,38 +242,69 @@ fn with_true_times(plain: ArrowReaderMetadata) -> parquet::errors::Result<ArrowR
 }
 
 pub(super) struct ColumnReader {
-    name: String,
-    /// Its pages and dictionary are let go as soon as the last row has been read.
+    place: Place,
+    file: Window,
+    pages: Option<Pages>,
+    /// It takes over from `pages` wherever those give up.
     batches: Option<ParquetRecordBatchReader>,
-    /// The rows that are still to be read.
+    /// The batches that have been read, and the rows that are still to be.
+    read: usize,
     left: u64,
 }
 
 impl ColumnReader {
-    pub fn read(&mut self, first_row: u64) -> Result<Option<Cells>, Problem> {
-        let Some(batches) = &mut self.batches else { return Ok(None) };
-        // Every column must yield just the rows that the footer promised, or they would fall out of step.
-        let mut next = |due| match guarded(|| batches.next().transpose()) {
-            Some(None) if due == 0 => Ok(None),
-            Some(Some(batch)) if batch.num_rows() == due && batch.num_columns() == 1 => {
-                Ok(Some(Cells::Typed(batch.column(0).clone())))
-            }
-            _ => Err(Problem::CorruptColumn { column: self.name.clone(), row: first_row }),
-        };
-        let due = self.left.min(BATCH_ROWS as u64);
-        let cells = next(due as usize)?;
-        self.left -= due;
-        if self.left == 0 {
-            next(0)?;
-            self.batches = None;
+    /// Hands the next batch to `take`.
+    pub fn read<T>(&mut self, first_row: u64, take: impl FnOnce(Stored) -> T) -> Result<Option<T>, Problem> {
+        let due = self.left.min(BATCH_ROWS as u64) as usize;
+        if due == 0 {
+            return Ok(None);
         }
-        Ok(cells)
+        self.left -= due as u64;
+        let taken = match self.coded(due) {
+            Some(pieces) => take(Stored::Coded(&pieces)),
+            None => match self.decoded(due) {
+                Some(cells) => take(Stored::Cells(&cells)),
+                None => return Err(Problem::CorruptColumn { column: self.place.name(), row: first_row }),
+            },
+        };
+        self.read += 1;
+        if self.left == 0 {
+            (self.pages, self.batches) = (None, None);
+            self.file.let_go();
+        }
+        Ok(Some(taken))
+    }
+
+    fn coded(&mut self, due: usize) -> Option<Vec<Coded>> {
+        let mut pages = self.pages.take()?;
+        guarded(|| pages.read(due).ok_or(())).inspect(|_| self.pages = Some(pages))
+    }
+
+    /// Every column must yield just the rows that the footer promised, or they would fall out of step.
+    fn decoded(&mut self, due: usize) -> Option<Cells> {
+        let batches = match &mut self.batches {
+            Some(batches) => batches,
+            none => {
+                let mut batches =
+                    self.place.batches(self.file.clone(), |it| it.with_batch_size(BATCH_ROWS))?;
+                guarded(|| batches.by_ref().take(self.read).try_for_each(|batch| batch.map(drop)))?;
+                none.insert(batches)
+            }
+        };
+        let mut next = || guarded(|| batches.next().transpose());
+        let batch = next()?.filter(|batch| batch.num_rows() == due && batch.num_columns() == 1)?;
+        (self.left > 0 || next()?.is_none()).then(|| Cells::Typed(batch.column(0).clone()))
     }
 }
 
 impl Reader for Vec<ColumnReader> {
     fn read(&mut self, first_row: u64) -> Result<Option<Vec<Cells>>, Problem> {
-        Ok(first_error(self.par_iter_mut().map(|column| column.read(first_row)))?.into_iter().collect())
+        let columns = self.par_iter_mut().map(|column| {
+            // Every cell is wanted, so codes would gain nothing.
+            column.pages = None;
+            column.read(first_row, |stored| stored.cells())
+        });
+        Ok(first_error(columns)?.into_iter().collect())
     }
 }
 

@@ -200,6 +200,11 @@ impl Window {
         Ok(move || Self { held: Arc::default(), ..shared.clone() })
     }
 
+    /// Frees what was last read.
+    pub fn let_go(&self) {
+        *self.held.lock() = Default::default();
+    }
+
     pub fn cursor(&self, offset: u64) -> Cursor {
         Cursor { window: self.clone(), offset }
     }
@@ -221,6 +226,10 @@ impl Window {
         }
         let mut held = self.held.lock();
         if start < held.0 || end > held.0 + held.1.len() as u64 {
+            // Once one read has failed, no other column need wait to fail too.
+            if self.failure.lock().is_some() {
+                return Err(io::ErrorKind::Other.into());
+            }
             let stop = self.stops.get(self.stops.partition_point(|&stop| stop < end));
             let ahead = start + READ_AHEAD[usize::from(self.storage.is_remote())].max(wanted as u64);
             let range = start..ahead.min(*stop.unwrap_or(&u64::MAX)).min(self.len());

@@ -10,7 +10,8 @@ use arrow_schema::DataType;
 use rayon::prelude::*;
 
 use super::{
-    BATCH_ROWS, Batch, Cells, Source, first_error,
+    BATCH_ROWS, Batch, Cells, Source, Stored, first_error,
+    parquet::ColumnReader,
     parts::{Format, Part},
     take_within,
 };
@@ -99,13 +100,13 @@ impl Source {
         &self,
         stretch: &Stretch,
         (names, states): (&[&str], &mut [S]),
-        take: impl Fn(&mut S, &Cells, u64) -> Result<(), Problem> + Sync,
+        take: impl Fn(&mut S, Stored, u64) -> Result<(), Problem> + Sync,
         mut visit: impl FnMut(&mut [S], &[Batch]) -> Result<(), DataError> + Send,
     ) -> Result<(), DataError> {
         if stretch.pieces.is_empty() {
             return self.scan(names, |batch| {
                 let columns = states.par_iter_mut().zip(&batch.columns);
-                first_error(columns.map(|(state, cells)| take(state, cells, batch.first_row)))
+                first_error(columns.map(|(state, cells)| take(state, Stored::Cells(cells), batch.first_row)))
                     .map_err(|problem| self.error(problem))?;
                 visit(states, &[batch])
             });
@@ -131,13 +132,9 @@ impl Source {
                 let columns = (&mut *states, &mut readers, &names).into_par_iter().with_max_len(1);
                 let taken = columns.map(|(state, reader, &name)| {
                     batches.iter().try_for_each(|batch| {
-                        let mut cells = match reader {
-                            Some(reader) => reader.read(batch.first_row)?,
-                            None => part.complete(&[name], Vec::new(), batch.ids.keys.len())?.pop(),
-                        }
-                        .ok_or(Problem::Changed)?;
-                        self.interpret(name, &mut cells, batch.deleted.as_deref(), batch.first_row)?;
-                        take(state, &cells, batch.first_row)
+                        self.take_column(&part, (name, reader), batch, |stored| {
+                            take(state, stored, batch.first_row)
+                        })
                     })
                 });
                 first_error(taken).map_err(blame)?;
@@ -145,6 +142,29 @@ impl Source {
             }
         }
         Ok(())
+    }
+
+    /// Hands `take` one column of a batch. It has no reader if it comes from the name of a folder.
+    fn take_column(
+        &self,
+        part: &Part,
+        (name, reader): (&str, &mut Option<ColumnReader>),
+        batch: &Batch,
+        take: impl FnOnce(Stored) -> Result<(), Problem>,
+    ) -> Result<(), Problem> {
+        let deleted = batch.deleted.as_deref().filter(|marks| marks.contains(&true));
+        let take = |stored: Stored| {
+            if deleted.is_none() && name != self.description.label_column() {
+                return take(stored);
+            }
+            let mut cells = stored.cells();
+            self.interpret(name, &mut cells, deleted, batch.first_row)?;
+            take(Stored::Cells(&cells))
+        };
+        match reader {
+            Some(reader) => reader.read(batch.first_row, take)?.ok_or(Problem::Changed)?,
+            None => take(Stored::Cells(&part.complete(&[name], Vec::new(), batch.ids.keys.len())?[0])),
+        }
     }
 
     /// Visits some rows alone, given in rising order and counted from 0. Each call gets columns, and the
