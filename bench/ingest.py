@@ -5,6 +5,8 @@
 
 It needs Linux, numpy and pyarrow, and keeps its tables in FOLDER. Builds take turns, and must make the same digest.
 Each line gives the best and the worst run, as seconds by the clock and then of processor time.
+With `--s3 http://127.0.0.1:8333` the tables are read from that server, whose own rate is printed too. It must have
+a bucket `tables` that anyone may write, and take the key `bench` with the secret `bench`.
 """
 
 import argparse
@@ -15,6 +17,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple
+from urllib.request import Request, urlopen
 
 import numpy as np
 import pyarrow as pa
@@ -93,6 +96,26 @@ def decode(path: Path, threads: int) -> list[float]:
     return [time.monotonic() - began, time.process_time() - used]
 
 
+def upload(path: Path, endpoint: str, threads: int) -> Path:
+    """Returns a folder that describes the copy."""
+    name, size, piece = f"tables/{path.parent.name}{path.suffix}", path.stat().st_size, 8 << 20
+    urlopen(Request(f"{endpoint}/{name}", path.read_bytes(), {"Content-Type": "binary/octet-stream"}, method="PUT")).close()
+
+    def fetch(start: int) -> int:
+        with urlopen(Request(f"{endpoint}/{name}", headers={"Range": f"bytes={start}-{start + piece - 1}"})) as reply:
+            return len(reply.read())
+
+    began = time.monotonic()
+    with ThreadPoolExecutor(threads) as pool:
+        assert sum(pool.map(fetch, range(0, size, piece))) == size
+    print(f"One download takes {time.monotonic() - began:.2f} s.")
+    folder = path.parent.with_name("s3")
+    folder.mkdir(exist_ok=True)
+    (folder / "key").write_text('access_key_id = "bench"\nsecret_access_key = "bench"\n')
+    (folder / "member.toml").write_text(f'source = "s3://{name}"\ns3 = {{ endpoints = ["{endpoint}"], credentials = "key" }}\n')
+    return folder
+
+
 def ingest(program: str, folder: Path, threads: int) -> dict[str, Any]:
     environment = os.environ | {"RAYON_NUM_THREADS": str(threads), "MIMALLOC_PURGE_DELAY": "30000"}
     result: dict[str, Any] = json.loads(subprocess.check_output([program, folder, "member", folder.parent], env=environment))
@@ -110,13 +133,15 @@ def main() -> None:
     parser.add_argument("--tables", default=",".join(SHAPES))
     parser.add_argument("--threads", type=int, default=8)
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--s3", metavar="ENDPOINT")
     options = parser.parse_args()
     for name in options.tables.split(","):
         path = write(options.folder / name, SHAPES[name])
+        folder = upload(path, options.s3, options.threads) if options.s3 else path.parent
         limits, results = [], []
         for _ in range(options.runs):
             limits.append(decode(path, options.threads))
-            results.append([ingest(program, path.parent, options.threads) for program in options.programs])
+            results.append([ingest(program, folder, options.threads) for program in options.programs])
         print(f"{name}, {path.stat().st_size >> 20} MB, load {os.getloadavg()[0]:.0f}: pyarrow {span(limits)}")
         for program, runs in zip(options.programs, zip(*results, strict=True), strict=True):
             seconds = np.array([[run["stages"][stage] for stage in STAGES] for run in runs])

@@ -8,6 +8,4 @@ Read from the code by an independent tester of the fix of [N43](N43-a-run-mixed-
 
 **Fix.** It is held to the digest that the run has pinned. If that differs, the report does without the bank alone, as after any other failure there.
 
-**Test.** `bank_alone::the_bank_alone_is_never_measured_on_another_table_than_the_runs`, in `coordinator`, was seen to fail without the fix.
-
-**Cost.** The coordinator hashes the table and the history once more, in the background.
+**Since.** The model is now fitted to the shards that the run has pinned, so there is no third reading, and its test has gone with it. See [Ingest in stretches](../ingest-in-stretches.md).

@@ -3,22 +3,27 @@
 //! It is a yardstick for the report and nothing else. No gate reads it, no digest covers it, and a failure here
 //! stops nothing. So no member can learn anything from it, not even by whether a version is published.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
-use charter::{Charter, Digest, Epsilon, Row, RunId};
-use cluster::{blocking, tables::watched};
-use data::{CustomerList, Preprocessing, Source};
+use charter::{Digest, Epsilon, Input, Row, RunId};
+use cluster::{blocking, folders, store::Store, wire};
+use commit::Ingested;
+use data::{HISTORY, LoanTerms, Preprocessing, SHARD_ROWS, Table};
 use futures::{
-    FutureExt,
+    FutureExt, StreamExt, TryFutureExt, TryStreamExt,
     future::{BoxFuture, Shared},
+    stream,
 };
 use model::LoneTower;
+use serde::Deserialize;
 use tokio::sync::Mutex;
 
 use super::{Hub, held_out::Sample, labels::Pinned};
 
 /// Multiplies the learning rate. At the usual rate a small table is underfitted, which flatters the consortium.
 const PACE: f32 = 4.0;
+/// Training goes on meanwhile, and must not wait for the store or the processor.
+const PARALLEL_SHARDS: usize = 2;
 
 /// Each held-out customer's risk. It is empty if they could not be worked out.
 pub type Risks = Arc<BTreeMap<Row, f32>>;
@@ -28,19 +33,25 @@ pub type Risks = Arc<BTreeMap<Row, f32>>;
 pub struct BankAlone(Mutex<Option<(RunId, Shared<BoxFuture<'static, Risks>>)>>);
 
 impl Hub {
-    /// Begins the work, unless an earlier term has. It goes on while the members ingest and train.
-    pub async fn begin_bank_alone(&self, run: RunId, pinned: &Pinned) {
+    /// Begins the work on the table that the run has pinned for the bank, unless an earlier term has, and not in vain.
+    /// It goes on while the members train.
+    pub async fn begin_bank_alone(&self, run: RunId, pinned: &Pinned, table: Ingested) {
         let mut latest = self.bank_alone.0.lock().await;
-        latest.take_if(|(earlier, _)| *earlier != run);
+        latest.take_if(|(earlier, work)| {
+            *earlier != run || work.clone().now_or_never().is_some_and(|risks| risks.is_empty())
+        });
         let begin = || {
-            let (data, charter, customers) =
-                (self.data.clone(), self.node.charter.clone(), pinned.training().1.clone());
-            let (trained, held_out) = (pinned.trained.clone(), pinned.held_out.rows.clone());
-            let sources = pinned.inputs.sources;
-            let work = tokio::spawn(blocking(move || {
-                risks((&data, sources), &charter, &customers, &trained, &held_out)
-                    .inspect_err(|error| tracing::warn!(%error, "the report will lack the bank alone"))
-            }));
+            let lesson = Lesson {
+                keys: pinned.training().0.stable_keys(&pinned.trained.rows),
+                trained: pinned.trained.clone(),
+                held_out: pinned.held_out.rows.clone(),
+                fields: self.charter().application.clone(),
+                loan_terms: pinned.loan_terms.clone(),
+            };
+            let work = lesson.risks(self.store().clone(), run, table);
+            let work = tokio::spawn(
+                work.inspect_err(|error| tracing::warn!(%error, "the report will lack the bank alone")),
+            );
             (run, work.map(|done| done.ok().and_then(Result::ok).unwrap_or_default()).boxed().shared())
         };
         latest.get_or_insert_with(begin);
@@ -53,57 +64,92 @@ impl Hub {
     }
 }
 
-/// The table that has the labels. A later term or leader may find another than the one that the run has pinned.
-fn labelled_table(data: &Path, bank: &str, pinned: Option<Digest>) -> anyhow::Result<Source> {
-    let table = watched::find(data, bank)?;
-    let history = watched::history_in(data)?.map(|folder| watched::find(&folder, bank)).transpose()?;
-    let found = data::digest_of_both((&table, table.digest()?), history.as_ref())?;
-    anyhow::ensure!(pinned.is_none_or(|it| it == found), "the bank's table has changed since the run began");
-    Ok(history.unwrap_or(table))
+/// As much of the listing that the bank's trainer has stored as says where the shards are.
+#[derive(Deserialize)]
+struct Listing {
+    current: Shards,
+    history: Option<Shards>,
 }
 
-/// The application fields count as ordinary columns here, since a model of the bank's own would read them.
-fn risks(
-    (data, sources): (&Path, Option<Digest>),
-    charter: &Charter,
-    customers: &CustomerList,
-    trained: &Sample,
-    held_out: &[Row],
-) -> anyhow::Result<Risks> {
-    if held_out.is_empty() || trained.rows.is_empty() {
-        return Ok(Risks::default());
-    }
-    let source = labelled_table(data, &charter.label_holder, sources)?.without(|column| charter.bans(column));
-    let preprocessing = Preprocessing::fit(&source, true)?;
-    let mut rows = [&trained.rows[..], held_out].concat();
-    rows.sort_unstable();
-    let cells =
-        preprocessing.cells_of(&source, &Vec::from_iter(rows.iter().map(|&row| customers.key(row))))?;
-    let cells_of =
-        |sample: &[Row]| Vec::from_iter(sample.iter().map(|row| &cells[rows.partition_point(|it| it < row)]));
-    let (taught, asked, decode) = (cells_of(&trained.rows), cells_of(held_out), preprocessing.decoder());
-
-    let keys: Vec<_> = trained.rows.iter().map(|&row| customers.key(row).prefix()).collect();
-    let labels: Vec<_> = trained.labels.iter().copied().flatten().collect();
-    let tower = LoneTower::fit(preprocessing.inputs(), &keys, &labels, Epsilon::Off, PACE, |at, out| {
-        decode(taught[at], out)
-    });
-    let scores = |cells: &[&Vec<u8>]| tower.scores(cells.len(), |at, out| decode(cells[at], out));
-    let risk = model::calibration(&scores(&taught), &labels);
-    Ok(Arc::new(held_out.iter().copied().zip(scores(&asked).into_iter().map(risk)).collect()))
+#[derive(Deserialize)]
+struct Shards {
+    shards: Vec<Digest>,
 }
 
-/// N46.
-#[test]
-fn the_bank_alone_is_never_measured_on_another_table_than_the_runs() {
-    let folder = tempfile::tempdir().unwrap();
-    let export = |rows: &str| {
-        std::fs::write(folder.path().join("bank.csv"), format!("customer_id,age,default\n{rows}")).unwrap();
+/// The bins of the table that has the labels, and the cells of some of its rows, which must rise.
+async fn stored_rows(
+    store: &Store,
+    run: RunId,
+    table: Ingested,
+    rows: &[Row],
+) -> anyhow::Result<(Preprocessing, Vec<u8>)> {
+    let load = async |kind, digest| store.load(&folders::sealed(run, kind), digest).await;
+    let Listing { current, history } = wire::document(&load("listing", table.table).await?)?;
+    let bins: Preprocessing = wire::document(&load("preprocessing", table.preprocessing).await?)?;
+    let folder =
+        if history.is_some() { folders::scratch(run, HISTORY) } else { folders::sealed(run, "table") };
+    let store = store.for_shards(&bins);
+    let pick = |(at, digest): (usize, Digest)| {
+        let [from, to] =
+            [at, at + 1].map(|at| rows.partition_point(|row| (row.0 as usize) < at * SHARD_ROWS));
+        let (store, folder, bins, rows) =
+            (store.clone(), folder.clone(), bins.clone(), rows[from..to].to_vec());
+        async move {
+            let shard = Table::new(bins, vec![store.load(&folder, digest).await?])?;
+            anyhow::Ok(
+                Vec::from_iter(rows.iter().map(|row| shard.cells(Row(row.0 % SHARD_ROWS as u32)))).concat(),
+            )
+        }
     };
-    export("1,30,0\n2,40,1\n");
-    let table = watched::find(folder.path(), "bank").unwrap();
-    let pinned = Some(data::digest_of_both((&table, table.digest().unwrap()), None).unwrap());
-    assert!(labelled_table(folder.path(), "bank", pinned).is_ok());
-    export("1,40,0\n2,30,1\n");
-    assert!(labelled_table(folder.path(), "bank", pinned).is_err());
+    let picks = Vec::from_iter(history.unwrap_or(current).shards.into_iter().enumerate().map(pick));
+    Ok((bins, stream::iter(picks).buffered(PARALLEL_SHARDS).try_concat().await?))
+}
+
+struct Lesson {
+    trained: Sample,
+    /// For each of those.
+    keys: Vec<u64>,
+    held_out: Vec<Row>,
+    fields: Vec<String>,
+    loan_terms: LoanTerms,
+}
+
+impl Lesson {
+    async fn risks(self, store: Store, run: RunId, table: Ingested) -> anyhow::Result<Risks> {
+        if self.held_out.is_empty() || self.trained.rows.is_empty() {
+            return Ok(Risks::default());
+        }
+        let mut rows = [&self.trained.rows[..], &self.held_out].concat();
+        rows.sort_unstable();
+        let (bins, cells) = stored_rows(&store, run, table, &rows).await?;
+        Ok(blocking(move || self.learn(&rows, &bins, &cells)).await)
+    }
+
+    /// The application fields count as ordinary columns here, since a model of the bank's own would read them.
+    fn learn(&self, rows: &[Row], bins: &Preprocessing, cells: &[u8]) -> Risks {
+        let names = Vec::from_iter(self.fields.iter().map(String::as_str));
+        let (field_bins, fields) = Preprocessing::of_numbers(&self.loan_terms.pick(rows), &names);
+        let (width, inputs, decode_cells, decode_fields) =
+            (bins.columns().len(), bins.inputs(), bins.decoder(), field_bins.decoder());
+        let decode = |at: usize, out: &mut [Input]| {
+            decode_cells(&cells[at * width..][..width], &mut out[..inputs]);
+            decode_fields(&fields[at * names.len()..][..names.len()], &mut out[inputs..]);
+        };
+        let places =
+            |sample: &[Row]| Vec::from_iter(sample.iter().map(|row| rows.partition_point(|it| it < row)));
+        let (taught, asked) = (places(&self.trained.rows), places(&self.held_out));
+
+        let labels: Vec<_> = self.trained.labels.iter().copied().flatten().collect();
+        let tower = LoneTower::fit(
+            inputs + field_bins.inputs(),
+            &self.keys,
+            &labels,
+            Epsilon::Off,
+            PACE,
+            |at, out| decode(taught[at], out),
+        );
+        let scores = |places: &[usize]| tower.scores(places.len(), |at, out| decode(places[at], out));
+        let risk = model::calibration(&scores(&taught), &labels);
+        Arc::new(self.held_out.iter().copied().zip(scores(&asked).into_iter().map(risk)).collect())
+    }
 }

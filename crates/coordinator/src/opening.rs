@@ -49,7 +49,6 @@ impl Attempt<'_> {
     ) -> Result<Vec<Ingested>, RunError> {
         let (mut files, mut tags) = (Vec::new(), Digest::default());
         if let Some(Reading { pinned, .. }) = reading {
-            self.leader.hub.begin_bank_alone(self.run, pinned).await;
             let inputs = &pinned.inputs;
             let (customers, secret) = (pinned.customers.clone(), self.leader.hub.secret.clone());
             let file = blocking(move || {
@@ -75,6 +74,10 @@ impl Attempt<'_> {
         let memories = self.trainers.seat(queues, reading.map(|_| head_start), open).await?;
         self.leader.progress.set_resuming(false);
         recall(self.leader, memories).await;
+        let banks = self.pinned(|run| run.ingested.get(self.charter().bank().index()).copied().flatten());
+        if let Some((reading, table)) = reading.zip(banks) {
+            self.leader.hub.begin_bank_alone(self.run, reading.pinned, table).await;
+        }
         Ok(self.pinned(|run| run.ingested.iter().flatten().copied().collect()))
     }
 

@@ -194,36 +194,6 @@ impl SortedFile {
         if piece.keys.is_empty() { Ok(()) } else { emit(piece).map_err(DataError::Emit) }
     }
 
-    /// Emits the rows of everyone who is neither on the roster nor erased, in the order of their keys.
-    pub fn emit_strangers(
-        &self,
-        roster: &Roster,
-        is_erased: impl Fn(&CustomerKey) -> bool + Sync,
-        cancelled: &AtomicBool,
-        mut emit: impl FnMut(KeyedRows) -> io::Result<()>,
-    ) -> Result<(), DataError> {
-        let (width, mut cells, mut piece) = (self.spill.columns, Vec::new(), KeyedRows::default());
-        for part in &self.spill.parts {
-            carry_on(cancelled)?;
-            let strangers = part.entries.par_chunks(ROWS_PER_TASK).flat_map_iter(|entries| {
-                let rows = roster.rows_of_keys(&Vec::from_iter(entries.iter().map(|entry| entry.key)));
-                entries.iter().zip(rows).filter(|(entry, row)| row.is_none() && !is_erased(&entry.key))
-            });
-            let strangers: Vec<_> = strangers.collect();
-            if !strangers.is_empty() {
-                part.read(&mut cells).map_err(DataError::disk(&self.spill.scratch))?;
-            }
-            for (entry, _) in strangers {
-                piece.keys.push(entry.key);
-                piece.cells.extend(&cells[entry.slot as usize * width..][..width]);
-                if piece.keys.len() == SHARD_ROWS {
-                    emit(std::mem::take(&mut piece)).map_err(DataError::Emit)?;
-                }
-            }
-        }
-        if piece.keys.is_empty() { Ok(()) } else { emit(piece).map_err(DataError::Emit) }
-    }
-
     /// Whether the roster has exactly the file's customers, apart from any that it may leave off.
     pub fn matches(
         &self,

@@ -187,7 +187,8 @@ impl Nearest {
 /// adds much the same to every distance, and hides nothing.
 #[inline(always)]
 fn distance(a: u8, b: u8) -> u8 {
-    a.abs_diff(b).min(2)
+    // `abs_diff` would be worked out in 32 bits, and so a quarter as many at once.
+    (a.saturating_sub(b) | b.saturating_sub(a)).min(2)
 }
 
 /// A row's distance from each lane's, unless none is below that lane's bound.

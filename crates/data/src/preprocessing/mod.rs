@@ -8,14 +8,14 @@ mod layout;
 mod lookalikes;
 mod movement;
 mod numbers;
-mod picked;
 mod sample;
 mod spelling;
 mod tally;
 
-use std::{cmp::Reverse, fmt};
+use std::{cmp::Reverse, fmt, sync::Arc};
 
-use charter::{Digest, Input, Secret};
+use arrow_array::Float64Array;
+use charter::{CustomerKey, Digest, Input, Secret};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +30,11 @@ pub(crate) use self::{
     movement::Cohort,
     sample::{ColumnSample, SAMPLE_ROWS, Sample},
 };
-use crate::{DataError, Source, source::find_columns};
+use crate::{
+    DataError, Source,
+    source::{Cells, find_columns},
+    transpose::transpose,
+};
 
 /// The byte of a null in any column, and so of every column of a customer that the member lacks.
 pub const MISSING: u8 = 0;
@@ -102,6 +106,27 @@ impl Preprocessing {
         // The roster is the label holder's own file. Any other member may lack some of its customers.
         let marks_absent = !is_label_holder && !columns.is_empty();
         Self { columns, marks_absent, salt: None, has_whole_ids: Some(sample.has_whole_ids) }
+    }
+
+    /// Fits bins to the first of some rows of numbers, in which NaN is null, and returns them with every row's cells.
+    pub fn of_numbers(numbers: &[f64], names: &[&str]) -> (Self, Vec<u8>) {
+        let rows = numbers.len() / names.len().max(1);
+        let values = |at: usize| Vec::from_iter(numbers.iter().skip(at).step_by(names.len()).copied());
+        let columns =
+            Vec::from_iter((0..names.len()).map(|at| Cells::Typed(Arc::new(Float64Array::from(values(at))))));
+        let (mut sample, positions) = (Sample::new(names.len()), Vec::from_iter(0..rows.min(SAMPLE_ROWS)));
+        sample.add(
+            &columns,
+            &positions,
+            &Vec::from_iter(positions.iter().map(|at| CustomerKey::of(&at.to_string()))),
+        );
+        let fitted = Self::of(sample.finish(), names, true);
+        let bin = |column: &Column| match (&column.bins, names.iter().position(|&name| name == column.name)) {
+            (Bins::Numbers(bins), Some(at)) => bins.index().bin(&values(at)),
+            _ => vec![MISSING; rows],
+        };
+        let cells = transpose(&Vec::from_iter(fitted.columns.iter().map(bin)), rows);
+        (fitted, cells)
     }
 
     /// The same, with a digest that cannot be found by guessing at the bins.

@@ -288,9 +288,8 @@ impl<'a> Lines<'a> {
     }
 }
 
-/// It does not stop at the first break, so that it vectorises.
 fn spans_lines(text: &[u8]) -> bool {
-    text.iter().fold(false, |found, &byte| found | (byte == b'\n') | (byte == b'\r'))
+    memchr::memchr2(b'\n', b'\r', text).is_some()
 }
 
 /// A spreadsheet writes rows that were once used as bare delimiters, SQL consoles rule a line under the header,

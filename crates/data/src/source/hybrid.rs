@@ -91,12 +91,10 @@ impl Hybrid {
         let header = header.iter().rfold(0, |sum, &byte| sum << 7 | usize::from(byte & 0x7f));
         let (count, bit) = (header >> 1, 8 * start);
         let len = if header & 1 == 1 { count * self.width } else { self.width.div_ceil(8) };
-        (self.run, self.left) = match (header & 1 == 1, len <= room) {
-            (true, true) => (Run::Packed { bit }, 8 * count),
-            // Some writers leave out the padding of the last eight.
-            (true, false) => (Run::Packed { bit }, 8 * room / self.width),
-            (false, true) => (Run::Repeated(number_at(&self.bytes, bit, 8 * len)), count),
-            (false, false) => return None,
+        (self.run, self.left) = match header & 1 {
+            _ if len > room => return None,
+            1 => (Run::Packed { bit }, 8 * count),
+            _ => (Run::Repeated(number_at(&self.bytes, bit, 8 * len)), count),
         };
         self.next = start + len;
         (self.left > 0).then_some(())

@@ -84,6 +84,14 @@ impl Notation {
     /// Reads a cell, and takes note of anything that it settles.
     #[inline]
     pub fn read(&mut self, cell: &[u8]) -> Value {
+        match short_decimal(cell, self.mark == Some(DecimalMark::Point)) {
+            Some(number) => Value::Number(number),
+            None if cell.is_empty() => Value::Null,
+            None => self.read_any(cell),
+        }
+    }
+
+    fn read_any(&mut self, cell: &[u8]) -> Value {
         let Ok(text) = str::from_utf8(cell.trim_ascii()) else { return Value::Word };
         if (self.mark == Some(DecimalMark::Point) || !text.contains('.'))
             && let Ok(number) = text.parse::<f64>()
@@ -117,6 +125,25 @@ impl Notation {
             .or_else(|| either(&mut self.order, [DateOrder::DayFirst, DateOrder::MonthFirst], date))
             .unwrap_or(Value::Word)
     }
+}
+
+/// Reads most cells of most files. Fifteen digits and their power of ten are both exact as floats, so the one division
+/// rounds just as the standard library's parser does.
+#[inline]
+fn short_decimal(cell: &[u8], may_have_point: bool) -> Option<f64> {
+    let (sign, digits) = cell.strip_prefix(b"-").map_or((1.0, cell), |digits| (-1.0, digits));
+    if digits.len() > 15 || !digits.last()?.is_ascii_digit() {
+        return None;
+    }
+    let (mut whole, mut scale) = (0i64, 0i64);
+    for &byte in digits {
+        match byte {
+            b'0'..=b'9' => (whole, scale) = (10 * whole + i64::from(byte - b'0'), 10 * scale),
+            b'.' if may_have_point && scale == 0 => scale = 1,
+            _ => return None,
+        }
+    }
+    Some(sign * whole as f64 / scale.max(1) as f64)
 }
 
 fn is_dash_with_currency(text: &str) -> bool {
@@ -190,4 +217,14 @@ pub(super) fn has_two_meanings(cell: &str) -> bool {
 /// The cell without its padding, unless it is one of CSV's spellings of null.
 pub(crate) fn unless_null(cell: &[u8]) -> Option<&[u8]> {
     Some(cell.trim_ascii()).filter(|cell| !NULLS.contains(cell))
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn a_short_decimal_has_the_bits_that_the_standard_parser_gives(cell in "-?[0-9]{0,9}[.]{0,2}[0-9]{0,9}") {
+        if let Some(number) = short_decimal(cell.as_bytes(), true) {
+            assert_eq!(number.to_bits(), cell.parse::<f64>().unwrap().to_bits());
+        }
+    }
 }

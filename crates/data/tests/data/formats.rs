@@ -8,7 +8,7 @@ use arrow_array::{
 use arrow_cast::cast;
 use arrow_schema::{DataType, TimeUnit};
 use charter::CustomerId;
-use data::{Preprocessing, SHARD_ROWS, Table, members_in};
+use data::{MISSING, Preprocessing, SHARD_ROWS, SortedFile, Table, members_in};
 
 use crate::support::{
     Column, Export, by_id, column, decode, ids, on_threads, parquet_bytes, roster, roster_of,
@@ -139,7 +139,10 @@ fn the_cells_of_a_few_customers_are_those_that_an_ingest_gives() {
     for export in [Export::of("bank.parquet", parquet_bytes(columns, 250)), Export::csv(csv)] {
         let fitted = export.fit().unwrap();
         let table = Table::new(fitted.clone(), export.shards(&roster, &fitted).unwrap()).unwrap();
-        let cells = fitted.cells_of(&export.source().unwrap(), &chosen.map(|id| id.key())).unwrap();
+        let sorted =
+            SortedFile::read(&export.source().unwrap(), &fitted, export.0.path(), &false.into()).unwrap();
+        let mut found = sorted.cells_of(&chosen.map(|id| id.key()).into()).unwrap();
+        let cells = chosen.map(|id| found.remove(&id.key()).unwrap_or(vec![MISSING; 301]));
         assert_eq!(cells, chosen.map(|id| table.cells(roster.row(id).unwrap())));
     }
 }

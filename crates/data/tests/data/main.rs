@@ -7,6 +7,7 @@ mod misreadings;
 mod movement;
 mod nulls_as_text;
 mod roster;
+mod stretches;
 mod support;
 mod synth;
 mod updates;

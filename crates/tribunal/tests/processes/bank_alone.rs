@@ -9,12 +9,11 @@ use report::Report;
 use crate::support::*;
 
 /// Only the bank knows anything, and so much label noise leaves its towers with little of that.
-#[tokio::test]
-async fn the_report_says_first_that_the_banks_own_columns_do_better() {
-    let consortium = Consortium::up_with(small_world(), |settings| {
+async fn consortium(more_terms: &[&str], has_history: bool) -> Consortium {
+    Consortium::up_with(small_world(), |settings| {
         settings.replicas = 1;
         let terms = ["privacy.label_epsilon = 0.01", "held_out = 0.25", "banned_columns = ['outcome']"];
-        settings.amendments.extend(terms.map(String::from));
+        settings.amendments.extend(terms.iter().chain(more_terms).map(|&term| term.into()));
         fs::remove_dir_all(&settings.data).and_then(|()| fs::create_dir(&settings.data)).unwrap();
         let mut rng = ChaCha8Rng::seed_from_u64(0);
         let mut bank = String::from("customer_id,age,plan,outcome,default\n");
@@ -32,8 +31,31 @@ async fn the_report_says_first_that_the_banks_own_columns_do_better() {
             fs::write(settings.data.join(format!("{member}.csv")), format!("customer_id,noise\n{rows}"))
                 .unwrap();
         }
+        if has_history {
+            let history = settings.data.join("history");
+            fs::create_dir(&history).unwrap();
+            for file in ["bank", "insurer", "payroll", "retailer", "telecom"].map(|it| format!("{it}.csv")) {
+                fs::copy(settings.data.join(&file), history.join(&file)).unwrap();
+            }
+            let rows: String = (0..6000).map(|id| format!("{id},{}\n", ["basic", "gold"][id % 2])).collect();
+            fs::write(settings.data.join("bank.csv"), format!("customer_id,plan\n{rows}")).unwrap();
+        }
     })
-    .await;
+    .await
+}
+
+/// The age is then in no tower's table, and today's plans say nothing.
+#[tokio::test]
+async fn the_bank_alone_reads_its_history_and_the_application_fields() {
+    let consortium = consortium(&["application = ['age']", "risk_may_fall_with = ['age']"], true).await;
+    consortium.train().await;
+    let alone = consortium.json::<Report>(&["report"]).await.figures.unwrap().bank_alone.unwrap().auc;
+    assert!((0.8..0.9).contains(&alone), "{alone}");
+}
+
+#[tokio::test]
+async fn the_report_says_first_that_the_banks_own_columns_do_better() {
+    let consortium = consortium(&[], false).await;
     consortium.train().await;
 
     // The true risks have an AUC of .86. The banned copy of the label would give 1.

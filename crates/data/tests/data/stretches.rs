@@ -1,0 +1,195 @@
+//! A table that is read in pieces, and by its pages' codes, gives what reading it row after row does.
+
+use std::{collections::HashMap, fmt::Write};
+
+use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray};
+use arrow_cast::cast;
+use arrow_schema::{DataType, TimeUnit};
+use charter::CustomerId;
+use data::{DataError, Doubt, Preprocessing, SortedFile, Table};
+use parquet::{
+    arrow::ArrowWriter,
+    basic::Compression,
+    file::properties::{WriterProperties, WriterPropertiesBuilder, WriterVersion},
+};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::support::*;
+
+type Cells = HashMap<charter::CustomerKey, Vec<u8>>;
+
+/// In one pass, by the parquet crate's own reader.
+fn in_order(export: &Export, bins: &Preprocessing) -> Result<(Cells, Vec<Doubt>), DataError> {
+    let mut cells = Cells::new();
+    let doubts = export.source()?.for_each_of_table(bins, |binned| {
+        cells.extend(
+            binned.keys().iter().copied().zip(binned.cells.chunks(bins.columns().len()).map(Vec::from)),
+        );
+        Ok(())
+    })?;
+    Ok((cells, doubts))
+}
+
+fn sorted(export: &Export, bins: &Preprocessing) -> Result<SortedFile, DataError> {
+    SortedFile::read(&export.source()?, bins, export.0.path(), &false.into())
+}
+
+fn assert_read_alike(export: &Export, bins: &Preprocessing, rows: u64) -> Vec<Doubt> {
+    let ((cells, expected), roster, mut shards) = (in_order(export, bins).unwrap(), roster(rows), Vec::new());
+    let keep = |shard| {
+        shards.push(shard);
+        Ok(())
+    };
+    let (_, doubts) = sorted(export, bins).unwrap().into_shards(&roster, &false.into(), keep).unwrap();
+    let table = Table::new(bins.clone(), shards).unwrap();
+    assert_eq!((cells.len() as u64, &doubts), (rows, &expected));
+    assert!(cells.iter().all(|(key, cells)| table.cells(roster.row_of_key(key).unwrap()) == cells));
+    doubts
+}
+
+/// Every type, with few and many values, and with no nulls, scattered ones, and long runs of them.
+fn every_kind(rows: u64, properties: WriterPropertiesBuilder) -> Vec<u8> {
+    use DataType::*;
+    let time = Timestamp(TimeUnit::Microsecond, None);
+    let kinds = [
+        Boolean,
+        Int8,
+        UInt8,
+        Int16,
+        Int32,
+        UInt32,
+        Int64,
+        Float32,
+        Float64,
+        Date32,
+        time,
+        Decimal128(12, 2),
+        Utf8,
+    ];
+    let mut columns = vec![("customer_id".to_owned(), ids(0..rows).1, false)];
+    for (seed, (kind, values)) in
+        (0..).zip(kinds.iter().flat_map(|kind| [2, 100, 30_000].map(|values| (kind, values))))
+    {
+        let number = |row: u64| {
+            let lot = xxh3_64_with_seed(&(row - row % (1 + row / 500 % 3 * 20)).to_le_bytes(), seed);
+            let is_null = [false, lot >> 61 == 0, row / 700 % 2 == 1][((seed + seed / 3) % 3) as usize];
+            (!is_null).then_some((lot % values) as i64 - i64::from(kind.is_signed_integer()))
+        };
+        let cells: ArrayRef = match kind {
+            Utf8 => {
+                column(
+                    "",
+                    StringArray::from_iter((0..rows).map(|row| number(row).map(|it| format!("né {it}")))),
+                )
+                .1
+            }
+            _ => cast(&Int64Array::from_iter((0..rows).map(number)), kind).unwrap(),
+        };
+        columns.push((format!("c{seed}"), cells.clone(), cells.null_count() > 0));
+    }
+    let batch = RecordBatch::try_from_iter_with_nullable(columns).unwrap();
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties.build())).unwrap();
+    writer.write(&batch).unwrap();
+    writer.into_inner().unwrap()
+}
+
+#[test]
+fn every_encoding_gives_the_same_bins_and_cells() {
+    let (usual, second) = (WriterProperties::builder, WriterVersion::PARQUET_2_0);
+    let mut first = None;
+    for properties in [
+        usual().set_writer_version(second).set_dictionary_enabled(false),
+        usual().set_compression(Compression::SNAPPY).set_max_row_group_row_count(Some(3_001)),
+        usual().set_dictionary_enabled(false).set_data_page_row_count_limit(333).set_write_batch_size(111),
+        usual().set_dictionary_page_size_limit(2_000),
+        // Its dictionaries overflow into an encoding that only the crate reads, and some do so after the first batch.
+        usual().set_writer_version(second).set_dictionary_page_size_limit(23_000),
+    ] {
+        let export = Export::of("bank.parquet", every_kind(24_000, properties));
+        let bins = export.fit().unwrap();
+        assert_read_alike(&export, &bins, 24_000);
+        assert!(*first.get_or_insert(bins.clone()) == bins);
+    }
+}
+
+#[test]
+fn a_damaged_page_is_refused_or_read_as_the_crate_reads_it() {
+    let sound = every_kind(150, WriterProperties::builder());
+    let bins = Export::of("bank.parquet", &sound).fit().unwrap();
+    for at in (1_400..sound.len() / 2).step_by(23) {
+        let mut damaged = sound.clone();
+        damaged[at] ^= 1 << (at % 8);
+        let export = Export::of("bank.parquet", damaged);
+        match (in_order(&export, &bins), sorted(&export, &bins)) {
+            (Ok((cells, _)), Ok(file)) => {
+                assert!(file.cells_of(&cells.keys().copied().collect()).unwrap() == cells, "{at}")
+            }
+            (Ok((cells, _)), Err(error)) => assert!(cells.len() < 150, "{at}: {error}"),
+            (Err(error), file) => assert!(file.is_err_and(|it| it.is_bad_input()), "{at}: {error}"),
+        }
+    }
+}
+
+const LONG: u64 = 210_000;
+
+fn three_stretches(id: impl Fn(u64) -> u64, cell: impl Fn(u64) -> &'static str) -> Export {
+    let cells = column("x", StringArray::from_iter_values((0..LONG).map(cell)));
+    Export::of("bank.parquet", parquet_bytes(vec![ids((0..LONG).map(id)), cells], 100_000))
+}
+
+#[test]
+fn what_one_stretch_shows_holds_for_the_later_ones() {
+    let fitted_to = |cells: [&'static str; 2]| {
+        Export::parquet(vec![ids(0..50), column("x", StringArray::from(cells.repeat(25)))]).fit().unwrap()
+    };
+    let (dates, names) = (fitted_to(["2026-01-02", "2026-02-01"]), fitted_to(["north", "south"]));
+    let with = |late| {
+        three_stretches(
+            |row| row,
+            move |row| {
+                if row == 0 {
+                    "31/01/2026"
+                } else if row == 100_000 {
+                    late
+                } else {
+                    "01/02/2026"
+                }
+            },
+        )
+    };
+    let (settled, contradicted) = (with("01/02/2026"), with("01/31/2026"));
+    let novel = three_stretches(
+        |row| row,
+        |row| if row == 205_000 { "east" } else { ["north", "south"][row as usize % 2] },
+    );
+    let repeated = three_stretches(|row| if row == 200_500 { 7 } else { row }, |_| "north");
+    for threads in [1, 3] {
+        on_threads(threads, || {
+            assert_read_alike(&settled, &dates, LONG);
+            assert_refused(sorted(&contradicted, &dates), &["row 100001", "order of day and month"]);
+            assert!(assert_read_alike(&novel, &names, LONG)[0].to_string().contains("row 205001"));
+            assert_refused(sorted(&repeated, &names), &["row 200501", "row 8"]);
+        });
+    }
+}
+
+#[test]
+fn csv_may_be_cut_within_quotes_and_its_rows_keep_their_numbers() {
+    let (note, mut csv) = ("a line of a long note\r\n".repeat(100), String::from("customer_id,note,x\n"));
+    (0..6_000).for_each(|id| writeln!(csv, "{id},\"{note}\",{}", id % 2).unwrap());
+    let export = Export::csv(csv.clone() + "Total,,3000\n");
+    let (bins, key) = (export.fit().unwrap(), |id| CustomerId::from(id).key());
+    for threads in [1, 3] {
+        let (cells, _) = on_threads(threads, || in_order(&export, &bins)).unwrap();
+        assert!(cells.len() == 6_000 && cells[&key(0)] != cells[&key(1)]);
+        assert!((0..6_000).all(|id| cells[&key(id)] == cells[&key(id % 2)]));
+    }
+    for (last, phrase) in
+        [("6000,a\n", "has 2 cells"), ("6000,\"a,1\n", "never ends"), ("6000,\"a,1\n6001,\"b,0\n", "quote")]
+    {
+        assert_refused(
+            on_threads(3, || Export::csv(csv.clone() + last).source()?.customers()),
+            &["row 6001", phrase],
+        );
+    }
+}
