@@ -1,5 +1,7 @@
 # Ingest: from a file in any order to a byte a cell in roster order
 
+[Ingest in stretches](ingest-in-stretches.md) has since replaced how the threads share the work, and the sort.
+
 A member has up to 40M rows of 400 columns, in its own order, and a trainer has 8 GB. Training wants them in
 roster order, the same bits every time.
 
