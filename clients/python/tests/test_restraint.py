@@ -3,6 +3,7 @@
 import json
 import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -72,6 +73,22 @@ def test_a_batch_that_was_mostly_answered_does_not_give_way_to_a_refusal(later, 
     monkeypatch.setattr(client.Gateway, "post", lambda *_: replies.pop() if replies else later)
     with Client(["http://127.0.0.1:1", "http://127.0.0.1:2"], "token", batch_timeout_s=600) as scorer:
         assert [answer.reason for answer in scorer.score_many([1, 2])] == [None, "overload"]
+
+
+def test_gateways_that_turn_slow_are_still_sent_every_call_at_once(monkeypatch: pytest.MonkeyPatch) -> None:
+    together = threading.Barrier(1)
+
+    def post(*_: object) -> tuple[int, bytes]:
+        together.wait(600)
+        return batch(None)
+
+    monkeypatch.setattr(gateways.Gateway, "post", post)
+    urls = ["http://127.0.0.1:1", "http://127.0.0.1:2"]
+    with Client(urls, "token", connections=40, batch_timeout_s=3600) as scorer, ThreadPoolExecutor(80) as threads:
+        scorer.score_many([0])
+        # From now on a reply comes only a while after every connection has been taken.
+        together = threading.Barrier(80, action=lambda: time.sleep(0.1))
+        assert len(list(threads.map(scorer.score_many, [[1]] * 400))) == 400
 
 
 def test_one_customers_refusal_sends_no_other_customer_to_a_dead_gateway(monkeypatch):

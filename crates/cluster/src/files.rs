@@ -34,7 +34,7 @@ pub fn replace(path: &Path, text: &str, readers: Readers) -> anyhow::Result<()> 
 pub fn sync(path: &Path) -> anyhow::Result<()> {
     let attempt = || {
         File::open(path)?.sync_all()?;
-        File::open(absolute(path)?.with_file_name(""))?.sync_all()
+        crate::durable::sync_name(path)
     };
     attempt().with_context(|| format!("cannot sync {}", path.display()))
 }

@@ -227,7 +227,7 @@ fn replace_with_link(Listed { stream, path, .. }: &Listed, link: Option<(u64, Di
         None => fs::remove_file(path)?,
     }
     // The segment's bytes and its old link may go only once it cannot come back under its old name.
-    fs::File::open(path.with_file_name(""))?.sync_all()?;
+    cluster::durable::sync_name(path)?;
     link.iter().try_for_each(|link| fs::File::create(link).map(drop))?;
     let mut old_links =
         beside(path, stream)?.filter(|it| it.link.is_some() && Some(&it.path) != link.as_ref());

@@ -33,7 +33,7 @@ impl Disk {
 
     /// Makes this folder, and writes and syncs as much there as a new segment would.
     pub fn try_out(&self, folder: &Path) -> io::Result<()> {
-        segment::make_folder(folder)?;
+        cluster::durable::make_folder(folder)?;
         self.wait_for_room()?;
         let file = tempfile::tempfile_in(folder)?;
         file.write_all_at(&segment::ZEROS, 0)?;

@@ -171,14 +171,6 @@ impl Drop for Segment {
     }
 }
 
-/// Makes a folder for segments that would survive a loss of power. The node's `data_dir` may be as new as it is.
-pub fn make_folder(folder: &Path) -> io::Result<()> {
-    fs::create_dir_all(folder)?;
-    let folder = std::path::absolute(folder)?;
-    let sync = |parent| File::open(parent).map_or(Ok(()), |parent| parent.sync_all());
-    folder.ancestors().skip(1).take(3).try_for_each(sync)
-}
-
 /// Nobody may be writing to it.
 pub fn remove_folder_if_empty(folder: &Path) {
     fs::remove_file(folder.join(DRAFT)).ok();

@@ -3,7 +3,7 @@
 //! Whatever needs syncing is synced at the same time. So a new segment costs the answers one sync's wait more, where
 //! its header, its name, and the end of the segment before would cost four in turn.
 
-use std::{collections::BTreeMap, fs::File, io, mem, path::PathBuf, sync::Arc, thread};
+use std::{collections::BTreeMap, io, mem, path::PathBuf, sync::Arc, thread};
 
 use charter::Secret;
 use cluster::wire::mirror::{Begin, Group, Step, step::Kind};
@@ -129,14 +129,16 @@ impl Writer {
         let mut segments =
             Vec::from_iter(others.iter_mut().map(|it| &mut **it).chain(open).chain(&mut self.finishing));
         segments.retain(|segment| segment.is_dirty());
-        let folder = mem::take(&mut self.has_new_names).then(|| File::open(&self.folder)).transpose()?;
+        let folder = mem::take(&mut self.has_new_names).then_some(&self.folder);
         thread::scope(|scope| {
             let (own, mut helpers) = (segments.pop(), Vec::new());
             for segment in segments {
                 helpers.push(thread::Builder::new().spawn_scoped(scope, || segment.sync())?);
             }
-            if let Some(folder) = &folder {
-                helpers.push(thread::Builder::new().spawn_scoped(scope, || folder.sync_all())?);
+            if let Some(folder) = folder {
+                helpers.push(
+                    thread::Builder::new().spawn_scoped(scope, || cluster::durable::sync_names(folder))?,
+                );
             }
             own.map_or(Ok(()), Segment::sync)?;
             helpers.into_iter().try_for_each(|helper| helper.join().expect("syncing does not panic"))

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use cluster::{blocking, store::Store};
+use cluster::{blocking, durable, store::Store};
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use tokio::time::Instant;
 
@@ -133,13 +133,12 @@ impl Disk for JournalFolder {
         self.run(file, "write", move |folder, path| {
             let is_new = !path.exists();
             if is_new {
-                fs::create_dir_all(folder)?;
+                durable::make_folder(folder)?;
             }
             let mut file = File::options().create(true).append(true).open(path)?;
             file.write_all(&bytes)?;
             file.sync_data()?;
-            let folder = std::path::absolute(folder)?;
-            folder.ancestors().take(if is_new { 2 } else { 0 }).try_for_each(|it| File::open(it)?.sync_all())
+            if is_new { durable::sync_name(path) } else { Ok(()) }
         })
     }
 
