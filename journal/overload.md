@@ -64,3 +64,19 @@ gateway gave 83 full answers a second. `oha` shows the same when it times reques
   for only 560 connections of HTTP/2, fewer than the client opened. There is now room for about 1,000, and the client opens half as many. Later runs gave 79% and 83%, but of a lower best rate.
 - The first gateway capped the applications in flight and the age of its queue. The second shed load on measured delay, and had a rating, `max_per_second`. Both refused at once.
   A core that was full at 30 gave at most 3.7 at an offered 45 to 70, and stayed on time only if it was rated at a fifth of its capacity.
+
+## A slow gateway is not a full one
+The Rust client took any standing delay of 30 ms over its fastest reply for a queue. With slow disks it lowered its limit, saw no gain, and lowered it again, until it shed 90% of applications.
+
+A queue grows until it fills the limit or nears the deadline, so the limit now falls only then. And a queue shortens when less is sent. If halving the limit has not taken a third off the replies, that wait becomes the new baseline.
+A gateway could instead state its own queue in each reply, but that would miss the queues in its sockets and in a proxy. The Python client never judged by waits, and is unchanged.
+
+The simulation in `balancer.rs` showed three wrong guesses:
+
+| what we tried | what happened |
+|---|---|
+| Compare with the reply that caused the first decrease. | The queue was still growing, so true overload passed for slowness: 77% of capacity on time, from 100%. It is now the last request sent before. |
+| One comparison for a whole run of slow replies. | A gateway that was both slow and full never got a baseline, since the first decrease had helped. Each gain now begins another. |
+| Grow the limit by a quarter in each round trip, as before. | With a delay of 90 ms and three times capacity, it overshot, and 67% to 78% were on time. Growth now adds at most a tenth of the deadline, and over 90% are. |
+
+A service that turns slower than two thirds of the deadline still costs some applications, while the client tries a lower limit.

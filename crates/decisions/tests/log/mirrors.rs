@@ -371,3 +371,18 @@ async fn a_mirror_takes_only_so_many_calls_and_another_once_one_has_ended() {
     calls.pop();
     eventually(|| call().is_some()).await;
 }
+
+#[tokio::test]
+async fn a_mirror_that_has_too_much_to_convert_holds_answers_back_until_it_has_less() {
+    let site = Site::new();
+    let log = site.unmirrored().await;
+    let _joined = site.join(&log, "mirror").await;
+    let backlog = site.path("mirror/decisions/backlog");
+    fs::File::create(&backlog).unwrap().set_len(3 << 30).unwrap();
+    // The second needs a new segment.
+    let mut both =
+        std::pin::pin!(async { (record(&log, 0..1).await.is_ok(), record(&log, 1..2).await.is_ok()) });
+    timeout(Duration::from_millis(300), &mut both).await.unwrap_err();
+    fs::remove_file(backlog).unwrap();
+    assert_eq!(both.await, (true, true));
+}
