@@ -28,7 +28,6 @@ mod id_index;
 pub mod index;
 mod joined;
 mod joiner;
-mod lanes;
 mod lines;
 mod log;
 mod mirror;

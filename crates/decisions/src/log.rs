@@ -20,13 +20,11 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Decision, DecisionId,
     converter::{Converter, RESCAN},
     disk::Disk,
-    lanes::Lanes,
     lines::{Lines, Progress},
     outbox::{Counts, Outbox},
-    records::{Group, Records, Ticket, Unavailable},
+    records::{Group, Records, Ticket},
     stream::{Origin, Stream},
     writer::Writer,
 };
@@ -60,7 +58,6 @@ pub struct Settings {
 
 pub struct Log {
     own: OwnDisk,
-    lanes: Lanes,
     latest: watch::Receiver<Option<Stream>>,
     converter: Converter,
     /// The gateway's own copy has ended for good.
@@ -89,8 +86,8 @@ impl Log {
         let ((announcer, latest), (_ticking, dropped)) = (watch::channel(None), mpsc::channel());
         let lines = Lines::new(settings, announcer.clone());
         let own = OwnDisk { folder, lines: lines.clone(), segment_finished: Arc::default() };
-        let (lanes, stopped) = (Lanes::default(), CancellationToken::new());
-        let log = Self { own: own.clone(), lanes, latest, converter, stopped: stopped.clone(), _ticking };
+        let stopped = CancellationToken::new();
+        let log = Self { own: own.clone(), latest, converter, stopped: stopped.clone(), _ticking };
         thread::Builder::new().name("decision-log".into()).spawn(move || {
             let _until_the_copy_ends = (announcer, stopped.drop_guard());
             own.keep_writing();
@@ -108,15 +105,10 @@ impl Log {
 
     /// Sends the records to every copy, and never waits. Tickets that succeed do so in the order of these calls.
     pub fn append(&self, records: &Records) -> Ticket {
-        append(&self.own.lines, records)
-    }
-
-    /// Appends the decisions together with those of the other tasks that are ready on this thread.
-    pub async fn record<'a>(
-        &self,
-        decisions: impl Iterator<Item = Decision<'a>>,
-    ) -> Result<DecisionId, Unavailable> {
-        self.lanes.record(&self.own.lines, decisions).await
+        let (group, ticket) = Group::of(records);
+        let (rows, bytes) = (group.rows, group.bytes.len() as u64);
+        self.own.lines.run(|sequencer, world| sequencer.append(group, rows, bytes, world));
+        ticket
     }
 
     pub fn counts(&self) -> &Counts {
@@ -178,13 +170,6 @@ impl Drop for Log {
     fn drop(&mut self) {
         self.own.lines.abandon();
     }
-}
-
-pub fn append(lines: &Lines, records: &Records) -> Ticket {
-    let (group, ticket) = Group::of(records);
-    let (rows, bytes) = (group.rows, group.bytes.len() as u64);
-    lines.run(|sequencer, world| sequencer.append(group, rows, bytes, world));
-    ticket
 }
 
 impl OwnDisk {

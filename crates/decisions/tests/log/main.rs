@@ -164,6 +164,18 @@ fn decision(customer_id: &str) -> Decision<'_> {
     }
 }
 
+trait Record {
+    fn record<'a>(&self, decisions: impl Iterator<Item = Decision<'a>>) -> decisions::Ticket;
+}
+
+impl Record for Log {
+    fn record<'a>(&self, decisions: impl Iterator<Item = Decision<'a>>) -> decisions::Ticket {
+        let mut records = decisions::Records::default();
+        decisions.for_each(|decision| records.push(&decision));
+        self.append(&records)
+    }
+}
+
 async fn record(log: &Log, customers: Range<u64>) -> Result<(), Unavailable> {
     let customers: Vec<_> = customers.map(|customer| customer.to_string()).collect();
     log.record(customers.iter().map(|customer| decision(customer))).await.map(drop)
@@ -263,15 +275,6 @@ async fn each_decision_is_found_by_its_own_id_whatever_shared_its_sync() {
             Vec::from_iter(found.iter().map(|row| json!([row["application_id"], row["decision_id"]])));
         assert_eq!((found, gaps), (vec![json!([application, id])], vec![]));
     }
-}
-
-#[tokio::test]
-async fn answers_that_wait_together_share_one_sync() {
-    let site = Site::new();
-    let log = site.start(&[]).await;
-    futures::future::try_join_all((0..25).map(|at| record(&log, at..at + 1))).await.unwrap();
-    stop(log).await;
-    assert_eq!((site.settings.counts.syncs.get(), site.logged().await), (1, whole(0..25)));
 }
 
 #[tokio::test]
