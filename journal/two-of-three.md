@@ -35,7 +35,12 @@ A torn write looks just like damage to an acknowledged one, and we prefer a fals
 
 ## Speed
 
-@@SPEED
+### Mirrors that only append
+
+A mirror must still be able to mend a store that has been put back. It could keep its raw segments, which are larger and hold the stream's secret. It fetches the gateway's file from the store instead, which also shows that the file arrived intact.
+
+`bench/mirror.rs` plays six million decisions with random IDs to one real mirror, over TLS. In three runs at a load of about 70, it synced 7.4, 7.4 and 6.9 million a second.
+With the fetching that is 4.4, 4.1 and 3.2 million, at 0.32 to 0.34 µs of processor each. The target was 3 million. These are bursts of two seconds, so a lasting rate needs a disk that takes about 150 bytes for each.
 
 ### A new segment
 
