@@ -42,9 +42,9 @@ pub async fn outlast_presence() {
     sleep(PRESENCE).await;
 }
 
-/// Each consortium is two dozen processes, so only a few run at once.
+/// Each consortium is two dozen processes, which mostly wait, so one runs for every two cores.
 static TURNS: LazyLock<Semaphore> =
-    LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from).div_ceil(4)));
+    LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2)));
 
 pub async fn turn() -> SemaphorePermit<'static> {
     TURNS.acquire().await.unwrap()
