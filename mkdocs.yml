@@ -16,6 +16,7 @@ nav:
   - docs/glossary.md
   - Risk officer:
       - docs/promises.md
+      - docs/top-layers.md
       - docs/policies.md
       - docs/reports.md
       - docs/explanations.md
