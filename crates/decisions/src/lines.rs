@@ -106,6 +106,11 @@ impl Lines {
         Self(Arc::new(Mutex::new(State { sequencer, world })))
     }
 
+    /// Has the decisions so far go to the store now, and not when their file is due.
+    pub fn finish_segment(&self) {
+        self.0.lock().sequencer.finish_segment();
+    }
+
     /// Keeps one mirror supplied until its call ends. `call` is given the entries, and returns the replies.
     pub async fn feed<Replies, Calling>(&self, call: impl FnOnce(Entries) -> Calling) -> Result<(), Status>
     where

@@ -14,7 +14,10 @@ use cluster::{
     ledger::{Ledger, LedgerError, Revision},
     store::{Store, StoreConfig},
 };
-use control::ledger::streams::{self, Note};
+use control::ledger::{
+    keys::LOG_CALL,
+    streams::{self, Call, Note},
+};
 use decisions::{Counts, Lines, Origin, Progress, Records, Settings, Stream};
 use tokio::{task::JoinHandle, time::timeout};
 
@@ -108,13 +111,22 @@ impl Log {
 
     async fn keep_entering(&self, ledger: &Ledger) -> Infallible {
         let mut begun = self.log.stream();
+        let mut calls = ledger.changes(&[LOG_CALL]);
+        let mut call = Call::default();
         loop {
             let (mut noted, began) = (BTreeMap::new(), Instant::now());
             while began.elapsed() < limits::ANNOUNCE_EVERY {
-                if let Err(error) = self.enter(ledger, &mut noted).await {
+                let last = streams::last_call(ledger).await.unwrap_or(call);
+                if std::mem::replace(&mut call, last) != call && call.is_hurried {
+                    self.log.lines().finish_segment();
+                }
+                if let Err(error) = self.enter(ledger, call, &mut noted).await {
                     tracing::warn!("cannot tell the ledger how far the log has come: {error:#}");
                 }
-                timeout(limits::ANNOUNCE_RETRY, begun.changed()).await.ok();
+                tokio::select! {
+                    Ok(()) = begun.changed() => {}
+                    () = calls.wait(limits::ANNOUNCE_RETRY) => {}
+                }
             }
         }
     }
@@ -184,10 +196,15 @@ impl Log {
     }
 
     /// Enters what has changed since it was `noted`. The oldest goes first, since the last entry is the open stream.
-    async fn enter(&self, ledger: &Ledger, noted: &mut BTreeMap<Stream, Note>) -> Result<(), LedgerError> {
+    async fn enter(
+        &self,
+        ledger: &Ledger,
+        call: Call,
+        noted: &mut BTreeMap<Stream, Note>,
+    ) -> Result<(), LedgerError> {
         for Progress { stream, logged, ended } in self.log.progress() {
             let stored = self.log.stored(&stream).await;
-            let note = Note { gateway: self.gateway.clone(), logged, stored, ended };
+            let note = Note { gateway: self.gateway.clone(), logged, stored, ended, call: call.revision };
             if noted.get(&stream) != Some(&note) {
                 streams::enter(ledger, &stream.to_string(), &note).await?;
             }
@@ -204,6 +221,8 @@ impl Log {
         if timeout(limits::LOG_FLUSH_TIMEOUT, shipping).await.is_err() {
             tracing::warn!("decisions stay on this node's disk until it starts again");
         }
-        timeout(limits::LAST_ANNOUNCE_TIMEOUT, self.enter(ledger, &mut BTreeMap::new())).await.ok();
+        timeout(limits::LAST_ANNOUNCE_TIMEOUT, self.enter(ledger, Call::default(), &mut BTreeMap::new()))
+            .await
+            .ok();
     }
 }

@@ -17,16 +17,19 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     heartbeat::Heartbeat,
-    keys::{HEARTBEATS, LOG_DAYS, LOG_STREAMS},
+    keys::{HEARTBEATS, LOG_CALL, LOG_DAYS, LOG_STREAMS},
 };
+use crate::clock;
 
 /// Beyond this many, the oldest go once they are in their day's list. That is more than a year of streams for ten gateways.
 const KEPT_ENTRIES: usize = 4096;
 /// Beyond this many they go even if the store takes no list, since a full ledger would stop everything.
 const MAX_ENTRIES: usize = 2 * KEPT_ENTRIES;
-/// A gateway whose heartbeat does not change for this long is taken to have stopped.
+/// A gateway that does not answer a call for this long is taken to have stopped.
 const SILENCE: Duration = Duration::from_secs(3);
-const POLL: Duration = Duration::from_millis(100);
+const POLL: Duration = Duration::from_millis(20);
+/// The value of a call that also wants every decision so far to be sent to the store at once.
+const HURRY: &[u8] = b"hurry";
 
 pub struct Listed {
     pub stream: String,
@@ -34,6 +37,8 @@ pub struct Listed {
     pub open: bool,
     pub logged: u64,
     pub stored: u64,
+    /// Since its gateway last spoke of it, which it does every minute until the end. By two wall clocks, so only a hint.
+    pub age: Duration,
 }
 
 /// What a gateway says of one of its streams.
@@ -46,10 +51,40 @@ pub struct Note {
     /// The gateway has left the stream, so `logged` is final.
     #[serde(default)]
     pub ended: bool,
+    /// The revision of the last [`call`] that the gateway had read before it counted.
+    #[serde(default)]
+    pub call: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Dated<N> {
+    #[serde(flatten)]
+    note: N,
+    #[serde(default)]
+    at_unix_ms: u64,
+}
+
+/// The last [`call`].
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Call {
+    pub revision: u64,
+    pub is_hurried: bool,
+}
+
+pub async fn last_call(ledger: &Ledger) -> Result<Call, LedgerError> {
+    let call = |entry: Entry| Call { revision: entry.revision.0 as u64, is_hurried: entry.value == HURRY };
+    Ok(ledger.get(LOG_CALL).await?.map(call).unwrap_or_default())
 }
 
 pub async fn enter(ledger: &Ledger, stream: &str, note: &Note) -> Result<(), LedgerError> {
-    ledger.put(&format!("{LOG_STREAMS}{stream}"), wire::json(note), &[]).await.map(drop)
+    ledger
+        .put(
+            &format!("{LOG_STREAMS}{stream}"),
+            wire::json(&Dated { note, at_unix_ms: clock::unix_ms() }),
+            &[],
+        )
+        .await
+        .map(drop)
 }
 
 /// The names of the streams that the ledger knew.
@@ -96,35 +131,51 @@ pub async fn enter_list(
     Ok(ledger.put(&key, wire::json(&list), &[(&key, at)]).await?.is_some())
 }
 
-/// Takes a second or so, to see which gateways are running.
 pub async fn list(ledger: &Ledger) -> Result<Vec<Listed>, LedgerError> {
-    let mut running = running_gateways(ledger).await?;
-    let listed = |entry: &Entry| {
-        let Note { gateway, logged, stored, ended } = wire::document(&entry.value).unwrap_or_default();
-        let gateway = running.iter().position(|beat| gateway == beat.name);
-        Listed {
-            stream: name(entry),
-            open: gateway.map(|at| running.swap_remove(at)).is_some() && !ended,
-            logged,
-            stored,
-        }
-    };
-    Ok(newest_first(ledger).await?.iter().map(listed).collect())
+    call(ledger, false, async |_| false).await
 }
 
-/// Those whose heartbeats change while we watch. That needs no clock but ours, and leaves out one that has
-/// only just died.
-async fn running_gateways(ledger: &Ledger) -> Result<Vec<Heartbeat>, LedgerError> {
-    let prefix = format!("{HEARTBEATS}{}/", Role::Gateway);
-    let (before, deadline) = (ledger.list(&prefix).await?, Instant::now() + SILENCE);
+/// Has every running gateway count its answers, so that the streams' counts cover all that were given before this call.
+///
+/// A gateway is running if it answers, which needs no clock. The clocks only spare the wait for one whose heartbeat is
+/// old, and then only if its last stream has ended, or `is_closed` in the store.
+pub async fn call(
+    ledger: &Ledger,
+    is_hurried: bool,
+    is_closed: impl AsyncFn(&Listed) -> bool,
+) -> Result<Vec<Listed>, LedgerError> {
+    let called = ledger.put(LOG_CALL, if is_hurried { HURRY } else { b"count" }.into(), &[]).await?;
+    let (called, deadline) = (called.map_or(0, |revision| revision.0 as u64), Instant::now() + SILENCE);
     loop {
-        sleep(POLL).await;
-        let mut beats = ledger.list(&prefix).await?;
-        let known = beats.len();
-        beats.retain(|beat| !before.iter().any(|old| old.key == beat.key && old.revision == beat.revision));
-        if beats.len() == known || Instant::now() >= deadline {
-            return Ok(beats.iter().filter_map(Heartbeat::of).collect());
+        let (mut listed, mut latest) = (Vec::new(), BTreeMap::new());
+        for entry in newest_first(ledger).await? {
+            let Dated { note: Note { gateway, logged, stored, ended, call }, at_unix_ms } =
+                wire::document(&entry.value).unwrap_or_default();
+            let age = Duration::from_millis(clock::unix_ms().saturating_sub(at_unix_ms));
+            let is_latest = latest.entry(gateway).or_insert((listed.len(), ended)).0 == listed.len();
+            listed.push(Listed {
+                stream: name(&entry),
+                open: is_latest && !ended && call >= called,
+                logged,
+                stored,
+                age,
+            });
         }
+        let mut is_awaited = false;
+        for beat in
+            ledger.list(&format!("{HEARTBEATS}{}/", Role::Gateway)).await?.iter().filter_map(Heartbeat::of)
+        {
+            is_awaited |= match latest.get(&beat.name).map(|&(at, ended)| (&listed[at], ended)) {
+                Some((stream, _)) if stream.open => false,
+                _ if beat.age() < SILENCE => true,
+                Some((stream, false)) => !is_closed(stream).await,
+                _ => false,
+            };
+        }
+        if !is_awaited || Instant::now() >= deadline {
+            return Ok(listed);
+        }
+        sleep(POLL).await;
     }
 }
 

@@ -71,6 +71,15 @@ impl Operator {
         Ok(streams::list(&self.ledger).await?)
     }
 
+    /// See [`streams::call`].
+    pub async fn call_log_streams(
+        &self,
+        is_hurried: bool,
+        is_closed: impl AsyncFn(&streams::Listed) -> bool,
+    ) -> Result<Vec<streams::Listed>, ReadError> {
+        Ok(streams::call(&self.ledger, is_hurried, is_closed).await?)
+    }
+
     /// For the days of older streams, the digests of their lists. Ask for these after the streams, so that none falls between.
     pub async fn log_lists(&self) -> Result<Vec<(chrono::NaiveDate, charter::Digest)>, ReadError> {
         Ok(streams::lists(&self.ledger).await?.into_iter().map(|(day, (list, _))| (day, list)).collect())

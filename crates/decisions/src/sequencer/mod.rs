@@ -73,6 +73,8 @@ pub enum Place {
 pub struct Sequencer<S, G> {
     timeout: Duration,
     file_every: Duration,
+    /// Somebody is waiting for the open segment's file.
+    is_hurried: bool,
     /// The sum of the ticks.
     now: Duration,
     lines: Lines,
@@ -148,7 +150,22 @@ struct Pending<G> {
 impl<S, G> Sequencer<S, G> {
     pub fn new(timeout: Duration, file_every: Duration) -> Self {
         let (now, lines, streams, next, patient_until) = Default::default();
-        Self { timeout, file_every, now, lines, streams, next, waiting: Groups::new(), patient_until }
+        Self {
+            timeout,
+            file_every,
+            is_hurried: false,
+            now,
+            lines,
+            streams,
+            next,
+            waiting: Groups::new(),
+            patient_until,
+        }
+    }
+
+    /// The open segment ends at the next tick, if it has any decisions.
+    pub fn finish_segment(&mut self) {
+        self.is_hurried = self.serving().is_some_and(|stream| stream.sent > stream.segment.0);
     }
 
     pub fn is_serving(&self) -> bool {
@@ -360,7 +377,9 @@ impl<S, G> Sequencer<S, G> {
                 self.lines.send(stream, Step::Release, (self.now, 0), effects);
             }
             let (rows, age) = (stream.sent - stream.segment.0, self.now - stream.segment.1);
-            if !stream.owes_release && rows > 0 && (rows >= FULL_SEGMENT_ROWS || age >= self.file_every) {
+            let is_due = rows >= FULL_SEGMENT_ROWS || age >= self.file_every || self.is_hurried;
+            if !stream.owes_release && rows > 0 && is_due {
+                self.is_hurried = false;
                 self.lines.send(stream, Step::Rotate, (self.now, 0), effects);
                 (stream.segment, stream.owes_release) = ((stream.sent, self.now), true);
                 continue;

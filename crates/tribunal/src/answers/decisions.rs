@@ -1,11 +1,12 @@
 //! `tribunal decisions`.
 
-use std::{fs::File, io, path::PathBuf, time::Duration};
+use std::{collections::BTreeMap, fs::File, io, path::PathBuf, time::Duration};
 
 use anyhow::Context;
 use charter::CustomerId;
 use clap::{ArgGroup, Args};
 use cluster::files::Readers;
+use control::ledger::streams::Listed;
 use decisions::{Day, DecisionId, Search, Stream, Witnessed, has_arrived};
 use futures::future::join_all;
 use model::offer::Action;
@@ -17,13 +18,15 @@ use crate::common::{Target, write_whole};
 pub const NO_APPLICATIONS: &str = "the decision log has no application yet. \
     What was asked with the operator's token, as by `score` and `load`, does not count";
 const LEDGER_PATIENCE: Duration = Duration::from_secs(10);
-/// A gateway tells the ledger within this time how many decisions it has logged.
-const NOTED_WITHIN: Duration = Duration::from_millis(1500);
 const STORE_PATIENCE: Duration = Duration::from_secs(20);
-const STORE_POLL: Duration = Duration::from_millis(200);
+/// A silent store must leave the ledger most of its time.
+const GLANCE: Duration = Duration::from_millis(500);
+const STORE_POLL: Duration = Duration::from_millis(50);
 /// The latest streams may have only just ended, so their closing records are given this long to come.
 const CLOSING_PATIENCE: Duration = Duration::from_secs(3);
 const AWAITED_CLOSINGS: usize = 64;
+/// Only `--check` waits for older ones, or one lasting gap would slow every look-up.
+const LATELY: Duration = Duration::from_mins(2);
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("chosen").multiple(true).args(["customer", "application_id", "decision"])))]
@@ -60,7 +63,7 @@ impl Decisions {
     pub async fn run(self) -> anyhow::Result<()> {
         let store = self.cluster.store()?;
         let witnessed = match self.check {
-            true => wait_for_the_store(&self.cluster).await.context(
+            true => wait_for_the_store(&self.cluster, Duration::MAX).await.context(
                 "only the ledger can say whether the log is complete, so start it and check again",
             )?,
             false if self.receipt => witnessed_up_to_now(&self.cluster).await,
@@ -77,7 +80,9 @@ impl Decisions {
                 eprintln!("wrote {rows} decisions to {}", out.display());
                 coverage
             }
-            None if check => search.check_live(&store, async || wait_for_the_store(&cluster).await).await?,
+            None if check => {
+                search.check_live(&store, async || wait_for_the_store(&cluster, Duration::MAX).await).await?
+            }
             None if receipt => {
                 let (records, coverage) = logged::find(&search, &store).await?;
                 to_prove = Some(records);
@@ -115,12 +120,12 @@ impl Decisions {
 
 /// The streams that the ledger knows of. If it cannot be read, there is a warning.
 async fn witnessed(cluster: &Target) -> Witnessed {
-    read_ledger(cluster).await.unwrap_or_else(without_the_ledger)
+    read_ledger(cluster, false).await.map_or_else(without_the_ledger, |(witnessed, _)| witnessed)
 }
 
 /// The same, once the store has what the gateways had answered before this call. What does not come is a gap.
 pub async fn witnessed_up_to_now(cluster: &Target) -> Witnessed {
-    wait_for_the_store(cluster).await.unwrap_or_else(without_the_ledger)
+    wait_for_the_store(cluster, LATELY).await.unwrap_or_else(without_the_ledger)
 }
 
 fn without_the_ledger(error: anyhow::Error) -> Witnessed {
@@ -128,23 +133,36 @@ fn without_the_ledger(error: anyhow::Error) -> Witnessed {
     Witnessed::default()
 }
 
-async fn read_ledger(cluster: &Target) -> anyhow::Result<Witnessed> {
+/// Also returns each stream's [age](Listed::age).
+async fn read_ledger(
+    cluster: &Target,
+    is_hurried: bool,
+) -> anyhow::Result<(Witnessed, BTreeMap<Stream, Duration>)> {
     let (operator, mut witnessed) = (cluster.operator()?, Witnessed::default());
-    for listed in timeout(LEDGER_PATIENCE, operator.log_streams()).await.context("it is not answering")?? {
+    let (store, mut ages) = (cluster.store()?, BTreeMap::new());
+    let is_closed = async |listed: &Listed| {
+        let Ok(stream) = listed.stream.parse() else { return false };
+        matches!(timeout(GLANCE, has_arrived(&store, &stream, listed.logged, false)).await, Ok(Ok(true)))
+    };
+    for listed in timeout(LEDGER_PATIENCE, operator.call_log_streams(is_hurried, is_closed))
+        .await
+        .context("it is not answering")??
+    {
         let stream: Stream = listed.stream.parse()?;
         witnessed.open.extend(listed.open.then(|| (stream.clone(), listed.stored)));
         witnessed.logged.insert(stream.clone(), listed.logged);
+        ages.insert(stream.clone(), listed.age);
         witnessed.begun.insert(stream);
     }
     witnessed
         .lists
         .extend(timeout(LEDGER_PATIENCE, operator.log_lists()).await.context("it is not answering")??);
-    Ok(witnessed)
+    Ok((witnessed, ages))
 }
 
-async fn wait_for_the_store(cluster: &Target) -> anyhow::Result<Witnessed> {
-    sleep(NOTED_WITHIN).await;
-    let (store, before) = (cluster.store()?, read_ledger(cluster).await?);
+/// It also waits for the closing records of streams that have ended so `lately`.
+async fn wait_for_the_store(cluster: &Target, lately: Duration) -> anyhow::Result<Witnessed> {
+    let (store, before) = (cluster.store()?, read_ledger(cluster, true).await?.0);
     let arrival = async |stream: &Stream, logged: u64, open: bool| {
         let wait = async {
             while !has_arrived(&store, stream, logged, open).await.unwrap_or(false) {
@@ -160,11 +178,12 @@ async fn wait_for_the_store(cluster: &Target) -> anyhow::Result<Witnessed> {
     join_all(open.map(|(stream, &logged)| arrival(stream, logged, true))).await;
 
     // Streams may have begun and ended in the meantime. What has been answered since is not due yet.
-    let mut now = read_ledger(cluster).await?;
+    let (mut now, ages) = read_ledger(cluster, false).await?;
     for (stream, due) in &mut now.open {
         *due = before.logged.get(stream).map_or(*due, |&logged| logged.max(*due));
     }
-    let ended = now.logged.iter().rev().filter(|(stream, _)| !now.open.contains_key(stream));
+    let ended =
+        now.logged.iter().rev().filter(|(stream, _)| !now.open.contains_key(stream) && ages[stream] < lately);
     join_all(ended.take(AWAITED_CLOSINGS).map(|(stream, &logged)| arrival(stream, logged, false))).await;
     Ok(now)
 }

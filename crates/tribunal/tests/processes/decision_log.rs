@@ -365,6 +365,21 @@ async fn a_decision_id_names_the_one_record_of_an_application_that_was_repeated_
     );
 }
 
+#[tokio::test]
+async fn explain_finds_the_decision_of_a_moment_ago_long_before_its_file_is_due() {
+    let hourly = |it: &mut local::Settings| (it.replicas, it.limits.log_every_ms) = (1, 3_600_000);
+    let consortium = Consortium::up_with(small_world(), hourly).await;
+    consortium.train().await;
+    let (path, body) = requests(consortium.customers()[0].as_str(), "A-1")[0].clone();
+    for _ in 0..3 {
+        let told: Answer =
+            serde_json::from_slice(&consortium.client().post(0, path, body.clone()).await.unwrap().1)
+                .unwrap();
+        let explained: Answer = consortium.json(&["explain", "--application-id", "A-1"]).await;
+        assert_eq!(explained.decision_id, told.decision_id);
+    }
+}
+
 /// One application, in each of the four ways to send it.
 fn requests(customer: &str, id: &str) -> [(&'static str, Bytes); 4] {
     let application = json!({"customer_id": customer, "application_id": id});

@@ -196,6 +196,11 @@ async fn explain_passes_over_no_later_answer_in_silence() {
     let slow_log = |it: &mut local::Settings| (it.replicas, it.limits.log_every_ms) = (1, 3_600_000);
     let consortium = Consortium::up_with(small_world(), slow_log).await;
     consortium.train().await;
+    // `explain` has the gateway send its file at once, so the store is made to refuse that.
+    let streams = consortium.operator().log_streams().await.unwrap();
+    let stream = &streams.iter().find(|it| it.open).unwrap().stream;
+    let day = consortium.cluster.store("bank").join(format!("decisions/day={}", &stream[..10]));
+    fs::create_dir_all(&day).and_then(|()| fs::write(day.join(stream), "not a folder")).unwrap();
     let explain = ["explain", "--application-id", "A-000"];
     ask(&consortium, &mut Vec::new()).await;
     let customer = consortium.customers()[0].to_string();
@@ -209,6 +214,7 @@ async fn explain_passes_over_no_later_answer_in_silence() {
 
     // The mirror then sends the store what it has.
     consortium.kill(GATEWAY).await;
+    fs::remove_file(day.join(stream)).unwrap();
     eventually("explain tells of the refusal", async || {
         let explained = consortium.command(&explain).await;
         explained.status.success()
