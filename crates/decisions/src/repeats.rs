@@ -86,22 +86,26 @@ impl Repeats {
             let mut bytes = Vec::new();
             file.rewind()?;
             file.get_mut().read_to_end(&mut bytes)?;
-            let mut reader = rmp_serde::Deserializer::from_read_ref(&bytes);
-            let mut places = HashMap::new();
-            let mut last = Vec::<Logged>::new();
-            for _ in 0..answers {
-                let answer = Logged::deserialize(&mut reader)?;
-                let place = *places.entry(application(&answer)).or_insert(last.len());
-                match last.get_mut(place) {
-                    None => last.push(answer),
-                    Some(earlier) if answer.supersedes(&earlier.place::<&str>()) => *earlier = answer,
-                    Some(_) => {}
-                }
-            }
-            last.into_iter().try_for_each(&mut take)?;
+            last_of_each(&bytes, answers)?.into_iter().try_for_each(&mut take)?;
         }
         Ok(())
     }
+}
+
+fn last_of_each(part: &[u8], answers: usize) -> Result<Vec<Logged<'_>>> {
+    let mut reader = rmp_serde::Deserializer::from_read_ref(part);
+    let mut places = HashMap::with_capacity(answers);
+    let mut last = Vec::<Logged>::with_capacity(answers);
+    for _ in 0..answers {
+        let answer = Logged::deserialize(&mut reader)?;
+        let place = *places.entry(application(&answer)).or_insert(last.len());
+        match last.get_mut(place) {
+            None => last.push(answer),
+            Some(earlier) if answer.supersedes(&earlier.place::<&str>()) => *earlier = answer,
+            Some(_) => {}
+        }
+    }
+    Ok(last)
 }
 
 #[cfg(test)]
