@@ -44,3 +44,15 @@ The last check was a read and then a write. A bank could have asked a member's t
 Our stores have no compare-and-swap, so a trainer now writes its claim under the manifest's digest and then lists the claims. In a race, one at least sees the other and refuses.
 
 A member could also hand over a crown that it had no openings for, and so be missing for chosen customers all day. The bank now sees every opening before anyone signs.
+
+## Making them quicker
+A receipt hashed 1,024 leaves of each of six seals, of which its proofs show 32. A gateway now remembers the 32 hashes of each page's chunks, in a kilobyte, and a proof hashes only its own chunk.
+The bytes are the same. Keeping every leaf would have taken 192 bytes a customer. This takes 6, and at most 64 MiB a seal. Half of what was left went on searching the proofs' digits for characters to escape, so they are now written raw.
+The last signed head is remembered too, which saves reading the store. We did not time that.
+
+In `bench/decisions.py`, with 500,000 customers on a very busy machine, a receipt took 1,187 to 1,233 µs of a 4.0.0 gateway. The first change gave 703 to 816, and both 318 to 353, each in a build less optimised than a release.
+That is 0.13 to 0.15 of a plain answer's rate, where it was 0.03 to 0.04. But plain answers are dear at the benchmark's 64 connections, and beside a gateway at its peak the ratio is far lower.
+
+## After the fact
+`decisions --receipt` replays a kept version to the decision's revision. An answer from before its version's first change names a revision whose entry goes with the version before.
+Keeping those entries would keep erased rows. So such a receipt cites a later head, which says where the version's changes begin.
