@@ -38,8 +38,12 @@ async fn main() -> Result<()> {
     std::fs::write(folder.join("table.csv"), csv(0..1000)?)?;
     let binner = RowBinner::new(Preprocessing::fit(&Source::at(&folder.join("table.csv"))?, false)?);
     let open = |disk: &str| {
-        let settings =
-            Settings { bank_key: None, is_bank: false, journal_kept_for: Duration::from_hours(24) };
+        let settings = Settings {
+            bank_key: None,
+            own_key: None,
+            is_bank: false,
+            journal_kept_for: Duration::from_hours(24),
+        };
         UpdateLog::open(Surroundings::real(store.clone(), &folder.join(disk)), settings)
     };
     let (log, peer) = (open("writer").await, open("peer").await);

@@ -37,8 +37,9 @@ pub(crate) struct Journal {
     last_file: u64,
     /// If the last file may be added to: when it was begun, and when it got its last [`Note`].
     filling: Option<(Duration, Duration)>,
-    /// Every batch that it has ever had or missed. Their names outlast them, so that their loss is still noticed.
+    /// Every batch that it has ever had. Their names outlast them, so that their loss is still noticed.
     named: LogCursor,
+    missed: BTreeMap<Digest, LogCursor>,
     /// The batches that are too old to be copied again.
     pub expired: BatchSet,
     /// What the files hold.
@@ -60,6 +61,7 @@ struct Note {
     uptime: Duration,
     named: LogCursor,
     expired: BatchSet,
+    missed: BTreeMap<Digest, LogCursor>,
 }
 
 impl Journal {
@@ -76,6 +78,7 @@ impl Journal {
             last_file: numbers.last().copied().unwrap_or(0),
             filling: None,
             named: LogCursor::EMPTY,
+            missed: BTreeMap::new(),
             expired: BatchSet::default(),
             batches: BatchSet::default(),
             is_failing: false,
@@ -87,10 +90,11 @@ impl Journal {
                 if let Ok((label, _)) = Layout::read(&record).and_then(|layout| layout.label(&record)) {
                     file.batches.add(&label.batches);
                     file.filled = journal.earlier_uptime;
-                } else if let Ok(Note { uptime, named, expired }) = decode(&record) {
+                } else if let Ok(Note { uptime, named, expired, missed }) = decode(&record) {
                     journal.earlier_uptime = journal.earlier_uptime.max(uptime);
                     journal.named = journal.named.union(&named);
                     journal.expired.add(&expired);
+                    journal.missed.extend(missed);
                 }
             }
             journal.files.insert(number, file);
@@ -105,14 +109,16 @@ impl Journal {
         &self.batches
     }
 
-    pub fn named(&self) -> &LogCursor {
-        &self.named
+    /// All that it has had, and what was missed under this key of the member's.
+    pub fn named(&self, key: Digest) -> LogCursor {
+        self.named.union(self.missed.get(&key).unwrap_or(&LogCursor::EMPTY))
     }
 
     /// Remembers that these batches have existed, if the disk allows.
-    pub async fn name(&mut self, batches: &LogCursor) {
-        if !self.named.covers(batches) {
-            self.named = self.named.union(batches);
+    pub async fn note_missed(&mut self, key: Digest, batches: &LogCursor) {
+        let missed = self.missed.entry(key).or_default();
+        if !missed.covers(batches) {
+            *missed = missed.union(batches);
             self.append(Vec::new()).await.ok();
         }
     }
@@ -131,7 +137,14 @@ impl Journal {
         self.last_file += u64::from(filling.is_none());
         let noted =
             filling.map(|(_, noted)| noted).filter(|&noted| now < noted + NOTE_EVERY && !objects.is_empty());
-        let note = || encode(&Note { uptime: now, named: self.named.clone(), expired: self.expired.clone() });
+        let note = || {
+            encode(&Note {
+                uptime: now,
+                named: self.named.clone(),
+                expired: self.expired.clone(),
+                missed: self.missed.clone(),
+            })
+        };
         let records = noted.is_none().then(note).into_iter().chain(objects.iter().map(|it| it.bytes.clone()));
         let records = Vec::from_iter(records);
         let bytes = work(records.iter().map(Bytes::len).sum(), move || frame(&records)).await;

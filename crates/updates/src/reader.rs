@@ -79,10 +79,6 @@ impl Reader {
     pub async fn look(&self, depth: Depth, journal: &BatchSet, last_look: Option<Duration>) -> Result<()> {
         if !self.stock.lock().has_looked {
             self.load_saved_index().await?;
-            for name in self.store.list(shelf::MISSED).await? {
-                let bytes = self.store.get(&name).await?.unwrap_or_default();
-                self.index.write().name(&decode(&bytes).unwrap_or_default());
-            }
         }
         let (mut rounds, mut gone) = (0, Gone::default());
         for _ in 0..ATTEMPTS {

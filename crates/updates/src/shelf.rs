@@ -6,7 +6,7 @@
 //! updates/packs/POSITION-DIGEST          many batches as one
 //! updates/index                          saves reading the packs
 //! updates/owed/DIGEST                    a note of batches put back, which no batch has yet
-//! updates/missed/RANDOM                  names the batches that one process has found to be lost
+//! updates/missed/KEY/RANDOM              names the batches that one process has found to be lost
 //! updates/waits                          how long IDs and strangers' rows have waited
 //! updates/dead/VERSION/DIGEST            the rows that no later version can have used
 //! updates/expired                        the oldest version whose decisions can still be explained

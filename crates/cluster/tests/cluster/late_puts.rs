@@ -161,7 +161,8 @@ async fn a_damaged_vote_is_named_and_never_published() {
 #[tokio::test]
 async fn a_batch_that_lands_after_its_writer_has_given_up_overwrites_none_and_is_no_loss() {
     let ((server, store), disk) = (start(), TempDir::new().unwrap());
-    let settings = Settings { bank_key: None, is_bank: true, journal_kept_for: Duration::from_hours(24) };
+    let settings =
+        Settings { bank_key: None, own_key: None, is_bank: true, journal_kept_for: Duration::from_hours(24) };
     let log = UpdateLog::open(Surroundings::real(store.clone(), disk.path()), settings).await;
     let [first, second] = ["ann", "bob"].map(|customer| {
         let sign = |name, customers, _| Erasure::sign(name, customers, [].into(), &Secret::new([0; 32]));

@@ -352,9 +352,11 @@ impl Nights {
     async fn log(&self) -> UpdateLog {
         let surroundings =
             Surroundings::real(self.archive.store.clone(), &self.folder.path().join("journal"));
-        let log =
-            UpdateLog::open(surroundings, Settings { is_bank: true, bank_key: None, journal_kept_for: DAY })
-                .await;
+        let log = UpdateLog::open(
+            surroundings,
+            Settings { is_bank: true, bank_key: None, own_key: None, journal_kept_for: DAY },
+        )
+        .await;
         log.look().await.unwrap();
         log
     }

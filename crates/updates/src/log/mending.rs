@@ -57,15 +57,22 @@ impl UpdateLog {
             return Ok(());
         }
         if let Ok(mut journal) = self.journal.try_lock() {
-            journal.name(&gaps).await;
+            journal.note_missed(self.own_key, &gaps).await;
         }
-        let own = || (format!("{MISSED}/{:016x}", self.clock.random()), <_>::default());
+        let own = || (format!("{MISSED}/{:.16}/{:016x}", self.own_key, self.clock.random()), <_>::default());
         let (object, named) = writer.missed.get_or_insert_with(own);
         let is_mounted = (self.guard.lock())();
         if !named.covers(&gaps) && is_mounted.await {
             let all = named.union(&gaps);
             self.reader.store.put(object, encode(&all)).await?;
             *named = all;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn recall_gaps(&self) -> Result<()> {
+        for name in self.reader.store.list(&format!("{MISSED}/{:.16}", self.own_key)).await? {
+            self.show(&decode(&self.reader.store.get(&name).await?.unwrap_or_default()).unwrap_or_default());
         }
         Ok(())
     }

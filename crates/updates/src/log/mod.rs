@@ -20,7 +20,7 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use charter::{Erasure, LogCursor, PublicKey, Register};
+use charter::{Digest, Erasure, LogCursor, PublicKey, Register};
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLockReadGuard};
 use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
@@ -42,6 +42,8 @@ type Guard = dyn Fn() -> BoxFuture<'static, bool> + Send + Sync;
 pub struct Settings {
     /// The bank's present key. See [`Register::new`].
     pub bank_key: Option<PublicKey>,
+    /// The member's. A gap is remembered only under it, since a thief of an earlier one may have made the batches up.
+    pub own_key: Option<PublicKey>,
     pub is_bank: bool,
     pub journal_kept_for: Duration,
 }
@@ -71,6 +73,8 @@ pub struct UpdateLog {
     last_found: Mutex<Option<Duration>>,
     /// See [`Start::told`].
     told: AtomicU64,
+    /// The digest of [`Settings::own_key`].
+    own_key: Digest,
     clock: Arc<dyn Clock>,
     guard: Mutex<Box<Guard>>,
     changes: watch::Sender<()>,
@@ -96,6 +100,7 @@ impl UpdateLog {
     /// Reads the journal. The store is first read by [`Self::look`].
     pub async fn open(Surroundings { store, disk, clock }: Surroundings, settings: Settings) -> Self {
         let journal = Journal::open(disk, clock.clone(), settings.journal_kept_for).await;
+        let own_key = Digest::of_json(&settings.own_key);
         let register = settings.bank_key.map(Register::new).unwrap_or_default();
         Self {
             tidying: AsyncMutex::default(),
@@ -108,7 +113,8 @@ impl UpdateLog {
             found_at_start: OnceLock::new(),
             looks_begun: AtomicU64::default(),
             followed: Mutex::default(),
-            shown: journal.named().clone().into(),
+            shown: journal.named(own_key).into(),
+            own_key,
             shown_more: Notify::new(),
             last_found: Mutex::default(),
             journal: journal.into(),
@@ -192,6 +198,9 @@ impl UpdateLog {
             return Ok(());
         }
         let (number, began) = (self.looks_begun.fetch_add(1, SeqCst) + 1, self.clock.uptime());
+        if *last_good == 0 {
+            self.recall_gaps().await?;
+        }
         let shown = std::mem::take(&mut *self.shown.lock());
         if !self.index().has_named(&shown) {
             self.reader.index.write().name(&shown);

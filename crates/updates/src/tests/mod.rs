@@ -106,6 +106,7 @@ struct Member {
     store: Arc<TestStore>,
     clock: Arc<PretendClock>,
     is_bank: bool,
+    key: Option<charter::PublicKey>,
 }
 
 impl Member {
@@ -118,7 +119,12 @@ impl Member {
     async fn open(&self, disk: &Arc<PretendDisk>) -> UpdateLog {
         let surroundings =
             Surroundings { store: self.store.clone(), disk: disk.clone(), clock: self.clock.clone() };
-        let settings = Settings { bank_key: None, is_bank: self.is_bank, journal_kept_for: 7 * DAY };
+        let settings = Settings {
+            bank_key: None,
+            own_key: self.key.clone(),
+            is_bank: self.is_bank,
+            journal_kept_for: 7 * DAY,
+        };
         UpdateLog::open(surroundings, settings).await
     }
 

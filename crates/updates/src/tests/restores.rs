@@ -237,7 +237,9 @@ async fn a_gap_outlasts_all_who_showed_it_while_the_store_or_the_disk_does() {
     log.look().await.unwrap();
     let gap = Some(log.index().gap().unwrap());
     assert_eq!(member.embedder().await.index().gap(), gap);
-    assert_eq!(member.view().await.index().gap(), gap);
+    let key = Some(charter::PublicKey::of(&Secret::new([1; 32])));
+    let with_a_new_key = Member { store: member.store.clone(), key, ..Member::default() };
+    assert_eq!(with_a_new_key.on(&disk).await.index().gap(), None, "a thief may have shown it");
     member.restore(&empty);
     assert_eq!(member.on(&disk).await.index().gap(), gap);
 }
