@@ -193,7 +193,7 @@ impl<'a> Draft<'a> {
             let stream = StreamId { first_position: self.first, random: self.start.random };
             StreamEnd { stream, last: Point::start(stream), seen: LogCursor::EMPTY, repairs_from }
         });
-        let seen = self.index.seen();
+        let seen = if has_only_notes(end.stream) { self.index.seen_by_a_note() } else { self.index.seen() };
         let mut batch = Batch::new(Head {
             id: BatchId { stream: end.stream, number: end.last.number + 1 },
             follows: end.last,

@@ -109,6 +109,15 @@ impl Index {
         self.shorten_to(&self.named, usize::MAX)
     }
 
+    /// The same without the gaps, which a thief of the member's key may have made up, and which must then end with that key.
+    /// Near the size at which cursors are shortened a note names them all the same, or a cursor could omit one.
+    pub(crate) fn seen_by_a_note(&self) -> LogCursor {
+        match self.named.marks().len() <= NEWEST_STREAMS {
+            true => BatchSet::of(&self.named).without(self.gaps()).cursor(),
+            false => self.seen(),
+        }
+    }
+
     /// Whether the bank would take a batch for covered that no later one has seen.
     pub(crate) fn needs_an_empty_batch(&self) -> bool {
         self.named.marks().len() > LogCursor::MAX_STREAMS && self.seen().marks().len() > NEWEST_STREAMS

@@ -166,6 +166,9 @@ impl Intake {
     async fn no_version(&self) -> Refusal {
         match signed::highest(&self.home.store).await.map(|it| it.0) {
             Err(error) => unavailable(error),
+            // A restore may be filling the store.
+            Ok(0) if self.home.gateways().latest_version().0 > 0 => unavailable(LACKS_THE_VERSION),
+            Ok(0) if self.home.store.is_held().await.unwrap_or(true) => unavailable(LACKS_THE_VERSION),
             Ok(0) => conflict("no version is served yet; put the rows in the table, and train"),
             Ok(_) => unavailable("no gateway has told this embedder which version is served"),
         }
