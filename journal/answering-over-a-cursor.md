@@ -31,7 +31,8 @@ as it does for an erasure that the bank has lost together with its key. So the m
 ## A withdrawal at the bank
 
 By the rule, no record at the bank means an unknown customer. If that ended a sealed place, a later row would give the customer a new place under the same life, and every member's value for it would be
-its sealed row, whose cells no embedder has. So a sealed customer keeps their place, with nulls from the bank. An added one becomes unknown.
+its sealed row, whose cells no embedder has. So a sealed customer keeps their place, and the bank sends a change that names no row.
+At first gateways scored that as nulls, and could certify it. They now call the customer unknown.
 
 ## Room for new customers
 
