@@ -126,17 +126,6 @@ impl VersionTable {
             Value::Withheld => Given::Withheld,
         }
     }
-
-    /// Whether the table speaks for the customer and contains their winner, so that this version needs none of their rows.
-    pub fn settles<R: Logged>(
-        &self,
-        customer: &CustomerKey,
-        history: &History<'_, R>,
-        register: &Register,
-    ) -> bool {
-        self.hold(customer, register) == Hold::Speaks
-            && history.winner(&self.contains).is_none_or(|winner| history.is_in(&self.contains, winner))
-    }
 }
 
 /// Too few bits of a key to name anyone.
