@@ -28,7 +28,7 @@ fn every_command_in_the_documents_parses() {
 
 #[test]
 fn mistakes_are_caught_wherever_a_command_is_written() {
-    let page = "Run `tribunal score`, and not `tribunal scores` or `tribunal score --all`.\n\
+    let page = "Run `tribunal score`, and not `tribunal scores` or `tribunal score --everyone`.\n\
         ```sh\nID=$(tribunal export customers --dir d \\\n  --count many)\n\
         tribunal down --dir d | tribunal grade fit --table t  # incomplete\n```\n\
         \n    tribunal status --dir d --yaml\n";
