@@ -439,22 +439,20 @@ async fn a_late_repair_does_not_outrank_the_table_for_a_customer_whom_the_bank_a
     for customer in [late, unlisted] {
         consortium.update_with("bank", customer, safe).await;
     }
-    // The table contains these rows, and the run could not know that it should keep what the table says of them.
     let rowless = "rowless".parse().unwrap();
     consortium.update_with("bank", rowless, safe).await;
-    eventually("every member has answered", async || consortium.is_scored_in_full(rowless).await).await;
-    for customer in [early, late, unlisted] {
-        assert!(consortium.ask_each(customer).await.iter().all(|it| it.missing == ["payroll"]), "{customer}");
+    for is_last in [false, true] {
+        for customer in [rowless, early, late, unlisted] {
+            eventually("every member has answered", async || consortium.is_scored_in_full(customer).await)
+                .await;
+        }
+        let held = consortium.held_from("payroll").await;
+        assert_eq!([&held[&early.key()], &held[&late.key()]], [&held[&risky.key()]; 2]);
+        assert_eq!(held[&unlisted.key()], held[&rowless.key()], "the table is newer, and has no row");
+        if !is_last {
+            success(consortium.command(&["refresh"]).await);
+        }
     }
-
-    success(consortium.command(&["refresh"]).await);
-    eventually("payroll has answered", async || {
-        consortium.is_scored_in_full(early).await && consortium.is_scored_in_full(late).await
-    })
-    .await;
-    let held = consortium.held_from("payroll").await;
-    assert_eq!([&held[&early.key()], &held[&late.key()]], [&held[&risky.key()]; 2]);
-    assert_eq!(held[&unlisted.key()], held[&rowless.key()], "the table is newer, and has no row");
 }
 
 #[tokio::test]
