@@ -40,3 +40,16 @@ A coordinator cannot tell a restarted ledger from a restored one, nor vouch for 
 | A new connection asks the other nodes, with a random number, and answers are passed on | Chosen for coordinators (`seniority.rs`). |
 
 With etcd, each node now keeps all the servers connected, so restarting them in turn breaks nobody's continuity.
+
+# The idle cluster
+
+Pings were about three quarters of it. These are cores used by a trial of 25 nodes over 10 s, in three runs side by side, on 32 cores at a load of 240 to 390.
+
+| build | in all | gateways | embedders |
+|---|---|---|---|
+| 4.0.0, release | 0.32 to 0.35 | 0.11 to 0.12 | 0.13 to 0.14 |
+| with the watch, in the `timing` profile, which inlines less | 0.48 to 0.49 | 0.20 to 0.21 | 0.17 to 0.18 |
+| the same, with one beat for all pings, and a member's embedders taking turns | 0.33 to 0.35 | 0.12 to 0.13 | 0.10 to 0.11 |
+
+Only the last two rows are alike enough to compare, and the two changes in the last were not measured apart. We had guessed that polling the ledger mattered, but its node uses 0.03 either way: what is left there is renewals and pulses.
+A slower rate of pings would save more, but would shorten the stall that a member can have without being absent. A gateway of 5,000 customers is ready 0.2 to 0.7 s after it starts, and was in 0.2 to 0.4 s.

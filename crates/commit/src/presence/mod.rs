@@ -372,6 +372,23 @@ impl Presence {
                 && has_had(MemberSet::all(self.heard.len()), 2)
     }
 
+    /// Whether this embedder is to be pinged on this beat. Those of one member that are near, and each enough by itself,
+    /// take turns. So the member is pinged on every beat for half the cost, and one that fails loses its turns well before
+    /// the member could be absent.
+    pub fn is_due(&self, member: MemberId, address: &str, beat: u64, now: Moment) -> bool {
+        let is_enough = |latest: &Reply| {
+            now.since(latest.sent) < self.timers.ping * 5 / 2
+                && latest.unseen < self.timers.staleness / 2
+                && latest.stands_by.len() == self.versions.len()
+                && latest.overdue.is_empty()
+        };
+        let sharing = self.embedders[member.index()]
+            .iter()
+            .filter(|(_, it)| is_enough(&it.latest) && it.memory.agrees_with_ledger(self.timers.lease, now));
+        let place = sharing.clone().position(|(it, _)| it == address).filter(|_| sharing.count() > 1);
+        place.is_none_or(|place| (beat + place as u64).is_multiple_of(2))
+    }
+
     pub fn replied_within(&self, member: MemberId, address: &str, span: Duration, now: Moment) -> bool {
         self.embedders[member.index()].get(address).is_some_and(|it| now.since(it.last_reply) < span)
     }

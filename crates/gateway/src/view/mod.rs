@@ -25,8 +25,9 @@ use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
 };
+use tokio_util::task::AbortOnDropHandle;
 
-use self::pings::{Allowance, ticks};
+use self::pings::{Allowance, next_beat};
 use crate::{answer::Refusal, limits, metrics::Metrics};
 
 type Viewer = commit::view::Viewer<Snapshot>;
@@ -135,8 +136,9 @@ impl Views {
         let outlook = self.outlook.subscribe();
         let lease = Reading::new(move || outlook.borrow().covers_until.since(clock::now()).as_secs_f64());
         self.node.register("lease_remaining_seconds", "How long it could serve without the ledger", lease);
-        tokio::join!(self.follow_the_ledger(), self.follow_the_members(), self.keep_the_floor(), self.tick())
-            .0
+        // A task of its own, so that no tick has the rest polled.
+        let ticking = AbortOnDropHandle::new(tokio::spawn(cluster::vital(self.clone().tick())));
+        tokio::join!(self.follow_the_ledger(), self.follow_the_members(), self.keep_the_floor(), ticking).0
     }
 
     /// Tells the viewer something, and publishes what follows from it.
@@ -223,10 +225,9 @@ impl Views {
         }
     }
 
-    async fn tick(&self) -> Infallible {
-        let mut ticks = ticks(self.timers.ping);
+    async fn tick(self: Arc<Self>) -> Infallible {
         loop {
-            ticks.tick().await;
+            next_beat(self.timers.ping).await;
             self.tell(|viewer, now| {
                 viewer.tick(now);
                 self.show(viewer, now);

@@ -67,7 +67,9 @@ impl Allowance {
             *next = turn + self.ping_spacing;
             turn
         };
-        sleep_until(turn).await;
+        if turn > Instant::now() {
+            sleep_until(turn).await;
+        }
     }
 }
 
@@ -96,10 +98,14 @@ async fn keep_connected(
             EmbedderClient::new(channel.ok()?).max_decoding_message_size(limits::MAX_PING_REPLY_BYTES);
         timeout(timers.recovery, ping(connection.clone())).await.ok()?.map(|()| connection)
     };
-    let mut turns = pin!(futures::stream::unfold(ticks(timers.ping), async |mut ticks| {
-        ticks.tick().await;
-        allowance.turn_to_ping().await;
-        Some(((), ticks))
+    let mut turns = pin!(futures::stream::unfold((), async |()| {
+        loop {
+            let beat = next_beat(timers.ping).await;
+            if views.viewer.lock().presence().is_due(member, address, beat, clock::now()) {
+                allowance.turn_to_ping().await;
+                return Some(((), ()));
+            }
+        }
     }));
 
     let (mut connection, mut pings, mut dials) = (None, FuturesUnordered::new(), FuturesUnordered::new());
@@ -232,6 +238,13 @@ fn request(
         stays_json: if agreed.stays { Default::default() } else { stays_json },
     };
     (request, ping.versions.iter().map(|&(version, ..)| version).collect())
+}
+
+/// Gives the beat's number. All of a gateway's tasks have the same beats, so one wake-up does for them all.
+pub async fn next_beat(period: Duration) -> u64 {
+    let (now, period) = (clock::now().0.as_nanos() as u64, period.as_nanos() as u64);
+    tokio::time::sleep(Duration::from_nanos(period - now % period)).await;
+    now / period + 1
 }
 
 pub fn ticks(period: Duration) -> Interval {

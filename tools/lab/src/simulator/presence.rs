@@ -192,7 +192,12 @@ impl World {
         let sent_ms = self.agenda.now_ms;
         self.gateway.tell(at(sent_ms)).tick(at(sent_ms));
         for embedder in 0..self.embedders.len() {
-            let is_culprit = self.culprit.contains(self.embedders[embedder].member);
+            let (Embedder { member, address, .. }, beat) =
+                (self.embedders[embedder], sent_ms / self.timers.ping.as_millis() as u64);
+            if !self.gateway.viewer.presence().is_due(member, address, beat, at(sent_ms)) {
+                continue;
+            }
+            let is_culprit = self.culprit.contains(member);
             let (late_ms, stands_by) = match if is_culprit { self.conduct } else { Conduct::Honest } {
                 Conduct::Honest => (0, true),
                 Conduct::Silent => continue,
