@@ -20,6 +20,7 @@ use control::{
         vouching::Watch,
     },
 };
+use futures::future::OptionFuture;
 use tokio::{
     sync::{Mutex, MutexGuard},
     time::sleep,
@@ -34,6 +35,8 @@ use super::{
 const WATCH_EVERY: Duration = Duration::from_millis(500);
 const DECIDE_EVERY: Duration = Duration::from_millis(25);
 const DECLARE_EVERY: Duration = Duration::from_millis(40);
+const GAP_AWAITED_FOR: Duration = Duration::from_millis(400);
+const GAP_POLL: Duration = Duration::from_millis(2);
 /// A roll-out that waits longer, for anything but loading, is reported as paused.
 const USUAL: Duration = Duration::from_secs(3);
 /// A leader that wakes may write once before it finds its connection broken. This is too short for another to have led.
@@ -160,7 +163,7 @@ impl Gateways {
                 }
                 Err(_) => (None, false),
             };
-            match decision.map(|decision| heed_updates(leader, version, decision)) {
+            match OptionFuture::from(decision.map(|it| heed_updates(leader, version, it))).await {
                 Some(Decision::Enter(phase)) => {
                     if phase == Phase::Announced {
                         tracing::warn!(
@@ -265,9 +268,16 @@ fn below_the_floor(version: Version, served: Version) -> Outcome {
 
 /// Holds a switch back until the next version has the members' updates. That is asked again at the last step,
 /// in case another leader's entry has come between.
-fn heed_updates(leader: &Leader, version: Version, decision: Decision) -> Decision {
+async fn heed_updates(leader: &Leader, version: Version, decision: Decision) -> Decision {
     let Decision::Enter(phase @ (Phase::Switching | Phase::Decided)) = decision else { return decision };
-    match (overlay::allow_switch(leader, version), phase) {
+    // A busy member is late for as long as each entry takes to write and announce, so this looks for a moment between two.
+    let began = clock::now();
+    let mut allowed = overlay::allow_switch(leader, version);
+    while allowed.is_err() && clock::now().since(began) < GAP_AWAITED_FOR {
+        sleep(GAP_POLL).await;
+        allowed = overlay::allow_switch(leader, version);
+    }
+    match (allowed, phase) {
         (Ok(()), _) => decision,
         (Err(late), Phase::Switching) => Decision::Wait(Delay::Updates(late)),
         (Err(_), _) => Decision::Enter(Phase::Announced),
