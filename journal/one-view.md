@@ -53,3 +53,24 @@ Pings were about three quarters of it. These are cores used by a trial of 25 nod
 
 Only the last two rows are alike enough to compare, and the two changes in the last were not measured apart. We had guessed that polling the ledger mattered, but its node uses 0.03 either way: what is left there is renewals and pulses.
 A slower rate of pings would save more, but would shorten the stall that a member can have without being absent. A gateway of 5,000 customers is ready 0.2 to 0.7 s after it starts, and was in 0.2 to 0.4 s.
+
+# Slow disks and links
+
+These ran at 500 to 2,000 requests a second with updates flowing, on the same machine at a load of 100 to 440. Some quiet stretches missed requests too. Every run is here.
+
+| fault | at first | in the end |
+|---|---|---|
+| A rollback, while a gateway's disk hangs | | 1.9 s |
+| while a member's embedder's does, or the bank's | | 1.3 s, 6.2 s |
+| while the leader's does | 14.0 s, which was the whole fault, and 4.1 s | 9.3 s |
+| while the ledger syncs in 100 ms | 5.5 s, with two gateways | 4.9 s, with eight |
+| while it syncs in 30 ms, with eight gateways | 18.0, 17.9 and 4.9 s | 3.3 s |
+| The slowest update, while the ledger syncs in 500 ms | | 6.1 s |
+| while every node restarts in turn | | 2.5 s, with 3.4% of requests missed, and 2.2 s, with 0.01% |
+| Requests missed behind nginx, with one gateway 300 ms away | 51% and 2.9% | none of 22,002 |
+| while its disk syncs in 100 ms | | 23%, where the quiet stretch missed 15%, and 0.4% |
+| while the gateways restart 1 s apart | | 0.06% and 0.08%, all late and none refused |
+
+- **A probe of the leader's disk was not enough.** The task that ran it also opened a folder on that disk, and hung with it.
+- **Grouped syncs were not enough.** A busy member counts as late while each entry is written, and on a slow ledger that is most of the time. Each such glimpse put the switch off. The leader now waits up to 400 ms for a gap. A feed that leaves none could still delay it.
+- **A short timeout in nginx also strikes out a sound gateway that stumbles.** Requests then reached the distant one, whose 429s were passed on. They now go to the next. The load fell between those runs too, so the gain is not all from that.
