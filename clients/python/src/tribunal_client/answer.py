@@ -3,6 +3,10 @@
 from dataclasses import dataclass, field
 from typing import Any, Literal, Self
 
+Json = dict[str, Any]
+# No other gateway, and no later try, would better an answer with one of these.
+FINAL_REASONS = frozenset([None, "unknown customer"])
+
 
 @dataclass(frozen=True, slots=True)
 class Alert:
@@ -110,4 +114,4 @@ class Answer:
     @property
     def is_final(self) -> bool:
         """False for a refusal that another gateway, or a later try, might not give."""
-        return self.reason in (None, "unknown customer")
+        return self.reason in FINAL_REASONS

@@ -7,12 +7,12 @@ import math
 import operator
 import random
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, Self, SupportsFloat, SupportsIndex, TypedDict, Unpack
 
-from .answer import Answer
+from .answer import FINAL_REASONS, Answer, Json
 from .errors import Rejected, Unavailable
 from .gateways import Balancer, Gateway, refuse_if_forked
 
@@ -109,7 +109,7 @@ class Client:
         A `cutoff` takes the place of the charter's, and must be within its `policy.cutoff_range`.
         """
         request = {**_application(customer, application_id, application), **_options(cutoff, explain)}
-        return self._ask("/v1/score", request, self._single)[0]
+        return Answer.from_json(self._ask("/v1/score", json.dumps(request).encode(), self._single)[0])
 
     def score_many(
         self,
@@ -121,27 +121,8 @@ class Client:
         explain: bool = False,
     ) -> list[Answer]:
         """One answer for each, in order. A roll-out during a long call raises `version` part of the way."""
-        if isinstance(customers, (str, bytes)) or isinstance(application_ids, (str, bytes)):
-            raise TypeError("give `score_many` a list of IDs, or give this one to `score`")
-        items: list[Any]
-        if application_ids is None and applications is None:
-            field, items = "customer_ids", [_id_text(customer) for customer in customers]
-        else:
-            customers = list(customers)
-            nothing = [None] * len(customers)
-            ids = nothing if application_ids is None else application_ids
-            rows = zip(customers, ids, nothing if applications is None else applications, strict=True)
-            field, items = "applications", [_application(*row) for row in rows]
-        answers: list[Answer] = []
-        unsent = [items[start : start + CHUNK] for start in reversed(range(0, len(items), CHUNK))]
-        while unsent:
-            some = unsent.pop()
-            request = {field: some, **_options(cutoff, explain)}
-            if len(some) > 1 and len(json.dumps(request)) > MAX_BATCH_BYTES:
-                unsent += [some[len(some) // 2 :], some[: len(some) // 2]]
-            else:
-                answers += self._ask("/v1/score/batch", request, self._batch)
-        return answers
+        replies = self._ask_in_batches(customers, application_ids, applications, _options(cutoff, explain))
+        return [Answer.from_json(answer) for answers in replies for answer in answers]
 
     def score_frame(
         self,
@@ -158,13 +139,9 @@ class Client:
         from .frames import application_ids, applications, tabulate
 
         ids = frame[column] if column in frame.columns else frame.index.get_level_values(column)
-        answers = self.score_many(
-            ids.tolist(),
-            application_ids=application_ids(frame),
-            applications=applications(frame, fields),
-            cutoff=cutoff,
-        )
-        return tabulate(answers, frame.index)
+        options = _options(cutoff, explain=False)
+        replies = self._ask_in_batches(ids.tolist(), application_ids(frame), applications(frame, fields), options)
+        return tabulate(replies, frame.index)
 
     def close(self) -> None:
         self._balancer.close()
@@ -175,15 +152,42 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _ask(self, path: str, request: dict[str, Any], patience: _Patience) -> list[Answer]:
+    def _ask_in_batches(
+        self,
+        customers: Iterable[CustomerId],
+        application_ids: Iterable[str | None] | None,
+        applications: Iterable[Fields | None] | None,
+        options: Json,
+    ) -> Iterator[list[Json]]:
+        if isinstance(customers, (str, bytes)) or isinstance(application_ids, (str, bytes)):
+            raise TypeError("give `score_many` a list of IDs, or give this one to `score`")
+        items: list[Any]
+        if application_ids is None and applications is None:
+            field, items = "customer_ids", [_id_text(customer) for customer in customers]
+        else:
+            customers = list(customers)
+            nothing = [None] * len(customers)
+            ids = nothing if application_ids is None else application_ids
+            rows = zip(customers, ids, nothing if applications is None else applications, strict=True)
+            field, items = "applications", [_application(*row) for row in rows]
+        unsent = [items[start : start + CHUNK] for start in reversed(range(0, len(items), CHUNK))]
+        while unsent:
+            some = unsent.pop()
+            body = json.dumps({field: some, **options}).encode()
+            if len(some) > 1 and len(body) > MAX_BATCH_BYTES:
+                unsent += [some[len(some) // 2 :], some[: len(some) // 2]]
+            else:
+                yield self._ask("/v1/score/batch", body, self._batch)
+
+    def _ask(self, path: str, body: bytes, patience: _Patience) -> list[Json]:
         """If no gateway settles every customer, the reply that settles the most stands, and among equals the last."""
         refuse_if_forked()
-        body, give_up = json.dumps(request).encode(), time.monotonic() + patience.deadline_s
+        give_up = time.monotonic() + patience.deadline_s
 
         def left_s() -> float:
             return max(give_up - time.monotonic(), 0)
 
-        refused: list[Answer] = []
+        refused: list[Json] = []
         tried: list[Gateway] = []
         failures: dict[str, Exception] = {}
         while gateway := self._balancer.acquire(tried, left_s()):
@@ -192,8 +196,9 @@ class Client:
             try:
                 answers = self._post(gateway, path, body, min(patience.timeout_s, max(left_s(), 0.001)))
                 # To shun an overloaded gateway would only overload the others.
-                well = all(answer.is_final or answer.reason == "overload" for answer in answers)
-                if all(answer.is_final for answer in answers):
+                reasons = {answer.get("reason") for answer in answers} - FINAL_REASONS
+                well = reasons <= {"overload"}
+                if not reasons:
                     return answers
                 refused = max(answers, refused, key=_settled)
             except Rejected:
@@ -219,24 +224,24 @@ class Client:
         problems = "; ".join(f"{url}: {failure}" for url, failure in failures.items())
         raise Unavailable(problems or f"no connection was free within {patience.deadline_s} s")
 
-    def _post(self, gateway: Gateway, path: str, body: bytes, timeout_s: float) -> list[Answer]:
+    def _post(self, gateway: Gateway, path: str, body: bytes, timeout_s: float) -> list[Json]:
         status, content = gateway.post(path, self._headers, body, timeout_s)
         try:
             reply = json.loads(content)
         except ValueError:
             reply = None
         match reply:
-            case {"answers": answers}:
-                return [Answer.from_json(answer) for answer in answers]
+            case {"answers": list(answers)}:
+                return answers
             case {"customer_id": _}:
-                return [Answer.from_json(reply)]
+                return [reply]
             case {"error": message} if status != 429 and status < 500:
                 raise Rejected(status, message)
         raise Unavailable(f"HTTP {status}: {content[:200].decode(errors='replace')}")
 
 
-def _settled(answers: list[Answer]) -> int:
-    return sum(answer.is_final for answer in answers)
+def _settled(answers: list[Json]) -> int:
+    return sum(answer.get("reason") in FINAL_REASONS for answer in answers)
 
 
 def _options(cutoff: float | None, explain: bool) -> dict[str, Any]:

@@ -1,12 +1,11 @@
 """Answers as a DataFrame. Only this module needs pandas."""
 
-from collections.abc import Sequence
-from dataclasses import asdict
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import pandas
 
-from .answer import Answer
+from .answer import Json
 
 
 def application_ids(frame: pandas.DataFrame) -> list[str | None] | None:
@@ -37,40 +36,42 @@ def as_parquet(frame: Any) -> bytes:
     return bytes((frame.reset_index() if any(frame.index.names) else frame).to_parquet(index=False))
 
 
-def tabulate(answers: Sequence[Answer], index: pandas.Index) -> pandas.DataFrame:
-    def column(field: str, dtype: str) -> pandas.Series:
-        return pandas.Series([getattr(answer, field) for answer in answers], dtype=dtype)
+def _columns(answers: list[Json]) -> dict[str, tuple[str, list[Any]]]:
+    """Each column's type and cells. To make an `Answer` of each on the way would take most of the time."""
 
-    def bound(side: int) -> pandas.Series:
-        return pandas.Series(
-            [answer.risk_bounds and answer.risk_bounds[side] for answer in answers], dtype="float64"
-        )
+    def cells(field: str) -> list[Any]:
+        return [answer.get(field) for answer in answers]
 
-    def offered(field: str) -> pandas.Series:
-        return pandas.Series([getattr(answer.offer, field, None) for answer in answers], dtype="float64")
-
-    # Plain lists and dictionaries, since Parquet and JSON writers know nothing of our classes.
-    alerts = pandas.Series([[asdict(alert) for alert in answer.alerts] for answer in answers], dtype="object")
-    columns = {
-        "customer_id": column("customer_id", "string"),
-        "application_id": column("application_id", "string"),
-        "version": column("version", "UInt64"),
-        "revision": column("revision", "UInt64"),
-        "status": column("status", "string"),
-        "prediction": column("prediction", "string"),
-        "action": column("action", "string"),
-        "risk": column("risk", "float64"),
-        "risk_low": bound(0),
-        "risk_high": bound(1),
-        "offer_risk": offered("risk"),
-        "offer_limit": offered("limit"),
-        "could_flip": column("could_flip", "object"),
-        "missing": column("missing", "object"),
-        "within_grace": column("within_grace", "bool"),
-        "alerts": alerts,
-        "reason": column("reason", "string"),
-        "holds_against": column("holds_against", "UInt8"),
-        "decision_id": column("decision_id", "string"),
-        "cutoff": column("cutoff", "float64"),
+    bounds, offers = cells("risk_bounds"), cells("offer")
+    return {
+        "customer_id": ("string", cells("customer_id")),
+        "application_id": ("string", cells("application_id")),
+        "version": ("UInt64", cells("version")),
+        "revision": ("UInt64", cells("revision")),
+        "status": ("string", cells("status")),
+        "prediction": ("string", cells("prediction")),
+        "action": ("string", cells("action")),
+        "risk": ("float64", cells("risk")),
+        "risk_low": ("float64", [pair and pair[0] for pair in bounds]),
+        "risk_high": ("float64", [pair and pair[1] for pair in bounds]),
+        "offer_risk": ("float64", [offer and offer["risk"] for offer in offers]),
+        "offer_limit": ("float64", [offer and offer["limit"] for offer in offers]),
+        "could_flip": ("object", [tuple(answer["could_flip"]) for answer in answers]),
+        "missing": ("object", [tuple(answer["missing"]) for answer in answers]),
+        "within_grace": ("bool", [answer.get("within_grace", False) for answer in answers]),
+        # Plain lists and dictionaries, since Parquet and JSON writers know nothing of our classes.
+        "alerts": ("object", cells("alerts")),
+        "reason": ("string", cells("reason")),
+        "holds_against": ("UInt8", cells("holds_against")),
+        "decision_id": ("string", cells("decision_id")),
+        "cutoff": ("float64", cells("cutoff")),
     }
-    return pandas.DataFrame(columns).set_axis(index)
+
+
+def tabulate(replies: Iterable[list[Json]], index: pandas.Index) -> pandas.DataFrame:
+    columns = _columns([])
+    for answers in replies:
+        for name, (_, cells) in _columns(answers).items():
+            columns[name][1].extend(cells)
+    series = {name: pandas.Series(cells, dtype=dtype) for name, (dtype, cells) in columns.items()}
+    return pandas.DataFrame(series).set_axis(index)
