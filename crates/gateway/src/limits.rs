@@ -40,8 +40,8 @@ pub const BUFFER_BYTES: usize = 2 * BUFFER_BYTES_PER_TOKEN;
 /// threads that serve clients never work on one call for long. A worker also parses any body that is
 /// larger than a single request's.
 pub const SMALL_CALL_APPLICATIONS: usize = 64;
-/// Small calls are decided together, until they have this many applications.
-pub const ROUND_APPLICATIONS: usize = 64;
+/// Small calls are decided together, until they have this many applications. That is about 0.3 ms of work.
+pub const ROUND_APPLICATIONS: usize = 256;
 /// An application that asks for an explanation counts as this many, here and in admission.
 pub const EXPLANATION_WEIGHT: usize = 4;
 /// Receipts have as many workers again. A request gets 502 once it has waited for this many deadlines for its

@@ -80,7 +80,7 @@ impl Rounds {
             rounds.push(Round { account, applications, calls: vec![call], weight });
             return (true, false);
         };
-        round.applications.reserve_exact(ROUND_APPLICATIONS - round.applications.len());
+        round.applications.reserve(SMALL_CALL_APPLICATIONS.saturating_sub(round.applications.len()));
         round.applications.append(&mut applications);
         round.calls.push(call);
         round.weight += weight;

@@ -20,6 +20,7 @@ use tokio::{
 use super::*;
 
 const MOMENT: Duration = Duration::from_millis(10);
+const BAD_REQUEST: &str = "HTTP/1.1 400 Bad Request\r\nconnection: close\r\ncontent-length: 0\r\ndate:\r\n";
 const REQUEST: &[u8] = b"POST /v1/score HTTP/1.1\r\nauthorization: Bearer t\r\ncontent-length: 2\r\n\r\n{}";
 
 /// Repeats all that it was told, so that any difference in how a request was read shows in the reply.
@@ -169,12 +170,14 @@ async fn the_plain_path_replies_byte_for_byte_as_hyper_does() {
         pieces.push((b"\r\n\r\n".into(), MOMENT));
         let shown =
             || Vec::from_iter(pieces.iter().map(|(piece, _): &(Vec<u8>, _)| String::from_utf8_lossy(piece)));
-        assert_eq!(
-            converse(&plain, &pieces).await,
-            converse(&hyper, &pieces).await,
-            "seed {seed}: {:?}",
-            shown()
-        );
+        let [mut ours, mut theirs] = [converse(&plain, &pieces).await, converse(&hyper, &pieces).await];
+        // hyper hangs up on a misplaced preface of HTTP/2. It first says 400 only if a read has cut the preface in two.
+        if shown().concat().contains("PRI * HTTP/2.0") {
+            for (heard, _) in [&mut ours, &mut theirs] {
+                heard.truncate(heard.trim_end_matches(BAD_REQUEST).len());
+            }
+        }
+        assert_eq!(ours, theirs, "seed {seed}: {:?}", shown());
     }
     assert!(plain.site.plain_requests.load(Relaxed) as u64 > seeds / 2);
 }
