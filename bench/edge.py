@@ -140,7 +140,8 @@ def send(server: Server, way: Way, bodies: Path) -> int:
     """How many applicants were answered."""
     url, credentials = server.url + way.path, f"Bearer {server.token}"
     if not way.is_http2:
-        lanes = "-c1024" if way.applicants == 1 else "-c18"
+        # A thousand handshakes would take most of a turn.
+        lanes = "-c18" if way.applicants > 1 else "-c192" if url.startswith("https") else "-c1024"
         script = bodies.with_name("calls.lua")
         said = run("wrk", "-t6", lanes, f"-d{SECONDS}", "-s", script, url, "--", credentials, bodies)
         return int(said.split()[-1]) * way.applicants

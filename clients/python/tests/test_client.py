@@ -135,7 +135,7 @@ def test_a_frame_with_alerts_can_be_saved(cluster, tmp_path):
     answer = cluster.answers(cluster.customers[:1])[0]
     alerts = [{"member": "telecom", "kind": "replay"}, {"member": None, "kind": "no_record"}]
     answers = [answer | {"alerts": []}, answer | {"alerts": alerts}]
-    frame = tabulate([Answer.from_json(answer) for answer in answers], pd.RangeIndex(2))
+    frame = tabulate([answers], pd.RangeIndex(2))
     frame.to_parquet(tmp_path / "scored.parquet")
     assert [list(cell) for cell in pd.read_parquet(tmp_path / "scored.parquet")["alerts"]] == [[], alerts]
     assert json.loads(frame.to_json(orient="records"))[1]["alerts"] == alerts

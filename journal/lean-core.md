@@ -1,0 +1,71 @@
+# One lean core behind every protocol
+
+**The problem.** Release 4.0.0 took each request alone through the view, the quota, the heads and the log, built an answer of several hundred bytes with two allocations, and
+had serde write it. [Its profile was flat](gateway-efficiency.md), at under half of nginx. The targets were 1.0 of nginx over HTTP/1.1, 1.4 over HTTP/2, and batches at four times 4.0.0 on a sixth of its processor time.
+**On the machine below, all of those were missed.**
+
+    bench/edge.py NEW OLD
+
+All figures are from two cores of a Xeon with a load average of 60 to 140 on 32 cores, a million customers, and three alternating turns of 2 s. The rates swing by a factor of two there, so we give processor time.
+It covers the gateway and both mirrors, with their idle work over 5 s. The new builds had no link-time optimisation, and 4.0.0 had. [Performance](../docs/performance.md) has the figures of a quiet machine.
+
+| µs of processor for each applicant | 4.0.0 | now | nginx |
+|---|---|---|---|
+| single requests, HTTP/1.1 | 31, 37, 35 | 26, 19, 24 | 8.1, 8.3, 7.1 |
+| single requests, HTTP/2 | 32, 41, 26 | 27, 16, 24 | 10.2, 9.9, 8.6 |
+| single requests, gRPC | 35, 53, 37 | 40, 24, 32 | |
+| batches of 1,000 | 11.6, 13.9, 8.6 | 5.1, 4.5, 4.4 | |
+| the same by KServe's JSON | 10.4, 12.9, 8.4 | 5.0, 4.0, 4.5 | |
+| the same by gRPC, one batch repeated | 6.9, 9.1, 7.0 | 4.8, 3.9, 3.5 | |
+
+"Now" includes the new decision log and its compact record. Only the first row has rounds of 256, and the others had 64.
+
+## What each change gains
+
+One build had a switch for each, so these compare it with itself.
+
+| change | way | without | with |
+|---|---|---|---|
+| **Rounds.** A token's small calls of one poll are decided together | HTTP/1.1 on hyper | 68, 69, 74 | 38, 34, 44 |
+| | HTTP/2 | 39, 44, 48 | 26, 28, 26 |
+| rounds of up to 256, where they had 64 | HTTP/1.1 | 29, 20, 24 | 26, 19, 24 |
+| **HTTP/2 answers are written together** | HTTP/2 | 30, 31, 31 | 26, 28, 26 |
+| **Sixteen applicants in the lanes**, and their sigmoids too | batches | 9.8, 6.0, 6.6 | 5.7, 4.9, 5.7 |
+| [The plain path](plain-path.md) | HTTP/1.1 | 38, 34, 44 | 29, 20, 24 |
+
+- Without rounds each request is a group of its own in the log. Release 4.0.0 grouped there, so against it rounds gain far less than this.
+- A prototype gained 1.75 times from writing HTTP/2 answers together. We gained 1.15, since the rest of our request costs so much more.
+- The JSON template, the borrowed answers, the staged look-ups and the reading without a tree came as one change with the lanes, and have no figures of their own. With the old log they took a batch from 12.0 to 9.1 µs, in one turn each.
+
+## The same bits
+
+The prototype judged on log-odds, and took only four sigmoids. That would not do: the offer needs every panel's probability, and rounding could then move a verdict. So `kernel/sigmoids.rs` repeats `libm`'s steps
+without branches. It agreed on all 2³² floats. A version trained by 4.0.0 gave 51,021 answers, 1,001 of them asked with `explain`, and after the upgrade gave the same bytes. `check` still scores one at a time, so it tests the lanes on every history.
+
+## What stops it
+
+| share of a gateway's processor time | HTTP/1.1 | HTTP/2 | batches |
+|---|---|---|---|
+| the threads that serve clients, in the kernel | 30% | 3% | 3% |
+| the same, in user space | 41% | 70% | 5% |
+| other tasks: the calls to the mirrors, pings, and the workers that score batches | 18% | 17% | 53% |
+| making Parquet | 5% | 3% | 31% |
+| the log's writer | 4% | 4% | 4% |
+
+- **HTTP/1.1.** The kernel's part alone is about what nginx spends in all. No function of ours takes over 1%.
+- **HTTP/2.** About four fifths of those threads' time goes to `h2`, hyper, their headers and buffers, and a task for each stream. To pass nginx would take HTTP/2 of our own.
+- **Batches.** From the request's bytes to the record and the JSON takes about 1.3 µs, and Parquet as much again. A sixth of 4.0.0 is 1.9 µs, for those, the sockets and both mirrors.
+
+## The clients
+
+| | processor time | |
+|---|---|---|
+| Python, `score_frame`, for each row | 31, 25, 27 µs | now 13.5, 13.3, 14.7, since it makes no `Answer` on the way |
+| Python, `score_many` | 21 to 33 µs | unchanged |
+| Python, `score` | 430 to 500 µs | unchanged |
+| `tribunal load`, for each request | about 25 µs | unchanged. Its profile is flat, and 150,000 a second would take about four cores |
+
+## Wrong at first
+
+- We profiled an incremental build, which inlines nothing across its 256 units. Even `Deref` showed as a function.
+- Telling `h2` that the socket writes no vectors also makes hyper copy every HTTP/1.1 body into a buffer of its own, which no quota counts. So the listener insists on vectors there.
