@@ -7,7 +7,7 @@ had serde write it. [Its profile was flat](gateway-efficiency.md), at under half
     bench/edge.py NEW OLD
 
 All figures are from two cores of a Xeon with a load average of 60 to 140 on 32 cores, a million customers, and three alternating turns of 2 s. The rates swing by a factor of two there, so we give processor time.
-It covers the gateway and both mirrors, with their idle work over 5 s. The new builds had no link-time optimisation, and 4.0.0 had. [Performance](../docs/performance.md) has the figures of a quiet machine.
+It covers the gateway and both mirrors, with their idle work over 5 s. The new builds had no link-time optimisation, and 4.0.0 had.
 
 | µs of processor for each applicant | 4.0.0 | now | nginx |
 |---|---|---|---|
@@ -56,6 +56,11 @@ without branches. It agreed on all 2³² floats. A version trained by 4.0.0 gave
 - **HTTP/2.** About four fifths of those threads' time goes to `h2`, hyper, their headers and buffers, and a task for each stream. To pass nginx would take HTTP/2 of our own.
 - **Batches.** From the request's bytes to the record and the JSON takes about 1.3 µs, and Parquet as much again. A sixth of 4.0.0 is 1.9 µs, for those, the sockets and both mirrors.
 
+## Memory
+
+One gateway was offered 15,000 requests a second for ten minutes, and held between 248 and 276 MB at every half minute, with 263 at the first and 267 at the last.
+The load average passed 400 meanwhile, and 4.7% of the requests went unanswered, which we did not look into.
+
 ## The clients
 
 | | processor time | |
@@ -63,7 +68,7 @@ without branches. It agreed on all 2³² floats. A version trained by 4.0.0 gave
 | Python, `score_frame`, for each row | 31, 25, 27 µs | now 13.5, 13.3, 14.7, since it makes no `Answer` on the way |
 | Python, `score_many` | 21 to 33 µs | unchanged |
 | Python, `score` | 430 to 500 µs | unchanged |
-| `tribunal load`, for each request | about 25 µs | unchanged. Its profile is flat, and 150,000 a second would take about four cores |
+| `tribunal load`, for each request | 25 to 32 µs | unchanged. Its profile is flat, and 150,000 a second would take four or five cores |
 
 ## Wrong at first
 

@@ -152,6 +152,9 @@ class Cluster:
             library = node.config.with_name("hanging-disk.so")
             subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=HANGING_DISK.encode(), check=True)
             environment = os.environ | {"LD_PRELOAD": str(library), "HUNG": str(node.config.with_name("hung"))}
+            # Any two disks release an answer, so one mirror's must hang with the gateway's.
+            mirror = self.named("bank-embedder")[0]
+            mirror.restart(mirror.config, environment=environment)
             config["threads"], gateway["limits"]["deadline_ms"] = 1, 1
         if not ledger:
             gateway["ledger"]["urls"] = ["embedded://127.0.0.1:1"]
