@@ -35,6 +35,21 @@ A torn write looks just like damage to an acknowledged one, and we prefer a fals
 
 ## Speed
 
+### The wait
+
+These are release builds on a quiet AMD EPYC with 32 cores, at 30,000 a second. The new one also has the lean core and the compact record, so they do not show this design's gain by itself.
+
+In seven alternating turns, with all three copies on one disk, 4.0.0's median wait was 2.06 times ours, ranging from 1.45 to 2.24. **The target was 3, so we miss it.** We have no profile from that machine.
+What is left to try is the threads that an entry passes through on its way to a mirror and back, and holding it back while the mirror syncs the one before (`ENTRY_SPACING`). `bench/wait.sh` times such changes. On a busy machine its runs differed thirtyfold, and said nothing.
+
+With a delay added to each sync or packet, in one run each:
+
+| fault | late or unanswered, of 209,631 | p99 of the worst second, in ms |
+|---|---|---|
+| every disk of the bank takes 20 ms to sync | 0 | 59 |
+| both mirrors take 30 ms | 0 | 91 |
+| the only mirror is 40 ms away | 0 | 47 |
+
 ### Mirrors that only append
 
 A mirror must still be able to mend a store that has been put back. It could keep its raw segments, which are larger and hold the stream's secret. It fetches the gateway's file from the store instead, which also shows that the file arrived intact.
