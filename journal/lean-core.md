@@ -2,11 +2,20 @@
 
 **The problem.** Release 4.0.0 took each request alone through the view, the quota, the heads and the log, built an answer of several hundred bytes with two allocations, and
 had serde write it. [Its profile was flat](gateway-efficiency.md), at under half of nginx. The targets were 1.0 of nginx over HTTP/1.1, 1.4 over HTTP/2, and batches at four times 4.0.0 on a sixth of its processor time.
-**On the machine below, all of those were missed.**
+**All of those were missed.** These are medians of seven turns on a quiet AMD EPYC, for release builds of `f381cce7`, whose rounds had 64 applications. The second column is from a later run.
+
+| | as built | with `codegen-units = 1` | target |
+|---|---|---|---|
+| HTTP/1.1, over nginx | 0.61 (0.50 to 0.70) | 0.67 (0.62 to 0.75) | 1.0 |
+| HTTP/2, over nginx | 1.12 (1.01 to 1.37) | 1.40 (1.24 to 1.73) | 1.4 |
+| batches, over 4.0.0 | 1.72 (1.63 to 2.01) | 1.89 (1.61 to 2.33) | 4 |
+| applicants for each second of processor, likewise | 2.29 (2.22 to 2.60) | 2.41 (2.24 to 3.02) | 6 |
+
+## Each way in
 
     bench/edge.py NEW OLD
 
-All figures are from two cores of a Xeon with a load average of 60 to 140 on 32 cores, a million customers, and three alternating turns of 2 s. The rates swing by a factor of two there, so we give processor time.
+The other figures are from two cores of a Xeon with a load average of 60 to 140 on 32 cores, a million customers, and three alternating turns of 2 s. The rates swing by a factor of two there, so we give processor time.
 It covers the gateway and both mirrors, with their idle work over 5 s. The new builds had no link-time optimisation, and 4.0.0 had.
 
 | µs of processor for each applicant | 4.0.0 | now | nginx |
@@ -53,7 +62,7 @@ without branches. It agreed on all 2³² floats. A version trained by 4.0.0 gave
 | the log's writer | 4% | 4% | 4% |
 
 - **HTTP/1.1.** The kernel's part alone is about what nginx spends in all. No function of ours takes over 1%.
-- **HTTP/2.** About four fifths of those threads' time goes to `h2`, hyper, their headers and buffers, and a task for each stream. To pass nginx would take HTTP/2 of our own.
+- **HTTP/2.** About four fifths of those threads' time goes to `h2`, hyper, their headers and buffers, and a task for each stream.
 - **Batches.** From the request's bytes to the record and the JSON takes about 1.3 µs, and Parquet as much again. A sixth of 4.0.0 is 1.9 µs, for those, the sockets and both mirrors.
 
 ## Memory

@@ -16,7 +16,7 @@
 | with the log and the mirrors | 38, 34, 44 | 29, 20, 24 | |
 | thousand answers a second | 61, 73, 42 | 75, 100, 65 | 125, 204, 161 |
 
-It was to be kept if it reached nginx. **It did not**: it gave about half, and hyper 0.36. We kept it for gaining 1.4 times in 200 lines. To go back, remove `PLAIN_PATH` from the gateway's `Site`.
+It was to be kept if it reached nginx. **It did not**: it gave about half here, where hyper gave 0.36, and 0.61 on a quiet machine. We kept it for gaining 1.4 times in 200 lines. To go back, remove `PLAIN_PATH` from the gateway's `Site`.
 
 | with TLS, at a load average of 180 to 440, in µs | 4.0.0 | now | nginx |
 |---|---|---|---|
