@@ -65,7 +65,7 @@ impl Source {
     ) -> Result<Vec<Rows>, DataError> {
         let mut names = self.features(is_label_holder);
         // Bins from before release 5.0.0 may have taken it for a feature.
-        names.extend(self.deletion_mark());
+        names.extend(self.deletion_marks());
         let source =
             if binner.preprocessing.has_whole_ids == Some(true) { &self.with_whole_ids() } else { self };
         let mut notations = vec![None; binner.preprocessing.columns().len()];
@@ -75,7 +75,7 @@ impl Source {
             // One line's keys must not decide which of another's count.
             Some(gaps) if reading == Reading::Apart => {
                 if self.deletion_marks().count() > 1
-                    || gaps.keys().any(|column| Some(column.as_str()) != self.deletion_mark())
+                    || gaps.keys().any(|column| self.deletion_marks().all(|mark| mark != column))
                 {
                     return Ok(Vec::new());
                 }

@@ -21,15 +21,18 @@ pub(crate) fn may_mark_deletions(column: &str) -> bool {
 }
 
 impl Cells {
-    /// Reads a column that [marks deletions](marks_deletions).
-    pub(super) fn deletions(&self) -> Result<Vec<bool>, Misfit> {
+    /// Reads a column that [marks deletions](marks_deletions). A row is deleted if any such column says so.
+    pub(super) fn add_deletions(&self, deleted: &mut [bool]) -> Result<(), Misfit> {
         let is_deleted = |at| match self.value(at).trim().to_ascii_lowercase().as_str() {
             _ if self.is_null(at) => Ok(false),
             "true" | "t" | "yes" | "y" | "1" | "1.0" => Ok(true),
             "false" | "f" | "no" | "n" | "0" | "0.0" => Ok(false),
             _ => Err(Misfit(at)),
         };
-        (0..self.len()).map(is_deleted).collect()
+        for (at, deleted) in deleted.iter_mut().enumerate() {
+            *deleted |= is_deleted(at)?;
+        }
+        Ok(())
     }
 
     pub(super) fn blank(&mut self, deleted: &[bool]) {

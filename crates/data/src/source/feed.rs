@@ -100,12 +100,12 @@ impl Feed {
     }
 
     fn without_partial_columns(mut self, table: &Description) -> Result<Self, Problem> {
-        let deleted = match self.columns.iter().find(|(name, _)| marks_deletions(name)) {
-            Some((name, marks)) => Cells::Text(marks.clone(), self.notation)
-                .deletions()
-                .map_err(|Misfit(at)| Problem::BadDeletion { column: name.clone(), row: at as u64 + 1 })?,
-            None => vec![false; self.rows],
-        };
+        let mut deleted = vec![false; self.rows];
+        for (name, marks) in self.columns.iter().filter(|(name, _)| marks_deletions(name)) {
+            Cells::Text(marks.clone(), self.notation)
+                .add_deletions(&mut deleted)
+                .map_err(|Misfit(at)| Problem::BadDeletion { column: name.clone(), row: at as u64 + 1 })?;
+        }
         // A line with no ID is refused by its row later.
         let features =
             self.columns.iter().filter(|it| charter::column_key(it.0) != charter::column_key(table.id()));

@@ -315,10 +315,6 @@ impl Source {
     }
 
     /// The column in which a change feed marks the rows that it has deleted.
-    pub(crate) fn deletion_mark(&self) -> Option<&str> {
-        self.deletion_marks().next()
-    }
-
     pub(crate) fn deletion_marks(&self) -> impl Iterator<Item = &str> {
         self.columns.keys().map(String::as_str).filter(|name| marks_deletions(name))
     }
@@ -403,7 +399,7 @@ impl Source {
     ) -> Result<(), DataError> {
         let mut scan = || {
             let (mut names, mut next_row) = (self.names_in_files(names)?, 1);
-            names.extend(self.deletion_mark().into_iter().chain([self.description.id()]));
+            names.extend(self.deletion_marks().chain([self.description.id()]));
             for file in self.filled() {
                 let (part, first_row) = (self.part(file)?, next_row);
                 let blame = |problem| self.error_in(file, part.file.blame(problem));
@@ -425,7 +421,7 @@ impl Source {
         self.unless_changed(scan())
     }
 
-    /// `names` are the files' own, and end with any mark of deletions, and then that of the IDs.
+    /// `names` are the files' own, and end with any marks of deletions, and then that of the IDs.
     fn batch_of(
         &self,
         part: &Part,
@@ -439,11 +435,12 @@ impl Source {
         let ids = if part.has_uuids() { ids::uuids_as_text(&ids) } else { ids };
         let mut ids = Ids::read(self.description.id(), &ids, &self.description.id_form, first_row)?;
         ids.integers.take_if(|_| self.mixes_ids);
-        let mut deleted = None;
-        if let Some(column) = self.deletion_mark() {
+        let mut deleted: Option<Vec<bool>> = None;
+        for column in Vec::from_iter(self.deletion_marks()).into_iter().rev() {
             let unclear =
                 |Misfit(at)| Problem::BadDeletion { column: column.into(), row: first_row + at as u64 };
-            deleted = Some(columns.pop().ok_or(Problem::Changed)?.deletions().map_err(unclear)?);
+            let marks = columns.pop().ok_or(Problem::Changed)?;
+            marks.add_deletions(deleted.get_or_insert_with(|| vec![false; marks.len()])).map_err(unclear)?;
         }
         for (cells, name) in columns.iter_mut().zip(names) {
             self.interpret(name, cells, deleted.as_deref(), first_row)?;

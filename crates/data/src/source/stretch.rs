@@ -112,7 +112,7 @@ impl Source {
             });
         }
         let names = self.names_in_files(names)?;
-        let id_names = Vec::from_iter(self.deletion_mark().into_iter().chain([self.description.id()]));
+        let id_names = Vec::from_iter(self.deletion_marks().chain([self.description.id()]));
         for Piece { file, groups, rows } in &stretch.pieces {
             let part = self.part(*file)?;
             let blame = |problem| self.error_in(*file, part.file.blame(problem));
@@ -182,7 +182,7 @@ impl Source {
             recipe.pick(&columns, rows, |columns, count| visit(columns, &Vec::from_iter(0..count)));
             return self.unless_changed(Ok(()));
         }
-        if self.groups.contains(&None) || self.deletion_mark().is_some() {
+        if self.groups.contains(&None) || self.deletion_marks().next().is_some() {
             return self.scan(names, |batch| {
                 visit(&batch.columns, &take_within(&mut rows, batch.first_row - 1, batch.ids.keys.len()));
                 Ok(())

@@ -128,7 +128,7 @@ impl Source {
             columns.insert(self.description.label_column().into(), label);
         }
         columns.extend(self.ignored.iter().map(|name| (name.clone(), "ignored".into())));
-        columns.extend(self.deletion_mark().map(|name| (name.into(), "marks deleted rows".into())));
+        columns.extend(self.deletion_marks().map(|name| (name.into(), "marks deleted rows".into())));
         for (at, &name) in names.iter().enumerate() {
             columns.insert(name.into(), describe(fitted.column(at), &outlines[name]));
         }

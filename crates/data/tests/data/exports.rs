@@ -426,7 +426,9 @@ fn a_deleted_row_withdraws_its_record() {
     let marks = column("__deleted", BooleanArray::from(vec![Some(true), Some(false), None]));
     let typed = parquet_bytes(vec![ids(0..3), column("x", Int64Array::from(vec![2; 3])), marks], 64);
     let (bins, two) = (table.fit().unwrap(), update_cell(&table, "2").unwrap().0[0]);
-    for feed in [b"customer_id,x,__deleted\n0,2,true\n1,2,false\n2,2,\n".to_vec(), typed] {
+    let both =
+        b"customer_id,x,__deleted,_fivetran_deleted\n0,2,false,true\n1,2,false,false\n2,2,,\n".to_vec();
+    for feed in [b"customer_id,x,__deleted\n0,2,true\n1,2,false\n2,2,\n".to_vec(), typed, both] {
         assert_eq!(update(&table, feed.clone()).unwrap(), (vec![MISSING, two, two], String::new()));
         let rows = take(&table, &RowBinner::new(bins.clone()), feed.clone()).unwrap();
         assert_eq!(rows[0].withdrawn(), [true, false, false]);
