@@ -620,6 +620,38 @@ async fn a_repair_makes_the_erasure_of_a_customer_whom_the_bank_has_added_since_
 }
 
 #[tokio::test]
+async fn a_repair_makes_a_second_erasure_again_though_the_first_has_come_back() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [twice, once, other] = consortium.customers().as_chunks().0[0];
+    consortium.update_with("bank", other, other).await;
+    disk::snapshot(&consortium.cluster.store("bank").join("updates")).unwrap();
+    success(consortium.command(&["erase", twice.as_str(), once.as_str()]).await);
+    for customer in [twice, once] {
+        consortium.update_with("bank", customer, other).await;
+        consortium.update_with("payroll", customer, other).await;
+    }
+    consortium.kill("coordinator").await;
+    consortium.intake("bank").erase("second", &[twice]).await.unwrap();
+    consortium.until_the_gateways_have_heard("bank-embedder").await;
+    consortium.put_back("bank", false).await;
+    let intake = consortium.intake("bank").made_after(consortium.noticed_loss("bank").await.last);
+    let before = intake.position().await.unwrap();
+    consortium.start("coordinator");
+    eventually("the first erasure is back", async || intake.position().await.is_ok_and(|it| it > before))
+        .await;
+    intake.update("return", consortium.lent("bank", &[(twice, other), (once, other)])).await.unwrap();
+
+    let mut repair = vec!["repair", "lost-updates", "--member", "bank", "--give-up"];
+    repair.extend([&twice, &once, &twice].into_iter().flat_map(|it| ["--erase", it.as_str()]));
+    success(consortium.command(&repair).await);
+    consortium.update_with("bank", twice, other).await;
+    assert!(consortium.is_withheld_by("payroll", twice).await, "an erased row is back");
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&once.key()], held[&other.key()], "a row from after the only erasure is gone");
+}
+
+#[tokio::test]
 async fn a_repair_keeps_the_erasure_of_a_customer_who_was_added_again() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;
