@@ -5,6 +5,7 @@ early model in PyTorch, whose figures are marked as such.
 
 - [The baseline](baseline.md): the first whole system, which later figures are measured against.
 - [Bugs](bugs/README.md): how each one showed, what caused it, how it was fixed, and what that cost.
+- [What the fixes of 4.0.0 cost](costs-of-release-4.md): in speed, availability and privacy.
 
 ## The model
 - [Ten panels](ten-panels.md): the top layer, and the ones it beat.
@@ -20,6 +21,9 @@ early model in PyTorch, whose figures are marked as such.
 - [Disclosure](disclosure.md): one rounded score a tower, so that embeddings do not give the columns away.
 - [The matrix kernel](matrix-kernel.md): our own, so that every processor gives the same bits.
 - [Integer towers](integer-towers.md): the first layer straight from a table's bytes, and why cores stood idle.
+- [The anchored layer](anchored-layer.md): capped terms on the bank's own score, and what we tried for partial overlap.
+- [True labels](true-labels.md): training the bank's towers again, without showing it.
+- [The matrix unit](the-matrix-unit.md): the first layer on AMX, with the same bits.
 
 ## Defences
 - [Seals](seals.md): how much of the Merkle tree a gateway keeps.
@@ -38,6 +42,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Rotation](rotation.md): certificates in place, and authorities by amendment.
 - [Quotas](quotas.md): what a flooding member could do, and what it costs now.
 - [Handshake probes](handshake-probes.md): how `doctor` questions a node that will not let it in.
+- [Safe defaults](safe-defaults.md): consent, what counts as a training, and the drafted charter.
 
 ## Data
 - [Ingest](ingest.md): from a file in any order to a byte a cell, in bounded memory.
@@ -46,6 +51,8 @@ early model in PyTorch, whose figures are marked as such.
 - [The synthetic world](synthetic-world.md): hard enough not to flatter the model.
 - [Tables as their owners keep them](tables.md): descriptions, partitions and S3, and how a table is held still while it is read.
 - [Broken data](broken-data.md): comparing each file with the last, accepting a change once, and keeping the roster out of it.
+- [Reading exports](reading-exports.md): what has one meaning, and what is refused.
+- [Ingest in stretches](ingest-in-stretches.md): by row group, and merged by ranges of keys.
 
 ## Training, the ledger and the stores
 - [One round trip a step](one-round-trip-a-step.md): the trainer asks, and the coordinator only answers.
@@ -79,8 +86,25 @@ early model in PyTorch, whose figures are marked as such.
 - [Failover](failover.md): the storm of TLS handshakes when a gateway dies at peak, the last thousand requests, and what limits HTTP/1.1.
 - [The client and the load generator](load-generator.md): failing over in time, without making overload worse.
 - [Serving under faults](serving-faults.md): the bugs found, and what clients see.
+- [One view](one-view.md): a machine that decides what a gateway answers from.
+- [The lean core](lean-core.md): what each change to a request's path gained.
+- [The plain path](plain-path.md): HTTP/1.1 without hyper, for one request.
+- [One list of embedders](one-list-of-embedders.md): copies that merge by union.
+
+## Updates and erasure
+- [Streams of batches](streams-of-batches.md): names that no restore gives out twice, and a register of erasures.
+- [What a table contains](what-a-table-contains.md), and which row is served.
+- [Answering over a cursor](answering-over-a-cursor.md): how an embedder tells the bank what has changed.
+- [Reasons by position](reasons-by-position.md): a decision names the rows that it scored.
+- [New applicants](new-applicants.md): keeping the rows of people whom the bank may yet add.
+- [Fresh rows](fresh-rows.md): thousands of single submissions a second.
 
 ## Operation
+- [Two of three](two-of-three.md): the decision log on any two disks, and how a stream is closed.
+- [A decision's record](the-decision-record.md), its ID and its Parquet.
+- [Look-ups in the log](look-ups-in-the-log.md): one decision among 100 million.
+- [True records](true-records.md) and [true reasons](true-reasons.md): notices, repeated applications, and reasons that are not noise.
+- [Backups](backups.md) of a store that keeps tidying itself.
 - [The decision log](decision-log.md): syncing every answer before it leaves, stating gaps, and what that costs.
 - [Explaining a decision](explanations.md): members from the panels, columns from one set of slopes, and one ranked notice.
 - [Metrics, readiness and logs](observability.md): one format, and what timing each request costs.
