@@ -1,14 +1,12 @@
 # Bugs
 
 A review of `0014f4e`, which was release 1.0.0, found 99 bugs on real processes, and listed 49 smaller items. Each entry here says how a bug showed, what caused it, how it was fixed, which test shows it,
-what an independent attempt to break the fix found, and what the fix cost. A *case* is the review's own script for a bug, and the *witness* is its checker, which records a cluster's answers while it injects faults. The README lists [the bugs that are still open](../../README.md#known-issues).
+what an independent attempt to break the fix found, and what the fix cost. A *case* is the review's own script for a bug, and the *witness* is its checker, which records a cluster's answers while it injects faults. The README lists [the bugs that are still open](../../README.md#known-issues). The limits that entries place in the README are now on [a page of their own](../../docs/limits.md).
 
 ## What is left
 
-Testers read these leads from the code, or saw them only in passing, and had no time to follow them:
+These leads were read from the code, or seen only in passing, and nobody has followed them:
 
-- A return that the bank's repair left to its table, or handed in without `--first-at`, may add the customer on an older row than the table's, until the next version (U107).
-- One charged batch of calls to `Enlist` may cause eight times as many writes to the bank's store as before, and a crashed process's late first call may keep a retired address listed (R40).
 - A word for null that is shaped like a date may count as one (D58).
 - After an upgrade, `reasons` may say that an unchanged file has changed.
 - A put of a run's list that failed may land after a run that wrote none (S7).
@@ -17,19 +15,22 @@ Testers read these leads from the code, or saw them only in passing, and had no 
 - One list of a day's streams that cannot be read may hold up the retiring of streams (L28).
 - A coordinator's `.owed` file may revive an alert that was cleared (N48).
 - A leave that meets a restart of the ledger is not tried again. A tester saw that once.
-- A read that hangs may stall a journal in silence for up to 15 minutes (U90).
 - No standby may take over if only `overlay/` is read-only for the leader (V48).
 - A proxy's page with the status 200 may be read as an empty listing.
+- A feed that leaves no gap between entries may delay a switch of version on a slow ledger.
+- Batches are not joined during a backup, so each commit lists every loose batch since it began. That has not been timed.
+- `GET /v1/served/N` gives 410 for the ID of an empty submission, which is never logged.
+- Batches that a thief made up still need a repair after a new key, if the member took a submission meanwhile, or has over 12 streams.
+- In ten minutes at 15,000 requests a second on an overloaded machine, 4.7% got no answer. Nobody has looked for another cause than the load.
+- The test in which the members remember an erasure that the bank's whole site has lost hung once, before a noticed loss outlasted a restart. It has passed since, but the cause is not proven.
 
-A member that has just been admitted does send nulls for an added customer whom its table has. That is no bug: every member answers for an added customer only if its log has a row for them, as [the documents say](../../docs/updates.md#new-customers).
-The answer and `reasons` both say that it had no record, and `export new-customers` lists them. The runbook now tells the newcomer to hand those rows in.
+These have no test, or have not been tried:
 
-A second `rollback` without `--to` does return to the version that the first one left. That is no bug: the command goes to the version that was served before this one, as `helm rollback` does, and that is how a mistaken rollback is undone.
-The help and the runbook now say so, and `a_second_rollback_that_names_no_version_undoes_the_first` holds it.
-
-A customer whom the bank's table drops and an update adds again does get a member's row or its nulls, by whether a sweep ran before the table dropped them. That is no bug either. A member answers for an added customer only if its log has a row for them,
-and the log gives up a row once every kept table contains it. They are then like any new customer whom the member's table has, and `export new-customers` lists them. The answer cannot change within a version, since a sweep keeps the row, for at least 30 days, once any kept roster lacks the customer.
-[The guide](../../docs/updates.md#new-customers) now says so.
+- The intake's 503 while a restore fills an empty store.
+- Withholding a stranger's row under a version that lacks a loss which was repaired with `--in-table`.
+- The swap set and the alerts at a request's own cut-off, from end to end.
+- Two sites under load, a trainer whose disk hangs, and a rolling restart of etcd.
+- The fence and seniority in the simulator.
 
 ## Updates and restores
 - [U1](U1-forked-log.md). After a store was put back, the log forked, and a repair was silently lost.
