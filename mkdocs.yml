@@ -14,6 +14,7 @@ nav:
   - Tribunal in five minutes: README.md
   - Where to start: docs/start.md
   - docs/glossary.md
+  - docs/limits.md
   - Risk officer:
       - docs/promises.md
       - docs/top-layers.md

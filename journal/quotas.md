@@ -57,6 +57,6 @@ shared the machine, so whether the remaining differences are its own use of the 
   an evicted handshake is still there, and the same flood gives 282 files and 42 MB.
 
 **Not tested.** Three bounds at the trainer were found by reading and have no test of their own: on concurrent `Ingest` and `Seal` calls, which share the lock that the test of `Supply` exercises, on replies
-that the bank leaves unread, and on checkpoints that wait for the store. [The guide](../docs/quotas.md#what-quotas-do-not-cover) lists what is not covered at all.
+that the bank leaves unread, and on checkpoints that wait for the store. [The guide](../docs/limits.md#quotas) lists what is not covered at all.
 
 `bench/floods.sh` has since been deleted. Commit `4dc70e5` has it.
