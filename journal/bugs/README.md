@@ -15,6 +15,7 @@ These leads were read from the code, or seen only in passing, and nobody has fol
 - One list of a day's streams that cannot be read may hold up the retiring of streams (L28).
 - A coordinator's `.owed` file may revive an alert that was cleared (N48).
 - A leave that meets a restart of the ledger is not tried again. A tester saw that once.
+- A read of the store that hangs may stall a journal in silence (U90). Submissions then wait too, since `copy_some` holds the journal's lock while it reads.
 - No standby may take over if only `overlay/` is read-only for the leader (V48).
 - A proxy's page with the status 200 may be read as an empty listing.
 - A feed that leaves no gap between entries may delay a switch of version on a slow ledger.
