@@ -26,6 +26,8 @@ use crate::support::*;
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade");
 /// The fields that the changelog says have changed: how reasons name their row, and a notice's wording.
 const CHANGED: [&str; 3] = ["stood", "returned", "text"];
+/// The difference that a reason within noise makes.
+const LOST_CODE: &str = "a reason's code has gone";
 /// No fewer than the fixture's nodes have.
 const PORTS: u16 = 63;
 
@@ -49,15 +51,15 @@ struct Upgraded {
 
 #[tokio::test]
 async fn what_release_4_stored_gives_the_same_answers() {
-    upgrade_from("4.0.0").await;
+    upgrade_from("4.0.0", 7).await;
 }
 
 #[tokio::test]
 async fn what_release_1_stored_gives_the_same_answers() {
-    upgrade_from("1.0.0").await;
+    upgrade_from("1.0.0", 0).await;
 }
 
-async fn upgrade_from(release: &str) {
+async fn upgrade_from(release: &str, codes_within_noise: usize) {
     let _turn = turn().await;
     let mut upgraded = Upgraded::unpack(release);
     let store = upgraded.cluster.store("bank").join("updates");
@@ -68,7 +70,9 @@ async fn upgrade_from(release: &str) {
     for step in &upgraded.steps {
         differences.extend(step.repeat().await.into_iter().map(|it| format!("{}: {it}", step.what)));
     }
+    let lost = Vec::from_iter(differences.extract_if(.., |it| it.ends_with(LOST_CODE)));
     assert!(differences.is_empty(), "{}", differences.join("\n"));
+    assert_eq!(lost.len(), codes_within_noise, "{}", lost.join("\n"));
     upgraded.export_old_and_new_decisions().await;
 
     for node in &upgraded.cluster.nodes {
@@ -246,7 +250,9 @@ fn differences(place: &str, former: &Value, now: &Value) -> Vec<String> {
                 has_lost_its_code || differences(place, former, now).is_empty()
             };
             let is_new = |now: &&Value| !former.iter().any(|former| became(former, now));
-            now.iter().filter(is_new).map(|now| format!("{place} now has {now}")).collect()
+            let codes = |reasons: &[Value]| reasons.iter().filter(|it| it["code"].is_string()).count();
+            let new = now.iter().filter(is_new).map(|now| format!("{place} now has {now}"));
+            new.chain((codes(now)..codes(former)).map(|_| LOST_CODE.into())).collect()
         }
         (Value::Number(former), Value::Number(now))
             if place.ends_with(".log_odds")
