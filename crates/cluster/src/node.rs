@@ -7,7 +7,7 @@ use std::{
 };
 
 use axum::{Router, extract::State, http::StatusCode, routing::get};
-use charter::{Charter, Role, SignedCharter};
+use charter::{Charter, PublicKey, Role, SignedCharter};
 use parking_lot::Mutex;
 use prometheus_client::{
     encoding::prometheus_text,
@@ -100,6 +100,11 @@ impl Node {
             registry: Mutex::new(registry),
             scraping: Semaphore::new(1).into(),
         }))
+    }
+
+    /// The key that the charter gives this node's member.
+    pub fn own_key(&self) -> &PublicKey {
+        &self.charter.members[self.identity.peer().member.index()].public_key
     }
 
     /// The label holder's nodes of one role.

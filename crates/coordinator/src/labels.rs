@@ -170,7 +170,9 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
     let fields = hub.charter().application.clone();
     // The bank's files may still hold a customer whom it has erased. No new version may.
     let served = super::overlay::announced(hub).await.floor(&bank).clone();
-    let log = MembersLog::once_refilled(hub.store(), &bank, &served).await.map_err(RunError::Erasures)?;
+    let log = MembersLog::once_refilled(hub.store(), &bank, hub.node.own_key(), &served)
+        .await
+        .map_err(RunError::Erasures)?;
     let runtime = Handle::current();
     let read = move || {
         let history = watched::history_in(&data)?;

@@ -17,11 +17,11 @@
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
-use charter::Digest;
+use charter::{Digest, LogCursor};
 
 use crate::{
     BatchSet, Objects,
-    pack::{Encoded, Heads, Label, Layout, encode},
+    pack::{Encoded, Heads, Label, Layout, decode, encode},
     surroundings::work,
 };
 
@@ -168,4 +168,13 @@ pub async fn write_summary(store: &dyn Objects, packed: &BatchSet, replaced: &[S
     let position = replaced.iter().filter_map(|name| position_of(name)).fold(packed.position(), u64::max) + 1;
     let bytes = encode(packed);
     store.put(&format!("{LOG}/{position:016}-summary-{:.32}", Digest::of(&bytes)), bytes).await
+}
+
+/// The batches that embedders have found to be lost, while the member had the key with this digest.
+pub async fn missed(store: &dyn Objects, key: Digest) -> Result<Vec<LogCursor>> {
+    let mut all = Vec::new();
+    for name in store.list(&format!("{MISSED}/{key:.16}")).await? {
+        all.push(decode(&store.get(&name).await?.unwrap_or_default()).unwrap_or_default());
+    }
+    Ok(all)
 }

@@ -25,7 +25,7 @@ pub async fn open_log(node: &Node, store: &Store, secret: &Secret) -> UpdateLog 
     let open = async || {
         let settings = Settings {
             bank_key: Some(node.charter.members[node.charter.bank().index()].public_key.clone()),
-            own_key: Some(node.charter.members[node.identity.peer().member.index()].public_key.clone()),
+            own_key: Some(node.own_key().clone()),
             is_bank: node.identity.peer().member == node.charter.bank(),
             journal_kept_for: Duration::from_hours(24) * days,
         };

@@ -154,7 +154,7 @@ impl Home {
     pub async fn read_log(&self) -> Result<MembersLog, TrainerError> {
         self.convert_log().await.map_err(TrainerError::Log)?;
         let floor = self.reader.floor.lock().clone();
-        MembersLog::once_refilled(self.cache.store(), self.node.identity.name(), &floor)
+        MembersLog::once_refilled(self.cache.store(), self.node.identity.name(), self.node.own_key(), &floor)
             .await
             .map_err(TrainerError::Log)
     }

@@ -121,7 +121,9 @@ impl Session {
         // A sweep that had yet to see this version may have just begun.
         require_later_updates(self.store(), &table).await?;
         // So may a repair.
-        let log = MembersLog::read(self.store(), name, LogCursor::EMPTY).await.map_err(TrainerError::Log)?;
+        let log = MembersLog::read(self.store(), name, Some(self.home.node.own_key()), LogCursor::EMPTY)
+            .await
+            .map_err(TrainerError::Log)?;
         log.require_order_with_repairs(&table)?;
         self.keep_profile(manifest).await?;
         Ok(manifest.sign(version, &self.home.secret))

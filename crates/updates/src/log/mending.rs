@@ -71,9 +71,7 @@ impl UpdateLog {
     }
 
     pub(super) async fn recall_gaps(&self) -> Result<()> {
-        for name in self.reader.store.list(&format!("{MISSED}/{:.16}", self.own_key)).await? {
-            self.show(&decode(&self.reader.store.get(&name).await?.unwrap_or_default()).unwrap_or_default());
-        }
+        shelf::missed(&*self.reader.store, self.own_key).await?.iter().for_each(|it| self.show(it));
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use charter::{CursorSet, CustomerKey, LogCursor, StreamMark};
+use charter::{CursorSet, CustomerKey, Digest, LogCursor, PublicKey, StreamMark};
 use cluster::{blocking, store::Store};
 use data::{Comparison, Preprocessing, RowBinner, Rows};
 use tokio::time::{Instant, sleep};
@@ -12,6 +12,7 @@ use super::{Table, TableError};
 use crate::{
     Index, LogView, LoggedRow,
     rule::{Contains, History, Verdict},
+    shelf,
 };
 
 /// How long a run gives the embedders to put back what a restored store has lost, and how often it looks.
@@ -24,21 +25,35 @@ const FETCHED_ROWS: usize = 1 << 16;
 pub struct MembersLog {
     store: Store,
     member: Arc<str>,
+    key: Option<PublicKey>,
     floor: LogCursor,
     pub(crate) view: Arc<LogView>,
 }
 
 impl MembersLog {
-    /// `floor` is what has been served. Whatever the store lacks of it is a gap.
-    pub async fn read(store: &Store, member: &str, floor: LogCursor) -> Result<Self> {
-        let view = LogView::read(store, &floor).await?.into();
-        Ok(Self { store: store.clone(), member: member.into(), floor, view })
+    /// `floor` is what has been served. Whatever the store lacks of it is a gap, and so is what the embedders
+    /// have found to be lost under the member's present `key`, which may never have been served.
+    pub async fn read(
+        store: &Store,
+        member: &str,
+        key: Option<&PublicKey>,
+        floor: LogCursor,
+    ) -> Result<Self> {
+        let missed = shelf::missed(store, Digest::of_json(&key)).await?;
+        let known = missed.iter().fold(floor.clone(), |known, it| known.union(it));
+        let view = LogView::read(store, &known).await?.into();
+        Ok(Self { store: store.clone(), member: member.into(), key: key.cloned(), floor, view })
     }
 
     /// The same, but if there is a gap it waits a little. The store may have been put back a moment ago.
-    pub async fn once_refilled(store: &Store, member: &str, served: &CursorSet) -> Result<Self> {
+    pub async fn once_refilled(
+        store: &Store,
+        member: &str,
+        key: &PublicKey,
+        served: &CursorSet,
+    ) -> Result<Self> {
         let floor = served.iter().fold(LogCursor::EMPTY, |floor, cursor| floor.union(cursor));
-        let mut log = Self::read(store, member, floor).await?;
+        let mut log = Self::read(store, member, Some(key), floor).await?;
         let deadline = Instant::now() + REFILL_PATIENCE;
         while log.view.index().gap().is_some() && Instant::now() < deadline {
             sleep(REFILL_POLL).await;
@@ -51,11 +66,11 @@ impl MembersLog {
     #[cfg(test)]
     pub(crate) fn of_view(view: LogView, member: &str) -> Self {
         let store = Store::open(&cluster::store::StoreConfig::folder(&std::env::temp_dir())).unwrap();
-        Self { store, member: member.into(), floor: LogCursor::EMPTY, view: view.into() }
+        Self { store, member: member.into(), key: None, floor: LogCursor::EMPTY, view: view.into() }
     }
 
     pub(super) async fn again(&self) -> Result<Self> {
-        Self::read(&self.store, &self.member, self.floor.clone()).await
+        Self::read(&self.store, &self.member, self.key.as_ref(), self.floor.clone()).await
     }
 
     pub(super) fn store(&self) -> &Store {

@@ -93,7 +93,7 @@ impl Member {
     }
 
     async fn log(&self) -> MembersLog {
-        MembersLog::read(&self.store, "member", self.floor.clone()).await.unwrap()
+        MembersLog::read(&self.store, "member", None, self.floor.clone()).await.unwrap()
     }
 
     /// Whether a version with this table takes customer 1's row from the log.

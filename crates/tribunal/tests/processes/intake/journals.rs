@@ -651,6 +651,29 @@ async fn a_repair_makes_a_second_erasure_again_though_the_first_has_come_back() 
     assert_eq!(held[&once.key()], held[&other.key()], "a row from after the only erasure is gone");
 }
 
+/// The lost row may be older than the table's, and would outrank it once it was handed in again.
+#[tokio::test]
+async fn a_changed_table_halts_a_run_after_the_loss_of_a_row_that_was_never_served() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [customer, older, newer] = consortium.customers().as_chunks().0[0];
+    consortium.update_with("payroll", older, older).await;
+    disk::snapshot(&consortium.cluster.store("payroll").join("updates")).unwrap();
+    consortium.kill("coordinator").await;
+    consortium
+        .intake("payroll")
+        .update("lost", consortium.lent("payroll", &[(customer, older)]))
+        .await
+        .unwrap();
+    consortium.until_the_gateways_have_heard("payroll-embedder").await;
+    consortium.put_back("payroll", false).await;
+    consortium.noticed_loss("payroll").await;
+
+    consortium.start("coordinator");
+    consortium.export("payroll", &[(customer, newer)]);
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["payroll: cannot tell", "has lost"]);
+}
+
 #[tokio::test]
 async fn a_repair_keeps_the_erasure_of_a_customer_who_was_added_again() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
