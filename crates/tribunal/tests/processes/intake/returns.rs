@@ -187,6 +187,8 @@ async fn a_repair_that_gives_each_rows_position_leaves_the_erased_ones_ended() {
     let repair = ["repair", "lost-updates", "--member", "payroll", "--give-up"];
     let files = [text(&old), text(&new), "--first-at", &before, "--first-at", &after];
     success(consortium.command(&[&repair[..], &files].concat()).await);
+    // A repair returns once it is durable. This returns once the repair is served too.
+    consortium.update_with("payroll", other, other).await;
     for order in ["status", "refresh"] {
         success(consortium.command(&[order]).await);
         assert_eq!(consortium.payrolls_part(ended).await, nulls, "an erased row is back");
