@@ -6,7 +6,7 @@ use charter::{Charter, Digest, MemberId, MemberSet, Publication, Revision, Signe
 
 use super::{FIRST_PING_TIMEOUT, Viewer};
 use crate::{
-    Job, Moment, Record,
+    Job, Moment, Phase, Record,
     overlay::Head,
     presence::{Absence, Applied, Backlog, Presence},
 };
@@ -52,6 +52,8 @@ pub(super) struct Tracked<S> {
     /// Its first try at loading is under way.
     pub is_first_try: bool,
     is_rollback: bool,
+    /// No switch to it has begun.
+    is_announced: bool,
     stage: Stage,
 }
 
@@ -88,6 +90,7 @@ impl<S> Tracked<S> {
             snapshot: None,
             is_first_try: true,
             is_rollback,
+            is_announced: false,
             stage: Stage::Loading,
         }
     }
@@ -157,7 +160,9 @@ impl<S: Loaded> Viewer<S> {
                 self.last_load.0 += 1;
                 Tracked::new(self.last_load, publication, &self.charter, is_rollback)
             });
-            self.versions.insert(version, tracked);
+            let next = record.serving.next.as_ref().filter(|next| next.publication.version == version);
+            let is_announced = next.is_some_and(|next| next.phase == Phase::Announced);
+            self.versions.insert(version, Tracked { is_announced, ..tracked });
         }
         // A member that is admitted anew may come with a new log.
         for (card, member) in self.charter.members.iter().zip(&mut self.members) {
@@ -193,9 +198,13 @@ impl<S: Loaded> Viewer<S> {
             {
                 version.stage = Stage::Offered;
             }
+            let has_expelled = version.needed.len() < version.seats.len();
             // A rollback can do without one member, or one that poisoned the served version could block it by staying away.
-            let spared = usize::from(version.is_rollback && version.needed.len() == version.seats.len());
-            let is_backed = missing.len() <= spared && !missing.contains(self.charter.bank());
+            let spared = usize::from(version.is_rollback && !has_expelled);
+            // A leader that still runs under the old charter must not take an expelled member for one that stands by.
+            let is_backed = missing.len() <= spared
+                && !missing.contains(self.charter.bank())
+                && !(has_expelled && version.is_announced);
             if version.stage == Stage::Offered && is_backed {
                 self.tenure.ready = self.tenure.ready.max(Some(number));
             }
