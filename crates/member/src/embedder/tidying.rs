@@ -42,7 +42,11 @@ impl Home {
         if !kept.contains(&self.versions.get(&version).await?.contents) {
             return Ok(());
         }
-        let tables = self.tables_of(&kept).await?;
+        let tables = match self.tables_of(&kept).await {
+            // A version has just been retired, which is no loss.
+            Err(_) if self.versions.kept().await? != kept => return Ok(()),
+            tables => tables?,
+        };
         tables::will_drop(&self.store, &Vec::from_iter(tables.iter().map(|it| it.contains.clone()))).await?;
         if self.versions.kept().await?.iter().any(|it| !kept.contains(it)) {
             return Ok(());

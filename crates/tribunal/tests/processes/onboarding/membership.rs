@@ -271,11 +271,15 @@ async fn takes_an_update(scene: &Scene, member: &str, customer: u64) {
     let pair = [(customer, donor.customer_id.parse().unwrap())];
     Records::read(&scene.file(member)).unwrap().borrowed(pair.into_iter()).unwrap().write(&rows).unwrap();
 
-    let panels = async || scene.client().score(customer, true).await.unwrap().panels.unwrap();
-    let before = panels().await;
-    success(scene.command(&["update", "--member", member, text(&rows)]).await);
-    let moved: Vec<_> = panels().await.into_iter().filter(|panel| !before.contains(panel)).collect();
-    assert!(!moved.is_empty() && moved.iter().all(|panel| panel.members.contains(&member.into())));
+    let before = scene.client().score(customer, true).await.unwrap();
+    let said = success(scene.command(&["update", "--member", member, text(&rows)]).await);
+    let after = scene.client().score(customer, true).await.unwrap();
+    let [old, new] = [&before, &after].map(|it| it.panels.as_ref().unwrap());
+    let moved: Vec<_> = new.iter().filter(|panel| !old.contains(panel)).collect();
+    assert!(
+        !moved.is_empty() && moved.iter().all(|panel| panel.members.contains(&member.into())),
+        "{member}: {said}\nbefore: {before:?}\nafter: {after:?}\ndonor: {donor:?}"
+    );
 }
 
 /// The log names members by the version's charter, and not by the gateway's.
