@@ -267,7 +267,8 @@ async fn takes_an_update(scene: &Scene, member: &str, customer: u64) {
     let (customer, rows) = (scene.world.customer(customer), scene.cluster.dir.join("rows.parquet"));
     let push =
         |answer: &Answer| answer.drivers.iter().flatten().find(|it| it.member == member).unwrap().log_odds;
-    let donor = scene.answers().await.into_iter().max_by(|a, b| push(a).total_cmp(&push(b))).unwrap();
+    // These tests update the first customers, whose served rows are then not those in the file.
+    let donor = scene.answers().await.into_iter().skip(6).max_by(|a, b| push(a).total_cmp(&push(b))).unwrap();
     let pair = [(customer, donor.customer_id.parse().unwrap())];
     Records::read(&scene.file(member)).unwrap().borrowed(pair.into_iter()).unwrap().write(&rows).unwrap();
 
