@@ -146,8 +146,9 @@ async fn after_a_restart_of_everything_only_the_members_know_that_the_bank_is_ol
             assert!(versions(&trial).await.is_empty());
             let answer = trial.client().score_all(&trial.customers()[..1], false).await.unwrap_or_default();
             assert!(answer.iter().all(|answer| answer.version.is_none()), "{answer:?}");
-            // Only a gateway that has loaded the version can say who is missing for it.
-            gateway.log().contains("An old ledger") && answer.iter().any(|answer| answer.missing.len() > 1)
+            // Once the bank is present, only the dispute can withhold the version.
+            gateway.log().contains("An old ledger")
+                && answer.iter().any(|answer| answer.missing == MEMBERS[1..])
         };
         eventually("the gateway has loaded version 1, and has too few members for it", has_tried).await;
     }
@@ -190,8 +191,13 @@ async fn members_remember_a_version_from_when_they_sign_it_and_none_answers_befo
         .await;
     outages.into_iter().for_each(|outage| outage.end().unwrap());
     for gateway in trial.nodes("gateway") {
-        let is_disputed =
-            async || has_loaded().await == Some(None) && gateway.log().contains("An old ledger");
+        let is_disputed = async || {
+            let answer = trial.client().score_all(&trial.customers()[..1], false).await.unwrap_or_default();
+            assert!(answer.iter().all(|answer| answer.version.is_none()), "{answer:?}");
+            has_loaded().await == Some(None)
+                && gateway.log().contains("An old ledger")
+                && answer.iter().any(|answer| answer.missing == MEMBERS[1..])
+        };
         eventually("the members dispute the ledger", is_disputed).await;
     }
 }
