@@ -11,6 +11,14 @@ had serde write it. [Its profile was flat](gateway-efficiency.md), at under half
 | batches, over 4.0.0 | 1.72 (1.63 to 2.01) | 1.89 (1.61 to 2.33) | 4 |
 | applicants for each second of processor, likewise | 2.29 (2.22 to 2.60) | 2.41 (2.24 to 3.02) | 6 |
 
+## One unit for each crate
+
+With one code generation unit for every crate, the build had not finished after 11 minutes on a busy machine of 32 cores. So only the crates on a request's path have it now, as `Cargo.toml` lists them. That build took 3 min 37 s, and 58 minutes of processor.
+On the quiet machine, it and 4.0.0 were built side by side from nothing in 4 min 39 s.
+
+[Seven turns of `b74f6df2`](one-machine.md#one-gateway-on-two-cores) then gave 0.58 (0.46 to 0.67), 1.34 (1.19 to 1.83), 1.86 (1.74 to 2.03) and 2.53 (2.26 to 2.75) for the four rows above, so all still miss.
+HTTP/2 and batches are near the second column, and HTTP/1.1 is below both. The ranges overlap, each column is from a fresh virtual machine, and this build has rounds of 256 and other changes. So these do not show what the setting gains by itself.
+
 ## Each way in
 
     bench/edge.py NEW OLD

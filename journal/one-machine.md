@@ -1,5 +1,90 @@
 # Ratios on one machine
 
+## Release 5.0.0 beside 4.0.0
+
+Release builds of `b74f6df2` and of 4.0.0 (`afbae697`) ran on a quiet virtual machine: an AMD EPYC with 32 cores, and neither AMX nor AVX-512 VNNI. Every run is listed, and there was no warm-up. Bold figures are misses, or worse than 4.0.0.
+
+### Through a retrain and a gateway's loss
+
+`RATE=150000 bench/number.sh`, with the builds taking turns. It has 2 million customers and 200 features, and kills one of two gateways 15 s into a load of 40 s. It counts full answers, and does not recompute them.
+
+| three runs each | 4.0.0 | `b74f6df2` |
+|---|---|---|
+| on time a second, in the worst 10 s | 120,626; 110,211; 117,743 | 149,896 in each |
+| late or lost, of 6 million | 532,473; 844,870; 647,669 | 0; **181**; 0 |
+| p99, ms | 5,002 in each | **47.4; 31.7; 35.4** |
+| p99 in the worst 10 s, ms | 5,002 in each | **84.1; 61.3; 43.4** |
+| the surviving gateway's peak memory, MB | 745; 697; 696 | 647; 624; 637 |
+| the first training, from files to a served version, s | 15.1; 15.8; 14.9 | **19.6; 20.1; 19.6** |
+
+The new build's 149,896 is what was offered, so these runs do not find its capacity. In 4.0.0's second run the virtual cores waited 38 s for the host's, against 1 and 6 s in its others.
+The targets for the wait, a p99 of 25 ms and none late, were set for 100,000 a second on four gateways.
+
+**The first training takes 30% longer than in 4.0.0.** We did not record its stages, and have not found why.
+
+### One gateway on two cores
+
+Seven alternating turns, with 2 million customers and two mirrors. Single requests came from `wrk` on 1,024 connections, or `h2load` on 16 of 64 streams, and batches had 1,000 applicants. Each lasted 2 s, and the wait is from 3 s of `tribunal load`.
+
+| | median | range | target |
+|---|---|---|---|
+| HTTP/1.1, over nginx with a constant reply | **0.58** | 0.46 to 0.67 | 1.0 |
+| HTTP/2, likewise | **1.34** | 1.19 to 1.83 | 1.4 |
+| applicants a second in batches, over 4.0.0 | **1.86** | 1.74 to 2.03 | 4 |
+| applicants for each second of processor at the gateway and mirrors, likewise | **2.53** | 2.26 to 2.75 | 6 |
+| 4.0.0's median wait at 30,000 a second, over ours | **2.03** | 1.85 to 2.26 | 3 |
+
+All five miss. [The lean core](lean-core.md#what-stops-it) has the profile.
+
+### Changed rows
+
+`CUSTOMERS=200000 FEED="5000 5000 5000" bench/fresh.sh`, on the new build alone. No submission failed, and no run of the feed left the bank with a wrong embedding. Times are p50, p99 and the longest, in ms.
+
+| 15 s each | until durable | until answers changed | until reported as served | cores: the member's, the hub's |
+|---|---|---|---|---|
+| 5,000 single rows a second | 28, 50, 147 | 89, 167, 189 | 127, 194, 256 | 1.73, 1.29 |
+| again | 27, 41, 95 | 102, 155, 243 | 133, 191, 272 | 1.81, 1.06 |
+| again | 27, 38, 45 | 115, 170, 246 | 136, 195, 253 | 1.74, 1.03 |
+| 50,000 rows a second in bulk | 125, 347, 409 | | 305, 818, 822 | 2.10, 0.91 |
+
+That meets [the target](fresh-rows.md) of 1 s at p99, and the single rows meet the aim of 250 ms.
+
+### One core and eight
+
+`bench/cores.sh 400000 1`, on the new build alone: one run each, with 1,000 features. Times are seconds. We kept the first seven digits of each model's digest, and all four agree.
+
+| | cores | ingest | training | refit | sealing | roll-out | in all |
+|---|---|---|---|---|---|---|---|
+| `train` | 1 | 10.95 | 50.79 | 21.41 | 6.17 | 0.13 | 89.4 |
+| | 8 | 1.59 | 11.09 | 7.09 | 1.03 | 0.07 | 20.9 |
+| `refresh --refit` | 1 | 7.83 | | 8.87 | 6.88 | 0.13 | 23.7 |
+| | 8 | 1.28 | | 1.54 | 1.38 | 0.07 | 4.3 |
+
+Eight cores were to be 5 times as fast as one. A refit is 5.6 times, and a training **4.3**. Of its long stages the refit gains least, at 3.0 times.
+
+### The decision log
+
+`bench/decisions.py DIR --decisions 2000000 --customers 2000000 --parts look-ups scans book`, on the new build alone. A decision took 45.5 bytes, and 5.4 more in indexes. Making the files took **1.01 µs** for each, against a target of 0.4.
+
+| three runs, on two cores | seconds | seconds of processor |
+|---|---|---|
+| `decisions --decision` | 0.07, 0.07, 0.07 | 0.04, 0.04, 0.04 |
+| `explain --decision` | 0.10, 0.10, 0.10 | 0.05, 0.05, 0.05 |
+| `decisions --application-id` | 0.09, 0.09, 0.09 | 0.09, 0.09, 0.09 |
+| `explain --application-id` | 0.13, 0.13, 0.13 | 0.10, 0.11, 0.10 |
+| `decisions --customer` | 0.10, 0.10, 0.10 | 0.12, 0.12, 0.12 |
+| `notice write` | 0.13, 0.13, 0.13 | 0.10, 0.10, 0.10 |
+| `decisions --check` | 0.15, 0.15, 0.15 | 0.15, 0.15, 0.15 |
+| `decisions --out` | 0.42, 0.42, 0.45 | 0.52, 0.53, 0.56 |
+| `monitor` | 1.51, 1.48, 1.49 | 1.61, 1.60, 1.58 |
+| `score --all`, on eight cores | 0.55, 0.49, 0.51 | 2.64, 2.56, 2.54 |
+
+**`monitor` may be slower than in 4.0.0**, which took 1.07 s of processor on a busy Xeon. Our run of 4.0.0 on this machine failed, because we looked for the script in a checkout that lacks it. So the two figures are from different machines.
+
+## Release 1.0.0
+
+The rest of this page is from that release, and builds before it.
+
 | what | against | target | measured | |
 |---|---|---|---|---|
 | training rows/s on 8 cores | a PyTorch split network | 100% | 106% and 108%, in rounds of 83% to 122% | met, narrowly |
