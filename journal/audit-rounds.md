@@ -279,3 +279,18 @@ An earlier pass, on `c6b8d9d`, found one lesser thing. `rollback` without `--to`
 `audit/local.sh` sometimes failed only because no silent member had paused a training. The script waited for `status` to show a training, and then paused a member. That training lasts about a second, and so do those two commands.
 In one record the last step was committed before the pause held, so the run waited in `sealing`, which the check rightly ignores. The script now reads the polls afterwards, and pauses the member in the next training if it missed,
 up to five times. It looks only at the run's stage, and not at whether the promise held. Every pause is logged and judged, no limit has changed, and a promise that is never put to the test still fails the audit.
+
+## Release 5.0.0
+
+These ran on one machine, on a release build of `b74f6df2`, beside other tests.
+
+**The audit, seed 5401, broke one of its 37 checks.** Of 2,407,947 full answers, 20 differed from the twin's. The three that it printed had the twin's risk, and a `replay` alert that the twin lacked, so they were referred where it certified.
+They came from version 86, which was a refresh after the expulsion, and from a rollback to it. Two nodes had been put back to old disks in the five seconds before that refresh. We have not found the cause, nor whether 4.0.0 does the same.
+
+**The witness** was clean on nine families: expel 540012, ledger-and-store 540013, bank-store 540015, no-coordinator 540016, plain 540017, gateway-disk 540018, log-disks 540019, gateway-cut 540020 and ledger 540021.
+
+It reported P41 broken on all-stores 540011 and member-store 540014, for one customer each. Both had a row that an erasure rightly ended. The witness notes a repair's file as a new write, made after that erasure, and so expected the row back.
+An independent reader checked both records again without that one entry, and found no violation. A copy of the witness in which a repair's file does not count as later than an erasure was clean on all-stores 540031 and member-store 540032.
+That copy also excuses such a file if it was really sent by `update`, so it is a little looser than it need be.
+
+Four earlier runs on a test build never got past their set-up, at a load of 350: 540001 to 540004.
