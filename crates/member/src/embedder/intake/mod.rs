@@ -48,6 +48,7 @@ const MAX_CONNECTIONS: usize = 4096;
 const PARSERS: usize = 2;
 
 struct Intake {
+    added: served::Added,
     home: Arc<Home>,
     data: PathBuf,
     tokens: PathBuf,
@@ -81,6 +82,7 @@ pub async fn serve(home: Arc<Home>, config: IntakeConfig) -> Result<()> {
         tokens,
         owner: Owner::new(node.identity.accounts().of_token("updates")),
         buffers: Semaphore::new(BUFFER_BYTES),
+        added: Default::default(),
         parsers: Semaphore::new(PARSERS).into(),
         headroom: Headroom::default(),
     });

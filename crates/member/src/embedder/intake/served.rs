@@ -1,6 +1,9 @@
 //! What has become of a submission: whether the gateways serve it, and which of its rows reach nobody.
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use axum::http::StatusCode;
@@ -35,6 +38,24 @@ pub struct Outcome {
     /// How many rows were for no known customer. The bank's add theirs, and another member's wait for theirs. Of that
     /// member's embedders, only the one that the coordinator asks knows whom the bank has added.
     unmatched: Option<usize>,
+}
+
+/// How many customers each of the bank's latest submissions added, by position. The first count stands, since the log
+/// drops a replaced row once the new one is served, and its customer would then look new.
+#[derive(Default)]
+pub struct Added(parking_lot::Mutex<BTreeMap<u64, usize>>);
+
+impl Added {
+    const KEPT: usize = 4096;
+
+    fn first_count(&self, position: u64, count: usize) -> usize {
+        let mut counts = self.0.lock();
+        let first = *counts.entry(position).or_insert(count);
+        if counts.len() > Self::KEPT {
+            counts.pop_first();
+        }
+        first
+    }
 }
 
 enum Fate {
@@ -121,7 +142,9 @@ impl Intake {
             withheld.retain(|it| own.contains(&it.customer));
         }
         let mut unmatched = Some(off_roster.len());
-        if !self.home.is_bank && !off_roster.is_empty() {
+        if self.home.is_bank {
+            unmatched = Some(self.added.first_count(position, off_roster.len()));
+        } else if !off_roster.is_empty() {
             // An acknowledgement does not wait for the answer to the coordinator's question.
             let told = match sent {
                 Some(_) => self.home.told.clone().try_lock_owned().ok(),
