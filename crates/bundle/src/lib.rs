@@ -18,15 +18,10 @@ mod watch;
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
-use bytes::Bytes;
 use charter::{
     Candidate, Charter, CharterError, Digest, MAX_MEMBERS, PublicKey, Publication, RunId, Unsigned, Version,
 };
-use cluster::{
-    cache::Cache,
-    folders,
-    store::{Store, StoreError},
-};
+use cluster::{folders, shards::Source, store::StoreError};
 use data::{DataError, Roster};
 use futures::{StreamExt, TryStreamExt, stream};
 use model::{Heads, Layout, WeightsError, scoring::Recipe};
@@ -83,23 +78,6 @@ pub fn parts(manifest: &charter::Manifest, heads: Digest) -> Vec<Digest> {
         .chain([contents.charter, heads, contents.roster, manifest.alerts])
         .chain(contents.lives_file())
         .collect()
-}
-
-/// Where a bundle's parts come from, each checked against its digest. A command has no cache, and reads the store.
-pub trait Source: Sync {
-    fn part(&self, folder: &str, digest: Digest) -> impl Future<Output = Result<Bytes, StoreError>> + Send;
-}
-
-impl Source for Cache {
-    fn part(&self, folder: &str, digest: Digest) -> impl Future<Output = Result<Bytes, StoreError>> + Send {
-        self.load_resident(folder, digest)
-    }
-}
-
-impl Source for Store {
-    fn part(&self, folder: &str, digest: Digest) -> impl Future<Output = Result<Bytes, StoreError>> + Send {
-        self.load(folder, digest)
-    }
 }
 
 impl Bundle {

@@ -4,7 +4,7 @@
 use std::{
     fs::File,
     io::{self, Read},
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -36,6 +36,7 @@ pub struct Cache {
     store: Store,
     /// When the disk last failed to open a file in time.
     hung_at: Arc<Mutex<Option<Instant>>>,
+    is_resident: bool,
 }
 
 /// An object that is to be read from the disk as it is needed.
@@ -52,11 +53,21 @@ impl Cache {
         let disk = Folder::open(dir, Durability::Unsynced).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot keep a cache at {}: {error}", dir.display()))
         })?;
-        Ok(Self { disk, store, hung_at: Arc::default() })
+        Ok(Self { disk, store, hung_at: Arc::default(), is_resident: false })
     }
 
     pub fn store(&self) -> &Store {
         &self.store
+    }
+
+    /// The same cache, which joins shards in memory however large they are, so that no read waits for the disk.
+    #[must_use]
+    pub fn resident(&self) -> Self {
+        Self { is_resident: true, ..self.clone() }
+    }
+
+    pub(crate) fn spill_dir(&self) -> Option<PathBuf> {
+        (!self.is_resident && !self.is_hung()).then(|| self.disk.root().to_owned())
     }
 
     /// See [`Store::for_shards`]. The copies on the disk are not packed, since they are read in place.
@@ -155,8 +166,12 @@ impl Cache {
         tokio::spawn(async move { cache.retain(|folder| folders.iter().any(|kept| kept == folder)).await });
     }
 
+    fn is_hung(&self) -> bool {
+        self.hung_at.lock().is_some_and(|at| at.elapsed() < HUNG_FOR)
+    }
+
     async fn unless_hung<T>(&self, opening: impl Future<Output = T>) -> Option<T> {
-        if self.hung_at.lock().is_some_and(|at| at.elapsed() < HUNG_FOR) {
+        if self.is_hung() {
             return None;
         }
         let opened = tokio::time::timeout(HUNG_AFTER, opening).await;

@@ -18,6 +18,7 @@ pub mod quota;
 pub mod release;
 mod remembered;
 mod renewal;
+pub mod shards;
 pub mod store;
 mod stored_stays;
 pub mod tables;

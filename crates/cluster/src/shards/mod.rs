@@ -1,0 +1,227 @@
+//! Objects that have something for every customer, stored as one object for each [shard](charter::Sharding).
+//!
+//! The shards and their [`Index`] lie side by side in one folder, each under its own digest, and the index's digest
+//! names the whole. So backups, restores and retention, which go by folders, need not know of shards. The index is
+//! written last, so an object that can be opened was once complete.
+
+mod index;
+mod room;
+
+use std::{collections::BTreeSet, io, path::PathBuf};
+
+use bytes::Bytes;
+use charter::Digest;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+
+pub use self::index::{Index, Shard};
+use self::room::{Room, SMALL_BYTES, Slot};
+use crate::{
+    blocking,
+    cache::Cache,
+    in_background,
+    store::{Store, StoreError, name_by_digest, unless_lost},
+};
+
+/// How many of one object's shards are on their way at once.
+pub const AT_ONCE: usize = 8;
+
+/// What a digest names.
+#[derive(Clone, Debug)]
+pub enum Stored {
+    /// An object without shards, as all were before 5.0.0.
+    Whole(Bytes),
+    Sharded(Index),
+}
+
+/// Where objects come from, each checked against its digest. A command has no cache, and reads the store.
+pub trait Source: Sync {
+    /// One object, or one shard.
+    fn part(&self, folder: &str, digest: Digest) -> impl Future<Output = Result<Bytes, StoreError>> + Send;
+
+    /// Where [`Self::join`] keeps a large object, unless it must stay in memory.
+    fn spill_dir(&self) -> Option<PathBuf>;
+
+    fn stored(
+        &self,
+        folder: &str,
+        digest: Digest,
+    ) -> impl Future<Output = Result<Stored, StoreError>> + Send {
+        async move {
+            let file = self.part(folder, digest).await?;
+            Ok(Index::from_bytes(&file).map_or(Stored::Whole(file), Stored::Sharded))
+        }
+    }
+
+    /// The shards in order, with a few fetched ahead.
+    fn shards<'a>(
+        &'a self,
+        folder: &'a str,
+        index: &'a Index,
+    ) -> impl Stream<Item = Result<Bytes, StoreError>> + Send + 'a {
+        stream::iter(Vec::from_iter(index.shards.iter().map(|it| self.part(folder, it.digest))))
+            .buffered(AT_ONCE)
+    }
+
+    /// The shards end to end, fetched in parallel. A large object is mapped from a file with no name, so it needs
+    /// no memory unless the disk fails. Bound [`Index::bytes`] first, if another organisation made the index.
+    fn join(&self, folder: &str, index: &Index) -> impl Future<Output = Result<Bytes, StoreError>> + Send {
+        async move {
+            if let Some(dir) = self.spill_dir().filter(|_| index.bytes() > SMALL_BYTES) {
+                match join_in(self, folder, index, blocking(move || Room::on_disk(&dir)).await).await {
+                    Err(error @ StoreError::Disk { .. }) => tracing::warn!("using memory instead: {error}"),
+                    joined => return joined,
+                }
+            }
+            join_in(self, folder, index, Room::in_memory(index.bytes())).await
+        }
+    }
+}
+
+async fn join_in(
+    source: &(impl Source + ?Sized),
+    folder: &str,
+    index: &Index,
+    room: io::Result<Room>,
+) -> Result<Bytes, StoreError> {
+    let no_room = |error: io::Error| StoreError::Disk {
+        dir: source.spill_dir().unwrap_or_default(),
+        name: folder.into(),
+        reason: error.to_string(),
+    };
+    let (slots, contents) = room.map_err(no_room)?.divide(index.shards.iter().map(|it| it.bytes as usize));
+    let place = async |mut slot: Slot, digest| {
+        let shard = source.part(folder, digest).await?;
+        let copy = move |place: &mut [u8]| {
+            (place.len() == shard.len())
+                .then(|| place.copy_from_slice(&shard))
+                .ok_or(io::ErrorKind::InvalidData.into())
+        };
+        in_background(move || slot.fill(copy)).await.map_err(no_room)
+    };
+    let placed =
+        Vec::from_iter(slots.into_iter().zip(&index.shards).map(|(slot, it)| place(slot, it.digest)));
+    stream::iter(placed).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+    contents().map_err(no_room)
+}
+
+impl Source for Cache {
+    fn part(&self, folder: &str, digest: Digest) -> impl Future<Output = Result<Bytes, StoreError>> + Send {
+        self.load_resident(folder, digest)
+    }
+
+    fn spill_dir(&self) -> Option<PathBuf> {
+        self.spill_dir()
+    }
+}
+
+impl Source for Store {
+    fn part(&self, folder: &str, digest: Digest) -> impl Future<Output = Result<Bytes, StoreError>> + Send {
+        self.load(folder, digest)
+    }
+
+    fn spill_dir(&self) -> Option<PathBuf> {
+        Some(std::env::temp_dir())
+    }
+}
+
+impl Store {
+    /// One shard, which any process may write, and write again. [`Self::save_index`] then makes them one object.
+    pub async fn save_shard(&self, folder: &str, bytes: Bytes, rows: usize) -> Result<Shard, StoreError> {
+        Ok(Shard { bytes: bytes.len() as u64, rows: rows as u32, digest: self.save(folder, bytes).await? })
+    }
+
+    /// Returns the digest that names the object.
+    pub async fn save_index(&self, folder: &str, index: &Index) -> Result<Digest, StoreError> {
+        self.save(folder, index.to_bytes()).await
+    }
+
+    /// Saves a few shards at a time, each with its number of rows, and then their index.
+    pub async fn save_sharded(
+        &self,
+        folder: &str,
+        header: Bytes,
+        shards: impl Stream<Item = (Bytes, usize)> + Send,
+    ) -> Result<Digest, StoreError> {
+        let saved = shards.map(|(bytes, rows)| self.save_shard(folder, bytes, rows)).buffered(AT_ONCE);
+        self.save_index(folder, &Index { header, shards: saved.try_collect().await? }).await
+    }
+
+    /// Reads the object and all its shards, and keeps none of it.
+    pub async fn verify(&self, folder: &str, digest: Digest) -> Result<(), StoreError> {
+        match self.stored(folder, digest).await? {
+            Stored::Whole(_) => Ok(()),
+            Stored::Sharded(index) => self.shards(folder, &index).map_ok(drop).try_collect().await,
+        }
+    }
+
+    /// The digests of the object's shards, and then its own.
+    pub async fn pieces(&self, folder: &str, digest: Digest) -> Result<Vec<Digest>, StoreError> {
+        let shards = match self.stored(folder, digest).await? {
+            Stored::Whole(_) => Vec::new(),
+            Stored::Sharded(index) => index.shards,
+        };
+        Ok(shards.iter().map(|shard| shard.digest).chain([digest]).collect())
+    }
+
+    /// Deletes an object, but for the shards that it shares with the `kept` ones in its folder. The index goes last,
+    /// so a call that was cut short can be repeated.
+    pub async fn delete_sharded(
+        &self,
+        folder: &str,
+        digest: Digest,
+        kept: &[Digest],
+    ) -> Result<(), StoreError> {
+        let mut shared = BTreeSet::new();
+        for &other in kept {
+            shared.extend(unless_lost(self.pieces(folder, other).await)?.unwrap_or_default());
+        }
+        for piece in unless_lost(self.pieces(folder, digest).await)?.unwrap_or(vec![digest]) {
+            if !shared.contains(&piece) {
+                self.delete(&name_by_digest(folder, piece)?).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::StoreConfig;
+
+    async fn save(store: &Store, shards: &[Bytes]) -> (Digest, Index) {
+        let shards = stream::iter(shards.to_vec()).map(|it| (it, 1));
+        let digest = store.save_sharded("f", "header".into(), shards).await.unwrap();
+        let Ok(Stored::Sharded(index)) = store.stored("f", digest).await else { panic!("it has no index") };
+        (digest, index)
+    }
+
+    #[tokio::test]
+    async fn shards_are_joined_in_memory_or_on_disk_and_a_damaged_one_is_found_out() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(&StoreConfig::folder(&dir.path().join("store"))).unwrap();
+        let cache = Cache::open(&dir.path().join("cache"), store.clone()).unwrap();
+        let shards = [vec![1; SMALL_BYTES], vec![], vec![2; 5]].map(Bytes::from);
+        let (digest, index) = save(&store, &shards).await;
+        assert_eq!((index.digest(), index.rows(), &index.header[..]), (digest, 3, &b"header"[..]));
+        for source in [cache.clone(), cache.resident()] {
+            assert!(source.join("f", &index).await.unwrap() == shards.concat());
+        }
+
+        store.put(&format!("f/{}", index.shards[2].digest), vec![3; 5].into()).await.unwrap();
+        assert!(store.verify("f", digest).await.unwrap_err().is_lost());
+        assert!(store.join("f", &index).await.unwrap_err().is_lost());
+        assert!(cache.join("f", &index).await.unwrap() == shards.concat());
+    }
+
+    #[tokio::test]
+    async fn deleting_an_object_spares_the_shards_of_a_kept_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(&StoreConfig::folder(dir.path())).unwrap();
+        let (old, _) = save(&store, &["a".into(), "b".into()]).await;
+        let (new, _) = save(&store, &["a".into(), "c".into()]).await;
+        store.delete_sharded("f", old, &[new]).await.unwrap();
+        store.verify("f", new).await.unwrap();
+        assert_eq!(store.list("f").await.unwrap().len(), 3);
+    }
+}

@@ -1,0 +1,104 @@
+//! Where an object's shards are laid end to end.
+
+use std::{fs::File, io, ops::Range, os::unix::fs::FileExt, path::Path, sync::Arc};
+
+use bytes::Bytes;
+use memmap2::{Mmap, MmapMut, MmapRaw};
+
+/// An object up to this size is not worth a file, and is freed at once.
+pub(super) const SMALL_BYTES: usize = 16 << 20;
+
+/// It is filled through its [`Slot`]s, by many threads at once.
+pub(super) struct Room(Arc<Backing>);
+
+enum Backing {
+    /// Anonymous memory, in huge pages where the system has them, since rows are looked up at random.
+    Memory(Option<MmapRaw>),
+    /// A file with no name, whose pages the system may take back. Nothing else can open it to change it.
+    File(File),
+}
+
+/// The only way to one range of a [`Room`].
+pub(super) struct Slot(Arc<Backing>, Range<usize>);
+
+impl Room {
+    pub fn in_memory(bytes: usize) -> io::Result<Self> {
+        let pages = MmapMut::map_anon(bytes)?;
+        #[cfg(target_os = "linux")]
+        pages.advise(memmap2::Advice::HugePage).ok();
+        Ok(Self(Backing::Memory(Some(pages.into())).into()))
+    }
+
+    pub fn on_disk(dir: &Path) -> io::Result<Self> {
+        Ok(Self(Backing::File(tempfile::tempfile_in(dir)?).into()))
+    }
+
+    /// Cuts it into consecutive slots of these sizes. The second result gives the contents, once those are gone.
+    pub fn divide(
+        self,
+        sizes: impl Iterator<Item = usize>,
+    ) -> (Vec<Slot>, impl FnOnce() -> io::Result<Bytes>) {
+        let next = |end: &mut usize, size| Some(std::mem::replace(end, *end + size)..*end);
+        let slots = sizes.scan(0, next).map(|range| Slot(self.0.clone(), range)).collect();
+        (slots, move || self.contents())
+    }
+
+    #[expect(unsafe_code, reason = "objects larger than memory are read in place")]
+    fn contents(self) -> io::Result<Bytes> {
+        match Arc::into_inner(self.0).ok_or_else(|| io::Error::other("a shard is still being written"))? {
+            // SAFETY: the file has no name, and this is its last handle.
+            Backing::File(ref file) => Ok(Bytes::from_owner(unsafe { Mmap::map(file) }?)),
+            memory => Ok(Bytes::from_owner(Filled(memory))),
+        }
+    }
+}
+
+impl Slot {
+    /// Has `fill` write the slot's bytes. It may be called again after a failure.
+    #[expect(unsafe_code, reason = "shards are read straight into their places")]
+    pub fn fill(&mut self, fill: impl FnOnce(&mut [u8]) -> io::Result<()>) -> io::Result<()> {
+        let Self(backing, range) = self;
+        match &**backing {
+            Backing::Memory(pages) => {
+                let pages =
+                    pages.as_ref().filter(|it| range.end <= it.len()).ok_or(io::ErrorKind::InvalidInput)?;
+                // SAFETY: the range is within the map, no other slot overlaps it, and nothing reads the room
+                // while a slot is left.
+                fill(unsafe {
+                    std::slice::from_raw_parts_mut(pages.as_mut_ptr().add(range.start), range.len())
+                })
+            }
+            Backing::File(file) => {
+                let mut bytes = vec![0; range.len()];
+                fill(&mut bytes)?;
+                file.write_all_at(&bytes, range.start as u64)
+            }
+        }
+    }
+}
+
+struct Filled(Backing);
+
+impl AsRef<[u8]> for Filled {
+    #[expect(unsafe_code, reason = "the map was raw so that several threads could fill it")]
+    fn as_ref(&self) -> &[u8] {
+        match &self.0 {
+            // SAFETY: no slot is left, so nothing writes to the map.
+            Backing::Memory(Some(pages)) => unsafe {
+                std::slice::from_raw_parts(pages.as_ptr(), pages.len())
+            },
+            _ => &[],
+        }
+    }
+}
+
+impl Drop for Backing {
+    /// Freeing gigabytes takes long, and the last reader may be a thread that answers clients.
+    fn drop(&mut self) {
+        if let Self::Memory(pages) = self
+            && let Some(pages) = pages.take_if(|pages| pages.len() > SMALL_BYTES)
+        {
+            std::thread::Builder::new().spawn(move || drop(pages)).ok();
+        }
+    }
+}
