@@ -241,6 +241,7 @@ impl<'a> Asker<'a> {
         let charter = self.stint.leader.hub.charter();
         let key = charter.members[self.member.index()].public_key.clone();
         let had_every_erasure = reply.register == wire::bytes(erasures.digest());
+        let has_kept_up = Vec::from_iter(reply.versions.iter().map(|found| found.has_kept_up));
         let offers = blocking(move || verify(asked, reply, &key, had_every_erasure)).await?;
         // An erasure that changes a roster is declared served once the members have answered that. This is for the others.
         let mut changes = offers.iter().flat_map(|offer| &offer.changes);
@@ -249,7 +250,7 @@ impl<'a> Asker<'a> {
         }
 
         let has_changes = offers.iter().any(|offer| offer.changes.is_some());
-        if offers.iter().all(|offer| offer.is_all) {
+        if offers.iter().zip(has_kept_up).all(|(offer, has_kept_up)| offer.is_all || has_kept_up) {
             self.had_no_backlog = Instant::now();
         }
         let rest = self.charge(&offers, &tracks);

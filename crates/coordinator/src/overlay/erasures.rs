@@ -72,6 +72,12 @@ impl Erasures {
         timeout(SPREAD_PATIENCE, spread).await.ok();
     }
 
+    /// Whether this member has yet to store an erasure that the coordinator has.
+    pub fn are_lacked_by(&self, member: &str) -> bool {
+        let level = self.charter.member(member).and_then(|it| self.members.borrow().get(&it).copied());
+        level.map_or(0, |it| it.arrivals) < self.count()
+    }
+
     /// The life that a customer had when the bank's log had come as far as this position.
     pub fn life_at(&self, customer: &CustomerKey, position: u64) -> Life {
         let (held, bank) = (self.held.borrow(), &self.charter.label_holder);

@@ -157,8 +157,19 @@ impl Overlay {
 }
 
 /// See [`Sequencer::allow_switch`]. With no names, it is the coordinator that is not ready.
+///
+/// A member that the version admits must first have every erasure. Those from its absence have no position in its log,
+/// so a row that it took in ignorance of one would be withheld.
 pub fn allow_switch(leader: &Leader, version: Version) -> Result<(), Vec<String>> {
     let stint = leader.hub.overlay.stint().ok_or_else(Vec::new)?;
+    if let Wanted { active: Some(active), next: Some(Origin { mut members, .. }), .. } =
+        Wanted::of(&leader.record(), leader.hub.charter())
+    {
+        members.retain(|it| active.place(it).is_none() && leader.hub.overlay.erasures.are_lacked_by(it));
+        if !members.is_empty() {
+            return Err(members);
+        }
+    }
     stint.consult(|sequencer| sequencer.allow_switch(version, clock::now()))
 }
 

@@ -195,7 +195,12 @@ impl Home {
         }
         match reach.obstacle {
             Some(obstacle) if changes.is_none() => Err(obstacle),
-            _ => Ok(wire::ChangesFound { changes, has_more: reach.has_more, ..Default::default() }),
+            _ => Ok(wire::ChangesFound {
+                changes,
+                has_more: reach.has_more || reach.awaits_a_question,
+                has_kept_up: !reach.has_more && reach.awaits_a_question,
+                ..Default::default()
+            }),
         }
     }
 

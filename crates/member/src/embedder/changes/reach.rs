@@ -32,6 +32,8 @@ pub struct Reach {
     pub answered: usize,
     pub touched: BTreeMap<CustomerKey, Touch>,
     pub has_more: bool,
+    /// It has stopped at a row that [must wait](Draft::must_wait), which is no backlog.
+    pub awaits_a_question: bool,
     /// What it has stopped at, if another question will not get past that.
     pub obstacle: Option<anyhow::Error>,
 }
@@ -62,6 +64,7 @@ impl Draft<'_> {
             answered: self.followed.since.roster_changes as usize,
             touched: BTreeMap::new(),
             has_more: false,
+            awaits_a_question: false,
             obstacle: None,
         };
         if self.home.is_bank && self.followed.vetted.is_none() {
@@ -135,8 +138,8 @@ impl Draft<'_> {
             }
             roster_changes += self.roster_changes_in(&stride, reach);
             reach.obstacle = self.obstacle_in(&stride, reach, roster_changes);
-            if reach.obstacle.is_some() || self.must_wait(&stride) {
-                reach.has_more = true;
+            reach.awaits_a_question = self.must_wait(&stride);
+            if reach.obstacle.is_some() || reach.awaits_a_question {
                 return;
             }
             for customer in stride.customers {

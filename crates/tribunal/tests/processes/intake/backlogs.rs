@@ -1,5 +1,7 @@
 //! Updates that no coordinator collects make their members missing for the customers concerned, and for nobody else.
 
+use std::time::Duration;
+
 use client::Status;
 use lab::{
     campaign::disk::{self, StoreOutage},
@@ -334,4 +336,29 @@ async fn a_log_with_more_streams_than_a_cursor_lists_is_served_listed_and_rolled
         consortium.lacks(safe, &["payroll"], true).await && consortium.lacks(changed[0], &[], true).await
     })
     .await;
+}
+
+/// Each such row waits for the coordinator's next question, so every reply stops short of one.
+#[tokio::test]
+async fn a_steady_feed_of_strangers_rows_is_no_backlog() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let intake = consortium.intake("payroll");
+    let row = consortium.lent("payroll", &[("stranger".parse().unwrap(), consortium.customers()[0])]);
+    let feeds = (0..4).map(async |feed| {
+        for sent in 0.. {
+            intake.update(&format!("{feed}-{sent}"), row.clone()).await.unwrap();
+        }
+    });
+    let watch = async {
+        for _ in 0..16 {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            let lagging = consortium.status().await.lagging;
+            assert!(lagging.values().all(|lag| !lag.contains("backlog")), "{lagging:?}");
+        }
+    };
+    tokio::select! {
+        _ = futures::future::join_all(feeds) => unreachable!("the feeds never end"),
+        () = watch => {}
+    }
 }
