@@ -2,7 +2,7 @@
 # Three figures by which to compare two builds on one machine: a training, 30,000 applications a second with a gateway
 # killed, and 10,000 updated rows a second. Run it from the root of each build in turn. It needs Linux and python3.
 #
-#     cargo build --release && bench/costs.sh
+#     cargo build --release --workspace && bench/costs.sh
 set -euo pipefail
 PATH=$(realpath "${BIN:-target/release}"):$PATH
 work=$(mktemp -d) && dir=$work/cluster

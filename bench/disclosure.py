@@ -1,7 +1,7 @@
 """What each position on disclosure earns and what it leaks, measured on a real cluster.
 
     pip install jax lightgbm numpy optax pandas pyarrow scikit-learn scipy
-    cargo build --release
+    cargo build --release --workspace
     python bench/disclosure.py DATA POSITION [--seeds 1 2 3] [--trainings 1 12] [--measure quality columns]
 
 DATA has one Parquet file for each member. POSITION is `rich`, `scores`, `graded` (every member but the bank

@@ -10,7 +10,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 : "${FEED=50 5000}" "${BULK=50000}" "${RUN_SECONDS:=15}" "${FEATURES:=2000}" "${CUSTOMERS:=50000}" "${TRIBUNAL:=}" "${LAB:=}"
 
-[ -n "$TRIBUNAL" ] && [ -n "$LAB" ] || cargo build --release --quiet --bin tribunal --bin tribunal-lab
+[ -n "$TRIBUNAL" ] && [ -n "$LAB" ] || cargo build --release --quiet --workspace --bin tribunal --bin tribunal-lab
 tribunal=${TRIBUNAL:-target/release/tribunal} lab=${LAB:-target/release/tribunal-lab}
 work=$(mktemp -d) && dir=$work/cluster world=(--customers "$CUSTOMERS" --features "$FEATURES")
 trap '"$tribunal" down --dir "$dir" 2>/dev/null; rm -rf "$work"' EXIT

@@ -23,7 +23,7 @@ These leads were read from the code, or seen only in passing, and nobody has fol
 - `GET /v1/served/N` gives 410 for the ID of an empty submission, which is never logged.
 - Batches that a thief made up still need a repair after a new key, if the member took a submission meanwhile, or has over 12 streams.
 - In ten minutes at 15,000 requests a second on an overloaded machine, 4.7% got no answer. Nobody has looked for another cause than the load.
-- A row of the bank's that is acknowledged just while a repair makes that customer's erasure again may be ended by it.
+- A row of the bank's that is acknowledged just while a repair makes that customer's erasure again may be ended by it. The two overlap in time, so either order is allowed.
 - A customer who was erased twice within one loss, and whom `--erase` names only once, keeps the members' rows from between the two if the first erasure has come back.
 
 These have no test, or have not been tried:
