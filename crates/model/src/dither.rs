@@ -8,7 +8,8 @@
 
 use charter::Secret;
 
-pub struct Dithers(Secret);
+#[derive(Clone)]
+pub struct Dithers(pub Secret);
 
 impl Dithers {
     pub fn new(secret: &Secret, purpose: &str) -> Self {

@@ -42,8 +42,22 @@ impl Learner {
         Self { network, rates, step: 0, means: zeros.clone(), squares: zeros }
     }
 
-    /// Takes one step down a gradient that the shards have summed over `rows` rows.
+    /// Takes one step down a gradient that the shards have summed over `rows` rows. They are added in order.
     pub fn update(&mut self, shards: &[&Gradient], rows: usize) {
+        self.descend(
+            rows,
+            #[inline(always)]
+            |first, sums| {
+                for shard in shards {
+                    sums.iter_mut().zip(&shard.at_weights[first..]).for_each(|(sum, share)| *sum += share);
+                }
+            },
+        );
+    }
+
+    /// The same, if `add(first, zeros)` writes the gradient from that weight on. In the first layer, it is asked for
+    /// whole inputs.
+    pub fn descend(&mut self, rows: usize, add: impl Fn(usize, &mut [f32]) + Sync) {
         let (rates, rate) = (self.rates, self.rates.rate_at(self.step));
         self.step += 1;
         let unbias = |memory| 1.0 / (1.0 - libm::powf(memory, self.step as f32));
@@ -55,38 +69,31 @@ impl Learner {
             decay: rates.decay,
             haste: 1.0,
         };
-        let at = self.network.shape.ranges();
-        for (part, adam) in [
-            (at.hidden_weight, Adam { decay: rates.input_decay, ..adam }),
-            (at.hidden_bias.start..at.output_weight.end, adam),
-            (at.output_bias, Adam { decay: 0.0, haste: rates.bias_haste, ..adam }),
+        let (shape, at) = (self.network.shape, self.network.shape.ranges());
+        let task_weights = TASK_WEIGHTS.next_multiple_of(shape.all_hidden().max(1));
+        for (part, adam, cut) in [
+            (at.hidden_weight, Adam { decay: rates.input_decay, ..adam }, rate * rates.selection),
+            (at.hidden_bias.start..at.output_weight.end, adam, 0.0),
+            (at.output_bias, Adam { decay: 0.0, haste: rates.bias_haste, ..adam }, 0.0),
         ] {
             let [weights, means, squares] = [&mut self.network.weights, &mut self.means, &mut self.squares]
-                .map(|values| values[part.clone()].par_chunks_mut(TASK_WEIGHTS));
+                .map(|values| values[part.clone()].par_chunks_mut(task_weights));
             (weights, means, squares).into_par_iter().enumerate().for_each(
                 |(task, (weights, means, squares))| {
-                    let first = part.start + task * TASK_WEIGHTS;
                     widely(
                         #[inline(always)]
-                        || adam.apply(&sum(shards, first, weights.len()), weights, means, squares),
+                        || {
+                            let mut sums = vec![0.0; weights.len()];
+                            add(part.start + task * task_weights, &mut sums);
+                            adam.apply(&sums, weights, means, squares);
+                            if cut > 0.0 {
+                                weights.chunks_exact_mut(shape.hidden).for_each(|group| shrink(group, cut));
+                            }
+                        },
                     );
                 },
             );
         }
-        if rates.selection > 0.0 {
-            self.shrink_inputs(rate * rates.selection);
-        }
-    }
-
-    /// Takes `cut` from the root mean square of each input's weights into each tower.
-    fn shrink_inputs(&mut self, cut: f32) {
-        let shape = self.network.shape;
-        let groups = self.network.weights[shape.ranges().hidden_weight].par_chunks_exact_mut(shape.hidden);
-        groups.with_min_len(TASK_WEIGHTS / shape.hidden).for_each(|group| {
-            let size = (group.iter().map(|weight| weight * weight).sum::<f32>() / group.len() as f32).sqrt();
-            let kept = if size > cut { 1.0 - cut / size } else { 0.0 };
-            group.iter_mut().for_each(|weight| *weight *= kept);
-        });
     }
 
     pub fn write(&self, prefix: &str, writer: &mut Writer) {
@@ -111,14 +118,12 @@ impl Learner {
     }
 }
 
-/// The shards' gradients at `count` weights from `first` on, added in order.
+/// Takes `cut` from the root mean square of one input's weights into one tower.
 #[inline(always)]
-fn sum(shards: &[&Gradient], first: usize, count: usize) -> Vec<f32> {
-    let mut sums = vec![0.0; count];
-    for shard in shards {
-        sums.iter_mut().zip(&shard.at_weights[first..]).for_each(|(sum, share)| *sum += share);
-    }
-    sums
+fn shrink(group: &mut [f32], cut: f32) {
+    let size = (group.iter().map(|weight| weight * weight).sum::<f32>() / group.len() as f32).sqrt();
+    let kept = if size > cut { 1.0 - cut / size } else { 0.0 };
+    group.iter_mut().for_each(|weight| *weight *= kept);
 }
 
 /// One step's constants, for weights that all learn alike.

@@ -67,11 +67,6 @@ pub type View<'a> = Matrix<&'a [f32]>;
 pub type ViewMut<'a> = Matrix<&'a mut [f32]>;
 
 impl<Values: AsRef<[f32]>> Matrix<Values> {
-    fn dense(values: Values, rows: usize, columns: usize) -> Self {
-        assert_eq!(values.as_ref().len(), rows * columns);
-        Self { values, rows, columns, stride: columns }
-    }
-
     pub fn is_within_its_values(&self) -> bool {
         let end = self.rows.saturating_sub(1).saturating_mul(self.stride).saturating_add(self.columns);
         self.rows == 0 || end <= self.values.as_ref().len()
@@ -79,11 +74,13 @@ impl<Values: AsRef<[f32]>> Matrix<Values> {
 }
 
 pub fn view(values: &[f32], rows: usize, columns: usize) -> View<'_> {
-    Matrix::dense(values, rows, columns)
+    assert_eq!(values.len(), rows * columns);
+    Matrix { values, rows, columns, stride: columns }
 }
 
-pub fn view_mut(values: &mut [f32], rows: usize, columns: usize) -> ViewMut<'_> {
-    Matrix::dense(values, rows, columns)
+pub fn view_mut<T>(values: &mut [T], rows: usize, columns: usize) -> Matrix<&mut [T]> {
+    assert_eq!(values.len(), rows * columns);
+    Matrix { values, rows, columns, stride: columns }
 }
 
 impl<'a> View<'a> {
@@ -105,8 +102,8 @@ impl<'a> View<'a> {
     }
 }
 
-impl ViewMut<'_> {
-    pub fn row(&mut self, row: usize) -> &mut [f32] {
+impl<T> Matrix<&mut [T]> {
+    pub fn row(&mut self, row: usize) -> &mut [T] {
         &mut self.values[row * self.stride..][..self.columns]
     }
 

@@ -33,7 +33,7 @@ pub struct Parts<T> {
 }
 
 impl Shape {
-    fn all_hidden(self) -> usize {
+    pub fn all_hidden(self) -> usize {
         self.stacked * self.hidden
     }
 
@@ -96,7 +96,7 @@ pub struct Network {
 pub struct Block<Inputs = Floats> {
     rows: usize,
     pub inputs: Inputs,
-    hidden: Floats,
+    pub hidden: Floats,
     /// The outputs after `forward`. The caller turns them into the loss's gradient for `backward`.
     pub outputs: Floats,
 }

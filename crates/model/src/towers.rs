@@ -1,6 +1,6 @@
 //! A member's half of every panel that seats it.
 
-use std::{iter, ops::Range};
+use std::{iter, ops::Range, sync::Arc};
 
 use charter::{Digest, Disclosure, Input, MemberId, Secret, TopLayer};
 use rayon::prelude::*;
@@ -8,21 +8,18 @@ use rayon::prelude::*;
 use crate::{
     Layout, Levels, Plan,
     dither::Dithers,
-    encoding::{GRADIENT_BYTES, decode_gradient, squash, squash_slope},
-    kernel::{Rounded, add_input_product, add_transposed_input_product, widely},
     layout::seed_name,
-    learner::{Learner, shard_rows},
-    network::{BLOCK_ROWS, Block, Gradient, Network},
+    learner::Learner,
+    network::{BLOCK_ROWS, Block, Network},
     rates::LearningRates,
     rng::SeededRng,
+    share::{RoundedTowers, Share},
+    sums::Scales,
     tensors::{Reader, WeightsError, Writer},
 };
 
 const PREFIX: &str = "towers";
 const SALT: &str = "salt";
-
-/// Each shard clears, fills and hands over a whole gradient, which fewer rows would not repay.
-const MIN_SHARD_ROWS: usize = 2 * BLOCK_ROWS;
 
 /// A keyed hash of everything that the bank has had these towers learn from, which is stored beside them.
 ///
@@ -54,11 +51,11 @@ impl Towers {
     pub fn embed(&self, rows: usize, fill: impl Fn(Range<usize>, &mut [Input]) + Sync) -> Vec<u8> {
         let width = self.network.shape.all_outputs();
         let mut embeddings = vec![0; rows * width];
-        let embedding = Embedding::by(&self.network, &self.sealed_levels);
+        let towers = RoundedTowers::of(&self.network);
         let blocks = embeddings.par_chunks_mut(BLOCK_ROWS * width).enumerate();
         let undithered = vec![0.0; rows.min(BLOCK_ROWS) * width];
         blocks.for_each_init(Block::default, |block, (index, out)| {
-            embedding.block(block, index, &fill, &undithered, out)
+            towers.embed(block, index, &fill, (&self.sealed_levels, &undithered), out)
         });
         embeddings
     }
@@ -93,15 +90,13 @@ impl Towers {
 /// One member's towers, with their optimiser.
 pub struct TowerTraining {
     learner: Learner,
-    training_levels: Levels,
     sealed_levels: Levels,
-    dithers: Dithers,
     salt: Salt,
     salt_key: Secret,
-    /// The customers of the last `forward`, until their gradients come.
-    pending: Option<Vec<u64>>,
-    blocks: Vec<Block<Vec<Input>>>,
-    shards: Vec<Gradient>,
+    /// The step that has gone forward, until its gradients come.
+    pending: Option<(Arc<RoundedTowers>, Vec<u64>)>,
+    /// For a caller that holds all of the rows itself.
+    whole: Share,
 }
 
 impl TowerTraining {
@@ -142,73 +137,67 @@ impl TowerTraining {
             secret.derive(&format!("towers' salt, in {steps} steps of {step_rows} among {rows} rows"));
         Self {
             learner: Learner::new(network, rates),
-            training_levels: layout.training_levels(member).clone(),
             sealed_levels: layout.sealed_levels(member).clone(),
-            dithers: Dithers::new(secret, "embedding dithers"),
             salt: *salt_key.derive("untrained").expose(),
             salt_key,
             pending: None,
-            blocks: Vec::new(),
-            shards: Vec::new(),
+            whole: Share::new(layout, member, inputs, Dithers::new(secret, "embedding dithers").0),
         }
     }
 
-    /// Embeds all the rows of a step, dithered and rounded to [`Layout::training_levels`]. `customers` has
-    /// a number for each row that stands for that customer in every roster.
+    /// What [`Share::new`] needs of the member's secret.
+    pub fn dither_key(&self) -> &Secret {
+        self.whole.dither_key()
+    }
+
+    /// Begins a step, whose rows may be dealt among any [`Share`]s. `customers` has a number for each row that stands
+    /// for that customer in every roster.
+    pub fn begin_step(&mut self, customers: Vec<u64>) -> Arc<RoundedTowers> {
+        let towers = Arc::new(RoundedTowers::of(&self.learner.network));
+        self.pending = Some((towers.clone(), customers));
+        towers
+    }
+
+    /// What every share must count in, given the gradients of all of the step's rows.
+    ///
+    /// # Panics
+    /// Unless a step has begun, and there are [`Layout::gradient_bytes`] for each of its rows.
+    pub fn scales(&self, gradients: &[u8]) -> Scales {
+        let (towers, customers) = self.pending.as_ref().expect("a step has begun");
+        Scales::new(towers, customers.len(), gradients)
+    }
+
+    /// Applies the step's update, from what each share's `backward` has returned.
+    ///
+    /// # Panics
+    /// Unless a step has begun, and each of the sums is [`Share::sum_bytes`] long.
+    pub fn end_step(&mut self, gradients: &[u8], scales: &Scales, sums: &[&[u8]]) {
+        let (_, customers) = self.pending.take().expect("a step has begun");
+        let mut salt = blake3::Hasher::new_keyed(self.salt_key.expose());
+        salt.update(&self.salt).update(bytemuck::cast_slice(&customers));
+        self.salt = salt.update(gradients).finalize().into();
+        scales.descend(&mut self.learner, customers.len(), sums);
+    }
+
+    /// Begins a step with all of its rows in one share. See [`Share::forward`].
     pub fn forward(
         &mut self,
         customers: &[u64],
         fill: impl Fn(Range<usize>, &mut [Input]) + Sync,
     ) -> Vec<u8> {
-        let (embedding, rows) =
-            (Embedding::by(&self.learner.network, &self.training_levels), customers.len());
-        let width = embedding.network.shape.all_outputs();
-        let mut embeddings = vec![0; rows * width];
-        self.pending = Some(customers.to_vec());
-        self.blocks.resize_with(rows.div_ceil(BLOCK_ROWS), Block::default);
-        let blocks = embeddings.par_chunks_mut(BLOCK_ROWS * width).zip(&mut self.blocks).enumerate();
-        blocks.for_each(|(index, (out, block))| {
-            let dithers = self.dithers.of(&customers[index * BLOCK_ROWS..][..out.len() / width], width);
-            embedding.block(block, index, &fill, &dithers, out);
-        });
-        embeddings
+        let towers = self.begin_step(customers.to_vec());
+        self.whole.forward(towers, customers, fill)
     }
 
-    /// Applies one update, for the rows of the last `forward`.
+    /// Ends the step of the last `forward`.
     ///
     /// # Panics
     /// Unless it follows a `forward`, with [`Layout::gradient_bytes`] for each of its rows.
     pub fn backward(&mut self, gradients: &[u8]) {
-        let customers = self.pending.take().expect("every backward follows a forward of its own");
-        let rows = customers.len();
-        let mut salt = blake3::Hasher::new_keyed(self.salt_key.expose());
-        let customers: Vec<_> = customers.into_iter().map(u64::to_le_bytes).collect();
-        self.salt =
-            salt.update(&self.salt).update(customers.as_flattened()).update(gradients).finalize().into();
-
-        let network = &self.learner.network;
-        let width = network.shape.all_outputs();
-        assert_eq!(gradients.len(), rows * width * GRADIENT_BYTES);
-
-        let shard_rows = shard_rows(rows).max(MIN_SHARD_ROWS);
-        self.shards.resize_with(rows.div_ceil(shard_rows), Gradient::default);
-        let shards = (
-            &mut self.shards,
-            self.blocks.par_chunks_mut(shard_rows / BLOCK_ROWS),
-            gradients.as_chunks().0.par_chunks(shard_rows * width),
-        );
-        shards.into_par_iter().for_each(|(gradient, blocks, received)| {
-            gradient.clear(network.shape);
-            for (block, received) in blocks.iter_mut().zip(received.chunks(BLOCK_ROWS * width)) {
-                for (output, &bytes) in block.outputs.iter_mut().zip(received) {
-                    *output = decode_gradient(bytes) * squash_slope(*output);
-                }
-                network.backward_with(block, gradient, |at_weight, at_hidden| {
-                    add_transposed_input_product(at_weight, &block.inputs, &Rounded::of(at_hidden));
-                });
-            }
-        });
-        self.learner.update(&self.shards.iter().collect::<Vec<_>>(), rows);
+        let (scales, mut whole) = (self.scales(gradients), self.whole.take());
+        let sums = whole.backward(&scales, gradients).expect("every backward follows a forward of its own");
+        self.end_step(gradients, &scales, &[sums]);
+        self.whole = whole;
     }
 
     pub fn checkpoint(&self) -> Vec<u8> {
@@ -232,44 +221,5 @@ impl TowerTraining {
             sealed_levels: self.sealed_levels.clone(),
             salt: self.salt,
         }
-    }
-}
-
-/// Towers whose first layer has been rounded, once for any number of blocks.
-struct Embedding<'a> {
-    network: &'a Network,
-    hidden_weight: Rounded,
-    levels: &'a Levels,
-}
-
-impl<'a> Embedding<'a> {
-    fn by(network: &'a Network, levels: &'a Levels) -> Self {
-        Self { network, hidden_weight: Rounded::of(network.hidden_weight()), levels }
-    }
-
-    fn block(
-        &self,
-        block: &mut Block<Vec<Input>>,
-        index: usize,
-        fill: impl Fn(Range<usize>, &mut [Input]),
-        dithers: &[f32],
-        out: &mut [u8],
-    ) {
-        let shape = self.network.shape;
-        let (first, rows) = (index * BLOCK_ROWS, out.len() / shape.all_outputs());
-        block.inputs.resize(rows * shape.inputs, Input::ZERO);
-        fill(first..first + rows, &mut block.inputs);
-        self.network.forward_with(block, rows, |hidden, inputs| {
-            add_input_product(hidden, inputs, &self.hidden_weight)
-        });
-        let values = out.iter_mut().zip(block.outputs.iter()).zip(dithers);
-        widely(
-            #[inline(always)]
-            || {
-                for ((byte, &output), &dither) in values {
-                    *byte = self.levels.round(squash(output), dither);
-                }
-            },
-        );
     }
 }

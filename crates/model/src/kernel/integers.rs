@@ -1,7 +1,7 @@
 //! The product of a table's inputs and a rounded matrix: a tower's first layer, forward and backward.
 //!
-//! Each element is one exact sum of integers, so no order of additions can change a bit. It then
-//! becomes a float, is multiplied by its column's step, and is added to the result.
+//! Each element is one exact sum of integers, so no order of additions can change a bit. It is then
+//! added to the result, which is any kind of [`Total`].
 
 use std::{array::from_fn, ops::Range};
 
@@ -9,33 +9,33 @@ use bytemuck::{Pod, cast, cast_slice};
 use charter::Input;
 
 use super::rounded::{Pair, Rounded, STRIP_COLUMNS};
-use crate::matrix::{ViewMut, cut};
+use crate::matrix::{Matrix, ViewMut, cut};
 
 /// The left-hand matrix is widened this many rows at a time: few enough to stay in cache, and whole tiles.
 const BAND_ROWS: usize = 48;
 
 /// `out += inputs · right`
 pub fn add_input_product(out: ViewMut, inputs: &[Input], right: &Rounded) {
-    Product::<false> { out, inputs, right }.run();
+    Product::<_, false> { out, inputs, right }.run();
 }
 
 /// `out += inputsᵀ · right`
-pub fn add_transposed_input_product(out: ViewMut, inputs: &[Input], right: &Rounded) {
-    Product::<true> { out, inputs, right }.run();
+pub fn add_transposed_input_product(out: Matrix<&mut [impl Total]>, inputs: &[Input], right: &Rounded) {
+    Product::<_, true> { out, inputs, right }.run();
 }
 
-struct Product<'a, const TRANSPOSED: bool> {
-    out: ViewMut<'a>,
+struct Product<'a, T, const TRANSPOSED: bool> {
+    out: Matrix<&'a mut [T]>,
     inputs: &'a [Input],
     right: &'a Rounded,
 }
 
-impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
+impl<T: Total, const TRANSPOSED: bool> Product<'_, T, TRANSPOSED> {
     fn run(self) {
         #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
         if super::tiles::is_usable() {
             // SAFETY: that has just been checked.
-            return unsafe { super::tiles::add_product::<TRANSPOSED>(self.out, self.inputs, self.right) };
+            return unsafe { super::tiles::add_product::<_, TRANSPOSED>(self.out, self.inputs, self.right) };
         }
         self.with_vectors();
     }
@@ -155,13 +155,33 @@ impl<const TRANSPOSED: bool> Product<'_, TRANSPOSED> {
     }
 }
 
+/// An element of a product's result.
+pub trait Total: Copy {
+    /// Adds a sum of which one count is worth `step`.
+    fn plus(self, sum: i32, step: f32) -> Self;
+}
+
+impl Total for f32 {
+    #[inline(always)]
+    fn plus(self, sum: i32, step: f32) -> Self {
+        self + sum as f32 * step
+    }
+}
+
+/// It stays in counts, so that the order of whole products does not matter either.
+impl Total for i32 {
+    #[inline(always)]
+    fn plus(self, sum: i32, _: f32) -> Self {
+        self.wrapping_add(sum)
+    }
+}
+
 /// Adds a strip's sums to those of its columns that exist.
 #[inline(always)]
-pub(super) fn add_scaled(out: &mut [f32], sums: [i32; STRIP_COLUMNS], steps: [f32; STRIP_COLUMNS]) {
-    let terms: [f32; STRIP_COLUMNS] = from_fn(|lane| sums[lane] as f32 * steps[lane]);
+pub(super) fn add_scaled<T: Total>(out: &mut [T], sums: [i32; STRIP_COLUMNS], steps: [f32; STRIP_COLUMNS]) {
     match out.first_chunk_mut::<STRIP_COLUMNS>() {
-        Some(whole) => *whole = from_fn(|lane| whole[lane] + terms[lane]),
-        None => out.iter_mut().zip(terms).for_each(|(out, term)| *out += term),
+        Some(whole) => *whole = from_fn(|lane| whole[lane].plus(sums[lane], steps[lane])),
+        None => out.iter_mut().zip(sums).zip(steps).for_each(|((out, sum), step)| *out = out.plus(sum, step)),
     }
 }
 
@@ -175,7 +195,7 @@ mod tests {
 
     /// Runs a product in every way that this processor can.
     fn every_way<const TRANSPOSED: bool>(start: View, inputs: &[Input], right: &Rounded) -> Vec<Vec<f32>> {
-        let mut ways: Vec<fn(Product<TRANSPOSED>)> =
+        let mut ways: Vec<fn(Product<f32, TRANSPOSED>)> =
             vec![|p| p.run(), |p| p.with_vectors(), |p| p.portably()];
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx2") {

@@ -12,7 +12,7 @@ mod tiles;
 
 pub use floats::{add_product, add_transposed_product};
 pub use integers::{add_input_product, add_transposed_input_product};
-pub use rounded::Rounded;
+pub use rounded::{Rounded, nearest};
 pub use sigmoids::sigmoids;
 
 /// Runs plain loops with wider registers than every x86-64 has. `work` must be `#[inline(always)]`.

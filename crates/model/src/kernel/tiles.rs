@@ -12,10 +12,10 @@ use bytemuck::{Pod, Zeroable, cast, cast_slice, cast_slice_mut};
 use charter::Input;
 
 use super::{
-    integers::add_scaled,
+    integers::{Total, add_scaled},
     rounded::{Line, Rounded, STRIP_COLUMNS},
 };
-use crate::matrix::{ViewMut, cut};
+use crate::matrix::{Matrix, cut};
 
 const TILE_ROWS: usize = 16;
 const TILE_DEPTH: usize = 64;
@@ -66,7 +66,11 @@ fn split(right: &Rounded) -> Vec<[Tile; 2]> {
 /// # Safety
 /// [`is_usable`] must have said so.
 #[target_feature(enable = "avx512f")]
-pub unsafe fn add_product<const TRANSPOSED: bool>(mut out: ViewMut, inputs: &[Input], right: &Rounded) {
+pub unsafe fn add_product<T: Total, const TRANSPOSED: bool>(
+    mut out: Matrix<&mut [T]>,
+    inputs: &[Input],
+    right: &Rounded,
+) {
     assert!(out.columns == right.columns && inputs.len() == out.rows * right.depth);
     let (inputs, chunks) = (bytes(inputs), right.depth.div_ceil(TILE_DEPTH));
     let weights = right.tiles.get_or_init(|| split(right));

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use charter::{Charter, CustomerId, Digest, Disclosure, Epsilon, Input, MemberId, Step, TopLayer};
 use model::{
-    HeadTraining, Heads, Layer, Layout, Lesson, Outcomes, Plan, Retraining, Schedule, TowerTraining, Towers,
-    randomised_response,
+    HeadTraining, Heads, Layer, Layout, Lesson, Outcomes, Plan, Retraining, Scales, Schedule, Share,
+    TowerTraining, Towers, randomised_response,
 };
 
 use crate::{MODES, charter_of, noise, secret, slices};
@@ -211,6 +211,50 @@ fn the_number_of_threads_changes_no_bit() {
             })
         });
         assert!(one == three && one == eight);
+    }
+}
+
+#[test]
+fn how_the_rows_are_dealt_among_shares_changes_no_bit() {
+    for disclosure in MODES {
+        let (world, member) = (World::brief(disclosure, 5), MemberId(4));
+        let (layout, width) = (&world.layout, world.layout.embedding_bytes(member));
+        let fresh = || TowerTraining::new(layout, member, 12, &world.plan, &secret(4));
+        // The last share gets no rows.
+        for count in [2, 4, 9] {
+            let (mut whole, mut dealt) = (fresh(), fresh());
+            let mut shares: Vec<_> =
+                (0..count).map(|_| Share::new(layout, member, 12, dealt.dither_key().clone())).collect();
+            for step in 0..6 {
+                let rows: Vec<u32> = (0..701).collect();
+                let keys = |rows: &[u32]| Vec::from_iter(rows.iter().map(|&row| u64::from(row)));
+                let gradient =
+                    |at| model::encode_gradient(noise(at, step, 0).max(0.0) * 1e3_f32.powi(step as i32 - 4));
+                let gradients: Vec<_> = (0..701 * width).flat_map(gradient).collect();
+                let embeddings = whole.forward(&keys(&rows), world.fill(4, &rows));
+                whole.backward(&gradients);
+
+                let towers = dealt.begin_step(keys(&rows)).to_bytes();
+                let scales = dealt.scales(&gradients);
+                let mut sums = Vec::new();
+                for (index, share) in (0..).zip(&mut shares) {
+                    let own = Vec::from_iter(
+                        rows.iter().copied().filter(|row| (row / 3 + step as u32) % (count - 1) == index),
+                    );
+                    let pick = |all: &[u8]| {
+                        let row = |&row| all.chunks(all.len() / 701).nth(row as usize).unwrap();
+                        own.iter().flat_map(row).copied().collect::<Vec<_>>()
+                    };
+                    let towers = share.read_towers(&towers).unwrap();
+                    assert!(share.forward(towers, &keys(&own), world.fill(4, &own)) == pick(&embeddings));
+                    sums.push(
+                        share.backward(&Scales::from_bytes(&scales.to_bytes()), &pick(&gradients)).unwrap(),
+                    );
+                }
+                dealt.end_step(&gradients, &scales, &sums);
+                assert!(dealt.checkpoint() == whole.checkpoint());
+            }
+        }
     }
 }
 
