@@ -72,13 +72,21 @@ pub enum Role {
     Coordinator,
     Gateway,
     Ledger,
+    Worker,
     /// A person at the command line, rather than a node.
     Operator,
 }
 
 impl Role {
-    pub const ALL: [Self; 6] =
-        [Self::Trainer, Self::Embedder, Self::Coordinator, Self::Gateway, Self::Ledger, Self::Operator];
+    pub const ALL: [Self; 7] = [
+        Self::Trainer,
+        Self::Embedder,
+        Self::Coordinator,
+        Self::Gateway,
+        Self::Ledger,
+        Self::Worker,
+        Self::Operator,
+    ];
 }
 
 impl fmt::Display for Role {

@@ -24,6 +24,7 @@ mod stored_stays;
 pub mod tables;
 mod threads;
 pub mod wire;
+pub mod work;
 
 use std::error::Error;
 

@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     cache::Cache,
-    config::{HttpsConfig, NodeConfig},
+    config::{HttpsConfig, NodeConfig, RoleConfig},
     identity::{CharterFile, Identity, Key, Peer},
     metrics::{self, Reading},
     net::PublicListener,
@@ -59,11 +59,22 @@ impl Node {
         let certificate = config.identity.certificate.display();
         anyhow::ensure!(role == wanted, "{certificate} is for the role {role}, not {wanted}");
         anyhow::ensure!(
-            member == charter.bank() || matches!(role, Role::Trainer | Role::Embedder),
+            member == charter.bank() || matches!(role, Role::Trainer | Role::Embedder | Role::Worker),
             "{certificate} is {}'s, and only {} may run a {role}",
             charter.name(member),
             charter.label_holder,
         );
+        if let RoleConfig::Worker(worker) = &config.role {
+            anyhow::ensure!(
+                !worker.trainers.is_empty(),
+                "`role.worker.trainers` must list at least one address"
+            );
+            anyhow::ensure!(
+                member == charter.bank() || worker.coordinators.is_empty(),
+                "only {}'s workers work for the coordinators; remove `role.worker.coordinators`",
+                charter.label_holder,
+            );
+        }
         let (mut registry, ready_gauge) = (metrics::registry(), Gauge::default());
         let who = [
             ("node", config.name.clone()),

@@ -24,6 +24,11 @@ pub mod mirror {
     include!(concat!(env!("OUT_DIR"), "/mirror.rs"));
 }
 
+/// What a member's workers and their employers send.
+pub mod worker {
+    include!(concat!(env!("OUT_DIR"), "/worker.rs"));
+}
+
 /// Fits the largest batch that a charter allows.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 /// How many added customers one question about a backlog may name.

@@ -47,6 +47,7 @@ use cluster::{
     net,
     store::{Store, StoreConfig, StoreError},
     wire::directory_server::DirectoryServer,
+    work::{Crew, Kinds, Workshop},
 };
 use commit::{Moment, Record, Spent};
 use control::charters;
@@ -67,12 +68,18 @@ use self::{
     registry::Registry,
 };
 
+/// Adds the tasks that a coordinator gives to the bank's workers.
+pub fn tasks(kinds: Kinds) -> Kinds {
+    kinds
+}
+
 pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListener) -> anyhow::Result<()> {
     let ledger = Ledger::connect(&config.ledger, &node.identity)?;
     let directory = Directory { ledger: ledger.clone(), charter: node.charter.clone() };
     let cache = node.cache(&config.store)?;
     let secret = config::read_secret(&config.secret)?;
     let hub = Arc::new(Hub {
+        crew: Crew::new(Workshop::new(node.clone(), cache.clone(), config.data.clone())),
         data: config.data,
         seniority: Seniority::new(&node, ledger.clone()),
         ledger,
@@ -97,9 +104,10 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         cache,
         node: node.clone(),
     });
-    let admit = |peer: Peer| matches!(peer.role, Role::Trainer | Role::Embedder);
+    let crew = hub.crew.clone();
+    let admit = move |peer: Peer| matches!(peer.role, Role::Trainer | Role::Embedder) || crew.admits(peer);
     let registry = Arc::new(Registry::start(&node, directory, hub.hearsay.clone()));
-    let routes = Routes::new(DirectoryServer::from_arc(registry.clone()));
+    let routes = Routes::new(DirectoryServer::from_arc(registry.clone())).add_service(hub.crew.service());
     tokio::select! {
         served = net::serve(listener, &node.identity, admit, routes, node.stopping.clone()) => Ok(served?),
         never = election::stand(hub.clone()) => match never {},
@@ -173,6 +181,7 @@ struct Hub {
     data: PathBuf,
     secret: Secret,
     cache: Cache,
+    crew: Crew,
     ledger: Ledger,
     directory: Directory,
     metrics: Metrics,

@@ -348,6 +348,7 @@ async fn retire(hub: Arc<Hub>, record: Arc<Record>) {
             tracing::warn!("the bank's store has a record of a later version, so nothing is deleted from it");
             return Ok(());
         }
+        hub.crew.retire(retirement.through);
         let (own, draws, reports) = tokio::join!(
             retirement.apply(&hub.cache),
             draws::prune(hub.store(), &record),

@@ -61,8 +61,13 @@ impl LocalCluster {
             self.restart(&Vec::from_iter(left.cloned()), lifetime).await?;
         }
         // A coordinator may begin a scheduled run at once, so the coordinators go last.
-        let roles: [&[Role]; 4] =
-            [&[Role::Ledger], &[Role::Trainer, Role::Embedder], &[Role::Gateway], &[Role::Coordinator]];
+        let roles: [&[Role]; 5] = [
+            &[Role::Ledger],
+            &[Role::Trainer, Role::Embedder],
+            &[Role::Worker],
+            &[Role::Gateway],
+            &[Role::Coordinator],
+        ];
         for roles in roles {
             let mut waiting: Vec<_> = staying
                 .iter()
@@ -71,8 +76,8 @@ impl LocalCluster {
             while !waiting.is_empty() {
                 let mut wave: Vec<LocalNode> = Vec::new();
                 waiting.retain(|&node| {
-                    let has_sibling =
-                        wave.iter().any(|it| (&it.member, it.role) == (&node.member, node.role));
+                    let has_sibling = node.role != Role::Worker
+                        && wave.iter().any(|it| (&it.member, it.role) == (&node.member, node.role));
                     wave.extend((!has_sibling).then(|| node.clone()));
                     has_sibling
                 });
@@ -186,12 +191,12 @@ impl LocalCluster {
 
         let mut newcomers = charter.member_names();
         newcomers.retain(|name| self.nodes.iter().all(|node| node.member != *name));
-        let replicas =
-            self.nodes.iter().filter(|it| (&it.member, it.role) == (&model.member, model.role)).count();
-        let (posts, _ports) = posts::of_newcomers(&newcomers, replicas)?;
+        let count =
+            |role| self.nodes.iter().filter(|it| (&it.member, it.role) == (&model.member, role)).count();
+        let (posts, _ports) = posts::of_newcomers(&newcomers, count(Role::Trainer), count(Role::Worker))?;
         founding.write_intakes(&posts)?;
         let ledger = self.operator_config()?.ledger;
-        posts.iter().map(|post| founding.node(post, &ledger, &enlist.coordinators)).collect()
+        posts.iter().map(|post| founding.node(post, &posts, &ledger, &enlist.coordinators)).collect()
     }
 
     fn a_trainer(&self) -> anyhow::Result<(&LocalNode, TrainerConfig)> {

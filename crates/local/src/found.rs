@@ -13,6 +13,7 @@ use cluster::{
     identity::{CharterFile, Credentials, Keys, LONGEST_LIFE_DAYS},
     ledger::LedgerConfig,
     store::StoreConfig,
+    work::MAX_WORKERS,
 };
 use serde::Serialize;
 
@@ -33,6 +34,8 @@ pub struct Settings {
     /// The `tribunal` binary.
     pub program: PathBuf,
     pub replicas: usize,
+    /// For each member.
+    pub workers: usize,
     /// Derives the members' secrets, as well as being the charter's seed.
     pub seed: Option<u64>,
     /// Lines of TOML that amend the charter, such as `learning.commit_steps = 1`.
@@ -51,6 +54,7 @@ impl LocalCluster {
     /// before, the keys, the tokens, the charter's other terms and the published versions carry over.
     pub async fn up(settings: &Settings, lifetime: Lifetime) -> anyhow::Result<Self> {
         ensure!((1..=8).contains(&settings.replicas), "there must be 1 to 8 replicas of each role");
+        ensure!(settings.workers <= MAX_WORKERS, "a member may have {MAX_WORKERS} workers at most");
         let dir = absolute(&settings.dir)?;
         let former = Self::open(&dir).ok();
         if former.iter().flat_map(|former| &former.nodes).any(|node| node.running().is_some()) {
@@ -62,7 +66,7 @@ impl LocalCluster {
         let founding = Founding::new(settings, None, dir)?;
         let (posts, _ports) = posts::on_loopback(
             &founding.charter,
-            settings.replicas,
+            (settings.replicas, settings.workers),
             settings.ledger.is_none(),
             former.as_ref(),
         )?;
@@ -163,7 +167,7 @@ impl<'a> Founding<'a> {
             authority: self.tls().then(|| self.folder(bank).join("authority.crt")),
             nodes: posts
                 .iter()
-                .map(|post| self.node(post, &ledger, &coordinators))
+                .map(|post| self.node(post, posts, &ledger, &coordinators))
                 .collect::<Result<_, _>>()?,
             children: Vec::new(),
         };
@@ -233,6 +237,7 @@ impl<'a> Founding<'a> {
     pub fn node(
         &self,
         post: &Post,
+        posts: &[Post],
         ledger: &LedgerConfig,
         coordinators: &[String],
     ) -> anyhow::Result<LocalNode> {
@@ -261,6 +266,21 @@ impl<'a> Founding<'a> {
             }
             Role::Coordinator => {
                 (RoleConfig::Coordinator(CoordinatorConfig { data, secret, store, ledger }), learning)
+            }
+            Role::Worker => {
+                let own = |role| posts.iter().filter(move |it| (&it.member, it.role) == (&post.member, role));
+                let [trainers, coordinators] =
+                    [Role::Trainer, Role::Coordinator].map(|role| own(role).map(Post::address).collect());
+                (
+                    RoleConfig::Worker(WorkerConfig {
+                        data,
+                        advertise: post.address(),
+                        trainers,
+                        coordinators,
+                        store,
+                    }),
+                    learning.div_ceil(own(Role::Worker).count()),
+                )
             }
             Role::Embedder => {
                 let (tokens, tls) =

@@ -60,20 +60,30 @@ impl Machines {
 /// Replicas of every role on this machine, on the ports that a former cluster had if those are free.
 pub fn on_loopback(
     charter: &Charter,
-    replicas: usize,
+    (replicas, workers): (usize, usize),
     embeds_ledger: bool,
     former: Option<&LocalCluster>,
 ) -> anyhow::Result<(Vec<Post>, Ports)> {
     let mut hub = this_machine(&charter.label_holder, [Role::Coordinator, Role::Gateway], replicas);
     hub.roles.splice(..0, embeds_ledger.then_some(Role::Ledger));
-    let members = charter.members.iter().map(|member| this_machine(&member.name, MEMBER_ROLES, replicas));
+    let members = charter.members.iter().map(|member| of_member(&member.name, replicas, workers));
     let former = former.and_then(|former| former.nodes.first()?.address.parse::<SocketAddr>().ok());
     on_free_ports([hub].into_iter().chain(members).collect(), former.map(|address| address.port()))
 }
 
 /// The nodes of members that join a cluster on this machine.
-pub fn of_newcomers(members: &[String], replicas: usize) -> anyhow::Result<(Vec<Post>, Ports)> {
-    on_free_ports(members.iter().map(|member| this_machine(member, MEMBER_ROLES, replicas)).collect(), None)
+pub fn of_newcomers(
+    members: &[String],
+    replicas: usize,
+    workers: usize,
+) -> anyhow::Result<(Vec<Post>, Ports)> {
+    on_free_ports(members.iter().map(|member| of_member(member, replicas, workers)).collect(), None)
+}
+
+fn of_member(member: &str, replicas: usize, workers: usize) -> Machine {
+    let mut machine = this_machine(member, MEMBER_ROLES, replicas);
+    machine.roles.extend(vec![Role::Worker; workers]);
+    machine
 }
 
 fn this_machine(member: &str, roles: [Role; 2], replicas: usize) -> Machine {

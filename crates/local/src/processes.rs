@@ -152,7 +152,7 @@ impl LocalCluster {
         let began = Instant::now();
         self.nodes.iter().for_each(|node| node.signal(Signal::CONT));
         // The coordinators and the ledger go last, so that the others can still say that they are leaving.
-        for wave in [&[Role::Gateway, Role::Embedder, Role::Trainer][..], &Role::ALL] {
+        for wave in [&[Role::Gateway, Role::Embedder, Role::Trainer, Role::Worker][..], &Role::ALL] {
             while ask_to_stop(self.nodes.iter().filter(|node| wave.contains(&node.role)), began)? {
                 std::thread::sleep(POLL);
             }

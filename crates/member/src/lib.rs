@@ -14,12 +14,28 @@ mod precision;
 pub mod reasons;
 mod signed;
 mod strangers;
+pub mod tables;
 pub mod trainer;
 mod upgrade;
 mod waiting;
 mod weights;
 mod witness;
 
+use std::sync::Arc;
+
+use cluster::work::{Kinds, Workshop};
+use tonic::service::Routes;
+
 pub use archive::check_patches;
 pub use signed::exactly as signed_manifest;
 pub use weights::Weights;
+
+/// Adds the tasks that a trainer gives to its workers.
+pub fn tasks(kinds: Kinds) -> Kinds {
+    kinds
+}
+
+/// What a worker serves to its trainer beside those.
+pub fn worker_routes(_shop: Arc<Workshop>) -> Routes {
+    Routes::default()
+}

@@ -38,6 +38,7 @@ pub enum RoleConfig {
     Coordinator(CoordinatorConfig),
     Gateway(GatewayConfig),
     Ledger { file: PathBuf },
+    Worker(WorkerConfig),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,6 +68,28 @@ impl TrainerConfig {
     /// Fits about 130 million customers.
     pub fn default_max_roster_mb() -> f64 {
         2150.0
+    }
+}
+
+/// A worker needs the same data and store as its trainers, and no secret.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WorkerConfig {
+    pub data: PathBuf,
+    /// Where its employers can reach this node, as `host:port`.
+    pub advertise: String,
+    /// Its own member's.
+    pub trainers: Vec<String>,
+    /// Only at the bank.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub coordinators: Vec<String>,
+    pub store: StoreConfig,
+}
+
+impl WorkerConfig {
+    pub fn employers(&self) -> impl Iterator<Item = (Role, &str)> {
+        let trainers = self.trainers.iter().map(|at| (Role::Trainer, at.as_str()));
+        trainers.chain(self.coordinators.iter().map(|at| (Role::Coordinator, at.as_str())))
     }
 }
 
@@ -176,14 +199,15 @@ impl RoleConfig {
             Self::Coordinator(_) => Role::Coordinator,
             Self::Gateway(_) => Role::Gateway,
             Self::Ledger { .. } => Role::Ledger,
+            Self::Worker(_) => Role::Worker,
         }
     }
 
     pub fn data(&self) -> Option<&Path> {
         match self {
-            Self::Trainer(TrainerConfig { data, .. }) | Self::Coordinator(CoordinatorConfig { data, .. }) => {
-                Some(data)
-            }
+            Self::Trainer(TrainerConfig { data, .. })
+            | Self::Worker(WorkerConfig { data, .. })
+            | Self::Coordinator(CoordinatorConfig { data, .. }) => Some(data),
             _ => None,
         }
     }
@@ -200,6 +224,7 @@ impl RoleConfig {
     pub fn store(&self) -> Option<&StoreConfig> {
         match self {
             Self::Trainer(TrainerConfig { store, .. })
+            | Self::Worker(WorkerConfig { store, .. })
             | Self::Embedder(EmbedderConfig { store, .. })
             | Self::Coordinator(CoordinatorConfig { store, .. })
             | Self::Gateway(GatewayConfig { store, .. }) => Some(store),

@@ -42,8 +42,9 @@ pub(crate) fn watched_channel(
     expected: Peer,
 ) -> Result<Watched, NetError> {
     let endpoint = endpoint(address)?.http2_keep_alive_interval(PING_INTERVAL).keep_alive_while_idle(true);
-    // Only the bank calls the ledger, and the ledger is its own.
-    let account = (expected.role != Role::Ledger).then(|| identity.accounts().of(expected.member).clone());
+    // Only its own member calls a ledger or a worker.
+    let account = (!matches!(expected.role, Role::Ledger | Role::Worker))
+        .then(|| identity.accounts().of(expected.member).clone());
     over_tls(endpoint, identity.client_tls(expected.member)?, &role_name(expected.role), account)
 }
 

@@ -20,7 +20,7 @@ use crate::identity::Peer;
 /// One account for each member of the charter.
 pub struct Accounts {
     by_member: Vec<Arc<Account>>,
-    /// At an embedder, the bank's coordinators have one of their own.
+    /// At an embedder, the bank's coordinators have one of their own. So do a member's workers at their employers.
     apart: Option<(Peer, Arc<Account>)>,
     /// A gateway counts for its clients itself, and only their breaches are kept here.
     tokens: Mutex<Vec<Arc<Breaches>>>,
@@ -35,9 +35,13 @@ impl Accounts {
             let quota = Quota::at(role, member == charter.bank(), member == own);
             Arc::new(Account::new(charter.name(member), quota, &counters))
         };
-        let apart = (role == Role::Embedder).then(|| {
-            let coordinators = Peer { member: charter.bank(), role: Role::Coordinator };
-            (coordinators, Arc::new(Account::new(&charter.label_holder, Quota::ASKING, &counters)))
+        let apart = match role {
+            Role::Embedder => Some((charter.bank(), Role::Coordinator, Quota::ASKING)),
+            Role::Trainer | Role::Coordinator => Some((own, Role::Worker, Quota::OFFERING)),
+            _ => None,
+        };
+        let apart = apart.map(|(member, role, quota)| {
+            (Peer { member, role }, Arc::new(Account::new(charter.name(member), quota, &counters)))
         });
         let by_member = charter.everyone().iter().map(open).collect();
         Self { by_member, apart, tokens: Mutex::default(), counters }

@@ -57,6 +57,9 @@ impl Quota {
         reply_bytes: Rate::per_second(256 << 10),
     };
 
+    /// 64 workers at an employer, each of which calls twice a second.
+    const OFFERING: Self = Self { handshakes: Rate::per_second(128), ..Self::ENLISTING };
+
     /// The bank at a trainer: a few coordinators, of which one makes a call at a time and pings.
     const TRAINING: Self = Self {
         handshakes: Rate::per_second(100),
@@ -91,8 +94,8 @@ impl Quota {
     const ASKING: Self =
         Self { connections: 16, calls_in_flight: 8, bytes: Rate::per_second(64 << 20), ..Self::TRAINING };
 
-    /// The bank's own nodes at the embedded ledger. Refusing them would protect nobody.
-    const LEDGER: Self = Self {
+    /// A member's own nodes at its workers, or at the embedded ledger. Refusing them would protect nobody.
+    const OWN: Self = Self {
         handshakes: Rate::UNLIMITED,
         connections: 4096,
         calls_in_flight: 65_536,
@@ -114,7 +117,7 @@ impl Quota {
             Role::Gateway => Self { reply_bytes: Rate::per_second(4 << 20), ..Self::ENLISTING },
             Role::Embedder if for_the_bank && for_its_own => Self::MIRRORING,
             Role::Embedder if for_the_bank => Self::SERVING,
-            Role::Ledger if for_the_bank => Self::LEDGER,
+            Role::Ledger | Role::Worker if for_its_own => Self::OWN,
             _ => Self::ENLISTING,
         }
     }

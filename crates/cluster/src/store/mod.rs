@@ -165,6 +165,15 @@ impl Store {
         Self { quota: Some(Arc::new(SpaceQuota::new(bytes, account))), ..self }
     }
 
+    pub(crate) fn quota_bytes(&self) -> Option<u64> {
+        self.quota.as_ref().map(|quota| quota.bytes())
+    }
+
+    /// Changes the quota of a store that has one, and of all its clones.
+    pub(crate) fn set_quota(&self, bytes: u64) {
+        self.quota.iter().for_each(|quota| quota.set(bytes));
+    }
+
     /// The same store, for a table's shards. They are packed as they are saved, and unpacked as they are loaded.
     pub fn for_shards(&self, preprocessing: &Preprocessing) -> Self {
         Self { packing: Some(Packing::of(preprocessing).into()), ..self.clone() }

@@ -1,6 +1,9 @@
 //! A limit on the space that the bank's runs take up in a member's store.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use tokio::sync::Mutex;
 
@@ -10,7 +13,7 @@ use crate::quota::{Account, Resource};
 /// However small an object is, it takes about this much, so the quota bounds their number too.
 const MIN_OBJECT_BYTES: u64 = 4096;
 
-/// A trainer cannot see what another writes, so it measures the store again after each such part of the quota.
+/// A trainer or a worker cannot see what another writes, so it measures the store again after each such part of the quota.
 const UNMEASURED_PART: u64 = 100;
 
 /// The manifests that the member has signed, and the bank's notes of its draws.
@@ -19,12 +22,14 @@ const RECORD_FOLDERS: [&str; 2] = [crate::folders::SIGNED, "draw-notes"];
 pub(super) struct SpaceQuota {
     /// The records have a tenth more for themselves, so that a run which has filled the store blocks no rollback.
     shares: [Share; 2],
+    bytes: AtomicU64,
     account: Arc<Account>,
 }
 
 struct Share {
     folders: &'static [&'static str],
-    bytes: u64,
+    /// The quota is divided by this.
+    divisor: u64,
     estimate: Mutex<Option<Estimate>>,
 }
 
@@ -38,8 +43,16 @@ struct Estimate {
 
 impl SpaceQuota {
     pub fn new(bytes: u64, account: Arc<Account>) -> Self {
-        let share = |folders, bytes| Share { folders, bytes, estimate: Mutex::default() };
-        Self { shares: [share(&RUN_FOLDERS, bytes), share(&RECORD_FOLDERS, bytes / 10)], account }
+        let share = |folders, divisor| Share { folders, divisor, estimate: Mutex::default() };
+        Self { shares: [share(&RUN_FOLDERS, 1), share(&RECORD_FOLDERS, 10)], bytes: bytes.into(), account }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes.load(Relaxed)
+    }
+
+    pub fn set(&self, bytes: u64) {
+        self.bytes.store(bytes, Relaxed);
     }
 
     /// Sets room aside for an object that is about to be written.
@@ -47,16 +60,17 @@ impl SpaceQuota {
         let holds_it =
             |share: &&Share| name.split_once('/').is_some_and(|(top, _)| share.folders.contains(&top));
         let Some(share) = self.shares.iter().find(holds_it) else { return Ok(()) };
+        let limit = self.bytes() / share.divisor;
         let (mut estimate, wanted) = (share.estimate.lock().await, MIN_OBJECT_BYTES.max(bytes as u64));
-        let Estimate { used, unmeasured } = match estimate.filter(|it| it.used + wanted <= share.bytes) {
-            Some(known) if known.unmeasured + wanted <= share.bytes / UNMEASURED_PART => known,
+        let Estimate { used, unmeasured } = match estimate.filter(|it| it.used + wanted <= limit) {
+            Some(known) if known.unmeasured + wanted <= limit / UNMEASURED_PART => known,
             // The earlier figure may count objects that are still on their way.
             known => {
                 let used = measure(store, share.folders).await?.max(known.map_or(0, |it| it.used));
                 *estimate.insert(Estimate { used, unmeasured: 0 })
             }
         };
-        self.account.require(used + wanted <= share.bytes, Resource::StoreSpace)?;
+        self.account.require(used + wanted <= limit, Resource::StoreSpace)?;
         *estimate = Some(Estimate { used: used + wanted, unmeasured: unmeasured + wanted });
         Ok(())
     }

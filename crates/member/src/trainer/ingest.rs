@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 use charter::{Digest, Lives, RunId};
 use cluster::{blocking, cache::Cache, folders, store::unless_lost, wire};
 use commit::Ingested;
-use data::{Doubt, HISTORY, Labelled, Preprocessing, Roster, Shard, SortedFile, Table};
+use data::{Doubt, HISTORY, Labelled, Preprocessing, Roster, SortedFile};
 use futures::{
     FutureExt, StreamExt, TryFutureExt, TryStreamExt,
     future::{BoxFuture, Shared},
@@ -32,11 +32,9 @@ use crate::{
     listing::{Listing, Part},
     nulls, signed,
     strangers::{Strangers, Volumes},
+    tables::{PARALLEL_SHARDS, TableRef},
     waiting::Waiting,
 };
-
-/// How many shards are on their way to or from the store at once. More only queue there, in front of the updates.
-const PARALLEL_SHARDS: usize = 8;
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Order {
@@ -167,17 +165,14 @@ impl Session {
             return Ok(None);
         };
         let preprocessing: Preprocessing = wire::document(&preprocessing)?;
-        let cache = self.home.cache.for_shards(&preprocessing);
         let rows = async |Part { roster, shards, profile }, folder: String| {
-            let shards = stream::iter(shards).map(|shard| load_shard(&cache, &folder, shard));
-            let shards = shards.buffered(PARALLEL_SHARDS).inspect(|_| self.home.note_headway());
-            let shards = match shards.try_collect().await {
+            let stored = TableRef { folder, preprocessing: (self.run, ingested.preprocessing), shards };
+            let table = match stored.load(self.home.crew.shop(), || self.home.note_headway()).await {
                 Err(TrainerError::Store(error)) if error.is_lost() => return Ok(None),
-                shards => shards?,
+                table => table?,
             };
-            let (roster, table) =
-                (Roster::from_bytes(self.input(roster).await?)?, Table::of(&preprocessing, shards)?);
-            Ok::<_, TrainerError>(Some(Rows { roster, table, profile }))
+            let roster = Roster::from_bytes(self.input(roster).await?)?;
+            Ok::<_, TrainerError>(Some(Rows { roster, table, stored, profile }))
         };
         let Some(current) = rows(current, self.current_folder()).await? else { return Ok(None) };
         let history = match history {
@@ -212,10 +207,8 @@ impl Session {
 
     /// Reads the table's shards back from the store. One that is damaged is deleted, so that the next term misses it.
     pub async fn discard_damaged_shards(&self, material: &Material) -> Result<(), TrainerError> {
-        let listing = self.store().load(&folders::sealed(self.run, "listing"), material.ingested.table).await;
-        let Some(listing) = unless_lost(listing)? else { return Ok(()) };
-        let Listing { current, .. } = wire::document(&listing)?;
-        let (store, folder) = (&self.store().for_shards(&material.preprocessing), &self.current_folder());
+        let TableRef { folder, shards, .. } = &material.current.stored;
+        let store = &self.store().for_shards(&material.preprocessing);
         let check = |shard| async move {
             self.home.note_headway();
             match unless_lost(store.load(folder, shard).await)? {
@@ -223,7 +216,7 @@ impl Session {
                 None => store.delete(&format!("{folder}/{shard}")).await,
             }
         };
-        Ok(stream::iter(current.shards).map(check).buffer_unordered(PARALLEL_SHARDS).try_collect().await?)
+        Ok(stream::iter(shards.clone()).map(check).buffer_unordered(PARALLEL_SHARDS).try_collect().await?)
     }
 
     async fn read_files(&self, order: &Order) -> Result<(Ingested, Vec<String>), TrainerError> {
@@ -409,9 +402,4 @@ impl Session {
         let ((profile, doubts), shards) = tokio::try_join!(place, saved.try_collect::<BTreeMap<_, _>>())?;
         Ok((Part { roster, shards: shards.into_values().collect(), profile }, doubts))
     }
-}
-
-async fn load_shard(cache: &Cache, folder: &str, digest: Digest) -> Result<Shard, TrainerError> {
-    let shard = cache.load_in_place(folder, digest).await?;
-    Ok(blocking(move || Shard::in_place(&shard.intact, &shard.mapped)).await?)
 }

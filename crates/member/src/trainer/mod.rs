@@ -26,9 +26,11 @@ use cluster::{
     cache::Cache,
     config::{self, Consent, TrainerConfig, Trainings},
     folders::Retirement,
+    identity::Peer,
     net, on_own_thread,
     store::Store,
     wire::{self, trainer_server},
+    work::{Crew, Workshop},
 };
 use futures::{StreamExt, TryFutureExt, stream, stream::BoxStream};
 use parking_lot::Mutex;
@@ -37,7 +39,10 @@ use tokio::{
     net::TcpListener,
     sync::{OwnedSemaphorePermit, Semaphore, watch},
 };
-use tonic::{Request, Response, Status, Streaming, service::Routes};
+use tonic::{
+    Request, Response, Status, Streaming,
+    service::{Routes, interceptor::InterceptedService},
+};
 
 use self::{
     allowance::TrainingNotes,
@@ -65,12 +70,14 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
     let bank = node.identity.accounts().of(node.charter.bank()).clone();
     let quota_bytes = (config.store_quota_gb * 1e9) as u64;
     let store = Store::open(&config.store)?.with_quota(quota_bytes, bank);
+    let cache = node.cache_of(store.clone())?;
     let home = Home {
+        crew: Crew::new(Workshop::new(node.clone(), cache.clone(), config.data.clone())),
         data: config.data,
         consent: Consent::in_force(config.consent, &node.charter, node.identity.name()),
         secret: config::read_secret(&config.secret)?,
         trainings: TrainingNotes::open(&store, &node.data_dir)?,
-        cache: node.cache_of(store)?,
+        cache,
         quota_bytes,
         max_input_mb: config.max_roster_mb,
         step: node.register("trainer_step", "The step of the weights in memory", Gauge::default()),
@@ -103,8 +110,16 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         trainer_server::TrainerServer::new(trainer).max_decoding_message_size(wire::MAX_MESSAGE_BYTES);
 
     let coordinator = node.bank(Role::Coordinator);
-    let admit = move |peer| peer == coordinator;
-    let serve = net::serve(listener, &node.identity, admit, Routes::new(service), node.stopping.clone());
+    // Workers may connect too, but only to offer themselves.
+    let only_coordinators = move |request: Request<()>| match Peer::of(&request)? == coordinator {
+        true => Ok(request),
+        false => Err(Status::permission_denied("only a coordinator may call a trainer")),
+    };
+    let routes =
+        Routes::new(InterceptedService::new(service, only_coordinators)).add_service(home.crew.service());
+    let crew = home.crew.clone();
+    let admit = move |peer| peer == coordinator || crew.admits(peer);
+    let serve = net::serve(listener, &node.identity, admit, routes, node.stopping.clone());
     let enlist = async {
         node.stopping.run_until_cancelled(enlistment.keep(bytes::Bytes::new, |_| node.note_contact())).await;
         enlistment.leave(bytes::Bytes::new()).await;
@@ -144,6 +159,7 @@ struct Home {
     trainings: TrainingNotes,
     secret: Secret,
     cache: Cache,
+    crew: Crew,
     /// The store's quota, which bounds the copies on this disk too.
     quota_bytes: u64,
     max_input_mb: f64,
@@ -410,6 +426,7 @@ impl trainer_server::Trainer for Trainer {
         let retirement = Retirement { through: RunId(request.through_run), kept };
         self.home.forget_files_of(retirement.through);
         self.home.storing.abandon(retirement.through);
+        self.home.crew.retire(retirement.through);
         if let Some(ended) = self.session.lock().take_if(|session| session.run <= retirement.through) {
             ended.ended.cancel();
         }

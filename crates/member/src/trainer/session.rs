@@ -17,7 +17,7 @@ use tonic::Status;
 use tracing::{Instrument, Span};
 
 use super::Home;
-use crate::{error::TrainerError, precision};
+use crate::{error::TrainerError, precision, tables::TableRef};
 
 type Frozen = OnceLock<(Digest, Arc<Towers>)>;
 
@@ -56,6 +56,8 @@ pub struct Material {
 pub struct Rows {
     pub roster: Roster,
     pub table: Table,
+    /// Where a task finds it.
+    pub stored: TableRef,
     pub profile: Profile,
 }
 

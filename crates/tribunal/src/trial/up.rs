@@ -18,6 +18,9 @@ pub struct Up {
     /// Nodes of each role
     #[arg(long, default_value_t = 2)]
     replicas: usize,
+    /// Workers for each member, which share the work of its trainer
+    #[arg(long, value_name = "W", default_value_t = 0)]
+    workers: usize,
     /// Decline above this probability of default [default: 0.12]
     #[arg(long, value_name = "P")]
     cutoff: Option<f64>,
@@ -49,7 +52,7 @@ pub struct Up {
     #[arg(long)]
     tls: bool,
     /// Start nothing, and write a folder to copy to the machines that this file lists
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["replicas", "store", "detach"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["replicas", "workers", "store", "detach"])]
     machines: Option<PathBuf>,
     /// Return once every node is ready, and leave them running
     #[arg(long)]
@@ -66,6 +69,7 @@ impl Up {
             data: self.data,
             program: std::env::current_exe()?,
             replicas: self.replicas,
+            workers: self.workers,
             seed: self.seed,
             amendments,
             limits: Limits { deadline_ms: self.deadline_ms, ..Limits::default() },

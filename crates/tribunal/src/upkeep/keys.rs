@@ -24,7 +24,7 @@ pub enum Command {
     Issue {
         #[command(flatten)]
         issue: Issuing,
-        /// trainer, embedder, coordinator, gateway, ledger or operator
+        /// trainer, worker, embedder, coordinator, gateway, ledger or operator
         #[arg(long, value_parser = role)]
         role: Role,
     },
@@ -115,5 +115,5 @@ fn announce(keys: &Keys, next: &str) {
 
 fn role(name: &str) -> Result<Role, &'static str> {
     let role = Role::ALL.into_iter().find(|role| role.to_string() == name);
-    role.ok_or("choose trainer, embedder, coordinator, gateway, ledger or operator")
+    role.ok_or("choose trainer, worker, embedder, coordinator, gateway, ledger or operator")
 }

@@ -8,6 +8,7 @@ use cluster::{
     Node,
     config::{NodeConfig, RoleConfig},
     ledger, net,
+    work::{self, Kinds},
 };
 use local::PidFile;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -47,7 +48,10 @@ impl Run {
         let threads =
             config.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
         anyhow::ensure!(threads > 0, "`threads` in {} must be at least 1", self.config.display());
-        let learns = matches!(config.role, RoleConfig::Trainer(_) | RoleConfig::Coordinator(_));
+        let learns = matches!(
+            config.role,
+            RoleConfig::Trainer(_) | RoleConfig::Coordinator(_) | RoleConfig::Worker(_)
+        );
         if learns || matches!(config.role, RoleConfig::Embedder(_)) {
             let give_way = |_| _ = rustix::process::nice(LEARNING_NICENESS);
             rayon::ThreadPoolBuilder::new().num_threads(threads).start_handler(give_way).build_global()?;
@@ -88,6 +92,10 @@ async fn serve(config: NodeConfig) -> anyhow::Result<()> {
         RoleConfig::Embedder(config) => member::embedder::run(node, config, listener).await,
         RoleConfig::Coordinator(config) => coordinator::run(node, config, listener).await,
         RoleConfig::Gateway(config) => gateway::run(node, config, listener).await,
+        RoleConfig::Worker(config) => {
+            let kinds = coordinator::tasks(member::tasks(Kinds::default()));
+            work::run(node, config, listener, kinds, member::worker_routes).await
+        }
         RoleConfig::Ledger { file } => {
             let own = node.clone();
             let on_use = move |worked| own.ready_while(move || worked);

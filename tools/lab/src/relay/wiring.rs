@@ -40,7 +40,7 @@ impl Wiring {
             RoleConfig::Embedder(embedder) => &mut embedder.enlist.coordinators,
             RoleConfig::Coordinator(coordinator) => &mut coordinator.ledger.urls,
             RoleConfig::Gateway(gateway) => &mut gateway.ledger.urls,
-            RoleConfig::Ledger { .. } => &mut Vec::new(),
+            RoleConfig::Ledger { .. } | RoleConfig::Worker(_) => &mut Vec::new(),
         };
         let outgoing = peers.iter_mut().map(divert).collect::<Result<_, _>>()?;
         let incoming = Relay::start(node.address.parse()?, move_behind(&node, config).await?.listen)?;

@@ -27,3 +27,4 @@ mod stalls;
 mod takeovers;
 mod trap;
 mod trial;
+mod workers;

@@ -1,0 +1,339 @@
+//! The one scheduler. It knows which workers are there, and decides where each attempt at a task runs.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use charter::{Role, RunId};
+use futures::{Stream, StreamExt, stream, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use tokio::{
+    sync::Notify,
+    time::{sleep, timeout},
+};
+use tokio_util::task::AbortOnDropHandle;
+use tonic::{Request, Response, Status};
+use tracing::Instrument;
+
+use super::{Task, Workshop, decode, encode, pieces};
+use crate::{
+    explain,
+    identity::Peer,
+    metrics::Reading,
+    net::{self, Channel},
+    release,
+    wire::{
+        self,
+        worker::{
+            OfferReply, OfferRequest, Piece,
+            employer_server::{Employer, EmployerServer},
+            worker_client::WorkerClient,
+        },
+    },
+};
+
+/// For each employer.
+pub const MAX_WORKERS: usize = 64;
+/// A worker that has not offered itself for this long gets no tasks, and those that it has are given to others too.
+const SILENCE: Duration = Duration::from_secs(3);
+/// It is reported as silent for this long, and then taken to have been removed.
+const MISSED_FOR: Duration = Duration::from_mins(10);
+/// A worker gets no task for this long after one has failed there. A dead one would otherwise be the quickest.
+const REST: Duration = Duration::from_secs(1);
+/// A task that has failed or lagged at so many workers goes to the employer.
+const WORKERS_PER_TASK: usize = 2;
+/// An attempt lags once it has taken this many times as long as is usual for its kind, and at least [`LEAST_LAG`].
+const LAG_FACTOR: u32 = 3;
+const LEAST_LAG: Duration = Duration::from_secs(1);
+/// What is taken to be usual until a task of the kind has ended.
+const FIRST_GUESS: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// How far [`Crew::run_all`] gets ahead of the output that is awaited.
+const WINDOW: usize = 128;
+
+#[derive(Clone)]
+pub struct Crew(Arc<Shared>);
+
+struct Shared {
+    shop: Arc<Workshop>,
+    /// The employer itself.
+    own: Arc<Hand>,
+    /// By address.
+    workers: Mutex<BTreeMap<String, Arc<Hand>>>,
+    /// Held by the task that is next in line.
+    queue: tokio::sync::Mutex<()>,
+    room: Notify,
+    usual: Mutex<HashMap<&'static str, Duration>>,
+    ended_run: AtomicU64,
+    repeated: Counter,
+}
+
+#[derive(Clone)]
+pub struct Worker {
+    pub name: String,
+    pub threads: usize,
+    pub channel: Channel,
+}
+
+/// A node that does tasks.
+struct Hand {
+    /// `None` for the employer.
+    worker: Option<Worker>,
+    running: AtomicUsize,
+    heard: Mutex<Instant>,
+    failed: Mutex<Option<Instant>>,
+}
+
+impl Hand {
+    fn new(worker: Option<Worker>) -> Arc<Self> {
+        Arc::new(Self { worker, running: 0.into(), heard: Instant::now().into(), failed: None.into() })
+    }
+
+    fn is_heard(&self) -> bool {
+        self.heard.lock().elapsed() < SILENCE
+    }
+
+    fn takes_tasks(&self) -> bool {
+        self.is_heard() && self.failed.lock().is_none_or(|at| at.elapsed() > REST)
+    }
+}
+
+/// Room for one attempt.
+struct Slot(Crew, Arc<Hand>);
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.1.running.fetch_sub(1, Relaxed);
+        self.0.0.room.notify_waiters();
+    }
+}
+
+impl Crew {
+    pub fn new(shop: Arc<Workshop>) -> Self {
+        let node = shop.node.clone();
+        let help = "Tasks that were begun again, because a worker failed or lagged";
+        let repeated = node.register("tasks_repeated", help, Counter::default());
+        let (workers, queue, room, usual, ended_run) = Default::default();
+        let own = Hand::new(None);
+        let crew = Self(Arc::new(Shared { shop, own, workers, queue, room, usual, ended_run, repeated }));
+        let counted = Arc::downgrade(&crew.0);
+        let count = move || counted.upgrade().map_or(0, |it| Self(it).headcount().0) as f64;
+        node.register("workers", "The workers that this node hears from", Reading::new(count));
+        crew
+    }
+
+    /// What the employer must serve, to those that [`Self::admits`].
+    pub fn service(&self) -> EmployerServer<Self> {
+        EmployerServer::new(self.clone())
+    }
+
+    pub fn admits(&self, peer: Peer) -> bool {
+        peer == self.workers_peer()
+    }
+
+    fn workers_peer(&self) -> Peer {
+        Peer { role: Role::Worker, ..self.0.shop.node.identity.peer() }
+    }
+
+    pub fn shop(&self) -> &Arc<Workshop> {
+        &self.0.shop
+    }
+
+    /// Those that take tasks just now, by name.
+    pub fn workers(&self) -> Vec<Worker> {
+        let all = self.0.workers.lock();
+        let mut workers =
+            Vec::from_iter(all.values().filter(|it| it.takes_tasks()).filter_map(|it| it.worker.clone()));
+        workers.sort_by(|a, b| a.name.cmp(&b.name));
+        workers
+    }
+
+    /// How many workers it hears from, and how many have fallen silent without taking their leave.
+    pub fn headcount(&self) -> (usize, usize) {
+        let mut all = self.0.workers.lock();
+        all.retain(|_, it| it.heard.lock().elapsed() < MISSED_FOR);
+        let heard = all.values().filter(|it| it.is_heard()).count();
+        (heard, all.len() - heard)
+    }
+
+    /// Has every workshop drop what it keeps of the runs up to this one.
+    pub fn retire(&self, through: RunId) {
+        self.0.ended_run.store(through.0, Relaxed);
+        self.0.shop.kept.lock().clear();
+    }
+
+    /// The outputs, in the order of the tasks.
+    pub fn run_all<T: Task, I: IntoIterator<Item = T>>(
+        &self,
+        tasks: I,
+    ) -> impl Stream<Item = Result<T::Output, T::Error>> + use<T, I> {
+        let crew = self.clone();
+        stream::iter(tasks).map(move |task| crew.run(task)).buffered(WINDOW)
+    }
+
+    /// Dropping the future ends every attempt.
+    pub fn run<T: Task>(&self, task: T) -> impl Future<Output = Result<T::Output, T::Error>> + Send + use<T> {
+        let crew = self.clone();
+        // It is spawned, so that a caller that is slow to poll it holds up no other task.
+        async move {
+            let attempts = tokio::spawn(crew.see_through(task).in_current_span());
+            match AbortOnDropHandle::new(attempts).await.map_err(|error| error.try_into_panic()) {
+                Ok(result) => result,
+                Err(Ok(panic)) => std::panic::resume_unwind(panic),
+                // The runtime is shutting down, and is about to drop the caller too.
+                Err(Err(_)) => std::future::pending().await,
+            }
+        }
+    }
+
+    async fn see_through<T: Task>(self, task: T) -> Result<T::Output, T::Error> {
+        let (mut attempts, mut tried) = (FuturesUnordered::new(), Vec::new());
+        loop {
+            let slot = match tried.last().filter(|_| !attempts.is_empty()) {
+                None => self.wait_for_slot::<T>(&tried).await,
+                Some(latest) => tokio::select! {
+                    Some(ended) = attempts.next() => match ended {
+                        Some(result) => return result,
+                        None => continue,
+                    },
+                    slot = self.spare_slot::<T>(latest, &tried) => slot,
+                },
+            };
+            self.0.repeated.inc_by((!tried.is_empty()).into());
+            tried.push((slot.1.clone(), Instant::now()));
+            attempts.push(self.attempt(task.clone(), slot));
+        }
+    }
+
+    async fn wait_for_slot<T: Task>(&self, tried: &[(Arc<Hand>, Instant)]) -> Slot {
+        let _turn = self.0.queue.lock().await;
+        loop {
+            let mut room = pin!(self.0.room.notified());
+            room.as_mut().enable();
+            if let Some(slot) = self.free_slot::<T>(tried) {
+                return slot;
+            }
+            // A worker may also fall silent, or end its rest.
+            timeout(LOOK_EVERY, room).await.ok();
+        }
+    }
+
+    /// Waits until the latest attempt lags, and there is room that no other task wants.
+    async fn spare_slot<T: Task>(
+        &self,
+        (hand, began): &(Arc<Hand>, Instant),
+        tried: &[(Arc<Hand>, Instant)],
+    ) -> Slot {
+        if hand.worker.is_none() {
+            return std::future::pending().await;
+        }
+        loop {
+            sleep(LOOK_EVERY).await;
+            let usual = self.0.usual.lock().get(T::KIND).copied().unwrap_or(FIRST_GUESS);
+            if (began.elapsed() > LEAST_LAG.max(usual * LAG_FACTOR) || !hand.is_heard())
+                && let Ok(_turn) = self.0.queue.try_lock()
+                && let Some(slot) = self.free_slot::<T>(tried)
+            {
+                return slot;
+            }
+        }
+    }
+
+    /// At the least busy worker that has not tried. The employer works only if there is none, busy or not.
+    fn free_slot<T: Task>(&self, tried: &[(Arc<Hand>, Instant)]) -> Option<Slot> {
+        let is_new = |hand: &Arc<Hand>| tried.iter().all(|(other, _)| !Arc::ptr_eq(hand, other));
+        let mut hands = Vec::from_iter(self.0.workers.lock().values().cloned());
+        hands.retain(|hand| tried.len() < WORKERS_PER_TASK && hand.takes_tasks() && is_new(hand));
+        if hands.is_empty() {
+            hands.push(self.0.own.clone());
+        }
+        let threads =
+            |hand: &Hand| hand.worker.as_ref().map_or(rayon::current_num_threads(), |it| it.threads);
+        hands.retain(|hand| hand.running.load(Relaxed) < T::at_once(threads(hand)).max(1));
+        let hand = hands.into_iter().min_by_key(|hand| hand.running.load(Relaxed))?;
+        hand.running.fetch_add(1, Relaxed);
+        Some(Slot(self.clone(), hand))
+    }
+
+    /// `None` if it failed at a worker. That may be the worker's fault, so it decides nothing.
+    async fn attempt<T: Task>(&self, task: T, slot: Slot) -> Option<Result<T::Output, T::Error>> {
+        let Some(worker) = &slot.1.worker else { return Some(task.run(self.0.shop.clone()).await) };
+        let began = Instant::now();
+        match self.call(worker, task).await {
+            Ok(output) => {
+                let took = began.elapsed();
+                let mut usual = self.0.usual.lock();
+                usual.entry(T::KIND).and_modify(|it| *it = (*it * 3 + took) / 4).or_insert(took);
+                Some(Ok(output))
+            }
+            Err(error) => {
+                tracing::warn!(
+                    worker = worker.name,
+                    kind = T::KIND,
+                    "a task has failed: {}",
+                    explain(&error)
+                );
+                *slot.1.failed.lock() = Some(Instant::now());
+                None
+            }
+        }
+    }
+
+    async fn call<T: Task>(&self, worker: &Worker, task: T) -> Result<T::Output, Status> {
+        let store_quota_bytes = self.0.shop.cache.store().quota_bytes().unwrap_or(0);
+        let head = Piece { kind: T::KIND.into(), store_quota_bytes, ..Piece::default() };
+        let request = stream::iter([head].into_iter().chain(pieces(encode(task).await?)));
+        decode(WorkerClient::new(worker.channel.clone()).run(request).await?.into_inner()).await
+    }
+}
+
+#[tonic::async_trait]
+impl Employer for Crew {
+    async fn offer(&self, request: Request<OfferRequest>) -> Result<Response<OfferReply>, Status> {
+        if !self.admits(Peer::of(&request)?) {
+            return Err(Status::permission_denied("only this member's own workers may offer themselves"));
+        }
+        let OfferRequest { name, address, threads, release, charter, leaving } = request.into_inner();
+        let (node, name, threads) = (&self.0.shop.node, crate::quote(name), threads as usize);
+        let reply = Response::new(OfferReply { ended_run: self.0.ended_run.load(Relaxed) });
+        let is_alike = release == release::number() && wire::digest(&charter)? == node.charter.digest();
+        let mut all = self.0.workers.lock();
+        let is_same = |worker: &Worker| (&worker.name, worker.threads) == (&name, threads);
+        let known = all.remove(&address).filter(|it| it.worker.as_ref().is_some_and(is_same));
+        if leaving {
+            return Ok(reply);
+        }
+        if !is_alike {
+            let (name, ours) = (&node.name, release::number());
+            let refusal = format!("{name} takes only workers with its own charter and its release, {ours}");
+            return Err(Status::failed_precondition(refusal));
+        }
+        if all.len() >= MAX_WORKERS {
+            all.retain(|_, it| it.is_heard());
+        }
+        if all.len() >= MAX_WORKERS {
+            return Err(Status::resource_exhausted(format!(
+                "a member may have {MAX_WORKERS} workers at most"
+            )));
+        }
+        let hand = match known {
+            Some(hand) => hand,
+            None => {
+                let channel = net::channel(&node.identity, &address, self.workers_peer())
+                    .map_err(|error| Status::invalid_argument(error.to_string()))?;
+                tracing::info!(worker = name, address, threads, "a worker has joined");
+                Hand::new(Some(Worker { name, threads, channel }))
+            }
+        };
+        *hand.heard.lock() = Instant::now();
+        all.insert(address, hand);
+        Ok(reply)
+    }
+}

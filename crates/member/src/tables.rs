@@ -1,0 +1,59 @@
+//! A stored table, of which a task loads only the shards that it needs.
+
+use std::{ops::Range, sync::Arc};
+
+use charter::{Digest, RunId};
+use cluster::{blocking, folders, wire, work::Workshop};
+use data::{Preprocessing, Shard, Table};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use crate::error::TrainerError;
+
+/// How many shards are on their way to or from the store at once. More only queue there, in front of the updates.
+pub const PARALLEL_SHARDS: usize = 8;
+
+/// Some consecutive shards of a table. All but a table's last have [`data::SHARD_ROWS`] rows.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TableRef {
+    pub folder: String,
+    pub preprocessing: (RunId, Digest),
+    pub shards: Vec<Digest>,
+}
+
+impl TableRef {
+    /// The same table, with only these of its shards.
+    pub fn part(&self, shards: Range<usize>) -> Self {
+        Self {
+            folder: self.folder.clone(),
+            preprocessing: self.preprocessing,
+            shards: self.shards[shards].into(),
+        }
+    }
+
+    /// Its rows are numbered from the first shard's. They lie on the disk, so see [`Table::is_intact`].
+    pub async fn load(&self, shop: &Workshop, on_shard: impl Fn()) -> Result<Table, TrainerError> {
+        let preprocessing = preprocessing(shop, self.preprocessing).await?;
+        let cache = shop.cache.for_shards(&preprocessing);
+        let load = |digest| {
+            let (cache, folder) = (cache.clone(), self.folder.clone());
+            async move {
+                let shard = cache.load_in_place(&folder, digest).await?;
+                Ok::<_, TrainerError>(blocking(move || Shard::in_place(&shard.intact, &shard.mapped)).await?)
+            }
+        };
+        let shards = stream::iter(self.shards.clone()).map(load).buffered(PARALLEL_SHARDS);
+        Ok(Table::of(&preprocessing, shards.inspect(|_| on_shard()).try_collect().await?)?)
+    }
+}
+
+pub async fn preprocessing(
+    shop: &Workshop,
+    (run, digest): (RunId, Digest),
+) -> Result<Arc<Preprocessing>, TrainerError> {
+    let load = async {
+        let json = shop.cache.store().load(&folders::sealed(run, "preprocessing"), digest).await?;
+        Ok(wire::document(&json)?)
+    };
+    shop.keep(digest, load).await
+}
