@@ -7,15 +7,17 @@
 use std::ops::Range;
 
 use charter::{Disclosure, Input, MemberId, Secret, Step};
+use rayon::prelude::*;
 
 use crate::{
     Layout, Plan, Schedule, TowerTraining, Towers,
-    encoding::{decode_embedding, encode_gradient},
+    encoding::{GRADIENT_BYTES, decode_embedding, encode_gradient},
+    kernel::sigmoids,
     layout::Seat,
     learner::Learner,
     matrix::Floats,
-    network::{Gradient, Network, Shape},
-    privacy::{base_log_odds, sigmoid},
+    network::{Network, Shape},
+    privacy::base_log_odds,
     rates::LearningRates,
     slopes, sum_head,
     tensors::{Reader, WeightsError, Writer},
@@ -63,8 +65,6 @@ fn name(member: MemberId) -> String {
 
 /// The bank's towers on their way through a [`Lesson`]. They start afresh.
 pub struct Retraining {
-    layout: Layout,
-    lesson: Lesson,
     customers: Vec<u64>,
     schedule: Schedule,
     steps: Range<u64>,
@@ -85,19 +85,16 @@ impl Retraining {
     ) -> Self {
         let bank = layout.bank().expect("a lesson is due only in a charter's layout");
         let (plan, base) = (Plan::lesson(customers.len()), base_log_odds(&lesson.defaulted));
-        let typical = |(member, sent): (_, &Vec<u8>)| slopes::typical(layout, member, sent);
-        let typical: Vec<_> = layout.members().iter().zip(&lesson.embeddings).map(typical).collect();
+        let typical = |(at, sent): (usize, &Vec<u8>)| slopes::typical(layout, MemberId(at as u8), sent);
+        let typical: Vec<_> = lesson.embeddings.par_iter().enumerate().map(typical).collect();
         let seated = (0..layout.panels().len()).filter(|&panel| layout.panels()[panel].contains(bank));
         let head = |panel| {
             let others = layout.own_seats(panel).iter().filter(|seat| seat.member != bank);
-            LineHead::new(
-                others.map(|&seat| (seat, typical[seat.member.index()][seat.start])).collect(),
-                base,
-                &plan,
-            )
+            let others = others.map(|&seat| (seat, typical[seat.member.index()][seat.start]));
+            LineHead::new(layout, &lesson, &others.collect::<Vec<_>>(), base, &plan)
         };
         Self {
-            heads: seated.map(head).collect(),
+            heads: seated.collect::<Vec<_>>().into_par_iter().map(head).collect(),
             towers: TowerTraining::at_rates(
                 layout,
                 bank,
@@ -107,8 +104,6 @@ impl Retraining {
             ),
             schedule: Schedule::new(&plan, seed, customers.iter().copied()),
             steps: 0..plan.steps,
-            layout: layout.clone(),
-            lesson,
             customers,
         }
     }
@@ -119,17 +114,13 @@ impl Retraining {
         let positions = self.schedule.positions(Step(step));
         let customers: Vec<_> = positions.iter().map(|&at| self.customers[at as usize]).collect();
         let values = self.towers.forward(&customers, |range, out| fill(&positions[range], out));
-        let (width, mut gradients) = (self.heads.len(), vec![encode_gradient(0.0); values.len()]);
-        for (tower, head) in self.heads.iter_mut().enumerate() {
-            let own = values[tower..].iter().step_by(width).copied().map(decode_embedding);
-            let errors =
-                head.learn(&self.layout, &self.lesson, positions.iter().map(|&at| at as usize).zip(own));
-            gradients[tower..]
-                .iter_mut()
-                .step_by(width)
-                .zip(errors)
-                .for_each(|(out, error)| *out = encode_gradient(error));
-        }
+        let width = self.heads.len();
+        let learn = |(tower, head): (usize, &mut LineHead)| {
+            head.learn(&positions, values[tower..].iter().step_by(width).copied().map(decode_embedding))
+        };
+        let by_tower: Vec<_> = self.heads.par_iter_mut().enumerate().map(learn).collect();
+        let mut gradients = Vec::with_capacity(values.len());
+        (0..positions.len()).for_each(|row| gradients.extend(by_tower.iter().map(|tower| tower[row])));
         self.towers.backward(gradients.as_flattened());
         true
     }
@@ -142,44 +133,67 @@ impl Retraining {
 
 /// One panel's log-odds: an intercept, the bank's value at a fixed gain, and a learned multiple of each other member's.
 struct LineHead {
-    /// The other members' towers, each with its mean value.
-    others: Vec<(Seat, f32)>,
+    /// For each of the lesson's rows, its label and then the other members' bytes. A step reads rows at random, so
+    /// each should be one fetch from memory.
+    rows: Vec<u8>,
+    /// For each of those members, what each byte is worth above its mean value.
+    values: Vec<[f32; 256]>,
     /// A network with no units, whose output biases are the intercept and then the multiples.
     learner: Learner,
 }
 
 impl LineHead {
-    fn new(others: Vec<(Seat, f32)>, base_log_odds: f32, plan: &Plan) -> Self {
+    /// `others` are the other members' towers, each with its mean value.
+    fn new(
+        layout: &Layout,
+        lesson: &Lesson,
+        others: &[(Seat, f32)],
+        base_log_odds: f32,
+        plan: &Plan,
+    ) -> Self {
         let shape = Shape { inputs: 0, stacked: 1, hidden: 0, outputs: 1 + others.len() };
         let mut weights = Floats::zeros(shape.weights());
         weights.fill(sum_head::GAIN);
         weights[0] = base_log_odds;
-        Self { others, learner: Learner::new(Network { shape, weights }, LearningRates::of_lines(plan)) }
+        let mut rows = Vec::with_capacity(lesson.defaulted.len() * shape.outputs);
+        for (row, &defaulted) in lesson.defaulted.iter().enumerate() {
+            let sent = |(seat, _): &(Seat, _)| {
+                lesson.embeddings[seat.member.index()][row * seat.stride + seat.start]
+            };
+            rows.push(defaulted.into());
+            rows.extend(others.iter().map(sent));
+        }
+        let values =
+            |&(seat, mean): &(Seat, f32)| layout.sealed_levels(seat.member).values().map(|it| it - mean);
+        let learner = Learner::new(Network { shape, weights }, LearningRates::of_lines(plan));
+        Self { rows, values: others.iter().map(values).collect(), learner }
     }
 
     /// Takes a step on these rows, each with the bank's value. Returns each row's risk before it, less its label.
-    fn learn(
-        &mut self,
-        layout: &Layout,
-        lesson: &Lesson,
-        rows: impl Iterator<Item = (usize, f32)>,
-    ) -> Vec<f32> {
-        let (line, mut gradient) = (&self.learner.network, Gradient::default());
-        gradient.clear(line.shape);
-        let mut inputs = vec![1.0; line.weights.len()];
-        let error = |(row, own): (usize, f32)| {
-            for (input, (seat, mean)) in inputs[1..].iter_mut().zip(&self.others) {
-                let sent = lesson.embeddings[seat.member.index()][row * seat.stride + seat.start];
-                *input = decode_embedding(layout.sealed_levels(seat.member).nearest(sent)) - mean;
-            }
-            let rest: f32 =
-                inputs.iter().zip(line.weights.iter()).map(|(input, weight)| input * weight).sum();
-            let error = sigmoid(BANK_GAIN * own + rest) - f32::from(lesson.defaulted[row]);
-            gradient.at_weights.iter_mut().zip(&inputs).for_each(|(slope, input)| *slope += error * input);
-            error
-        };
-        let errors: Vec<_> = rows.map(error).collect();
-        self.learner.update(&[&gradient], errors.len());
-        errors
+    fn learn(&mut self, positions: &[u32], own: impl Iterator<Item = f32>) -> Vec<[u8; GRADIENT_BYTES]> {
+        let (line, width) = (&self.learner.network, 1 + self.values.len());
+        let column =
+            |at: usize| positions.iter().map(move |&row| row as usize * width + at).map(|at| self.rows[at]);
+        let labels: Vec<_> = column(0).map(f32::from).collect();
+        let mut inputs = vec![vec![1.0; positions.len()]];
+        inputs.extend(
+            (1..)
+                .zip(&self.values)
+                .map(|(at, values)| column(at).map(|it| values[usize::from(it)]).collect()),
+        );
+
+        let mut errors = vec![0.0; positions.len()];
+        for (inputs, weight) in inputs.iter().zip(line.weights.iter()) {
+            errors.iter_mut().zip(inputs).for_each(|(sum, input)| *sum += input * weight);
+        }
+        errors.iter_mut().zip(own).for_each(|(sum, own)| *sum += BANK_GAIN * own);
+        sigmoids(&mut errors);
+        errors.iter_mut().zip(labels).for_each(|(risk, label)| *risk -= label);
+
+        let slope = |inputs: &Vec<f32>| inputs.iter().zip(&errors).map(|(input, error)| input * error).sum();
+        let slopes: Vec<f32> = inputs.iter().map(slope).collect();
+        self.learner
+            .descend(positions.len(), |first, out| out.copy_from_slice(&slopes[first..][..out.len()]));
+        errors.into_iter().map(encode_gradient).collect()
     }
 }

@@ -8,6 +8,7 @@
 use std::{hash::Hasher, ops::Range};
 
 use charter::Step;
+use rayon::prelude::*;
 use siphasher::sip::SipHasher13;
 
 use crate::Plan;
@@ -73,7 +74,7 @@ impl Schedule {
         if self.epoch.replace(epoch) == Some(epoch) {
             return;
         }
-        self.runs.sort_by_cached_key(|run| {
+        self.runs.par_sort_by_cached_key(|run| {
             let mut hasher = SipHasher13::new_with_keys(self.seed, epoch);
             hasher.write(&run.prefix.to_le_bytes());
             (hasher.finish(), run.positions.start)
