@@ -11,7 +11,9 @@ pub mod entries;
 mod excerpt;
 pub mod exchange;
 mod overlay;
+mod packed;
 mod receipt;
+mod rows;
 mod seal;
 mod watch;
 
@@ -23,13 +25,15 @@ use charter::{
 };
 use cluster::{folders, shards::Source, store::StoreError};
 use data::{DataError, Roster};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{TryFutureExt, future::try_join_all};
 use model::{Heads, Layout, WeightsError, scoring::Recipe};
 
 pub use self::{
     overlay::{Inputs, Overlay, Positions, Snapshot},
+    packed::{pack, unpack},
     receipt::{NoReceipt, Proven, Receipt, Unproven},
-    seal::{SealedRows, Subject},
+    rows::SealedRows,
+    seal::{SealedShard, Sealer, Subject},
 };
 
 /// Where the bank's store keeps the bundle that a run has sealed.
@@ -49,8 +53,8 @@ pub struct Bundle {
     pub heads: Heads,
     pub recipe: Recipe,
     /// One entry for each member, in the charter's order.
-    members: Vec<SealedRows>,
-    alerts: SealedRows,
+    pub members: Vec<SealedRows>,
+    pub alerts: SealedRows,
     /// The head that the last receipt cited, as the next is likely to.
     cited: parking_lot::Mutex<Option<entries::SignedHead>>,
 }
@@ -131,24 +135,14 @@ impl Bundle {
         let layout = Layout::of(&charter);
         let heads = Heads::from_bytes(&layout, &load(publication.heads.digest).await?)?;
 
-        // The roster takes about as long as all the embeddings, which come two at a time, so that one is
-        // fetched while the other is checked and copied to the disk.
-        let files = Vec::from_iter(manifest.seals.iter().map(|seal| load(seal.embeddings)));
-        let files = stream::iter(files).buffered(2).try_collect::<Vec<_>>();
-        let (roster, alerts, files) = tokio::try_join!(load(contents.roster), load(manifest.alerts), files)?;
+        let sealed = |subject, width| SealedRows::load(source, manifest, subject, width);
+        let members =
+            charter.everyone().iter().map(|it| sealed(Subject::Embeddings(it), layout.embedding_bytes(it)));
+        let (members, alerts) = (try_join_all(members), sealed(Subject::Alerts, layout.alert_bytes()));
+        let (roster, alerts, members) = tokio::try_join!(load(contents.roster).err_into(), alerts, members)?;
         let roster = cluster::blocking(|| Roster::from_bytes(roster)).await?;
-        let alerts = SealedRows::from_bytes(alerts)?;
-        if alerts.shape() != [roster.len(), layout.alert_bytes()] {
-            return Err(BundleError::Misshapen("alerts"));
-        }
-
-        let mut members = Vec::new();
-        for (member, file) in charter.everyone().iter().zip(files) {
-            let sealed = SealedRows::from_bytes(file)?;
-            if sealed.shape() != [roster.len(), layout.embedding_bytes(member)] {
-                return Err(BundleError::Misshapen("embeddings"));
-            }
-            members.push(sealed);
+        if roster.len() != manifest.customers as usize {
+            return Err(BundleError::Misshapen("seals"));
         }
 
         let (recipe, bank_keys) = (Recipe::of(&charter), entries::bank_keys(&charter, trusted));

@@ -1,6 +1,6 @@
 //! Seals: a member's commitment to one embedding for each customer.
 //!
-//! A [`Seal`] commits to the same embeddings in two ways. One is the digest of the whole file, which a
+//! A [`Seal`] commits to the same embeddings in two ways. One is the digest over their shards, which a
 //! gateway checks at the speed of memory. The other is the root of a Merkle tree, through which a
 //! receipt proves one customer's embedding without showing anybody else's.
 //!
@@ -12,19 +12,19 @@
 
 use std::{io, ops::Range, sync::OnceLock};
 
-use bytes::Bytes;
-use charter::{Contents, Digest, Fingerprint, Manifest, MemberId, Row, Seal, Secret};
-use cluster::store::Store;
-use data::{DataError, Roster};
+use bytes::{Buf, Bytes};
+use charter::{Contents, Digest, Fingerprint, Manifest, MemberId, Row, Seal, Secret, Sharding};
+use cluster::shards::{Index, Shard};
+use data::Roster;
 use rayon::prelude::*;
-use safetensors::{Dtype, SafeTensors, tensor::TensorView};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::{
-    BundleError,
+    SealedRows,
     excerpt::{self, Chunks, Tree},
+    packed::pack,
 };
 
 const PAGE_ROWS: usize = 1024;
@@ -53,27 +53,43 @@ impl Subject {
         }
     }
 
-    fn root(self, manifest: &Manifest) -> Option<Digest> {
+    pub(crate) fn seal(self, manifest: &Manifest) -> Option<Seal> {
         match self {
-            Self::Embeddings(member) => manifest.seals.get(member.index()).map(|seal| seal.root),
-            Self::Alerts => Some(manifest.alerts_root),
+            Self::Embeddings(member) => manifest.seals.get(member.index()).copied(),
+            Self::Alerts => Some(Seal { embeddings: manifest.alerts, root: manifest.alerts_root }),
         }
     }
 }
 
-/// A few bytes about every customer on the roster, as a safetensors file in the bank's store.
-pub struct SealedRows {
-    file: Bytes,
-    /// Row by row.
-    pub(crate) values: Bytes,
-    width: usize,
+/// Makes one seal, a shard at a time, in any order and on any machines. A member and the bank each seal the member's
+/// embeddings, and the member signs only if both got the same seal.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sealer {
+    leaves: Leaves,
     salt_key: Secret,
-    cap: Bytes,
-    /// It is made for the first receipt, so serving never pays for it.
-    prover: OnceLock<Prover>,
+    width: usize,
 }
 
-struct Prover {
+/// What a seal needs to know of one shard. Pages go by the roster's rows, so one may begin in one shard and end in another.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SealedShard {
+    pub shard: Shard,
+    /// The leaves that belong to a page which an earlier shard began.
+    head: Vec<Digest>,
+    /// The digests of the pages that lie wholly in this one.
+    pages: Vec<Digest>,
+    /// The leaves after those.
+    tail: Vec<Digest>,
+}
+
+/// What a seal's index says of all its shards. The key also salts the index's digest, which members see.
+pub(crate) struct Header {
+    pub width: usize,
+    pub salt_key: Secret,
+    pub cap: Bytes,
+}
+
+pub(crate) struct Prover {
     leaves: Leaves,
     cap: Tree,
     pages: Vec<OnceLock<Chunks>>,
@@ -105,81 +121,82 @@ fn quickly_in_hex<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S
     quoted.map_err(serde::ser::Error::custom)?.serialize(serializer)
 }
 
-impl SealedRows {
-    /// A member and the bank each seal the member's embeddings, and the member signs only if both got the same seal.
+impl Sealer {
+    /// `width` is the number of bytes in a row.
+    pub fn new(contents: &Contents, subject: Subject, salt_key: &Secret, width: usize) -> Self {
+        Self { leaves: Leaves::new(contents, subject), salt_key: salt_key.clone(), width }
+    }
+
+    /// Returns the file of the shard that begins at row `first`, which the bank saves in the bundle's folder.
     ///
     /// # Panics
-    /// If `values` is not a whole number of bytes for each row of the roster.
-    pub fn new(
-        contents: &Contents,
-        subject: Subject,
-        roster: &Roster,
-        salt_key: &Secret,
-        values: &[u8],
-    ) -> Self {
-        let (leaves, width) = (Leaves::new(contents, subject), values.len() / roster.len());
-        let digest =
-            |(page, values)| Digest::of(&leaves.of(page * PAGE_ROWS, roster, salt_key, (values, width))).0;
-        let cap: Vec<_> = values.par_chunks(PAGE_ROWS * width).enumerate().map(digest).collect();
-
-        let tensors = [
-            ("values", vec![roster.len(), width], values),
-            ("salt_key", vec![HASH_BYTES], salt_key.expose()),
-            ("cap", vec![cap.len(), HASH_BYTES], cap.as_flattened()),
-        ];
-        let views = tensors.map(|(name, shape, bytes)| {
-            (name, TensorView::new(Dtype::U8, shape, bytes).expect("every row has a value"))
-        });
-        let file = safetensors::serialize(views, None).expect("the tensors are well formed");
-        Self::from_bytes(file.into()).expect("it was just written")
-    }
-
-    /// Reads one member's embeddings from the bank's store.
-    pub async fn load(store: &Store, manifest: &Manifest, member: MemberId) -> Result<Self, BundleError> {
-        let seal = manifest.seals.get(member.index()).ok_or(BundleError::Misshapen("seals"))?;
-        Ok(Self::from_bytes(store.load(&crate::folder(manifest.contents.run), seal.embeddings).await?)?)
-    }
-
-    pub(crate) fn from_bytes(file: Bytes) -> Result<Self, DataError> {
-        let read = || {
-            let tensors = SafeTensors::deserialize(&file).ok()?;
-            let (values, cap) = (tensors.tensor("values").ok()?, tensors.tensor("cap").ok()?);
-            Some(Self {
-                width: *values.shape().get(1).filter(|&&width| width > 0)?,
-                values: file.slice_ref(values.data()),
-                salt_key: Secret::new(tensors.tensor("salt_key").ok()?.data().try_into().ok()?),
-                cap: file.slice_ref(cap.data()),
-                prover: OnceLock::new(),
-                file: file.clone(),
-            })
+    /// Unless there is a row of `values` for each customer.
+    pub fn shard(&self, first: usize, customers: &[Fingerprint], values: &[u8]) -> (Bytes, SealedShard) {
+        let (rows, width) = (customers.len(), self.width);
+        assert_eq!(values.len(), rows * width);
+        let leaves = |part: Range<usize>| {
+            let values = (&values[part.start * width..part.end * width], width);
+            self.leaves.of(first + part.start, &customers[part], &self.salt_key, values)
         };
-        read()
-            .ok_or_else(|| DataError::Damaged { what: "sealed rows", reason: "a tensor is malformed".into() })
+        let loose = |part| leaves(part).as_chunks().0.iter().copied().map(Digest).collect();
+        let head = rows.min(first.next_multiple_of(PAGE_ROWS) - first);
+        let tail = rows - (rows - head) % PAGE_ROWS;
+        let starts = (head..tail).into_par_iter().step_by(PAGE_ROWS);
+        let pages = starts.map(|start| Digest::of(&leaves(start..start + PAGE_ROWS))).collect();
+        let file = pack(values);
+        let shard = Shard::of(&file, rows);
+        (file, SealedShard { shard, head: loose(0..head), pages, tail: loose(tail..rows) })
     }
 
-    pub fn to_bytes(&self) -> Bytes {
-        self.file.clone()
+    /// Takes all the roster's shards, in order. The bank saves the index after their files.
+    pub fn finish(&self, sealed: impl IntoIterator<Item = SealedShard>) -> (Index, Seal) {
+        let (mut shards, mut cap, mut page) = (Vec::new(), Vec::new(), Vec::new());
+        for SealedShard { shard, head, pages, tail } in sealed {
+            shards.push(shard);
+            page.extend(head.iter().flat_map(|leaf| leaf.0));
+            if page.len() == PAGE_ROWS * HASH_BYTES {
+                cap.extend(Digest::of(&std::mem::take(&mut page)).0);
+            }
+            cap.extend(pages.iter().flat_map(|page| page.0));
+            page.extend(tail.iter().flat_map(|leaf| leaf.0));
+        }
+        if !page.is_empty() {
+            cap.extend(Digest::of(&page).0);
+        }
+        let header = [&(self.width as u32).to_le_bytes()[..], self.salt_key.expose(), &cap].concat().into();
+        let index = Index { header, shards };
+        let seal = Seal { embeddings: index.digest(), root: Digest::of(&cap) };
+        (index, seal)
     }
 
-    /// Hashes the whole file.
-    pub fn seal(&self) -> Seal {
-        Seal { embeddings: Digest::of(&self.file), root: Digest::of(&self.cap) }
+    /// Seals a whole roster at once. Returns the files to save, of which the index is the last.
+    pub fn all(&self, roster: &Roster, values: &[u8]) -> (Vec<Bytes>, Seal) {
+        let customers = roster.fingerprints();
+        let shard = |rows: Range<usize>| {
+            self.shard(
+                rows.start,
+                &customers[rows.clone()],
+                &values[rows.start * self.width..rows.end * self.width],
+            )
+        };
+        let shards = Sharding::of(roster.len()).rows(customers, Fingerprint::stable);
+        let (mut files, sealed): (Vec<_>, Vec<_>) = shards.into_par_iter().map(shard).unzip();
+        let (index, seal) = self.finish(sealed);
+        files.push(index.to_bytes());
+        (files, seal)
     }
+}
 
-    /// The number of rows, and of bytes in each.
-    pub fn shape(&self) -> [usize; 2] {
-        [self.values.len() / self.width, self.width]
+impl Header {
+    pub fn from_bytes(header: &Bytes) -> Option<Self> {
+        let mut rest = &header[..];
+        let width = rest.try_get_u32_le().ok()? as usize;
+        let (salt_key, cap) = rest.split_first_chunk()?;
+        Some(Self { width, salt_key: Secret::new(*salt_key), cap: header.slice_ref(cap) })
     }
+}
 
-    /// Row by row.
-    pub fn values(&self) -> &[u8] {
-        &self.values
-    }
-
-    pub fn value(&self, row: Row) -> &[u8] {
-        &self.values[row.0 as usize * self.width..][..self.width]
-    }
-
+impl SealedRows {
     /// `contents` and `subject` must be those that it was sealed for.
     pub(crate) fn open(
         &self,
@@ -188,27 +205,33 @@ impl SealedRows {
         roster: &Roster,
         row: Row,
     ) -> io::Result<Opening> {
+        let Header { width, salt_key, cap } = &self.header;
         let prover = self.prover.get_or_init(|| Prover {
             leaves: Leaves::new(contents, subject),
             cap: Tree::default(),
-            pages: self.cap.chunks(HASH_BYTES).take(REMEMBERED_PAGES).map(|_| OnceLock::new()).collect(),
+            pages: cap.chunks(HASH_BYTES).take(REMEMBERED_PAGES).map(|_| OnceLock::new()).collect(),
         });
         let leaves_around = |rows: usize| {
-            let nth = row.0 as usize / rows;
-            let values = self.values.chunks(rows * self.width).nth(nth).unwrap_or_default();
-            prover.leaves.of(nth * rows, roster, &self.salt_key, (values, self.width))
+            let first = row.0 as usize / rows * rows;
+            let rows = first..roster.len().min(first + rows);
+            prover.leaves.of(
+                first,
+                &roster.fingerprints()[rows.clone()],
+                salt_key,
+                (&self.values(rows), *width),
+            )
         };
         let (page, slot) = place(row);
         let hash_page = || Chunks::of(&leaves_around(PAGE_ROWS));
         let prove = |page: &Chunks| page.prove(slot / CHUNK_ROWS, &leaves_around(CHUNK_ROWS));
         Ok(Opening {
-            value: self.value(row).into(),
-            salt: salts(&self.salt_key, row.0 as usize, 1)[0],
+            value: self.values(row.0 as usize..row.0 as usize + 1),
+            salt: salts(salt_key, row.0 as usize, 1)[0],
             page_proof: match prover.pages.get(page) {
                 Some(remembered) => prove(remembered.get_or_init(hash_page)),
                 None => prove(&hash_page()),
             },
-            cap_proof: prover.cap.prove(&self.cap, hash_at(page))?,
+            cap_proof: prover.cap.prove(cap, hash_at(page))?,
         })
     }
 }
@@ -223,7 +246,7 @@ impl Opening {
         row: Row,
     ) -> Option<&[u8]> {
         let ((page, slot), rows) = (place(row), manifest.customers as usize);
-        let cap = (subject.root(manifest)?, rows.div_ceil(PAGE_ROWS) * HASH_BYTES);
+        let cap = (subject.seal(manifest)?.root, rows.div_ceil(PAGE_ROWS) * HASH_BYTES);
         let digest = Digest(excerpt::check(cap, hash_at(page), &self.cap_proof)?.try_into().ok()?);
         let leaves = (digest, PAGE_ROWS.min(rows - page * PAGE_ROWS) * HASH_BYTES);
         let sealed = excerpt::check(leaves, hash_at(slot), &self.page_proof)?;
@@ -233,6 +256,7 @@ impl Opening {
 }
 
 /// Hashes the leaves of one seal on one version's contents. No leaf is valid under another.
+#[derive(Clone, Serialize, Deserialize)]
 struct Leaves {
     key: [u8; 32],
 }
@@ -254,17 +278,17 @@ impl Leaves {
         hasher.update(&customer.0).update(salt).update(value).finalize().into()
     }
 
-    /// End to end, for the rows from `first` on, whose `values` these are.
+    /// End to end, for some rows of one page, from `first` on.
     fn of(
         &self,
         first: usize,
-        roster: &Roster,
+        customers: &[Fingerprint],
         salt_key: &Secret,
         (values, width): (&[u8], usize),
     ) -> Vec<u8> {
         let salts = salts(salt_key, first, values.len() / width);
-        let rows = (first as u32..).map(Row).zip(values.chunks(width)).zip(salts);
-        let leaves = rows.map(|((row, value), salt)| self.leaf(roster.fingerprint(row), &salt, value));
+        let rows = customers.iter().zip(values.chunks(width)).zip(salts);
+        let leaves = rows.map(|((&customer, value), salt)| self.leaf(customer, &salt, value));
         leaves.collect::<Vec<_>>().into_flattened()
     }
 }
@@ -295,18 +319,27 @@ mod tests {
 
     use super::*;
 
-    const ROWS: u32 = 2 * PAGE_ROWS as u32 + 37;
+    const ROWS: u32 = 5 * PAGE_ROWS as u32 + 37;
     const MEMBER: Subject = Subject::Embeddings(MemberId(1));
+
+    /// Neighbours share their embeddings, as they often do with few levels.
+    fn values() -> Vec<u8> {
+        (0..ROWS).flat_map(|row| [(row / 2 % 15) as u8; 7]).collect()
+    }
+
+    fn sealer() -> Sealer {
+        Sealer::new(&Contents::default(), MEMBER, &Secret::new([7; 32]), 7)
+    }
 
     fn sealed() -> (Roster, SealedRows, Manifest) {
         let roster =
             Roster::for_inspection(&CustomerList::sorted((0..u64::from(ROWS)).map(CustomerId::from)))
                 .unwrap();
-        // Neighbours share their embeddings, as they often do with few levels.
-        let values: Vec<u8> = (0..ROWS).flat_map(|row| [(row / 2) as u8; 7]).collect();
         let contents = Contents::default();
-        let sealed = SealedRows::new(&contents, MEMBER, &roster, &Secret::new([7; 32]), &values);
-        let (seal, alerts) = (sealed.seal(), Digest::default());
+        let (mut files, seal) = sealer().all(&roster, &values());
+        let index = Index::from_bytes(&files.pop().unwrap()).unwrap();
+        let (sealed, alerts) =
+            (SealedRows::of_shards(&index, &files.concat().into()).unwrap(), Digest::default());
         let manifest =
             Manifest { contents, customers: ROWS, seals: vec![seal; 3], alerts, alerts_root: seal.root };
         (roster, sealed, manifest)
@@ -317,10 +350,13 @@ mod tests {
         let (roster, sealed, manifest) = sealed();
         let later =
             Manifest { contents: Contents { run: RunId(2), ..Contents::default() }, ..manifest.clone() };
-        for row in [0, 1023, 1024, ROWS - 2].map(Row) {
+        for row in (0..ROWS - 1).step_by(97).chain([1023, 1024, ROWS - 2]).map(Row) {
             let (customer, neighbour) = (roster.fingerprint(row), Row(row.0 ^ 1));
             let mut opening = sealed.open(&manifest.contents, MEMBER, &roster, row).unwrap();
-            assert_eq!(opening.check(&manifest, MEMBER, customer, row), Some(sealed.value(row)));
+            assert_eq!(
+                opening.check(&manifest, MEMBER, customer, row),
+                Some(&values()[row.0 as usize * 7..][..7])
+            );
 
             assert_eq!(opening.check(&manifest, MEMBER, roster.fingerprint(neighbour), row), None);
             assert_eq!(opening.check(&manifest, MEMBER, roster.fingerprint(neighbour), neighbour), None);
@@ -328,11 +364,31 @@ mod tests {
                 assert_eq!(opening.check(&manifest, other, customer, row), None);
             }
             assert_eq!(opening.check(&later, MEMBER, customer, row), None);
-            for beyond in [ROWS, 3 * PAGE_ROWS as u32, u32::MAX] {
+            for beyond in [ROWS, 6 * PAGE_ROWS as u32, u32::MAX] {
                 assert_eq!(opening.check(&manifest, MEMBER, customer, Row(beyond)), None);
             }
             opening.value[6] ^= 1;
             assert_eq!(opening.check(&manifest, MEMBER, customer, row), None);
+        }
+    }
+
+    #[test]
+    fn the_root_and_the_rows_are_the_same_however_the_roster_is_cut() {
+        let ((roster, _, manifest), values, rows) = (sealed(), values(), ROWS as usize);
+        for cuts in [&[0, rows][..], &[0, 0, 5, 9, 1024, 1024, 1030, 4096, 5130, rows, rows]] {
+            let shard = |it: &[usize]| {
+                sealer().shard(it[0], &roster.fingerprints()[it[0]..it[1]], &values[it[0] * 7..it[1] * 7])
+            };
+            let (files, shards): (Vec<_>, Vec<_>) = cuts.windows(2).map(shard).unzip();
+            let (index, seal) = sealer().finish(shards);
+            assert_eq!(seal.root, manifest.alerts_root);
+            let sealed = SealedRows::of_shards(&index, &files.concat().into()).unwrap();
+            assert_eq!(sealed.values(3..rows), values[21..]);
+            for (row, expected) in (0..).zip(values.chunks(7)) {
+                let mut value = [0; 7];
+                sealed.read(Row(row), &mut value);
+                assert_eq!(value, expected);
+            }
         }
     }
 

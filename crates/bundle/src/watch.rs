@@ -13,8 +13,8 @@ impl Bundle {
         // No member is told the nonce, so none can know which rows its outliers are measured against.
         let seed = u64::from_le_bytes(std::array::from_fn(|at| self.publication.heads.nonce.0[at]));
         let examined = self.charter.everyone().iter().zip(&self.members).map(|(member, sealed)| {
-            self.heads.examine(member, &sealed.values, Records::from_fn(rows, |_| true), seed)
+            self.heads.examine(member, &sealed.values(0..rows), Records::from_fn(rows, |_| true), seed)
         });
-        Watch::new(self.heads.clone(), examined.collect(), self.alerts.values.to_vec(), history)
+        Watch::new(self.heads.clone(), examined.collect(), self.alerts.values(0..rows), history)
     }
 }

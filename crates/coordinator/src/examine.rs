@@ -1,6 +1,6 @@
 //! Collecting what the members seal into the version's bundle, and examining it for alerts.
 
-use bundle::{SealedRows, Subject};
+use bundle::{Sealer, Subject};
 use bytes::Bytes;
 use charter::{Contents, Digest, Manifest, MemberId, Publication, Row, Seal, Secret};
 use cluster::{blocking, store::StoreError, wire};
@@ -71,23 +71,20 @@ impl Attempt<'_> {
             let (roster, heads, secret) = (roster.clone(), heads.clone(), self.leader.hub.secret.clone());
             let held_out = assessment.held_out.clone();
             let examined = blocking(move || {
-                let sealed =
-                    SealedRows::new(&contents, Subject::Embeddings(member), &roster, &salt_key, &embeddings);
+                let (file, seal) =
+                    Sealer::new(&contents, Subject::Embeddings(member), &salt_key, embeddings.len() / rows)
+                        .all(&roster, &embeddings);
                 // This seeds the sample that outliers are measured against. It is secret, and follows from the seal.
                 let sample = secret.derive(&format!("alerts on {}", Digest::of(&embeddings)));
                 let seed = u64::from_le_bytes(std::array::from_fn(|at| sample.expose()[at]));
                 let held_out = held_out.pick(&embeddings, embeddings.len() / roster.len());
                 let examined = heads.examine(member, &embeddings, records, seed);
-                (sealed.to_bytes(), sealed.seal(), examined, held_out)
+                (file, seal, examined, held_out)
             });
             let (file, seal, examined, held_out) = examined.await;
             self.pin(member, Reply::Seal, seal.embeddings.then(records_digest)).await?;
             // The bank's own trouble must not be put down to the member.
-            Ok(self
-                .store()
-                .save(&bundle::folder(self.run), file)
-                .await
-                .map(|_| (seal, examined, held_out, blank.to_vec())))
+            Ok(self.save_seal(file).await.map(|_| (seal, examined, held_out, blank.to_vec())))
         });
         let (examined, mut history) = tokio::try_join!(examine, history)?;
         let (seals, examined, held_out, blanks): (_, Vec<Examined>, _, _) =
@@ -122,17 +119,21 @@ impl Attempt<'_> {
             self.leader.hub.secret.derive(&format!("salts of the alerts on {}", contents.digest()));
         let (contents, roster) = (contents.clone(), roster.clone());
         let seal_alerts = move || {
-            let sealed = SealedRows::new(&contents, Subject::Alerts, &roster, &salt_key, &alerts);
-            let Seal { embeddings: alerts, root: alerts_root } = sealed.seal();
-            (
-                sealed.to_bytes(),
-                Manifest { contents, customers: roster.len() as u32, seals, alerts, alerts_root },
-            )
+            let sealer = Sealer::new(&contents, Subject::Alerts, &salt_key, alerts.len() / roster.len());
+            let (file, Seal { embeddings: alerts, root: alerts_root }) = sealer.all(&roster, &alerts);
+            (file, Manifest { contents, customers: roster.len() as u32, seals, alerts, alerts_root })
         };
         let (file, manifest) = blocking(seal_alerts).await;
-        self.store().save(&bundle::folder(self.run), file).await?;
+        self.save_seal(file).await?;
         attachments::save(self.store(), BLANKS, &manifest, wire::json(&Blanks(blanks))).await?;
         Ok((manifest, history, sampled))
+    }
+
+    async fn save_seal(&self, files: Vec<Bytes>) -> Result<(), StoreError> {
+        for file in files {
+            self.store().save(&bundle::folder(self.run), file).await?;
+        }
+        Ok(())
     }
 
     /// Files a candidate's blanks under the number that it is published as. Notices do without any that are lost.

@@ -213,7 +213,10 @@ async fn require_bundle(leader: &Leader) -> Result<(), RunError> {
     let Candidate { manifest, heads } = candidate.expect("a candidate is nominated before it is signed");
     let folder = bundle::folder(manifest.contents.run);
     for part in bundle::parts(&manifest, heads.digest) {
-        leader.promptly(leader.hub.store().load(&folder, part)).await.map_err(RunError::irreplaceable)?;
+        let store = leader.hub.store();
+        for piece in leader.promptly(store.pieces(&folder, part)).await.map_err(RunError::irreplaceable)? {
+            leader.promptly(store.load(&folder, piece)).await.map_err(RunError::irreplaceable)?;
+        }
     }
     Ok(())
 }

@@ -187,9 +187,11 @@ pub async fn past_tables(member: &str, config: &StoreConfig) -> Option<Finding> 
 
 async fn all_there(store: &Store, folder: &str, objects: Vec<Digest>, began: Instant) -> anyhow::Result<()> {
     let names = store.list(folder).await?;
-    for digest in objects {
-        if began.elapsed() < READING || names.binary_search(&format!("{folder}/{digest}")).is_err() {
-            store.load(folder, digest).await?;
+    for object in objects {
+        for digest in store.pieces(folder, object).await? {
+            if began.elapsed() < READING || names.binary_search(&format!("{folder}/{digest}")).is_err() {
+                store.load(folder, digest).await?;
+            }
         }
     }
     Ok(())

@@ -125,7 +125,7 @@ impl Snapshot {
     pub fn rows_of(&self, keys: &[CustomerKey]) -> Vec<Option<Row>> {
         let mut rows = self.bundle.roster.rows_of_keys(keys);
         for table in self.bundle.members.iter().chain([&self.bundle.alerts]) {
-            black_box(rows.iter().flatten().fold(0, |all, &row| all ^ table.value(row)[0]));
+            black_box(rows.iter().flatten().fold(0, |all, &row| all ^ table.touch(row)));
         }
         black_box(rows.iter().flatten().fold(false, |all, &row| all ^ self.changes.cells.may_have(row)));
         for (row, key) in rows.iter_mut().zip(keys) {
@@ -201,7 +201,7 @@ impl Snapshot {
         for (at, place) in places.iter().enumerate() {
             let contribution = &mut contributions[place.clone()];
             if is_sealed && !is_changed[at] {
-                contribution.copy_from_slice(members[at].value(row));
+                members[at].read(row, contribution);
                 positions[at] = TABLE;
             } else if !is_changed[at] || is_withheld(contribution) {
                 contribution.fill(0);
@@ -233,8 +233,11 @@ impl Snapshot {
     }
 
     fn sealed_alerts(&self, row: Row) -> Option<Alerts> {
-        ((row.0 as usize) < self.bundle.roster.len())
-            .then(|| Alerts::from_bytes(self.bundle.alerts.value(row)))
+        ((row.0 as usize) < self.bundle.roster.len()).then(|| {
+            let value = &mut [0; size_of::<u64>()][..self.bundle.alerts.shape()[1]];
+            self.bundle.alerts.read(row, value);
+            Alerts::from_bytes(value)
+        })
     }
 
     fn row_of_key(&self, key: CustomerKey) -> Option<Row> {

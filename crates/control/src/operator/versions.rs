@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::Context;
 use bundle::{
-    SealedRows,
+    SealedRows, Subject,
     changes::Changes,
     entries::{Base, Reader, Shelf, bank_keys},
 };
@@ -105,15 +105,20 @@ impl Operator {
         let (version, charter) = (publication.version, self.charter_of(&publication).await?);
         let member = charter.member_named(member).with_context(|| format!("in version {version}"))?;
         let width = Layout::of(&charter).embedding_bytes(member);
-        let seal = SealedRows::load(&self.store, &publication.manifest, member).await?;
-        let mut values = seal.values().to_vec();
+        let seal =
+            SealedRows::load(&self.store, &publication.manifest, Subject::Embeddings(member), width).await?;
+        let [rows, _] = seal.shape();
+        let mut values = seal.values(0..rows);
         let update = |author, changes: &Changes| {
             let added = changes.roster_changes.iter().filter(|it| matches!(it, RosterChange::Added(..)));
             values.resize(values.len() + added.count() * width, 0);
             for change in changes.iter().filter(|_| author == member) {
-                let place = change.row.0 as usize * width..(change.row.0 as usize + 1) * width;
-                let sealed = seal.values().get(place.clone()).filter(|_| change.restores_the_seal());
-                values[place].copy_from_slice(sealed.unwrap_or(change.embedding));
+                let place = &mut values[change.row.0 as usize * width..][..width];
+                if change.restores_the_seal() && (change.row.0 as usize) < rows {
+                    seal.read(change.row, place);
+                } else {
+                    place.copy_from_slice(change.embedding);
+                }
             }
         };
         let known = self.replay(&publication, update).await?;

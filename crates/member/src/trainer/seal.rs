@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bundle::{SealedRows, Subject};
+use bundle::{Sealer, Subject};
 use bytes::Bytes;
 use charter::{Contents, Digest, LogCursor, Manifest, Row, Seal, Secret, Signature, Version};
 use cluster::{blocking, folders, store::unless_lost, wire};
@@ -42,7 +42,10 @@ impl Session {
                 let (contents, salt_key, values) = (contents.clone(), salt_key.clone(), values.clone());
                 let (subject, material) = (Subject::Embeddings(self.member()), material.clone());
                 blocking(move || {
-                    SealedRows::new(&contents, subject, &material.current.roster, &salt_key, &values).seal()
+                    let roster = &material.current.roster;
+                    Sealer::new(&contents, subject, &salt_key, values.len() / roster.len())
+                        .all(roster, &values)
+                        .1
                 })
             };
             let view = {

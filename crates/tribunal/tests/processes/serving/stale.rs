@@ -2,6 +2,7 @@
 
 use charter::Publication;
 use client::Status;
+use cluster::store::{Store, StoreConfig};
 use std::{
     fs::{self, File},
     io::Write,
@@ -107,9 +108,10 @@ async fn no_part_of_a_corrupt_bundle_is_served_and_damage_to_a_disk_cannot_reach
     }
     let watch = scene.watch(&[1]);
 
-    for part in
-        [contents.charter, contents.roster, heads.digest, manifest.alerts, manifest.seals[3].embeddings]
-    {
+    let mut parts = vec![contents.charter, contents.roster, heads.digest, manifest.alerts];
+    let store = Store::open(&StoreConfig::folder(&scene.cluster.store("bank"))).unwrap();
+    parts.extend(store.pieces(&folder, manifest.seals[3].embeddings).await.unwrap());
+    for part in parts {
         let file = scene.cluster.store("bank").join(&folder).join(part.to_string());
         let intact = fs::read(&file).unwrap();
         let mut altered = intact.clone();

@@ -1,0 +1,120 @@
+//! Bytes that take few distinct values, in as few bits as those need.
+//!
+//! Members round their values to 15 levels or so, and most customers have no alert. The packing goes by the bytes that
+//! are there, and not by the charter, so it gives back exactly what was sealed, even by a member that does not round.
+//!
+//! A file is the number of bits in a code, the byte that each code stands for, the codes from the lowest bit up, and
+//! padding. With eight bits, the bytes follow as they are.
+
+use bytes::Bytes;
+
+/// So many codes lie within any eight bytes, wherever in the first they begin.
+const CODES_PER_WORD: usize = 8;
+/// Lets the last code be read as part of a whole word.
+const PADDING: usize = size_of::<u64>();
+
+pub fn pack(values: &[u8]) -> Bytes {
+    let mut is_used = [false; 256];
+    values.iter().for_each(|&value| is_used[usize::from(value)] = true);
+    let mut palette = Vec::from_iter((0..=u8::MAX).filter(|&value| is_used[usize::from(value)]));
+    let bits = palette.len().next_power_of_two().ilog2() as usize;
+    if bits == 8 {
+        return [&[8], values].concat().into();
+    }
+    let mut codes = [0; 256];
+    (0u64..).zip(&palette).for_each(|(code, &value)| codes[usize::from(value)] = code);
+    palette.resize(1 << bits, 0);
+
+    let mut file = [&[bits as u8], &palette[..]].concat();
+    let length = file.len() + (values.len() * bits).div_ceil(8) + PADDING;
+    file.reserve_exact(length);
+    for group in values.chunks(CODES_PER_WORD) {
+        let word = group.iter().rfold(0, |word, &value| word << bits | codes[usize::from(value)]);
+        // A whole word is quicker to write than a part of one.
+        file.extend_from_slice(&word.to_le_bytes());
+        file.truncate(file.len() - CODES_PER_WORD + bits);
+    }
+    file.resize(length, 0);
+    file.into()
+}
+
+/// `None` unless the file holds `count` values.
+pub fn unpack(file: Bytes, count: usize) -> Option<Vec<u8>> {
+    let packed = Packed::from_bytes(file, count)?;
+    let mut values = vec![0; count];
+    packed.read(0, &mut values);
+    Some(values)
+}
+
+/// What [`pack`] wrote, to be read in place.
+pub(crate) struct Packed {
+    codes: Bytes,
+    bits: usize,
+    palette: [u8; 128],
+}
+
+impl Packed {
+    pub fn plain(values: Bytes) -> Self {
+        Self { codes: values, bits: 8, palette: [0; _] }
+    }
+
+    pub fn from_bytes(file: Bytes, count: usize) -> Option<Self> {
+        let bits = usize::from(*file.first().filter(|&&bits| bits <= 8)?);
+        if bits == 8 {
+            return (file.len() - 1 == count).then(|| Self::plain(file.slice(1..)));
+        }
+        let (used, codes) = file[1..].split_at_checked(1 << bits)?;
+        let mut palette = [0; _];
+        palette[..used.len()].copy_from_slice(used);
+        let is_whole = codes.len() == count.checked_mul(bits)?.div_ceil(8) + PADDING;
+        is_whole.then(|| Self { codes: file.slice_ref(codes), bits, palette })
+    }
+
+    /// Fills `values` with those from `first` on.
+    #[inline]
+    pub fn read(&self, first: usize, values: &mut [u8]) {
+        if self.bits == 8 {
+            return values.copy_from_slice(&self.codes[first..][..values.len()]);
+        }
+        let mask = ((1 << self.bits) - 1) % self.palette.len();
+        for (nth, group) in values.chunks_mut(CODES_PER_WORD).enumerate() {
+            let bit = (first + nth * CODES_PER_WORD) * self.bits;
+            let word = self.codes[bit / 8..].first_chunk().expect("the codes are padded");
+            let mut word = u64::from_le_bytes(*word) >> (bit % 8);
+            for value in group {
+                *value = self.palette[word as usize & mask];
+                word >>= self.bits;
+            }
+        }
+    }
+
+    /// Some byte of the cache line that a value begins in.
+    #[inline]
+    pub fn touch(&self, at: usize) -> u8 {
+        self.codes[at * self.bits / 8]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_bytes_come_back_from_any_place_in_as_few_bits_as_they_need() {
+        for (distinct, bits) in [(1, 0), (2, 1), (7, 3), (15, 4), (31, 5), (128, 7), (129, 8), (256, 8)] {
+            let values = Vec::from_iter((0..1003usize).map(|at| (at * 11 % distinct * 17) as u8));
+            let file = pack(&values);
+            assert!(file.len() <= values.len() * bits / 8 + (1 << (bits % 8)) + 10, "{distinct}");
+            assert_eq!(unpack(file.clone(), values.len()).unwrap(), values);
+            assert_eq!(unpack(file.slice(..file.len() - 1), values.len()), None);
+            let packed = Packed::from_bytes(file, values.len()).unwrap();
+            for (first, expected) in values.windows(19).enumerate() {
+                let mut read = [0; 19];
+                packed.read(first, &mut read);
+                assert_eq!(read, expected);
+            }
+        }
+        assert_eq!(unpack(pack(&[]), 0), Some(Vec::new()));
+        assert_eq!(unpack(Bytes::from_static(&[9; 600]), 0), None);
+    }
+}

@@ -1,0 +1,130 @@
+//! A seal's rows as the bank's store has them: [packed](crate::packed) shards, under an index.
+
+use std::{ops::Range, sync::OnceLock};
+
+use bytes::Bytes;
+use charter::{Manifest, Row, Secret};
+use cluster::shards::{Index, Source, Stored};
+use safetensors::SafeTensors;
+
+use crate::{
+    BundleError, Subject,
+    packed::Packed,
+    seal::{Header, Prover},
+};
+
+/// A few bytes about every customer on the roster.
+pub struct SealedRows {
+    pub(crate) header: Header,
+    /// The first row of each shard, and then the number of rows.
+    starts: Vec<usize>,
+    shards: Vec<Packed>,
+    /// Shards for each row, in units of 2^-32.
+    density: u64,
+    /// It is made for the first receipt, so serving never pays for it.
+    pub(crate) prover: OnceLock<Prover>,
+}
+
+impl SealedRows {
+    /// From the bank's store. Each row must have `width` bytes.
+    pub async fn load(
+        source: &impl Source,
+        manifest: &Manifest,
+        subject: Subject,
+        width: usize,
+    ) -> Result<Self, BundleError> {
+        let digest = subject.seal(manifest).ok_or(BundleError::Misshapen("seals"))?.embeddings;
+        let folder = crate::folder(manifest.contents.run);
+        let rows = match source.stored(&folder, digest).await? {
+            Stored::Sharded(index) => Self::of_shards(&index, &Box::pin(source.join(&folder, &index)).await?),
+            Stored::Whole(file) => Self::of_release_4(&file),
+        };
+        let what = if subject.member().is_some() { "embeddings" } else { "alerts" };
+        rows.filter(|it| it.shape() == [manifest.customers as usize, width])
+            .ok_or(BundleError::Misshapen(what))
+    }
+
+    pub(crate) fn of_shards(index: &Index, joined: &Bytes) -> Option<Self> {
+        let header = Header::from_bytes(&index.header)?;
+        let shard = |(rows, bytes): (Range<usize>, _)| {
+            Some((rows.len(), Packed::from_bytes(joined.slice(bytes), rows.len() * header.width)?))
+        };
+        let shards =
+            index.row_ranges().into_iter().zip(index.byte_ranges()).map(shard).collect::<Option<_>>()?;
+        Self::new(header, shards)
+    }
+
+    /// Earlier releases wrote one safetensors file, with a byte for each value.
+    fn of_release_4(file: &Bytes) -> Option<Self> {
+        let tensors = SafeTensors::deserialize(file).ok()?;
+        let (values, cap) = (tensors.tensor("values").ok()?, tensors.tensor("cap").ok()?);
+        let &[rows, width] = values.shape() else { return None };
+        let salt_key = Secret::new(tensors.tensor("salt_key").ok()?.data().try_into().ok()?);
+        let header = Header { width, salt_key, cap: file.slice_ref(cap.data()) };
+        Self::new(header, vec![(rows, Packed::plain(file.slice_ref(values.data())))])
+    }
+
+    fn new(header: Header, shards: Vec<(usize, Packed)>) -> Option<Self> {
+        let (mut starts, mut rows) = (vec![0], 0);
+        for (height, _) in &shards {
+            rows += height;
+            starts.push(rows);
+        }
+        let density = ((shards.len() as u64) << 32).checked_div(rows as u64)?;
+        let shards = shards.into_iter().map(|(_, shard)| shard).collect();
+        Some(Self { header, starts, shards, density, prover: OnceLock::new() })
+    }
+
+    /// The number of rows, and of bytes in each.
+    pub fn shape(&self) -> [usize; 2] {
+        [self.starts[self.shards.len()], self.header.width]
+    }
+
+    /// Row by row.
+    ///
+    /// # Panics
+    /// If there are not so many rows, as do the methods below.
+    pub fn values(&self, rows: Range<usize>) -> Vec<u8> {
+        let width = self.header.width;
+        let (mut values, mut row) = (vec![0; rows.len() * width], rows.start);
+        while row < rows.end {
+            let shard = self.shard_of(row);
+            let end = rows.end.min(self.starts[shard + 1]);
+            let place = &mut values[(row - rows.start) * width..(end - rows.start) * width];
+            self.shards[shard].read((row - self.starts[shard]) * width, place);
+            row = end;
+        }
+        values
+    }
+
+    /// `value` must have the width of a row.
+    #[inline]
+    pub fn read(&self, row: Row, value: &mut [u8]) {
+        let (shard, at) = self.place(row);
+        shard.read(at, value);
+    }
+
+    /// Brings a row into the processor's cache.
+    #[inline]
+    pub(crate) fn touch(&self, row: Row) -> u8 {
+        let (shard, at) = self.place(row);
+        shard.touch(at)
+    }
+
+    #[inline]
+    fn place(&self, Row(row): Row) -> (&Packed, usize) {
+        let shard = self.shard_of(row as usize);
+        (&self.shards[shard], (row as usize - self.starts[shard]) * self.header.width)
+    }
+
+    /// Shards are of nearly one size, so the first guess is seldom wrong.
+    #[inline]
+    fn shard_of(&self, row: usize) -> usize {
+        let guess = ((row as u64 * self.density) >> 32) as usize;
+        if (self.starts[guess]..self.starts[guess + 1]).contains(&row) {
+            guess
+        } else {
+            self.starts.partition_point(|&start| start <= row) - 1
+        }
+    }
+}
