@@ -75,3 +75,11 @@ Outcomes, groups and labels were saved in up to 19 ways each. These were misread
 | Labels of which a third had other forms of ID | The grader learned from the rest. | It says how many matched nobody. |
 
 One check of the range covers the first three, and cents for euros too. It warns and does not refuse, because an honest outlier has the same bytes. A run's whole table is spared it: that is compared with the last night's, and would otherwise warn of any column that grows.
+
+## A second attempt, after the fixes
+
+A new table of 4,000 rows, with amounts, accented towns, dates, a share, a count, a flag and a boolean, was saved in 139 other ways, and each was given to `grade fit` and `grade apply`, which use the nodes' reader.
+They included Swiss and French digit groups, a Unicode minus, ten notations of dates, Excel's `sep=` line and `="42"`, the footers of SQL clients, UTF-16 with and without a mark, text decoded twice, and 18 Parquet layouts.
+
+None was misread in silence. Each gave the same grades, a refusal that named the column or the line, or a warning that did. A fit on `t` and `f`, or on Parquet's strings, gave other grades than on `true` and `false`, since two categories are encoded otherwise than a boolean, but it lost no column.
+The worst case was a boolean written as -1 and 0 for a grader that was fitted on `true` and `false`: 1,939 grades changed, with a warning of numbers far outside the training range. A value beyond that range can be honest, so it is not refused.
