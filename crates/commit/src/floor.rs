@@ -7,6 +7,12 @@
 //!
 //! A floor stops answers and nothing else. A gateway that is below its floor still renews its lease and loads what is
 //! announced, so the next version or revision brings it back.
+//!
+//! A gateway believes what two members say, so that one liar stops nothing, and from any one member what the bank has
+//! signed. A new leader writes no entry until it has the floors of all members but one, and if the ledger and the
+//! store are behind those, revisions go on 1,000 above them. If the ledger crashes just as a switch is decided, the
+//! leader puts the new version in the floor of each of the bank's embedders, which stops any gateway that the ledger
+//! may have forgotten, and then activates it.
 
 use std::{
     collections::{BTreeMap, VecDeque},

@@ -7,6 +7,13 @@
 //!
 //! A kept label goes out of date when the true one changes. Drawing again for just those customers, or leaving them
 //! out, would show the members who has defaulted. So [`review`] only notices, and a new draw has to be asked for.
+//!
+//! Members can see that no towers are trained, so the verdict that a draw is stale is blurred, and a twentieth of
+//! each draw's ε pays for that. The noise would hide a small book's verdict altogether. So a draw is also stale if
+//! its exact agreement is below a third by more than chance, or is below a third and has fallen by a third since it
+//! was drawn, unless half of today's labelled customers are new. That halt tells members one fact about the whole
+//! book, which ε does not cover and no member can steer. From about 250,000 labelled customers the blurred verdict
+//! always comes first, unless labels are reversed after the draw has gone stale.
 
 use std::sync::Arc;
 

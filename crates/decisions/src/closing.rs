@@ -1,4 +1,7 @@
 //! Which copies of a stream must have a decision before its answer leaves, and so which can say where it ended.
+//!
+//! Each gateway also tells the ledger every second how many answers a stream has, and a closing record that counts
+//! fewer is ignored.
 
 use std::collections::BTreeSet;
 

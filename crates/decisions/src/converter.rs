@@ -7,6 +7,8 @@
 //!
 //! Every copy would make the same files, so only the one in seat 0 does. The others fetch each from the store, which
 //! shows that it arrived intact, and keep it in case the store loses it. They convert only what does not arrive.
+//!
+//! A node that holds 2 GiB which it has yet to convert takes no more until it has caught up.
 
 use std::{
     collections::BTreeMap,

@@ -7,6 +7,9 @@
 //!
 //! This file holds the limits. [`account`] does the counting, and [`meter`] applies it to sockets
 //! and messages. `docs/quotas.md` describes the same for operators.
+//!
+//! A cursor lists at most 16 streams, and the bank keeps at most 8 of one member's in any place, so a member that
+//! makes some up is only missing itself.
 
 mod account;
 mod breaches;

@@ -5,6 +5,10 @@
 //! those alone. The list has a bit for each row of the version, so it is bounded however long the outage lasts.
 //!
 //! A member that lies here makes itself missing for customers of its choice, or present with rows that it had signed.
+//!
+//! A gateway asks after half of the time for which an update may wait, at up to 32,000 rows a second. The added
+//! customers come last, in up to 8 s, and any for whom time runs short count as waiting if some update is for a
+//! customer off the sealed roster.
 
 use charter::{LogCursor, Row};
 use fixedbitset::FixedBitSet;

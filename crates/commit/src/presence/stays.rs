@@ -3,6 +3,10 @@
 //! A [`Stay`] is one process's time at one address. That it began, and that it ended, remain true for ever. So copies of
 //! [`Stays`] are merged by union, and it does no harm if one is old, late or lost. The ledger, the bank's store, the
 //! member's store, enlistments and pings all carry copies. Only embedders add anything, each through its [`OwnStay`].
+//!
+//! An embedder that has taken its leave keeps its say until another has read the store since, or has a cursor that
+//! covers the one that it left with. One that is struck off keeps it until a peer with the store has seen it unlisted
+//! for two hours. None acknowledges a submission before its member's store has its start.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

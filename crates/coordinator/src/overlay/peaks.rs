@@ -4,6 +4,12 @@
 //! have fallen from, a `replay` would end. The file has a thread of its own, so a disk that fails holds up no update.
 //!
 //! Beside it lie the peaks that the version is owed, and [other coordinators' files](super::handover). All count alike.
+//!
+//! Each run adds the views in the served version's updates to the alert history. A new version is sent only the
+//! latest rows, so it also takes over each `replay` on them, and each peak that an update has set, from the version
+//! that it replaces. Other towers see an unchanged row a little differently, so at such a switch the peak of a
+//! customer whom the bank's table lacks follows their view down by at most one threshold, unless they already have a
+//! `replay`.
 
 use std::{
     collections::BTreeMap,
