@@ -25,7 +25,7 @@ program, sizes, options = sys.argv[1], [int(it) for it in sys.argv[2:4]], sys.ar
 
 def run(*arguments: object) -> str:
     environment = os.environ | {"MIMALLOC_PURGE_DELAY": "0", "MIMALLOC_ALLOW_THP": "0", "RAYON_NUM_THREADS": "4"}
-    done = subprocess.run([program, *map(str, arguments)], capture_output=True, text=True, env=environment)
+    done = subprocess.run([program, *map(str, arguments)], check=False, capture_output=True, text=True, env=environment)
     assert done.returncode == 0, done.stderr
     return done.stdout
 

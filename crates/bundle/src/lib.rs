@@ -139,8 +139,9 @@ impl Bundle {
         let members =
             charter.everyone().iter().map(|it| sealed(Subject::Embeddings(it), layout.embedding_bytes(it)));
         let (members, alerts) = (try_join_all(members), sealed(Subject::Alerts, layout.alert_bytes()));
-        let (roster, alerts, members) = tokio::try_join!(load(contents.roster).err_into(), alerts, members)?;
-        let roster = cluster::blocking(|| Roster::from_bytes(roster)).await?;
+        let (roster, alerts, members) =
+            tokio::try_join!(source.cut(&folder, contents.roster).err_into(), alerts, members)?;
+        let roster = cluster::blocking(|| Roster::from_bytes(roster.file)).await?;
         if roster.len() != manifest.customers as usize {
             return Err(BundleError::Misshapen("seals"));
         }

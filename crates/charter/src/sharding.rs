@@ -18,6 +18,11 @@ impl Sharding {
         Self { bits: customers.div_ceil(ONE_SHARD_ROWS).next_power_of_two().ilog2().div_ceil(2) }
     }
 
+    /// The one that has so many shards, which must be a power of two.
+    pub fn with_count(count: usize) -> Self {
+        Self { bits: count.max(1).ilog2() }
+    }
+
     pub fn count(self) -> usize {
         1 << self.bits
     }

@@ -12,6 +12,7 @@ use charter::{
 };
 use cluster::{
     blocking,
+    shards::Source,
     store::{Store, StoreError, unless_lost},
 };
 use commit::{
@@ -229,11 +230,14 @@ impl Attempt<'_> {
         if contents.roster == pinned.inputs.roster && has_the_same_lives {
             return Ok(Some(history));
         }
-        let Some(roster) = unless_lost(store.load(&bundle::folder(contents.run), contents.roster).await)?
+        let Some(roster) = unless_lost(
+            self.leader.hub.overlay.cache.cut(&bundle::folder(contents.run), contents.roster).await,
+        )?
         else {
             return Ok(None);
         };
-        let (earlier, customers) = (Roster::from_bytes(roster)?, pinned.customers.clone());
+        let (earlier, customers) =
+            (blocking(|| Roster::from_bytes(roster.file)).await?, pinned.customers.clone());
         let lives = SealedLives::load(store, contents, self.charter()).await?;
         let is_present_life = self.is_present_life(pinned);
         let reorder = move || {

@@ -15,22 +15,25 @@
 //! book, which ε does not cover and no member can steer. From about 250,000 labelled customers the blurred verdict
 //! always comes first, unless labels are reversed after the draw has gone stale.
 
-use std::sync::Arc;
+use std::{ops::Range, pin::pin, sync::Arc};
 
 use bytes::Bytes;
-use charter::{CustomerKey, Digest, Epsilon, LabelPrivacy, RunId, Secret};
+use charter::{CustomerKey, Digest, Epsilon, LabelPrivacy, Row, RunId, Secret, Sharding};
 use cluster::{
     blocking,
     folders::{delete_where, exported_labels, number_at},
+    shards::{self, Index, Shard, Source},
     store::{Store, StoreError, unless_lost},
     wire,
 };
 use commit::{Draw, DrawNote, Job, Record, Run};
 use control::{clock, ledger::keys};
-use data::Tensor;
+use data::{CustomerList, Tensor};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use model::{Agreement, randomised_response};
 use rayon::prelude::*;
 use safetensors::Dtype;
+use tokio::task::JoinSet;
 
 use super::{Hub, error::RunError, leader::Leader};
 
@@ -46,10 +49,71 @@ const LOOKS_STALE: &str = "its noisy labels agree poorly with its true ones, so 
 /// A row for each customer ever drawn for, in order: the 32 bytes of their key, then the noisy label.
 const DRAW: Tensor = Tensor { name: "draw", dtype: Dtype::U8 };
 
-/// The draw that the ledger's record names, with its file unless that is lost.
+/// Today's labels for training.
+pub struct Known {
+    pub customers: CustomerList,
+    /// By row.
+    pub labels: Vec<Option<bool>>,
+    /// How many there are.
+    pub count: usize,
+}
+
+impl Known {
+    fn among(&self, rows: Range<usize>) -> Vec<(CustomerKey, bool)> {
+        let keyed = |row: usize| self.labels[row].map(|label| (self.customers.key(Row(row as u32)), label));
+        rows.into_par_iter().filter_map(keyed).collect()
+    }
+}
+
+/// The draw that the ledger's record names, with its files unless any is lost.
 pub struct Stored {
     draw: Draw,
-    rows: Option<Bytes>,
+    files: Option<Files>,
+    /// Whether it has a noisy label for everyone who has a true one today.
+    has_everyone: bool,
+}
+
+/// A draw's files, which are read from the store one at a time. It has one for each shard, unless it is small or older
+/// than 5.0.0.
+struct Files {
+    folder: String,
+    shards: Vec<Digest>,
+    sharding: Sharding,
+    rows: usize,
+}
+
+impl Files {
+    async fn open(store: &Store, draw: &Draw) -> Result<Self, RunError> {
+        let folder = folder(draw.run);
+        let (shards, rows) = match store.stored(&folder, draw.digest).await? {
+            shards::Stored::Whole(file) => (vec![draw.digest], DRAW.read::<2>(&file)?.0[0]),
+            shards::Stored::Sharded(index) => {
+                (index.shards.iter().map(|it| it.digest).collect(), index.rows())
+            }
+        };
+        Ok(Self { folder, sharding: Sharding::with_count(shards.len()), shards, rows })
+    }
+
+    /// Each file's rows.
+    fn read<'a>(&'a self, store: &'a Store) -> impl Stream<Item = Result<Bytes, RunError>> + Send + 'a {
+        let read = async |digest| Ok(DRAW.read::<2>(&store.load(&self.folder, digest).await?)?.1);
+        stream::iter(Vec::from_iter(self.shards.iter().copied().map(read))).buffered(shards::AT_ONCE)
+    }
+
+    /// How many customers have each true label, and then each noisy one.
+    async fn compare(&self, store: &Store, known: &Arc<Known>) -> Result<[[u64; 2]; 2], RunError> {
+        let (mut counts, mut files) = ([[0; 2]; 2], pin!(self.read(store)));
+        for rows in known.customers.shards(self.sharding) {
+            let (stored, known) = (files.try_next().await?.unwrap_or_default(), known.clone());
+            let count = move || {
+                pairs(stored.as_chunks().0, &known.among(rows))
+                    .for_each(|(truth, noisy)| counts[usize::from(truth)][usize::from(noisy)] += 1);
+                counts
+            };
+            counts = blocking(count).await;
+        }
+        Ok(counts)
+    }
 }
 
 /// Compares the last draw with today's labels, and halts a run that would learn the wrong thing. Returns that draw, and
@@ -57,16 +121,23 @@ pub struct Stored {
 pub async fn review(
     leader: &Arc<Leader>,
     run: &Run,
-    known: &Arc<Vec<(CustomerKey, bool)>>,
+    known: &Arc<Known>,
 ) -> Result<(Option<Stored>, Option<&'static str>), RunError> {
     let hub = &leader.hub;
     let Some(mut draw) = leader.record().draw.clone() else { return Ok((None, None)) };
     let (epsilon, is_refit) = (draw.privacy.epsilon, run.job == Job::Refit);
-    let file = unless_lost(hub.store().load(&folder(draw.run), draw.digest).await)?;
-    let rows = file.map(|file| DRAW.read::<2>(&file)).transpose()?.map(|(_, rows)| rows);
+    let read = async {
+        let files = Files::open(hub.store(), &draw).await?;
+        Ok((files.compare(hub.store(), known).await?, files))
+    };
+    let (counts, files) = match read.await {
+        Err(RunError::Store(error)) if error.is_lost() => (None, None),
+        read => read.map(Some)?.unzip(),
+    };
+    let has_everyone = counts.is_some_and(|it| it.as_flattened().iter().sum::<u64>() == known.count as u64);
     // A run that reads the bank's file a second time has been through this already.
     if run.inputs.is_some() {
-        return Ok((Some(Stored { draw, rows }), None));
+        return Ok((Some(Stored { draw, files, has_everyone }), None));
     }
 
     if let Some(is_reversed) = hub.spent.get().forgotten_verdict(&draw).filter(|_| epsilon != Epsilon::Off) {
@@ -74,9 +145,8 @@ pub async fn review(
         draw.is_stale = true;
     }
     let mut looks_stale = false;
-    if let Some(rows) = rows.clone() {
-        let (labelled, known) = (known.len(), known.clone());
-        let agreement = blocking(move || Agreement::of(epsilon, pairs(rows.as_chunks().0, &known))).await;
+    if let Some(counts) = counts {
+        let (labelled, agreement) = (known.count, Agreement::of_counts(epsilon, counts));
         let coins = coins(leader, run.id, draw.privacy).derive(&format!("verdict of run {}", run.id));
         // Only one noisy yes is paid for, so the graver question comes first, and a stale draw is asked no more.
         let seed = draw.threshold_seed.filter(|_| !draw.is_stale);
@@ -105,7 +175,7 @@ pub async fn review(
         true => Some(LOOKS_STALE),
         false => None,
     };
-    Ok((Some(Stored { draw, rows }), warning))
+    Ok((Some(Stored { draw, files, has_everyone }), warning))
 }
 
 /// The true and the noisy label of each customer who has both. Both lists are in the order of their keys.
@@ -127,45 +197,42 @@ pub async fn add_noise(
     leader: &Leader,
     run: &Run,
     last: Option<Stored>,
-    known: Arc<Vec<(CustomerKey, bool)>>,
+    known: Arc<Known>,
 ) -> Result<(Draw, Vec<u8>), RunError> {
     let hub = &leader.hub;
     let epsilon = hub.charter().privacy.label_epsilon;
     // A run that reads the bank's file a second time must arrive at the labels that it has pinned.
-    let (kept, rows, privacy) = match last {
-        Some(Stored { draw, rows }) if run.inputs.is_some() || is_in_force(hub, &draw).await? => {
-            (Some(draw.clone()), rows, draw.privacy)
+    let (kept, privacy) = match last {
+        Some(last) if run.inputs.is_some() || is_in_force(hub, &last.draw).await? => {
+            let privacy = last.draw.privacy;
+            (Some(last), privacy)
         }
-        Some(last) => (None, None, last.draw.privacy.and_draw(epsilon)),
-        None => (None, None, LabelPrivacy::first_draw(epsilon)),
+        Some(last) => (None, last.draw.privacy.and_draw(epsilon)),
+        None => (None, LabelPrivacy::first_draw(epsilon)),
     };
 
     let reused = kept.as_ref().filter(|_| epsilon != Epsilon::Off);
-    let lost = reused.filter(|_| rows.is_none());
-    let stored = reused.and(rows).unwrap_or_default();
     let coins = coins(leader, run.id, privacy);
     let seed = Digest(*coins.derive("threshold").expose());
-    let mut as_drawn = reused.filter(|_| lost.is_none()).map(|it| it.as_drawn).unwrap_or_default();
-    let (drawn, labels, as_drawn) = blocking(move || {
-        let (drawn, labels) = extend(stored.as_chunks().0, &known, &coins, epsilon, &mut as_drawn);
-        (drawn, labels, as_drawn)
-    })
-    .await;
-    let file = DRAW.write(&[drawn.len(), 33], drawn.as_flattened())?;
-    let (digest, file) = blocking(move || (Digest::of(&file), file)).await;
-    // Only the same coins can give a lost draw back, and only while no label has changed.
-    if let Some(lost) = lost.filter(|lost| lost.digest != digest) {
-        return Err(RunError::DrawLost { folder: folder(lost.run), digest: lost.digest });
-    }
-
+    let earlier = reused.and_then(|it| Some((it.files.as_ref()?, it.draw.as_drawn)));
+    let make = |under| extend_all(hub.store(), earlier, &known, (&coins, epsilon), under);
     // A draw that has gained nobody stays where it is, so that older backups of the store still hold it.
-    let filed_under = kept.as_ref().filter(|kept| kept.digest == digest).map_or(run.id, |kept| kept.run);
-    if lost.is_some() || reused.is_none_or(|reused| reused.digest != digest) {
-        hub.store().save(&folder(filed_under), file).await?;
-    }
+    let (filed_under, Extended { digest, labels, as_drawn }) = match (&kept, reused) {
+        (_, Some(Stored { draw, has_everyone: true, .. })) => {
+            (draw.run, Extended { digest: draw.digest, ..make(None).await? })
+        }
+        (Some(kept), _) if earlier.is_none() && make(None).await?.digest == kept.draw.digest => {
+            (kept.draw.run, make(Some(kept.draw.run)).await?)
+        }
+        // Only the same coins can give a lost draw back, and only while no label has changed.
+        (_, Some(Stored { draw: lost, files: None, .. })) => {
+            return Err(RunError::DrawLost { folder: folder(lost.run), digest: lost.digest });
+        }
+        _ => (run.id, make(Some(run.id)).await?),
+    };
     let now = hub.hearsay.borne_out(clock::unix_ms());
     let (drawn_unix_ms, threshold_seed) =
-        kept.map_or((now, Some(seed)), |kept| (kept.drawn_unix_ms, kept.threshold_seed));
+        kept.map_or((now, Some(seed)), |kept| (kept.draw.drawn_unix_ms, kept.draw.threshold_seed));
     let (run, is_stale, is_reversed) = (filed_under, false, false);
     Ok((
         Draw { privacy, drawn_unix_ms, run, digest, threshold_seed, is_stale, is_reversed, as_drawn },
@@ -212,7 +279,64 @@ fn coins(leader: &Leader, run: RunId, privacy: LabelPrivacy) -> Secret {
     }
 }
 
-/// Merges newcomers into a draw, and counts them in `as_drawn`.
+struct Extended {
+    digest: Digest,
+    /// Each known customer's true label, followed by the noisy one.
+    labels: Vec<u8>,
+    as_drawn: [[u64; 2]; 2],
+}
+
+/// Merges newcomers into an `earlier` draw, a shard at a time. The result is stored only if it has a run to go `under`.
+async fn extend_all(
+    store: &Store,
+    earlier: Option<(&Files, [[u64; 2]; 2])>,
+    known: &Arc<Known>,
+    (coins, epsilon): (&Secret, Epsilon),
+    under: Option<RunId>,
+) -> Result<Extended, RunError> {
+    let (files, as_drawn) = earlier.unzip();
+    let rows = known.count.max(files.map_or(0, |files| files.rows));
+    let sharding = if rows > shards::MAX_WHOLE_ROWS { Sharding::of(rows) } else { Sharding::with_count(1) };
+    // A draw never shrinks, so each of its files becomes a whole number of shards.
+    let shards_a_file = sharding.count() / files.map_or(1, |files| files.shards.len());
+    let mut files = pin!(stream::iter(files).flat_map(|files| files.read(store)));
+    let (mut file, mut index, mut saving) = (Bytes::new(), Index::default(), JoinSet::new());
+    let (mut labels, mut as_drawn) = (Vec::with_capacity(2 * known.count), as_drawn.unwrap_or_default());
+    for (shard, rows) in known.customers.shards(sharding).into_iter().enumerate() {
+        if shard % shards_a_file == 0 {
+            file = files.try_next().await?.unwrap_or_default();
+        }
+        let (file, known, coins) = (file.clone(), known.clone(), coins.clone());
+        let merge = move || {
+            let stored = file.as_chunks().0;
+            let stored = &stored[sharding.rows(stored, |it| customer_of(it).prefix()).swap_remove(shard)];
+            let (drawn, labels) = extend(stored, &known.among(rows), &coins, epsilon, &mut as_drawn);
+            let file = DRAW.write(&[drawn.len(), 33], drawn.as_flattened());
+            file.map(|file| (Shard::of(&file, drawn.len()), file, labels, as_drawn))
+        };
+        let (shard, file, more, counted) = blocking(merge).await?;
+        index.shards.push(shard);
+        labels.extend(more);
+        as_drawn = counted;
+        if let Some((store, run)) = under.map(|run| (store.clone(), run)) {
+            saving.spawn(async move { store.save(&folder(run), file).await });
+        }
+        let room = if index.shards.len() < sharding.count() { shards::AT_ONCE } else { 1 };
+        while saving.len() >= room
+            && let Some(saved) = saving.join_next().await
+        {
+            saved.expect("saving neither panics nor is cancelled")?;
+        }
+    }
+    let digest = match (&index.shards[..], under) {
+        ([whole], _) => whole.digest,
+        (_, Some(run)) => store.save_index(&folder(run), &index).await?,
+        (_, None) => index.digest(),
+    };
+    Ok(Extended { digest, labels, as_drawn })
+}
+
+/// Merges newcomers into part of a draw, and counts them in `as_drawn`.
 fn extend(
     stored: &[[u8; 33]],
     known: &[(CustomerKey, bool)],
@@ -243,9 +367,21 @@ fn extend(
 /// Deletes the draws of the runs up to the record's last, but for the one in force, and any copy that an
 /// operator may still be fetching.
 pub async fn prune(store: &Store, record: &Record) -> Result<(), StoreError> {
-    let in_force = record.draw.as_ref().map(|draw| format!("{}/{}", folder(draw.run), draw.digest));
+    let mut in_force = Vec::new();
+    if let Some(draw) = &record.draw {
+        let folder = folder(draw.run);
+        in_force = store.list(&folder).await?;
+        // While its index is lost, nothing says which of the files beside it are its shards.
+        if in_force.len() > 1
+            && let Some(pieces) = unless_lost(store.pieces(&folder, draw.digest).await)?
+        {
+            in_force = pieces.iter().map(|digest| format!("{folder}/{digest}")).collect();
+        }
+        in_force.retain(|name| !name.starts_with(&exported_labels(draw.run)));
+        in_force.push(format!("{folder}/{}", draw.digest));
+    }
     let is_kept = |name: &str| {
-        Some(name) == in_force.as_deref()
+        in_force.iter().any(|kept| kept == name)
             || record.runs.iter().any(|run| name.starts_with(&exported_labels(run.id)))
     };
     let has_ended = |name: &str| number_at(name, 1).is_some_and(|run| run <= record.last_run().0);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use charter::{Digest, RunId};
 use cluster::{folders, wire};
 use commit::{Job, Record, Run};
-use data::{DataError, Fall, FieldProfile, Roster};
+use data::{DataError, Fall, FieldProfile};
 use serde::{Deserialize, Serialize};
 
 use super::{Hub, error::RunError};
@@ -27,9 +27,9 @@ struct Counts {
 }
 
 impl Counts {
-    fn of(roster: &Roster, labels: &[Option<bool>], fields: BTreeMap<String, FieldProfile>) -> Self {
+    fn of(customers: usize, labels: &[Option<bool>], fields: BTreeMap<String, FieldProfile>) -> Self {
         let count = |outcome| labels.iter().filter(|&&label| label == Some(outcome)).count() as u64;
-        Self { customers: roster.len() as u64, repaid: count(false), defaulted: count(true), fields }
+        Self { customers: customers as u64, repaid: count(false), defaulted: count(true), fields }
     }
 
     fn name(run: RunId, roster: Digest) -> String {
@@ -69,7 +69,7 @@ impl Counts {
 pub async fn check(
     hub: &Hub,
     (record, run): (&Record, &Run),
-    roster: &Roster,
+    (roster, customers): (Digest, usize),
     labels: &[Option<bool>],
     mut fields: BTreeMap<String, FieldProfile>,
 ) -> Result<Vec<String>, RunError> {
@@ -82,13 +82,12 @@ pub async fn check(
     if let Some(served) = served.as_ref().filter(|it| run.job == Job::Refresh && !it.fields.is_empty()) {
         fields.clone_from(&served.fields);
     }
-    let (counts, file) = (Counts::of(roster, labels, fields), roster.to_bytes());
+    let counts = Counts::of(customers, labels, fields);
     let (mut filed, is_accepted) = (counts.clone(), run.accepted_changes.contains(charter.bank()));
     // A refit hands them on too, or a unit could change for a few more loans each night, and never halt one.
     if let Some(served) = served.as_ref().filter(|_| run.job == Job::Refit && !is_accepted) {
         filed.fields.extend(served.fields.clone());
     }
-    let roster = cluster::blocking(move || Digest::of(&file)).await;
     hub.store().put(&Counts::name(run.id, roster), wire::json(&filed)).await?;
     let Some(served) = served else {
         let lost = "its labels were not checked, as its store has lost the served version's counts";

@@ -1,21 +1,27 @@
 //! The bank's file: its roster, its labels, and the noisy labels that stand in for them in training. If the
 //! bank has a history, the labels are there, under a roster of its own.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use charter::{Digest, Epsilon, Lives, MemberSet, Row, RunId};
-use cluster::{blocking, cache::Cache, folders, tables::watched};
+use charter::{Digest, Epsilon, Fingerprint, Lives, MemberSet, Row, RunId, Secret, Sharding};
+use cluster::{
+    blocking,
+    cache::Cache,
+    folders,
+    shards::{Cut, Source},
+    tables::watched,
+};
 use commit::{Draw, Inputs, Job, Record, Run};
 use data::{CustomerList, Labelled, LoanTerms, Roster, Tensor};
+use futures::future::try_join_all;
 use model::Plan;
-use rayon::prelude::*;
 use safetensors::Dtype;
 use tokio::runtime::Handle;
 use updates::tables::{self, MembersLog};
 
 use super::{
-    draws,
+    draws::{self, Known},
     error::RunError,
     held_out::{HoldOutHash, Sample},
     label_checks,
@@ -52,6 +58,10 @@ pub struct Pinned {
     pub held_out: Sample,
     pub trained: Sample,
     pub loan_terms: LoanTerms,
+    /// What the members are supplied with.
+    pub for_members: Vec<Cut>,
+    /// The roster and its list, which the version keeps.
+    pub for_bundle: [Cut; 2],
 }
 
 impl Pinned {
@@ -110,7 +120,7 @@ pub async fn export(leader: &Arc<Leader>, run: &Run) -> Result<Digest, RunError>
 
 async fn load(cache: &Cache, run: RunId, inputs: &Inputs) -> Result<Pinned, RunError> {
     let folder = folders::scratch(run, "labels");
-    let load = |digest| cache.load_resident(&folder, digest);
+    let load = |digest| cache.cut(&folder, digest);
     let (labelled, labels, held_out, trained) = tokio::try_join!(
         load(inputs.labelled),
         load(inputs.labels),
@@ -118,43 +128,72 @@ async fn load(cache: &Cache, run: RunId, inputs: &Inputs) -> Result<Pinned, RunE
         load(inputs.trained)
     )?;
     let load_roster = async |digest| {
-        let roster = Roster::from_bytes(load(digest).await?)?;
-        let customers = load(roster.list_digest()).await?;
-        Ok::<_, RunError>((roster, blocking(|| CustomerList::from_bytes(customers)).await?))
+        let file = load(digest).await?;
+        let bytes = file.file.clone();
+        let roster = blocking(|| Roster::from_bytes(bytes)).await?;
+        let list = load(roster.list_digest()).await?;
+        let bytes = list.file.clone();
+        Ok::<_, RunError>((roster, blocking(|| CustomerList::from_bytes(bytes)).await?, [file, list]))
     };
-    let (roster, customers) = load_roster(inputs.roster).await?;
-    let history = match inputs.history {
-        Some(digest) => Some(load_roster(digest).await?),
-        None => None,
-    };
+    let (roster, customers, for_bundle) = load_roster(inputs.roster).await?;
+    let (mut for_members, mut history, mut lives) =
+        (vec![for_bundle[0].clone(), labelled.clone()], None, Lives::default());
+    if let Some(digest) = inputs.lives {
+        let file = load(digest).await?;
+        lives = Lives::from_bytes(&file.file).map_err(|it| RunError::Erasures(it.into()))?;
+        for_members.push(file);
+    }
+    if let Some(digest) = inputs.history {
+        let (roster, customers, [file, _]) = load_roster(digest).await?;
+        history = Some((roster, customers));
+        for_members.push(file);
+    }
+    let training = history.as_ref().map_or(&roster, |(roster, _)| roster).clone();
     Ok(Pinned {
         inputs: inputs.clone(),
-        labelled: Labelled::from_bytes(labelled, history.as_ref().map_or(&roster, |(roster, _)| roster))?,
-        labels: Labels(LABELS.read::<2>(&labels)?.1),
-        held_out: Sample::from_bytes(&held_out)?,
-        trained: Sample::from_bytes(&trained)?,
+        labelled: blocking(move || Labelled::from_bytes(labelled.file, &training)).await?,
+        labels: Labels(LABELS.read::<2>(&labels.file)?.1),
+        held_out: Sample::from_bytes(&held_out.file)?,
+        trained: Sample::from_bytes(&trained.file)?,
         loan_terms: match inputs.loan_terms {
-            Some(digest) => LoanTerms::from_bytes(&load(digest).await?)?,
+            Some(digest) => LoanTerms::from_bytes(&load(digest).await?.file)?,
             None => LoanTerms::default(),
         },
-        lives: match inputs.lives {
-            Some(digest) => {
-                Lives::from_bytes(&load(digest).await?).map_err(|it| RunError::Erasures(it.into()))?
-            }
-            None => Lives::default(),
-        },
+        lives,
         roster,
         customers,
         history,
+        for_members,
+        for_bundle,
     })
+}
+
+/// A roster with its list, and the files of both.
+struct Book {
+    roster: Roster,
+    customers: CustomerList,
+    files: [Cut; 2],
+}
+
+impl Book {
+    fn of(customers: CustomerList, bank_secret: &Secret) -> Result<Self, data::DataError> {
+        let shards = customers.shards(Sharding::of(customers.len()));
+        let list = Cut::new(customers.to_bytes(), &shards, |rows| customers.bytes_of(rows));
+        let roster = Roster::of_stored(&customers, list.digest, bank_secret)?;
+        let files = [Cut::even(roster.to_bytes(), &shards, Fingerprint::BYTES), list];
+        Ok(Self { roster, customers, files })
+    }
+
+    fn digest(&self) -> Digest {
+        self.files[0].digest
+    }
 }
 
 /// What a run takes from the bank's file of labels.
 struct BankFile {
     /// Today's customers, if that file is a history.
-    current: Option<(Roster, CustomerList)>,
-    roster: Roster,
-    customers: CustomerList,
+    current: Option<Book>,
+    book: Book,
     /// Of the roster that is scored.
     lives: Lives,
     /// By row.
@@ -180,22 +219,20 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
         let digest = table.digest()?;
         let contains = runtime.block_on(tables::expect(&log, table.stated_position()?, digest));
         let erased = contains.and_then(|contains| Ok(log.erased(&contains)?)).map_err(RunError::Erasures)?;
-        let current = history.as_ref().map(|_| {
-            let customers = table.customers()?.without(&erased.gone, &mut Vec::<()>::new());
-            Roster::new(&customers, &secret).map(|roster| (roster, customers))
-        });
+        let current = history
+            .as_ref()
+            .map(|_| Book::of(table.customers()?.without(&erased.gone, &mut Vec::<()>::new()), &secret));
         let current = current.transpose()?;
         let history = history.map(|folder| watched::find(&folder, &bank)).transpose()?;
         let sources = data::digest_of_both((&table, digest), history.as_ref())?;
         let source = history.unwrap_or(table);
         let (customers, mut outcomes) = source.labels()?;
-        let customers = customers.without(&erased.gone, &mut outcomes);
-        let roster = Roster::new(&customers, &secret)?;
-        let loan_terms = LoanTerms::read(&source, &fields, &roster)?;
+        let book = Book::of(customers.without(&erased.gone, &mut outcomes), &secret)?;
+        let loan_terms = LoanTerms::read(&source, &fields, &book.roster)?;
         let profiles = fields.into_iter().zip(loan_terms.profiles(&outcomes)).collect();
-        let copies = source.label_copies(true, &roster, &outcomes)?;
-        let lives = erased.lives_on(current.as_ref().map_or(&roster, |(scored, _)| scored));
-        Ok((BankFile { current, roster, customers, lives, outcomes, loan_terms, sources }, profiles, copies))
+        let copies = source.label_copies(true, &book.roster, &outcomes)?;
+        let lives = erased.lives_on(&current.as_ref().unwrap_or(&book).roster);
+        Ok((BankFile { current, book, lives, outcomes, loan_terms, sources }, profiles, copies))
     };
     // The pause goes on through the next try, so that a standby has the time to take over.
     let pause = hub.table.is_failing(run.id).then(|| {
@@ -209,7 +246,8 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
     if file.current.is_none() && run.job != Job::Refresh && hub.charter().require_history == Some(true) {
         return Err(RunError::NoHistory { bank: hub.charter().label_holder.clone() });
     }
-    let scored = file.current.as_ref().map_or(&file.roster, |(roster, _)| roster);
+    let scored = file.current.as_ref().unwrap_or(&file.book);
+    let scored = (scored.digest(), scored.roster.len());
     let mut warnings = label_checks::check(hub, (record, run), scored, &file.outcomes, profiles).await?;
     warnings.extend(copies.iter().map(ToString::to_string));
     Ok((file, warnings))
@@ -219,10 +257,10 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
 async fn read(
     leader: &Arc<Leader>,
     run: &Run,
-    BankFile { current, roster, customers, lives, outcomes, loan_terms, sources }: BankFile,
+    BankFile { current, book, lives, outcomes, loan_terms, sources }: BankFile,
 ) -> Result<(Inputs, Option<Draw>, Option<&'static str>), RunError> {
     let (hub, charter) = (&leader.hub, leader.hub.charter());
-    let (hash, share, everyone) = (HoldOutHash::new(&hub.secret), charter.held_out, customers.clone());
+    let (hash, share, everyone) = (HoldOutHash::new(&hub.secret), charter.held_out, book.customers.clone());
     let split = blocking(move || hash.split(share, &everyone, outcomes)).await;
     let (mut rows, mut labels, mut plan) = (Vec::new(), Vec::new(), None);
     let (mut draw, mut doubt) = (None, None);
@@ -230,17 +268,12 @@ async fn read(
         if run.job == Job::Refresh {
             return Ok(());
         }
-        let (everyone, training) = (customers.clone(), split.training);
+        let training = split.training;
         rows = (0..).map(Row).zip(&training).filter_map(|(row, label)| label.map(|_| row)).collect();
-        let keyed = move |(row, label): (usize, Option<bool>)| {
-            label.map(|label| (everyone.key(Row(row as u32)), label))
-        };
-        let known: Vec<_> =
-            blocking(|| training.into_par_iter().enumerate().filter_map(keyed).collect()).await;
-        let Some(&(_, outcome)) = known.first() else {
+        let Some(&outcome) = training.iter().flatten().next() else {
             return Err(RunError::NoLabels { bank: charter.label_holder.clone() });
         };
-        if known.iter().all(|&(_, label)| label == outcome) {
+        if !training.contains(&Some(!outcome)) {
             return Err(RunError::OneOutcome { bank: charter.label_holder.clone(), outcome });
         }
         if let Some(field) = loan_terms.unrecorded(&rows) {
@@ -248,14 +281,15 @@ async fn read(
             return Err(RunError::FieldUnrecorded { bank, field });
         }
         if let Job::Train { epochs } = run.job {
-            plan = Some(Plan::new(charter, known.len(), epochs));
+            plan = Some(Plan::new(charter, rows.len(), epochs));
         }
-        let known = Arc::new(known);
+        let known =
+            Arc::new(Known { customers: book.customers.clone(), labels: training, count: rows.len() });
         let (last, warning) = draws::review(leader, run, &known).await?;
         doubt = warning;
         if run.job == Job::Refit {
             // A refit sends no gradient, so nobody needs a noisy label.
-            labels = known.iter().flat_map(|&(_, label)| [label.into(), 0]).collect();
+            labels = known.labels.iter().flatten().flat_map(|&label| [label.into(), 0]).collect();
         } else {
             let (extended, both) = draws::add_noise(leader, run, last, known).await?;
             (draw, labels) = (Some(extended), both);
@@ -263,40 +297,37 @@ async fn read(
         Ok(())
     };
 
-    // At full size each of these files is about a gigabyte, and so is the draw.
+    // At full size each of these files is gigabytes, and so is the draw.
     let folder = folders::scratch(run.id, "labels");
-    let save = async |roster: &Roster, customers: &CustomerList| {
-        let (list, file) =
-            (hub.cache.save(&folder, customers.to_bytes()), hub.cache.save(&folder, roster.to_bytes()));
-        Ok(tokio::try_join!(list, file)?.1)
-    };
-    let save_rosters = async {
-        let training = save(&roster, &customers).await?;
-        match &current {
-            Some((roster, customers)) => save(roster, customers).await.map(|scored| (scored, Some(training))),
-            None => Ok((training, None)),
-        }
-    };
+    let files = current.iter().chain([&book]).flat_map(|book| &book.files);
+    let save_rosters = try_join_all(Vec::from_iter(files.map(|file| file.cache(&hub.cache, &folder))));
     // A draw is never abandoned halfway because a roster could not be stored.
     let (drawn, rosters) = tokio::join!(draw_labels, save_rosters);
-    let (scored, history) = drawn.and(rosters)?;
+    drawn.and(rosters.map_err(RunError::from))?;
 
+    let (scored, shards) = (current.as_ref().unwrap_or(&book), book.roster.shards());
+    let position = |row| rows.partition_point(|it: &Row| (it.0 as usize) < row);
+    let positions = Vec::from_iter(shards.iter().map(|rows| position(rows.start)..position(rows.end)));
+    let save = async |file, shards: &[Range<usize>], width| {
+        let shards = shards.to_vec();
+        blocking(move || Cut::even(file, &shards, width)).await.cache(&hub.cache, &folder).await
+    };
     let inputs = Inputs {
-        roster: scored,
+        roster: scored.digest(),
         lives: match lives.is_empty() {
             true => None,
             false => Some(hub.cache.save(&folder, lives.to_bytes().into()).await?),
         },
-        history,
-        labelled: hub.cache.save(&folder, Labelled::new(&rows, &roster)?.to_bytes()).await?,
-        labels: hub.cache.save(&folder, LABELS.write(&[rows.len(), 2], &labels)?).await?,
+        history: current.as_ref().map(|_| book.digest()),
+        labelled: save(Labelled::new(&rows, &book.roster)?.to_bytes(), &positions, size_of::<Row>()).await?,
+        labels: save(LABELS.write(&[rows.len(), 2], &labels)?, &positions, 2).await?,
         held_out: hub.cache.save(&folder, split.held_out.to_bytes()?).await?,
         trained: hub.cache.save(&folder, split.trained.to_bytes()?).await?,
         loan_terms: match loan_terms.to_bytes()? {
-            Some(file) => Some(hub.cache.save(&folder, file).await?),
+            Some(file) => Some(save(file, &shards, loan_terms.row_bytes()).await?),
             None => None,
         },
-        customers: current.map_or(roster.len(), |(roster, _)| roster.len()) as u64,
+        customers: scored.roster.len() as u64,
         labelled_rows: (rows.len() + split.hidden) as u64,
         held_out_rows: split.hidden as u64,
         steps: plan.as_ref().map_or(0, |plan| plan.steps),

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use charter::{Contents, Digest, LogCursor, MemberId, Version};
-use cluster::{blocking, wire};
+use cluster::{blocking, shards::Cut, wire};
 use commit::{Ingested, Record};
 use data::Roster;
 use futures::{StreamExt, stream};
@@ -49,20 +49,11 @@ impl Attempt<'_> {
     ) -> Result<Vec<Ingested>, RunError> {
         let (mut files, mut tags) = (Vec::new(), Digest::default());
         if let Some(Reading { pinned, .. }) = reading {
-            let inputs = &pinned.inputs;
             let (customers, secret) = (pinned.customers.clone(), self.leader.hub.secret.clone());
-            let file = blocking(move || {
-                let file = Roster::tags(&customers, &secret);
-                (Digest::of(&file), file)
-            });
-            files.push(file.await);
-            tags = files[0].0;
-            files.extend([
-                (inputs.roster, pinned.roster.to_bytes()),
-                (inputs.labelled, pinned.labelled.to_bytes()),
-            ]);
-            files.extend(inputs.lives.map(|digest| (digest, pinned.lives.to_bytes().into())));
-            files.extend(inputs.history.map(|digest| (digest, pinned.training().0.to_bytes())));
+            let shards = pinned.roster.shards();
+            let file = blocking(move || Cut::even(Roster::tags(&customers, &secret), &shards, 2)).await;
+            tags = file.digest;
+            files.extend([&file].into_iter().chain(&pinned.for_members).flat_map(Cut::pieces));
         }
         let open = async |member, mut trainer| {
             let memory = self.begin(member, &mut trainer, &files).await?;
@@ -97,11 +88,11 @@ impl Attempt<'_> {
         };
         let wire::BeginReply { lacking, signed, draw_note } = trainer.begin(request).await?.into_inner();
         for (_, input) in inputs.iter().filter(|&&(digest, _)| lacking.contains(&wire::bytes(digest))) {
-            let pieces = wire::chunks(input.clone()).map(move |data| wire::SupplyRequest { term, data });
+            // A shard may be empty, and a call must name its term.
+            let pieces = wire::chunks(input.clone()).chain(input.is_empty().then(Bytes::new));
+            let pieces = Vec::from_iter(pieces.map(move |data| wire::SupplyRequest { term, data }));
             let progress = self.leader.progress.clone();
-            let pieces =
-                stream::iter(pieces.collect::<Vec<_>>()).inspect(move |_| progress.note_piece_sent(member));
-            trainer.supply(pieces).await?;
+            trainer.supply(stream::iter(pieces).inspect(move |_| progress.note_piece_sent(member))).await?;
         }
         self.leader.progress.end_supply(member);
         Ok(Memory { signed: Version(signed), draw_note })

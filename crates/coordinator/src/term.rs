@@ -18,7 +18,7 @@ use control::{
     clock,
     reports::{self, Report},
 };
-use futures::TryFutureExt;
+use futures::{TryFutureExt, future::try_join_all};
 use model::{Applications, Heads, Layout, Lesson, Outcomes, Plan};
 use tracing::Instrument;
 
@@ -406,7 +406,7 @@ impl Attempt<'_> {
         }
         let heads = Heads::from_bytes(&self.layout, &heads)?;
         let assessment = self.assessment(pinned).await?;
-        // At full size each of these is about a gigabyte, which can be on its way while the members seal.
+        // At full size each of these is gigabytes, which can be on its way while the members seal.
         let ((manifest, history, sampled), ..) = tokio::try_join!(
             self.examine(
                 &contents,
@@ -414,8 +414,7 @@ impl Attempt<'_> {
                 &assessment,
                 self.alert_history(pinned)
             ),
-            store.save(&folder, pinned.customers.to_bytes()).err_into(),
-            store.save(&folder, pinned.roster.to_bytes()).err_into(),
+            try_join_all(pinned.for_bundle.iter().map(|file| file.save(store, &folder))).err_into(),
         )?;
         let candidate = Candidate { manifest, heads: blinded };
         let (report, ()) = tokio::try_join!(

@@ -1,26 +1,31 @@
-use std::{collections::HashSet, fmt, ops::Range, sync::Arc};
+use std::{collections::HashSet, fmt, io::Write, ops::Range, sync::Arc};
 
 use arrow_array::{ArrayRef, Int8Array, RecordBatch, StringArray};
 use bytes::Bytes;
-use charter::{CustomerId, CustomerKey, Row};
+use charter::{CustomerId, CustomerKey, Row, Sharding};
 use parquet::arrow::ArrowWriter;
 use rayon::prelude::*;
 use safetensors::Dtype;
 
 use crate::{DataError, ID_COLUMN, LABEL_COLUMN, SHARD_ROWS, Tensor};
 
-/// Where each ID ends in the text.
-const ENDS: Tensor = Tensor { name: "customer list's ends", dtype: Dtype::U64 };
-/// The IDs, with nothing between them.
-const TEXT: Tensor = Tensor { name: "customer list", dtype: Dtype::U8 };
+/// Each ID after a byte that gives its length.
+const IDS: Tensor = Tensor { name: "customer list's IDs", dtype: Dtype::U8 };
+/// Before 5.0.0: where each ID ends in the text, and the IDs with nothing between them.
+const FORMER_ENDS: Tensor = Tensor { name: "customer list's ends", dtype: Dtype::U64 };
+const FORMER_TEXT: Tensor = Tensor { name: "customer list", dtype: Dtype::U8 };
+/// Finding an ID steps over fewer than this many others. It makes the marks cost a byte a customer.
+const ROWS_PER_MARK: usize = 8;
 
 /// Many IDs, packed end to end. Each [`Roster`](crate::Roster) is made from such a list, which the bank
 /// keeps for the commands that print IDs. Gateways and members have no use for it.
 #[derive(Clone)]
 pub struct CustomerList {
     file: Bytes,
-    ends: Bytes,
-    text: Bytes,
+    ids: Bytes,
+    /// Where every [`ROWS_PER_MARK`]th row begins.
+    marks: Arc<Vec<usize>>,
+    rows: usize,
 }
 
 impl CustomerList {
@@ -33,17 +38,44 @@ impl CustomerList {
 
     /// Checks every ID, so that reading one cannot fail.
     pub fn from_bytes(file: Bytes) -> Result<Self, DataError> {
-        let list = Self::unchecked(file)?;
-        let ends = || list.ends.as_chunks().0.iter().map(|&end| u64::from_le_bytes(end) as usize);
-        let text = str::from_utf8(&list.text).map_err(|_| TEXT.damaged("it is not text"))?;
-        let is_id = |(start, end)| text.get(start..end).is_some_and(|id| CustomerId::check(id).is_ok());
-        let sound = [0].into_iter().chain(ends()).zip(ends()).all(is_id);
-        if sound { Ok(list) } else { Err(TEXT.damaged("it holds something that is not an ID")) }
+        let Ok(([_], ids)) = IDS.read(&file) else { return Self::from_former(&file) };
+        let (mut marks, mut rows, mut at) = (Vec::new(), 0, 0);
+        while let Some(&length) = ids.get(at) {
+            if rows % ROWS_PER_MARK == 0 {
+                marks.push(at);
+            }
+            checked(ids.get(at + 1..at + 1 + usize::from(length)))?;
+            (rows, at) = (rows + 1, at + 1 + usize::from(length));
+        }
+        Ok(Self { file, ids, marks: marks.into(), rows })
     }
 
-    fn unchecked(file: Bytes) -> Result<Self, DataError> {
-        let (([_], ends), ([_], text)) = (ENDS.read(&file)?, TEXT.read(&file)?);
-        Ok(Self { file, ends, text })
+    fn from_former(file: &Bytes) -> Result<Self, DataError> {
+        let (([_], ends), ([_], text)) = (FORMER_ENDS.read(file)?, FORMER_TEXT.read(file)?);
+        let ends = ends.as_chunks().0;
+        let id = |row| checked(text.get(place(ends, row)));
+        (0..ends.len()).try_for_each(|row| id(row).map(drop))?;
+        Ok(Self::of(ends.len(), |row| id(row).unwrap_or_default()))
+    }
+
+    /// Each text must be an ID. It may be two cache misses away, so all threads share the fetching.
+    fn of<'a>(rows: usize, text: impl Fn(usize) -> &'a str + Sync) -> Self {
+        const STRETCH_ROWS: usize = 1 << 14;
+        let stretches =
+            Vec::from_iter((0..rows).step_by(STRETCH_ROWS).map(|at| at..rows.min(at + STRETCH_ROWS)));
+        let bytes = |rows: &Range<usize>| rows.clone().map(|row| 1 + text(row).len()).sum();
+        let sizes: Vec<usize> = stretches.par_iter().map(bytes).collect();
+        let (mut file, start) = IDS.zeros(&[sizes.iter().sum()]).expect("the shape is well formed");
+        let mut rest = &mut file[start..];
+        let places = Vec::from_iter(sizes.iter().filter_map(|&size| rest.split_off_mut(..size)));
+        places.into_par_iter().zip(stretches).for_each(|(mut place, rows)| {
+            for id in rows.map(&text) {
+                let written =
+                    place.write_all(&[id.len() as u8]).and_then(|()| place.write_all(id.as_bytes()));
+                written.expect("its room was measured");
+            }
+        });
+        Self::from_bytes(file.into()).expect("it holds only IDs")
     }
 
     pub fn to_bytes(&self) -> Bytes {
@@ -51,11 +83,11 @@ impl CustomerList {
     }
 
     pub fn len(&self) -> usize {
-        self.ends.len() / size_of::<u64>()
+        self.rows
     }
 
     pub fn is_empty(&self) -> bool {
-        self.ends.is_empty()
+        self.rows == 0
     }
 
     /// # Panics
@@ -69,8 +101,34 @@ impl CustomerList {
     }
 
     fn text(&self, row: Row) -> &str {
-        let place = place(self.ends.as_chunks().0, row.0 as usize);
-        str::from_utf8(&self.text[place]).expect("a list holds only IDs")
+        let id = &self.ids[self.start(row.0 as usize)..];
+        str::from_utf8(&id[1..=usize::from(id[0])]).expect("a list holds only IDs")
+    }
+
+    fn start(&self, row: usize) -> usize {
+        let Some(&mark) = self.marks.get(row / ROWS_PER_MARK) else { return self.ids.len() };
+        (0..row % ROWS_PER_MARK).fold(mark, |at, _| at + 1 + usize::from(self.ids[at]))
+    }
+
+    /// How many bytes these rows take. The file ends with its rows.
+    pub fn bytes_of(&self, rows: Range<usize>) -> usize {
+        self.start(rows.end) - self.start(rows.start)
+    }
+
+    /// Each shard's rows, if the list is in a roster's order.
+    pub fn shards(&self, sharding: Sharding) -> Vec<Range<usize>> {
+        let start = |shard| {
+            let mut rows = 0..self.rows;
+            while !rows.is_empty() {
+                let middle = rows.start.midpoint(rows.end);
+                match sharding.shard_of(self.key(Row(middle as u32)).prefix()) < shard {
+                    true => rows.start = middle + 1,
+                    false => rows.end = middle,
+                }
+            }
+            rows.start
+        };
+        (0..sharding.count()).map(|shard| start(shard)..start(shard + 1)).collect()
     }
 
     /// Takes these customers off the list, and their entries out of `by_row`.
@@ -79,13 +137,17 @@ impl CustomerList {
         if customers.is_empty() {
             return self;
         }
-        let rows = 0..self.len() as u32;
-        let stays: Vec<_> =
-            rows.clone().into_par_iter().map(|row| !customers.contains(&self.key(Row(row)))).collect();
-        let (mut kept, mut entries) = (CustomerListBuilder::default(), stays.iter());
-        rows.filter(|&row| stays[row as usize]).for_each(|row| kept.push_text(self.text(Row(row))));
-        by_row.retain(|_| entries.next() == Some(&true));
-        kept.finish()
+        let is_gone = |&row: &u32| customers.contains(&self.key(Row(row)));
+        let gone: Vec<_> = (0..self.len() as u32).into_par_iter().filter(is_gone).collect();
+        if gone.is_empty() {
+            return self;
+        }
+        let mut rows = 0..;
+        by_row.retain(|_| rows.next().is_some_and(|row| gone.binary_search(&row).is_err()));
+        // For each who has gone, how many before them stay.
+        let gaps = Vec::from_iter(gone.iter().zip(0..).map(|(row, earlier)| row - earlier));
+        let text = |row| self.text(Row((row + gaps.partition_point(|&gap| gap as usize <= row)) as u32));
+        Self::of(self.len() - gone.len(), text)
     }
 
     /// A Parquet file with `customer_id` and `default`, for these rows.
@@ -147,30 +209,19 @@ impl CustomerListBuilder {
         &self.text[place(&self.ends, position)]
     }
 
-    /// The IDs at these positions. Each is two cache misses away, so all threads share the fetching.
-    pub(crate) fn into_reordered(self, positions: &[u32]) -> Self {
-        let place = |&position: &u32| place(&self.ends, position as usize);
-        let mut taken =
-            Self { ends: Vec::with_capacity(positions.len()), text: String::with_capacity(self.text.len()) };
-        for stretch in positions.chunks(1 << 20) {
-            let places: Vec<_> = stretch.par_iter().map(place).collect();
-            let mut end = taken.text.len();
-            taken.ends.extend(places.iter().map(|place| {
-                end += place.len();
-                (end as u64).to_le_bytes()
-            }));
-            taken.text.par_extend(places.into_par_iter().map(|place| &self.text[place]));
-        }
-        taken
+    /// The IDs at these positions.
+    pub(crate) fn into_reordered(self, positions: &[u32]) -> CustomerList {
+        CustomerList::of(positions.len(), |row| self.text(positions[row] as usize))
     }
 
     pub fn finish(self) -> CustomerList {
-        let tensors = [
-            (&ENDS, &[self.ends.len()][..], self.ends.as_flattened()),
-            (&TEXT, &[self.text.len()], self.text.as_bytes()),
-        ];
-        Tensor::write_all(&tensors).and_then(CustomerList::unchecked).expect("each shape fits its elements")
+        CustomerList::of(self.ends.len(), |row| self.text(row))
     }
+}
+
+fn checked(id: Option<&[u8]>) -> Result<&str, DataError> {
+    let id = id.and_then(|id| str::from_utf8(id).ok()).filter(|id| CustomerId::check(id).is_ok());
+    id.ok_or_else(|| IDS.damaged("it holds something that is not an ID"))
 }
 
 /// Where an ID lies in the text.

@@ -88,8 +88,13 @@ impl LoanTerms {
 
     /// `None` if there are no fields.
     pub fn to_bytes(&self) -> Result<Option<Bytes>, DataError> {
-        let rows = self.values.len().checked_div(self.fields * size_of::<f32>());
+        let rows = self.values.len().checked_div(self.row_bytes());
         rows.map(|rows| LOAN_TERMS.write(&[rows, self.fields], &self.values)).transpose()
+    }
+
+    /// Of one row. The file ends with its rows.
+    pub fn row_bytes(&self) -> usize {
+        self.fields * size_of::<f32>()
     }
 
     pub fn from_bytes(file: &Bytes) -> Result<Self, DataError> {

@@ -1,16 +1,14 @@
-use std::{fmt, ops::Range};
+use std::{fmt, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use charter::{CustomerId, CustomerKey, Digest, Fingerprint, RosterSalt, Row, Secret};
+use charter::{CustomerId, CustomerKey, Digest, Fingerprint, RosterSalt, Row, Secret, Sharding};
 use rayon::prelude::*;
 use safetensors::Dtype;
 
 use crate::{CustomerList, DataError, tensor::Tensor};
 
-/// A fingerprint for each row.
+/// A fingerprint for each row, at the end of the file.
 const ROSTER: Tensor = Tensor { name: "roster", dtype: Dtype::U8 };
-/// The first row of each bucket, and then the number of rows.
-const BUCKETS: Tensor = Tensor { name: "roster's buckets", dtype: Dtype::U32 };
 const SALT: Tensor = Tensor { name: "roster's salt", dtype: Dtype::U8 };
 const LIST_DIGEST: Tensor = Tensor { name: "roster's list digest", dtype: Dtype::U8 };
 /// On average. It makes the buckets cost half a byte a customer.
@@ -22,12 +20,13 @@ const MAX_SCANNED_ROWS: usize = 24;
 /// every member.
 ///
 /// It holds a [`Fingerprint`] for each, and no ID. Keys are spread evenly, so the start of a key says which
-/// bucket of a few rows to search. The file is used as it lies, and loading it reads only its header.
+/// bucket of a few rows to search. The file is used as it lies.
 #[derive(Clone)]
 pub struct Roster {
     file: Bytes,
     fingerprints: Bytes,
-    buckets: Bytes,
+    /// The first row of each bucket, and then the number of rows.
+    buckets: Arc<Vec<u32>>,
     salt: RosterSalt,
     list_digest: Digest,
 }
@@ -38,18 +37,18 @@ impl Roster {
     /// The list must be in strictly rising order of [`CustomerId::key`], as
     /// [`Source::labels`](crate::Source::labels) gives it.
     pub fn new(list: &CustomerList, bank_secret: &Secret) -> Result<Self, DataError> {
-        let list_digest = Digest::of(&list.to_bytes());
-        let salt = RosterSalt::derive(bank_secret, list_digest);
+        Self::of_stored(list, Digest::of(&list.to_bytes()), bank_secret)
+    }
+
+    /// The same, for a list that is stored under this digest.
+    pub fn of_stored(list: &CustomerList, digest: Digest, bank_secret: &Secret) -> Result<Self, DataError> {
         let key = |row: usize| list.key(Row(row as u32));
-        let fingerprints: Vec<_> =
-            (0..list.len()).into_par_iter().map(|row| key(row).fingerprint(&salt)).collect();
+        let roster = Self::of_keys(list.len(), key, RosterSalt::derive(bank_secret, digest), digest)?;
         let rises = |(row, pair): (usize, &[Fingerprint])| {
             pair[0].stable().cmp(&pair[1].stable()).then_with(|| key(row).cmp(&key(row + 1))).is_lt()
         };
-        if !fingerprints.par_windows(2).enumerate().all(rises) {
-            return Err(ROSTER.damaged("its keys do not rise"));
-        }
-        Self::of_fingerprints(&fingerprints, salt, list_digest)
+        let is_sorted = roster.fingerprints().par_windows(2).enumerate().all(rises);
+        if is_sorted { Ok(roster) } else { Err(ROSTER.damaged("its keys do not rise")) }
     }
 
     /// For each row, two bytes that are the same for its customer every night, and that only the bank can work out. They
@@ -67,44 +66,41 @@ impl Roster {
         Self::new(list, &Secret::new([0; 32]))
     }
 
-    fn of_fingerprints(
-        rows: &[Fingerprint],
+    fn of_keys(
+        rows: usize,
+        key: impl Fn(usize) -> CustomerKey + Sync,
         salt: RosterSalt,
         list_digest: Digest,
     ) -> Result<Self, DataError> {
+        let before = [(&LIST_DIGEST, &list_digest.0[..]), (&SALT, &salt.0)];
+        let (mut file, start) = ROSTER.zeros_after(&before, &[rows, Fingerprint::BYTES])?;
+        let fingerprints: &mut [Fingerprint] = bytemuck::cast_slice_mut(&mut file[start..]);
+        fingerprints.par_iter_mut().enumerate().for_each(|(row, it)| *it = key(row).fingerprint(&salt));
         // Even two IDs that were made to share a prefix have only one chance in 2^64 of this.
         let repeats = |run: &[Fingerprint]| (1..run.len()).any(|at| run[..at].contains(&run[at]));
-        if rows.chunk_by(|a, b| a.stable() == b.stable()).any(repeats) {
-            return Err(ROSTER.damaged("two of its customers have one fingerprint"));
+        if fingerprints.chunk_by(|a, b| a.stable() == b.stable()).any(repeats) {
+            return Err(ROSTER.damaged("its keys do not rise, or two of its customers have one fingerprint"));
         }
-        let count = rows.len().div_ceil(ROWS_PER_BUCKET);
-        let mut starts = Vec::with_capacity(count + 1);
-        for (row, fingerprint) in (0u32..).zip(rows) {
-            starts.resize(bucket(fingerprint, count) + 1, row.to_le_bytes());
-        }
-        starts.resize(count + 1, (rows.len() as u32).to_le_bytes());
-        Self::from_bytes(Tensor::write_all(&[
-            (&ROSTER, &[rows.len(), Fingerprint::BYTES], bytemuck::cast_slice(rows)),
-            (&BUCKETS, &[starts.len()], starts.as_flattened()),
-            (&SALT, &[salt.0.len()], &salt.0),
-            (&LIST_DIGEST, &[list_digest.0.len()], &list_digest.0),
-        ])?)
+        Self::from_bytes(file.into())
     }
 
     /// Checks the shapes alone. Whatever else a damaged file holds, a look-up gives no row but one that has
-    /// the customer's fingerprint.
+    /// the customer's fingerprint. It reads every row, for the buckets.
     pub fn from_bytes(file: Bytes) -> Result<Self, DataError> {
         let ([rows, width], fingerprints) = ROSTER.read(&file)?;
-        let ([starts], buckets) = BUCKETS.read(&file)?;
         if !(1..=Self::MAX_ROWS).contains(&rows) {
             return Err(ROSTER.damaged(format!("it has {rows} customers")));
         }
-        if width != Fingerprint::BYTES || starts != rows.div_ceil(ROWS_PER_BUCKET) + 1 {
+        if width != Fingerprint::BYTES {
             return Err(ROSTER.damaged("its tensors have the wrong shapes"));
         }
         let (salt, list_digest) =
             (RosterSalt(SALT.read_array(&file)?), Digest(LIST_DIGEST.read_array(&file)?));
-        Ok(Self { file, fingerprints, buckets, salt, list_digest })
+        let count = rows.div_ceil(ROWS_PER_BUCKET);
+        let mut starts = vec![0; count + 1];
+        bytemuck::cast_slice(&fingerprints).iter().for_each(|it| starts[bucket(it, count) + 1] += 1);
+        (0..count).for_each(|bucket| starts[bucket + 1] += starts[bucket]);
+        Ok(Self { file, fingerprints, buckets: starts.into(), salt, list_digest })
     }
 
     /// A member must not take the bank's word for it: its archive compares tables by merging their rosters.
@@ -120,6 +116,11 @@ impl Roster {
     #[expect(clippy::len_without_is_empty, reason = "a roster is never empty")]
     pub fn len(&self) -> usize {
         self.fingerprints().len()
+    }
+
+    /// Each shard's rows.
+    pub fn shards(&self) -> Vec<Range<usize>> {
+        Sharding::of(self.len()).rows(self.fingerprints(), Fingerprint::stable)
     }
 
     pub fn salt(&self) -> RosterSalt {
@@ -155,9 +156,8 @@ impl Roster {
     }
 
     fn bucket_of(&self, fingerprint: &Fingerprint) -> Range<usize> {
-        let starts = self.buckets.as_chunks().0;
-        let bucket = bucket(fingerprint, starts.len() - 1);
-        u32::from_le_bytes(starts[bucket]) as usize..u32::from_le_bytes(starts[bucket + 1]) as usize
+        let bucket = bucket(fingerprint, self.buckets.len() - 1);
+        self.buckets[bucket] as usize..self.buckets[bucket + 1] as usize
     }
 
     fn search(&self, bucket: Range<usize>, wanted: &Fingerprint) -> Option<Row> {
@@ -214,8 +214,8 @@ mod tests {
 
     fn roster(keys: impl Iterator<Item = CustomerKey>) -> Result<Roster, DataError> {
         let salt = RosterSalt([1; 16]);
-        let fingerprints: Vec<_> = keys.map(|key| key.fingerprint(&salt)).collect();
-        Roster::of_fingerprints(&fingerprints, salt, Digest::default())
+        let keys = Vec::from_iter(keys);
+        Roster::of_keys(keys.len(), |row| keys[row], salt, Digest::default())
     }
 
     #[test]

@@ -22,13 +22,29 @@ impl Tensor {
     /// The file that [`Self::write`] makes of bytes that are all zero, and where they begin in it. Filling it in
     /// spares a copy.
     pub(crate) fn zeros(&self, shape: &[usize]) -> Result<(Vec<u8>, usize), DataError> {
-        let len = shape.iter().product();
-        let info = TensorInfo { dtype: self.dtype, shape: shape.to_vec(), data_offsets: (0, len) };
-        let header =
-            Metadata::new(None, vec![(self.name.into(), info)]).map_err(|error| self.damaged(error))?;
+        self.zeros_after(&[], shape)
+    }
+
+    /// The same, after some short tensors of bytes.
+    pub(crate) fn zeros_after(
+        &self,
+        before: &[(&Self, &[u8])],
+        shape: &[usize],
+    ) -> Result<(Vec<u8>, usize), DataError> {
+        let (len, mut end) = (shape.iter().product::<usize>(), 0);
+        let mut info = |tensor: &Self, shape: Vec<usize>| {
+            let start = end;
+            end += shape.iter().product::<usize>();
+            (tensor.name.into(), TensorInfo { dtype: tensor.dtype, shape, data_offsets: (start, end) })
+        };
+        let mut tensors =
+            Vec::from_iter(before.iter().map(|(tensor, bytes)| info(tensor, vec![bytes.len()])));
+        tensors.push(info(self, shape.to_vec()));
+        let header = Metadata::new(None, tensors).map_err(|error| self.damaged(error))?;
         let mut header = serde_json::to_vec(&header).map_err(|error| self.damaged(error))?;
         header.resize(header.len().next_multiple_of(8), b' ');
-        let head = [&(header.len() as u64).to_le_bytes()[..], &header].concat();
+        let mut head = [&(header.len() as u64).to_le_bytes()[..], &header].concat();
+        before.iter().for_each(|(_, bytes)| head.extend_from_slice(bytes));
         let mut file = vec![0; head.len() + len];
         file[..head.len()].copy_from_slice(&head);
         Ok((file, head.len()))

@@ -45,6 +45,11 @@ impl Agreement {
     pub fn of(epsilon: Epsilon, labels: impl Iterator<Item = (bool, bool)>) -> Self {
         let mut counts = [[0; 2]; 2];
         labels.for_each(|(truth, noisy)| counts[usize::from(truth)][usize::from(noisy)] += 1);
+        Self::of_counts(epsilon, counts)
+    }
+
+    /// By the true label, and then the noisy one.
+    pub fn of_counts(epsilon: Epsilon, counts: [[u64; 2]; 2]) -> Self {
         Self { epsilon, counts }
     }
 

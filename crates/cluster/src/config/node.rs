@@ -65,9 +65,9 @@ impl TrainerConfig {
         500.0
     }
 
-    /// Fits about 130 million customers.
+    /// Fits about 268 million customers.
     pub fn default_max_roster_mb() -> f64 {
-        2150.0
+        4300.0
     }
 }
 

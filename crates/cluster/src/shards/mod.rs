@@ -4,6 +4,7 @@
 //! names the whole. So backups, restores and retention, which go by folders, need not know of shards. The index is
 //! written last, so an object that can be opened was once complete.
 
+mod cut;
 mod index;
 mod room;
 
@@ -13,8 +14,11 @@ use bytes::Bytes;
 use charter::Digest;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
-pub use self::index::{Index, Shard};
 use self::room::{Room, SMALL_BYTES, Slot};
+pub use self::{
+    cut::{Cut, MAX_WHOLE_ROWS},
+    index::{Index, Shard},
+};
 use crate::{
     blocking,
     cache::Cache,
@@ -65,20 +69,41 @@ pub trait Source: Sync {
     /// The shards end to end, fetched in parallel. A large object is mapped from a file with no name, so it needs
     /// no memory unless the disk fails. Bound [`Index::bytes`] first, if another organisation made the index.
     fn join(&self, folder: &str, index: &Index) -> impl Future<Output = Result<Bytes, StoreError>> + Send {
+        join_after(self, Bytes::new(), folder, index)
+    }
+
+    /// Loads what [`Cut::save`] has stored, as [`Self::join`] does.
+    fn cut(&self, folder: &str, digest: Digest) -> impl Future<Output = Result<Cut, StoreError>> + Send {
         async move {
-            if let Some(dir) = self.spill_dir().filter(|_| index.bytes() > SMALL_BYTES) {
-                match join_in(self, folder, index, blocking(move || Room::on_disk(&dir)).await).await {
-                    Err(error @ StoreError::Disk { .. }) => tracing::warn!("using memory instead: {error}"),
-                    joined => return joined,
+            Ok(match self.stored(folder, digest).await? {
+                Stored::Whole(file) => Cut { digest, file, index: None },
+                Stored::Sharded(index) => {
+                    let file = join_after(self, index.header.clone(), folder, &index).await?;
+                    Cut { digest, file, index: Some(index) }
                 }
-            }
-            join_in(self, folder, index, Room::in_memory(index.bytes())).await
+            })
         }
     }
 }
 
+async fn join_after(
+    source: &(impl Source + ?Sized),
+    header: Bytes,
+    folder: &str,
+    index: &Index,
+) -> Result<Bytes, StoreError> {
+    if let Some(dir) = source.spill_dir().filter(|_| index.bytes() > SMALL_BYTES) {
+        match join_in(source, &header, folder, index, blocking(move || Room::on_disk(&dir)).await).await {
+            Err(error @ StoreError::Disk { .. }) => tracing::warn!("using memory instead: {error}"),
+            joined => return joined,
+        }
+    }
+    join_in(source, &header, folder, index, Room::in_memory(header.len() + index.bytes())).await
+}
+
 async fn join_in(
     source: &(impl Source + ?Sized),
+    header: &Bytes,
     folder: &str,
     index: &Index,
     room: io::Result<Room>,
@@ -88,9 +113,13 @@ async fn join_in(
         name: folder.into(),
         reason: error.to_string(),
     };
-    let (slots, contents) = room.map_err(no_room)?.divide(index.shards.iter().map(|it| it.bytes as usize));
-    let place = async |mut slot: Slot, digest| {
-        let shard = source.part(folder, digest).await?;
+    let sizes = [header.len()].into_iter().chain(index.shards.iter().map(|it| it.bytes as usize));
+    let (slots, contents) = room.map_err(no_room)?.divide(sizes);
+    let place = async |mut slot: Slot, digest: Option<Digest>| {
+        let shard = match digest {
+            Some(digest) => source.part(folder, digest).await?,
+            None => header.clone(),
+        };
         let copy = move |place: &mut [u8]| {
             (place.len() == shard.len())
                 .then(|| place.copy_from_slice(&shard))
@@ -98,8 +127,8 @@ async fn join_in(
         };
         in_background(move || slot.fill(copy)).await.map_err(no_room)
     };
-    let placed =
-        Vec::from_iter(slots.into_iter().zip(&index.shards).map(|(slot, it)| place(slot, it.digest)));
+    let digests = [None].into_iter().chain(index.shards.iter().map(|it| Some(it.digest)));
+    let placed = Vec::from_iter(slots.into_iter().zip(digests).map(|(slot, digest)| place(slot, digest)));
     stream::iter(placed).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
     contents().map_err(no_room)
 }

@@ -12,6 +12,7 @@ use charter::{
     Charter, Contents, CustomerId, CustomerKey, ExplainedRows, MemberId, Publication, Revision, RosterChange,
     Row, Slopes, Version,
 };
+use cluster::shards::Source;
 use commit::overlay::Head;
 use data::{CustomerList, Roster};
 use model::{Heads, Layout};
@@ -161,11 +162,11 @@ impl Operator {
 
     pub(super) async fn customers_of(&self, contents: &Contents) -> anyhow::Result<CustomerList> {
         let list = self.roster_of(contents).await?.list_digest();
-        Ok(CustomerList::from_bytes(self.store.load(&bundle::folder(contents.run), list).await?)?)
+        Ok(CustomerList::from_bytes(self.store.cut(&bundle::folder(contents.run), list).await?.file)?)
     }
 
     async fn roster_of(&self, contents: &Contents) -> anyhow::Result<Roster> {
-        Ok(Roster::from_bytes(self.store.load(&bundle::folder(contents.run), contents.roster).await?)?)
+        Ok(Roster::from_bytes(self.store.cut(&bundle::folder(contents.run), contents.roster).await?.file)?)
     }
 
     /// The heads of any version that was published, or of the served one, for an auditor.

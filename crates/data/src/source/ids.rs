@@ -156,6 +156,6 @@ impl FileIds {
         })?;
         let positions: Vec<u32> = self.order.iter().map(|&(_, position)| position).collect();
         drop(self.order);
-        Ok((self.customers.into_reordered(&positions).finish(), positions))
+        Ok((self.customers.into_reordered(&positions), positions))
     }
 }

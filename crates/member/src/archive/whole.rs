@@ -5,6 +5,7 @@ use bytes::Bytes;
 use charter::{Contents, CustomerId, Digest, Fingerprint, RosterSalt, Row, RunId};
 use cluster::{
     folders,
+    shards::Source,
     store::{Store, StoreError, unless_lost},
     wire,
 };
@@ -43,7 +44,7 @@ impl TableId {
     }
 
     pub async fn load(self, store: &Store, kind: &str, digest: Digest) -> Result<Bytes, StoreError> {
-        store.load(&folders::sealed(self.run, kind), digest).await
+        Ok(store.cut(&folders::sealed(self.run, kind), digest).await?.file)
     }
 }
 

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use anyhow::{Context, Result};
 use charter::{Charter, Contents, Digest, SignedVersion};
-use cluster::{blocking, cache::Cache, folders, on_own_thread, wire};
+use cluster::{blocking, cache::Cache, folders, on_own_thread, shards::Source, wire};
 use data::{Roster, RowBinner, Rows};
 use model::{Layout, Towers};
 use parking_lot::Mutex;
@@ -106,9 +106,7 @@ impl Versions {
     async fn roster_of(&self, contents: &Contents) -> Result<Roster> {
         let (cache, folder, digest) =
             (self.cache.clone(), folders::sealed(contents.run, "roster"), contents.roster);
-        Ok(Roster::from_bytes(
-            on_own_thread(async move { cache.load_resident(&folder, digest).await }).await?,
-        )?)
+        on_own_thread(async move { Ok(Roster::from_bytes(cache.cut(&folder, digest).await?.file)?) }).await
     }
 
     /// Deletes the copies of rosters that are not in use.

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 use charter::{Digest, Lives, RunId};
 use cluster::{blocking, cache::Cache, folders, store::unless_lost, wire};
 use commit::Ingested;
-use data::{Doubt, HISTORY, Labelled, Preprocessing, Roster, SortedFile};
+use data::{Doubt, HISTORY, Labelled, Preprocessing, SortedFile};
 use futures::{
     FutureExt, StreamExt, TryFutureExt, TryStreamExt,
     future::{BoxFuture, Shared},
@@ -103,7 +103,7 @@ impl Session {
         };
         self.refuse_if_graded(&preprocessing).await?;
         let training = history.as_ref().unwrap_or(&current);
-        let labelled = Labelled::from_bytes(self.input(order.labelled).await?, &training.roster)?;
+        let labelled = Labelled::from_bytes(self.input(order.labelled).await?.file, &training.roster)?;
         let (roster_digest, lives, epochs) = (order.roster, order.lives, order.epochs);
         let material =
             Material { roster_digest, lives, labelled, epochs, ingested, preprocessing, current, history };
@@ -171,7 +171,7 @@ impl Session {
                 Err(TrainerError::Store(error)) if error.is_lost() => return Ok(None),
                 table => table?,
             };
-            let roster = Roster::from_bytes(self.input(roster).await?)?;
+            let roster = self.roster(roster).await?;
             Ok::<_, TrainerError>(Some(Rows { roster, table, stored, profile }))
         };
         let Some(current) = rows(current, self.current_folder()).await? else { return Ok(None) };
@@ -202,7 +202,8 @@ impl Session {
             && load("preprocessing", preprocessing).await?.is_some()
             && Waiting::is_stored(self.store(), id).await?
             && (!self.keeps_strangers() || Strangers::are_stored(self.store(), id).await?)
-            && load("roster", current.roster).await?.is_some())
+            && unless_lost(self.store().verify(&folders::sealed(self.run, "roster"), current.roster).await)?
+                .is_some())
     }
 
     /// Reads the table's shards back from the store. One that is damaged is deleted, so that the next term misses it.
@@ -227,7 +228,7 @@ impl Session {
         let wanted =
             Wanted { run: self.run, history: order.history.is_some(), preprocessing: order.preprocessing };
         let save = async |kind, bytes| self.store().save(&folders::sealed(self.run, kind), bytes).await;
-        let roster = async { Ok(save("roster", self.input(order.roster).await?).await?) };
+        let roster = self.keep_with_version("roster", order.roster);
         let files = async { self.seek_former_rows(self.home.read(wanted).await?, order).await };
         // The roster goes to the store while the files are still being read.
         let (files, _) = tokio::try_join!(files, roster)?;
@@ -254,7 +255,7 @@ impl Session {
         let preprocessing = save("preprocessing", wire::json(&preprocessing)).await?;
         let salt = Digest(*self.home.secret.derive("listings' salt").expose());
         let tags = match order.tags {
-            Some(digest) => Some(save("roster", self.input(digest).await?).await?),
+            Some(digest) => Some(self.keep_with_version("roster", digest).await?),
             None => None,
         };
         let position = contains.highest_position();
@@ -323,8 +324,7 @@ impl Session {
         log: MembersLog,
         table: Contains,
     ) -> Result<(SortedFile, Waiting), TrainerError> {
-        let (roster, lives) =
-            (Roster::from_bytes(self.input(order.roster).await?)?, self.keep_lives(order).await?);
+        let (roster, lives) = (self.roster(order.roster).await?, self.keep_lives(order).await?);
         let must_agree =
             self.member() == self.charter().bank() && (table != Contains::NOTHING || !lives.is_empty());
         let keeps_strangers = self.keeps_strangers();
@@ -355,7 +355,7 @@ impl Session {
         if !self.keeps_strangers() {
             return Ok((file, None));
         }
-        let roster = Roster::from_bytes(self.input(roster).await?)?;
+        let roster = self.roster(roster).await?;
         let (cancel, (sender, mut pieces)) = (CancelOnDrop::default(), mpsc::channel(1));
         let cancelled = cancel.0.clone();
         let pick = blocking(move || {
@@ -372,7 +372,7 @@ impl Session {
 
     async fn keep_lives(&self, order: &Order) -> Result<Lives, TrainerError> {
         let Some(digest) = order.lives else { return Ok(Lives::default()) };
-        let file = self.input(digest).await?;
+        let file = self.input(digest).await?.file;
         let lives = Lives::from_bytes(&file).map_err(|error| Status::invalid_argument(error.to_string()))?;
         self.store().save(&folders::sealed(self.run, "lives"), file).await?;
         Ok(lives)
@@ -385,7 +385,7 @@ impl Session {
         roster: Digest,
         (cache, folder): (&Cache, &str),
     ) -> Result<(Part, Vec<Doubt>), TrainerError> {
-        let order = Roster::from_bytes(self.input(roster).await?)?;
+        let order = self.roster(roster).await?;
         let (cancel, (sender, mut shards)) = (CancelOnDrop::default(), mpsc::channel(1));
         let cancelled = cancel.0.clone();
         let place = blocking(move || {

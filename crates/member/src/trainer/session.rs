@@ -1,12 +1,13 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use charter::{Charter, Digest, Epsilon, MemberId, Row, RunId, Step, Term};
+use charter::{Charter, Digest, Epsilon, MemberId, Row, RunId, Sharding, Step, Term};
 use cluster::{
     blocking,
     cache::Cache,
     folders::{self, Checkpoints},
-    store::Store,
+    shards::{Cut, Source, Stored},
+    store::{Store, unless_lost},
 };
 use commit::Ingested;
 use data::{Labelled, MISSING, Preprocessing, Profile, Roster, Table};
@@ -32,6 +33,7 @@ pub struct Session {
     /// Held by the one stream that is training.
     pub training: Arc<Mutex<()>>,
     pub material: OnceLock<Arc<Material>>,
+    rosters: Mutex<Vec<(Digest, Roster)>>,
     frozen: Frozen,
     /// At the bank, the towers from a lesson on true labels, which take the place of those.
     retrained: Frozen,
@@ -90,8 +92,8 @@ impl Rows {
 impl Session {
     pub fn new(home: Arc<Home>, run: RunId, term: Term) -> Self {
         let layout = Layout::of(&home.node.charter);
-        let (ended, turn, training, material, frozen, retrained) = Default::default();
-        Self { home, run, term, layout, ended, turn, training, material, frozen, retrained }
+        let (ended, turn, training, material, rosters, frozen, retrained) = Default::default();
+        Self { home, run, term, layout, ended, turn, training, material, rosters, frozen, retrained }
     }
 
     /// Does `work` once the term's earlier calls are done, and abandons it if a later term begins. An
@@ -135,8 +137,34 @@ impl Session {
         self.retrained.get().or(self.frozen.get()).cloned().ok_or(TrainerError::NotFrozen)
     }
 
-    pub async fn input(&self, digest: Digest) -> Result<Bytes, cluster::store::StoreError> {
-        self.cache_with_room().await.load_resident(&folders::scratch(self.run, "inputs"), digest).await
+    /// One of the bank's inputs, which is joined from the shards that it has supplied.
+    pub async fn input(&self, digest: Digest) -> Result<Cut, TrainerError> {
+        let (cache, folder) = (self.cache_with_room().await, folders::scratch(self.run, "inputs"));
+        if let Stored::Sharded(index) = cache.stored(&folder, digest).await? {
+            if index.shards.len() > Sharding::of(u32::MAX as usize).count() {
+                return Err(Status::invalid_argument("an input has too many shards").into());
+            }
+            self.home.admit_input(index.bytes().saturating_add(index.header.len()))?;
+        }
+        Ok(cache.cut(&folder, digest).await?)
+    }
+
+    /// The term holds its two rosters, so that each is joined once.
+    pub async fn roster(&self, digest: Digest) -> Result<Roster, TrainerError> {
+        let mut rosters = self.rosters.lock().await;
+        if let Some((_, roster)) = rosters.iter().find(|(held, _)| *held == digest) {
+            return Ok(roster.clone());
+        }
+        rosters.truncate(1);
+        let file = self.input(digest).await?.file;
+        let roster = blocking(|| Roster::from_bytes(file)).await?;
+        rosters.insert(0, (digest, roster.clone()));
+        Ok(roster)
+    }
+
+    /// Files an input with the version that this run seals.
+    pub async fn keep_with_version(&self, kind: &str, digest: Digest) -> Result<Digest, TrainerError> {
+        Ok(self.input(digest).await?.save(self.store(), &folders::sealed(self.run, kind)).await?)
     }
 
     /// The bank can free the store through another trainer, which leaves the copies here. Whatever it has this one
@@ -147,7 +175,8 @@ impl Session {
     }
 
     pub async fn has_input(&self, digest: Digest) -> Result<bool, TrainerError> {
-        Ok(cluster::store::unless_lost(self.input(digest).await)?.is_some())
+        let folder = folders::scratch(self.run, "inputs");
+        Ok(unless_lost(self.cache_with_room().await.part(&folder, digest).await)?.is_some())
     }
 
     pub async fn keep_input(&self, input: Bytes) -> Result<(), TrainerError> {

@@ -1,0 +1,89 @@
+use std::ops::Range;
+
+use bytes::Bytes;
+use charter::Digest;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::{AT_ONCE, Index, Shard};
+use crate::{
+    cache::Cache,
+    store::{Store, StoreError},
+};
+
+/// A file of so few rows is stored whole, since its shards would cost more calls than they save bytes.
+pub const MAX_WHOLE_ROWS: usize = 1 << 14;
+
+/// A file that ends with its rows, and is stored as their shards. What comes before them is its index's header.
+#[derive(Clone)]
+pub struct Cut {
+    pub digest: Digest,
+    pub file: Bytes,
+    /// `None` if it is stored whole.
+    pub(super) index: Option<Index>,
+}
+
+impl Cut {
+    /// `shards` has each one's rows, and `bytes` says how many bytes some rows take. This hashes the whole file.
+    pub fn new(file: Bytes, shards: &[Range<usize>], bytes: impl Fn(Range<usize>) -> usize) -> Self {
+        let rows = shards.last().map_or(0, |last| last.end);
+        if rows <= MAX_WHOLE_ROWS {
+            return Self::whole(file);
+        }
+        let mut rest = file.clone();
+        let header = rest.split_to(file.len() - bytes(0..rows));
+        let shard = |rows: &Range<usize>| Shard::of(&rest.split_to(bytes(rows.clone())), rows.len());
+        let index = Index { header, shards: shards.iter().map(shard).collect() };
+        Self { digest: index.digest(), file, index: Some(index) }
+    }
+
+    /// The same, for rows of `width` bytes.
+    pub fn even(file: Bytes, shards: &[Range<usize>], width: usize) -> Self {
+        Self::new(file, shards, |rows| rows.len() * width)
+    }
+
+    pub fn whole(file: Bytes) -> Self {
+        Self { digest: Digest::of(&file), file, index: None }
+    }
+
+    /// The objects that it is stored as. The last is the one that names it.
+    pub fn pieces(&self) -> Vec<(Digest, Bytes)> {
+        let Some(index) = &self.index else { return vec![(self.digest, self.file.clone())] };
+        let rows = self.file.slice(index.header.len()..);
+        let shards = index.shards.iter().zip(index.byte_ranges());
+        shards
+            .map(|(it, bytes)| (it.digest, rows.slice(bytes)))
+            .chain([(self.digest, index.to_bytes())])
+            .collect()
+    }
+
+    pub async fn save(&self, store: &Store, folder: &str) -> Result<Digest, StoreError> {
+        self.save_by(folder, |bytes| store.save(folder, bytes)).await
+    }
+
+    /// Also keeps a copy on the node's disk.
+    pub async fn cache(&self, cache: &Cache, folder: &str) -> Result<Digest, StoreError> {
+        self.save_by(folder, |bytes| cache.save(folder, bytes)).await
+    }
+
+    async fn save_by<F: Future<Output = Result<Digest, StoreError>>>(
+        &self,
+        folder: &str,
+        save: impl Fn(Bytes) -> F,
+    ) -> Result<Digest, StoreError> {
+        let save = |(digest, bytes): (Digest, Bytes)| {
+            let saved = save(bytes);
+            async move {
+                // The file may be mapped from a disk.
+                (saved.await? == digest).then_some(()).ok_or_else(|| StoreError::Disk {
+                    dir: <_>::default(),
+                    name: format!("{folder}/{digest}"),
+                    reason: "it has changed since it was loaded".into(),
+                })
+            }
+        };
+        let mut shards = Vec::from_iter(self.pieces().into_iter().map(save));
+        let last = shards.pop().expect("one piece names the others");
+        stream::iter(shards).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+        last.await.map(|()| self.digest)
+    }
+}
