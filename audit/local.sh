@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # The whole audit on one machine: audit/local.sh [SEED [RATE [ROUNDS]]]
 # It takes the steps that a person takes on several machines, and has the lab cause the faults.
+# TOP_LAYER is the charter's. WORKERS is for `up`, and the twins have none.
 set -euo pipefail
-seed=${1:-1} rate=${2:-1000} rounds=${3:-1}
+seed=${1:-1} rate=${2:-1000} rounds=${3:-1} layer=${TOP_LAYER:-panels}
 PATH=$(realpath "${BIN:-target/release}"):$PATH
 faketime=$(find /usr/lib* -name libfaketimeMT.so.1 -print -quit)
 [ -n "$faketime" ] && command -v jq >/dev/null || { echo "first: sudo apt-get install libfaketime jq" && exit 1; }
@@ -11,7 +12,8 @@ echo "A failure leaves the record and the nodes' logs in $PWD"
 
 world=(--tribunal "$(command -v tribunal)" --customers 20000 --seed "$seed")
 # Small steps make a training long enough to be struck.
-charter=(--seed "$seed" --set learning.step_rows=32 --set learning.commit_steps=8 --set gates.min_auc=0.7)
+charter=(--seed "$seed" --set learning.step_rows=32 --set learning.commit_steps=8 --set gates.min_auc=0.7
+  --set 'policy.cutoff_range=[0.11,0.3]' --set "top_layer=\"$layer\"")
 members=(bank insurer payroll retailer telecom)
 
 strike() { tribunal-lab strike --dir trial "$@" >>faults.jsonl; }
@@ -66,12 +68,12 @@ move_clocks() {
   local offsets=(+0 +45 -45 +2h -2h +2d -2d +40d -40d +300d -300d)
   RANDOM=$seed
   while sleep 1; do
-    echo "${offsets[RANDOM % 11]}" >clocks/next && mv clocks/next "clocks/${nodes[RANDOM % 25]}"
+    echo "${offsets[RANDOM % 11]}" >clocks/next && mv clocks/next "clocks/${nodes[RANDOM % ${#nodes[@]}]}"
   done
 }
 
 night 0
-tribunal up --dir trial --data data --detach --tls "${charter[@]}"
+tribunal up --dir trial --data data --detach --tls "${charter[@]}" ${WORKERS:+--workers "$WORKERS"}
 token=a-client-that-never-backs-off
 printf '\n[[tokens]]\nname = "flood"\ntoken = "%s"\nquota_factor = 0.001\n' $token >>trial/tokens.toml
 trap 'tribunal down --dir trial' EXIT
@@ -123,7 +125,7 @@ for ((round = 0; round < rounds; round++)); do
   strike random 60 --seed $((seed * 100 + round))
   # Short faults without a break, so that they land in each other's recovery.
   for _ in {1..10}; do
-    strike "${kinds[RANDOM % 6]}" 0.1 "${nodes[RANDOM % 25]}" "${nodes[RANDOM % 25]}" "${nodes[RANDOM % 25]}"
+    strike "${kinds[RANDOM % 6]}" 0.1 "${nodes[RANDOM % ${#nodes[@]}]}" "${nodes[RANDOM % ${#nodes[@]}]}" "${nodes[RANDOM % ${#nodes[@]}]}"
   done
   strike "${kinds[RANDOM % 6]}" 3 "${members[round % 5]}-embedder" "${members[(round + 2) % 5]}-embedder"
   strike "${everything[(seed + round) % 3]}" 1
@@ -149,7 +151,7 @@ tribunal down --dir trial
 trap - EXIT
 ! grep -qs "$PWD/trial/nodes" /proc/[0-9]*/cmdline || { echo "a node outlived down" && exit 1; }
 cp faults.jsonl record/
-audit twins "${world[@]}" --record record -- "${charter[@]}"
+audit twins "${world[@]}" --record record --top-layer "$layer" -- "${charter[@]}"
 audit check record
 echo "Every promise was put to the test, and held."
 rm -r "$PWD"

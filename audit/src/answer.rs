@@ -3,6 +3,7 @@
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, de::IgnoredAny};
 
+use crate::verdict::Layer;
 use crate::world::{MEMBERS, customer_id, mix};
 
 /// The `application` of a reply to one of the clients that never fail over.
@@ -15,7 +16,9 @@ pub const REFUSED: u8 = 2;
 pub const DEGRADED: u8 = 3;
 pub const FLAGGED: u8 = 4;
 pub const CERTIFIED: u8 = 5;
-pub const STATUSES: [&str; 6] = ["silence", "garbled", "refused", "degraded", "flagged", "certified"];
+pub const ANCHORED: u8 = 6;
+pub const STATUSES: [&str; 7] =
+    ["silence", "garbled", "refused", "degraded", "flagged", "certified", "anchored"];
 
 pub const APPROVE: u8 = 1;
 pub const DECLINE: u8 = 2;
@@ -28,6 +31,8 @@ pub struct Answer {
     pub risk: f64,
     pub risk_bounds: [f64; 2],
     pub offer: Offer,
+    pub cutoff: f64,
+    pub holds_against: u64,
     /// A digest of the panels, if they came.
     pub panels: u64,
     pub version: u64,
@@ -54,6 +59,9 @@ pub struct Offer {
 pub struct Written<'a> {
     pub customer_id: &'a str,
     pub application_id: Option<&'a str>,
+    decision_id: Option<&'a str>,
+    cutoff: Option<f64>,
+    holds_against: Option<u64>,
     version: Option<u64>,
     revision: Option<u64>,
     status: &'a str,
@@ -110,9 +118,13 @@ impl Answer {
         Self { status, ..Self::default() }
     }
 
-    /// Whether the two are equal bit for bit, but for rounding in the offer's risk.
-    pub fn is_about(self, other: Self) -> bool {
-        self.offer.is_about(other.offer) && self == Self { offer: self.offer, ..other }
+    /// Whether the two are equal bit for bit, but for rounding in what the layer's rule takes logarithms for.
+    pub fn is_about(self, other: Self, layer: Layer) -> bool {
+        let risks = |it: Self| [it.risk, it.risk_bounds[0], it.risk_bounds[1]];
+        let offer = Offer { risk: self.offer.risk, ..other.offer };
+        risks(self).into_iter().zip(risks(other)).all(|(a, b)| (a - b).abs() <= layer.rounding())
+            && (self.offer.risk - other.offer.risk).abs() <= layer.offers_rounding()
+            && self == Self { risk: self.risk, risk_bounds: self.risk_bounds, offer, ..other }
     }
 }
 
@@ -124,10 +136,19 @@ impl Written<'_> {
         self.compact().filter(|_| is_theirs).unwrap_or(Answer::bare(GARBLED))
     }
 
-    /// The values that the bank had from one member, in hexadecimal.
+    /// The log gives every decision one, but an answer has it only with an `application_id`.
+    pub fn decision_id(&self) -> u64 {
+        let id = self.application_id.and(self.decision_id).unwrap_or_default();
+        id.bytes().fold(0, |digest, byte| mix(digest ^ u64::from(byte)))
+    }
+
+    /// The values that the bank had from one other member, in hexadecimal.
     pub fn contribution(&self, member: usize) -> Option<&str> {
-        let width = self.contributions.len().checked_div(self.positions.len())?;
-        self.contributions.get(member * width..(member + 1) * width)
+        let (digits, members) = (self.contributions.len(), self.positions.len());
+        // Under the anchored layer the bank has several values, and each other member one.
+        let width = if self.holds_against.is_some() { 2 } else { digits.checked_div(members)? };
+        let start = digits.checked_sub(members.checked_sub(member)? * width)?;
+        self.contributions.get(start..start + width)
     }
 
     pub fn panels(&self) -> Option<Vec<(u8, f64)>> {
@@ -154,6 +175,8 @@ impl Written<'_> {
             risk: self.risk.unwrap_or_default(),
             risk_bounds: self.risk_bounds.unwrap_or_default(),
             offer: self.offer.unwrap_or_default(),
+            cutoff: self.cutoff.unwrap_or_default(),
+            holds_against: self.holds_against.unwrap_or_default(),
             panels: digest(self.panels()?),
             version: self.version.unwrap_or_default(),
             revision: self.revision.unwrap_or_default(),
@@ -173,7 +196,8 @@ impl Written<'_> {
         let Some(risk) = self.risk.filter(|_| !self.panels.is_empty()) else { return true };
         let log_odds = |risk: f64| (risk / (1.0 - risk)).ln();
         let sum: f64 = self.drivers.iter().map(|driver| driver.log_odds).sum();
-        Some(self.drivers.len()) == self.panels.iter().map(|panel| panel.members.len()).max()
+        let seated = set(self.panels.iter().flat_map(|panel| panel.members.iter().copied()));
+        Some(self.drivers.len() as u32) == seated.map(u8::count_ones)
             && self.base_risk.is_some_and(|base| (log_odds(risk) - log_odds(base) - sum).abs() < 1e-5)
     }
 }

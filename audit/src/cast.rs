@@ -14,8 +14,15 @@ pub const EXEMPLARS: Range<u32> = 0..768;
 pub const REGULARS: Range<u32> = 768..1280;
 /// They are in the files too, and the bank erases one before each refresh.
 pub const LEAVERS: Range<u32> = 1280..1536;
-/// Those from here on are in no file. The bank adds them one by one, and later erases half of them.
+/// The bank's file lacks those from here on. It adds them one by one, and later erases half of them.
 pub const FIRST_NEWCOMER: u32 = 1 << 30;
+/// The newcomers who are in the other members' files.
+pub const APPLICANTS: Range<u32> = FIRST_NEWCOMER..FIRST_NEWCOMER + 4096;
+
+/// No member but the bank hands in a row for these, so their answers must come from the files.
+pub fn is_left_to_the_files(customer: u32) -> bool {
+    APPLICANTS.contains(&customer) && (customer - FIRST_NEWCOMER) % 3 == 1
+}
 
 pub fn is_changing(customer: u32) -> bool {
     (REGULARS.start..LEAVERS.end).contains(&customer) || customer >= FIRST_NEWCOMER
@@ -23,11 +30,13 @@ pub fn is_changing(customer: u32) -> bool {
 
 /// What the files hold, if the customer is one of these.
 pub fn filed(customer: u32) -> Option<Rows> {
-    let digits = customer % EXEMPLARS.end + 256;
-    match customer {
-        FIRST_NEWCOMER.. => Some([0; 5]),
-        _ => (customer < LEAVERS.end).then(|| [8, 6, 4, 2, 0].map(|shift| (digits >> shift & 3) as u8)),
-    }
+    let digits = match customer {
+        _ if customer < LEAVERS.end => customer % EXEMPLARS.end + 256,
+        _ if APPLICANTS.contains(&customer) => customer % 256,
+        FIRST_NEWCOMER.. => 0,
+        _ => return None,
+    };
+    Some([8, 6, 4, 2, 0].map(|shift| (digits >> shift & 3) as u8))
 }
 
 pub fn exemplar(rows: Rows) -> Option<u32> {

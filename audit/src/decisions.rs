@@ -33,6 +33,7 @@ pub struct Log {
 pub struct Decision {
     /// Of the gateway, the customer and the application.
     pub question: u64,
+    /// Of the answer and its `decision_id`.
     pub answer: u64,
 }
 
@@ -45,8 +46,13 @@ pub struct Gap {
 }
 
 impl Decision {
-    pub fn new(gateway: u32, customer_id: &str, application_id: Option<&str>, answer: Answer) -> Self {
-        let words: [u64; 9] = bytemuck::cast(Answer { panels: 0, ..answer });
+    pub fn new(
+        gateway: u32,
+        (customer_id, application_id, decision_id): (&str, Option<&str>, u64),
+        answer: Answer,
+    ) -> Self {
+        let words: [u64; 11] = bytemuck::cast(Answer { panels: 0, ..answer });
+        let words = words.into_iter().chain([decision_id]);
         let ids = customer_id.bytes().chain([0]).chain(application_id.unwrap_or_default().bytes());
         Self { question: digest(ids.map(u64::from).chain([gateway.into()])), answer: digest(words) }
     }
@@ -98,7 +104,8 @@ fn parse(line: &str) -> Option<(Written<'_>, Answer, Decision)> {
     let written: Written = serde_json::from_str(line).ok()?;
     written.token.filter(|name| !name.is_empty())?;
     let (gateway, answer) = (gateway_in(written.gateway?)?, written.compact()?);
-    let decision = Decision::new(gateway, written.customer_id, written.application_id, answer);
+    let decision =
+        Decision::new(gateway, (written.customer_id, written.application_id, written.decision_id()), answer);
     Some((written, answer, decision))
 }
 

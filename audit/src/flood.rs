@@ -46,7 +46,7 @@ async fn storm(gateway: Gateway, calls: Arc<AtomicU64>) -> Result<()> {
         let call = async |place: u32| {
             // One call in eight is a batch.
             let request = || match place % 8 {
-                0 => gateway.batch(&Vec::from_iter(0..100), false),
+                0 => gateway.batch(&Vec::from_iter(0..100), false, 0.0),
                 _ => gateway.single(&Reply { application: NOT_LOAD, customer: place, ..Reply::default() }),
             };
             while !sender.is_closed() {

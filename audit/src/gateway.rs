@@ -13,7 +13,7 @@ use hyper::{Request, Response, Uri, body::Incoming};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::{net::TcpStream, time::timeout};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
@@ -82,18 +82,20 @@ impl Gateway {
         if let Some(id) = application_id(asked.application) {
             body["application_id"] = id.into();
         }
-        self.post("/v1/score", body.to_string())
+        self.post("/v1/score", with_cutoff(body, asked.cutoff))
     }
 
-    pub fn batch(&self, customers: &[u32], explain: bool) -> Result<Request<Body>> {
+    pub fn batch(&self, customers: &[u32], explain: bool, cutoff: f64) -> Result<Request<Body>> {
         let ids: Vec<String> = customers.iter().copied().map(customer_id).collect();
-        self.post("/v1/score/batch", json!({"customer_ids": ids, "explain": explain}).to_string())
+        self.post("/v1/score/batch", with_cutoff(json!({"customer_ids": ids, "explain": explain}), cutoff))
     }
 
-    pub fn infer(&self, customers: &[u32]) -> Result<Request<Body>> {
+    pub fn infer(&self, customers: &[u32], cutoff: f64) -> Result<Request<Body>> {
         let ids: Vec<String> = customers.iter().copied().map(customer_id).collect();
         let input = json!({"name": "customer_id", "datatype": "BYTES", "shape": [ids.len()], "data": ids});
-        self.post("/v2/models/tribunal/infer", json!({"inputs": [input]}).to_string())
+        let cutoffs = vec![(cutoff != 0.0).then_some(cutoff); ids.len()];
+        let cutoffs = json!({"name": "cutoff", "datatype": "FP64", "shape": [ids.len()], "data": cutoffs});
+        self.post("/v2/models/tribunal/infer", json!({"inputs": [input, cutoffs]}).to_string())
     }
 
     pub fn post(&self, path: &str, body: impl Into<Bytes>) -> Result<Request<Body>> {
@@ -146,6 +148,14 @@ impl Gateway {
             TlsConnector::from(Arc::new(config)).connect(ServerName::try_from(host.to_owned())?, stream);
         Ok(TokioIo::new(timeout(CONNECT_WITHIN, tls).await??))
     }
+}
+
+/// A cut-off of 0 is left out.
+fn with_cutoff(mut body: Value, cutoff: f64) -> String {
+    if cutoff != 0.0 {
+        body["cutoff"] = cutoff.into();
+    }
+    body.to_string()
 }
 
 /// The HTTP status and the body.

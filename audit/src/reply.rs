@@ -9,6 +9,10 @@ pub struct Reply {
     pub due_us: u64,
     pub sent_us: u64,
     pub received_us: u64,
+    /// The request's own, or 0.
+    pub cutoff: f64,
+    /// A digest of the answer's `decision_id`.
+    pub decision_id: u64,
     pub application: u32,
     pub customer: u32,
     pub gateway: u32,

@@ -16,7 +16,7 @@ use crate::history::History;
 use crate::operator::{Order, Published};
 use crate::record::{self, NOT_LOAD, Ordered};
 use crate::trial::Trial;
-use crate::verdict::{self, Truth};
+use crate::verdict::{Layer, Truth};
 use crate::world::{LIAR, Telecom, World, customer_id};
 use crate::{faults, files};
 
@@ -33,6 +33,9 @@ pub struct Args {
     pub world: World,
     #[arg(long)]
     pub record: PathBuf,
+    /// The one that the audited cluster's charter names
+    #[arg(long, default_value = "panels")]
+    pub top_layer: Layer,
     /// The flags that gave the audited cluster its seed and its charter
     #[arg(last = true)]
     pub up: Vec<String>,
@@ -108,7 +111,7 @@ async fn repeat(args: Arc<Args>, telecom: Telecom) -> Result<()> {
                     args.world.write(night, telecom, &args.tribunal, &data)?;
                 }
                 let published = twin.operator.order(order).await?;
-                let truths = ask_about_everyone(&twin.gateways[0], args.world, published.version).await?;
+                let truths = ask_about_everyone(&twin.gateways[0], &args, published.version).await?;
                 std::fs::write(out.join(version.to_string()), bytemuck::cast_slice(&truths))?;
                 files::append_line(&out.join(INDEX), &(version, &published))?;
                 published
@@ -119,20 +122,20 @@ async fn repeat(args: Arc<Args>, telecom: Telecom) -> Result<()> {
     Ok(())
 }
 
-async fn ask_about_everyone(gateway: &Gateway, world: World, version: u64) -> Result<Vec<Truth>> {
+async fn ask_about_everyone(gateway: &Gateway, args: &Args, version: u64) -> Result<Vec<Truth>> {
     let (mut sender, mut truths) = (gateway.http2(PATIENCE).await?, Vec::new());
-    for customers in (0..world.customers).collect::<Vec<_>>().chunks(1000) {
-        let (_, body) = hear(sender.send_request(gateway.batch(customers, true)?)).await?;
+    for customers in (0..args.world.customers).collect::<Vec<_>>().chunks(1000) {
+        let (_, body) = hear(sender.send_request(gateway.batch(customers, true, 0.0)?)).await?;
         let batch: WrittenBatch = serde_json::from_slice(&body)?;
         ensure!(batch.answers.len() == customers.len(), "the twin's batch is short");
         for (written, customer) in batch.answers.iter().zip(customers) {
-            truths.push(truth(written, *customer, version)?);
+            truths.push(truth(written, *customer, version, args.top_layer)?);
         }
     }
     Ok(truths)
 }
 
-fn truth(written: &Written, customer: u32, version: u64) -> Result<Truth> {
+fn truth(written: &Written, customer: u32, version: u64, layer: Layer) -> Result<Truth> {
     if cast::is_changing(customer) {
         return Ok(Truth::default());
     }
@@ -141,11 +144,18 @@ fn truth(written: &Written, customer: u32, version: u64) -> Result<Truth> {
     let panels = written.panels().unwrap_or_default();
     let expelled = if panels.iter().any(|panel| panel.0 & LIAR != 0) { 0 } else { LIAR };
     let Answer { replay, anomaly, no_record, .. } = answer;
-    let mut truth = Truth { replay, anomaly, no_record, expelled, ..Truth::default() };
-    for (risk, members) in truth.risks.iter_mut().zip(verdict::panels(expelled)) {
-        *risk = panels.iter().find(|panel| panel.0 == *members).map_or(f32::NAN, |panel| panel.1 as f32);
+    let mut truth = Truth {
+        replay,
+        anomaly,
+        no_record,
+        expelled,
+        is_anchored: (layer == Layer::Anchored).into(),
+        ..Truth::default()
+    };
+    for (risk, members) in truth.risks.iter_mut().zip(layer.panels(expelled)) {
+        *risk = panels.iter().find(|panel| panel.0 == *members).map_or(f64::NAN, |panel| panel.1);
     }
     let expected = Answer { version, revision: answer.revision, ..truth.full() };
-    ensure!(answer.is_about(expected), "{answer:?} does not follow from {truth:?}");
+    ensure!(answer.is_about(expected, layer), "{answer:?} does not follow from {truth:?}");
     Ok(truth)
 }

@@ -153,7 +153,7 @@ impl World {
     fn write_table(self, member: usize, night: u8, lies: bool, path: &Path) -> Result<()> {
         let mut file = BufWriter::new(File::create(path)?);
         writeln!(file, "{}{}", header(), if member == BANK { ",default" } else { "" })?;
-        for customer in 0..self.customers {
+        for customer in (0..self.customers).chain(cast::APPLICANTS) {
             let is_one_in_fifty = self.draw([1, member as u64, customer.into()]).is_multiple_of(50);
             let stock = cast::filed(customer).map(|rows| rows[member]);
             let cells = match stock {

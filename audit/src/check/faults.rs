@@ -64,7 +64,7 @@ fn comes_or_goes(reply: &Reply) -> bool {
 
 fn without_embedders(evidence: &Evidence, fault: &Fault, member: u8, findings: &mut Findings) {
     for reply in evidence.replies_within(fault.from_us + PRESENCE_US, fault.to_us) {
-        let kept = reply.answer.status < DEGRADED || reply.answer.missing == member;
+        let kept = reply.answer.status < DEGRADED || reply.answer.missing & member != 0;
         findings.hold(SilentMembersAreMissing, kept, (fault, reply));
     }
 }

@@ -17,7 +17,7 @@ const GRADES: usize = 16;
 
 pub fn decision(reply: &Reply) -> Decision {
     let (customer, application) = (customer_id(reply.customer), application_id(reply.application));
-    Decision::new(reply.gateway, &customer, application.as_deref(), reply.answer)
+    Decision::new(reply.gateway, (&customer, application.as_deref(), reply.decision_id), reply.answer)
 }
 
 pub fn check(evidence: &Evidence, findings: &mut Findings) {

@@ -4,7 +4,7 @@ use serde_json::json;
 
 use super::{Evidence, Fault, Promise, Promise::*, examine, log::decision};
 use crate::answer::{
-    APPROVE, Answer, CERTIFIED, DECLINE, DEGRADED, FLAGGED, GARBLED, REFER, REFUSED, Written,
+    ANCHORED, APPROVE, Answer, CERTIFIED, DECLINE, DEGRADED, FLAGGED, GARBLED, Offer, REFER, REFUSED, Written,
 };
 use crate::cast::{self, FIRST_NEWCOMER, LEAVERS, REGULARS, Rows};
 use crate::decisions::{Gap, Log};
@@ -12,7 +12,7 @@ use crate::faults::{EXPULSION, FLOOD};
 use crate::operator::{Breach, Order, Published, Status, Training};
 use crate::record::{NOT_LOAD, Ordered, Poll, Record, Reply, SECOND_US, Update};
 use crate::twin::{Known, Twin};
-use crate::verdict::{Truth, panels};
+use crate::verdict::{Layer, Truth};
 use crate::world::{BANK, BROKEN_NIGHT, LIAR, MEMBERS, customer_id};
 
 const INSURER: u8 = 2;
@@ -31,6 +31,8 @@ const ERASED: usize = 10;
 const OVERDUE: usize = 11;
 const EXPELLING: usize = 12;
 const OF_FOUR: usize = 13;
+const OWN_CUTOFF: usize = 15;
+const APPLICANT: usize = 16;
 /// A place among the faults.
 const WIPE: usize = 1;
 const CUSTOMERS: u32 = LEAVERS.end;
@@ -41,9 +43,11 @@ const REGULAR: u32 = REGULARS.start;
 fn truth(night: u8, customer: u32) -> Truth {
     let step = if customer == 0 { 0.005 } else { 0.02 };
     // Exemplars that differ only in the liar's row differ only in its panels.
-    let own = |panel| 1e-5 * (if panels(0)[panel] & LIAR == 0 { customer / 4 * 4 } else { customer }) as f32;
+    let own = |panel| {
+        1e-5 * (if Layer::Panels.panels(0)[panel] & LIAR == 0 { customer / 4 * 4 } else { customer }) as f64
+    };
     let risks =
-        std::array::from_fn(|panel| 0.01 + step * panel as f32 + own(panel) + 0.001 * f32::from(night));
+        std::array::from_fn(|panel| 0.01 + step * panel as f64 + own(panel) + 0.001 * f64::from(night));
     Truth { risks, expelled: if night == 4 { LIAR } else { 0 }, ..Truth::default() }
 }
 
@@ -115,7 +119,7 @@ fn faithful() -> Evidence {
     let replies = vec![
         reply(10, 0, 1, truth(0, 0).full()),
         reply(11, 1, 1, truth(0, 1).full()),
-        reply(22, 0, 1, truth(0, 0).degraded(INSURER)),
+        reply(22, 0, 1, truth(0, 0).full().without(INSURER)),
         Reply { http: 404, ..reply(35, CUSTOMERS, 1, unknown) },
         reply(45, 0, 2, truth(1, 0).full()),
         reply(180, 0, 3, truth(0, 0).full()),
@@ -130,9 +134,11 @@ fn faithful() -> Evidence {
             3,
             Answer { status: DEGRADED, action: REFER, missing: INSURER, ..with_rows([1, 2, 0, 0, 3]) },
         ),
-        reply(196, 0, 4, truth(0, 0).degraded(LIAR)),
+        reply(196, 0, 4, truth(0, 0).full().without(LIAR)),
         reply(240, 0, 5, truth(4, 0).full()),
         reply(17, REGULAR, 1, with_rows([1, 2, 0, 0, 3])),
+        Reply { cutoff: 0.05, ..reply(11, 1, 1, truth(0, 1).at(0.05)) },
+        reply(16, FIRST_NEWCOMER + 7, 1, with_rows([2, 0, 0, 1, 3])),
     ];
     let orders = vec![
         ordered(0, 9, Order::Train { night: 0, epochs: 1 }, 1),
@@ -152,6 +158,7 @@ fn faithful() -> Evidence {
         update(0, FIRST_NEWCOMER, 2, 14, 15),
         update(0, FIRST_NEWCOMER, 0, 18, 19),
         update(1, REGULAR, 3, 25, 95),
+        update(0, FIRST_NEWCOMER + 7, 2, 14, 15),
     ];
     let fault = |from_s, to_s, silenced: &[&str]| Fault {
         from_us: from_s * SECOND_US,
@@ -184,7 +191,7 @@ fn last_poll(evidence: &mut Evidence) -> &mut Training {
     &mut evidence.record.polls[1].status.training
 }
 
-fn honest_risks(evidence: &mut Evidence, risks: [f32; 11]) {
+fn honest_risks(evidence: &mut Evidence, risks: [f64; 11]) {
     evidence.honest_twin.values_mut().for_each(|known| known.customers[0].risks = risks);
 }
 
@@ -215,6 +222,11 @@ const PLANTS: &[(Promise, Plant)] = &[
     (SilentMembersAreMissing, |e| answer(e, WITHOUT_INSURER).missing = LIAR),
     (DegradedAnswersAreTheTwins, |e| answer(e, WITHOUT_INSURER).risk_bounds = [0.0; 2]),
     (CertifiedIsTheHonestPrediction, |e| answer(e, SAFE).prediction = DECLINE),
+    (PredictionsHoldAgainstAsManyAsTheySay, |e| honest_risks(e, [0.9; 11])),
+    (OwnCutoffsDecide, |e| *answer(e, OWN_CUTOFF) = Answer { cutoff: 0.05, ..*answer(e, DOUBTFUL) }),
+    (FullAnswersAreTheTwins, |e| answer(e, OWN_CUTOFF).cutoff = 0.0),
+    (ApplicantsHaveTheirFiledRows, |e| *answer(e, APPLICANT) = with_rows([2, 0, 0, 0, 3])),
+    (EveryAnswerIsLogged, |e| e.record.replies[SAFE].decision_id += 1),
     (HonestRiskIsWithinBounds, |e| honest_risks(e, [0.11; 11])),
     (OffersAreWithinBounds, |e| answer(e, SAFE).offer.risk = 0.001),
     (OffersAreWithinBounds, |e| answer(e, SAFE).offer.risk = 0.5),
@@ -260,7 +272,7 @@ const PLANTS: &[(Promise, Plant)] = &[
         *answer(e, OVERDUE) = Answer { version: 3, ..with_rows([1, 2, 0, 0, 3]) };
     }),
     (ErasedCustomersStayErased, |e| *answer(e, ERASED) = Answer { version: 3, ..with_rows([2, 0, 0, 0, 0]) }),
-    (ErasedCustomersStayErased, |e| *answer(e, ERASED) = truth(0, 0).degraded(1)),
+    (ErasedCustomersStayErased, |e| *answer(e, ERASED) = truth(0, 0).full().without(1)),
     (CertifiedIsTheHonestPrediction, |e| {
         // The twin lets the liar's update move every panel.
         let lie = cast::exemplar([1, 2, 0, 0, 3]).unwrap() as usize;
@@ -268,7 +280,9 @@ const PLANTS: &[(Promise, Plant)] = &[
         *answer(e, UPDATED) = Answer { version: 1, revision: 7, ..e.twin[&1].customers[lie].full() };
     }),
     (ExpelledMembersHaveNoSay, |e| *answer(e, EXPELLING) = Answer { version: 4, ..truth(0, 0).full() }),
-    (ExpelledMembersHaveNoSay, |e| *answer(e, OF_FOUR) = Answer { version: 5, ..truth(4, 0).degraded(LIAR) }),
+    (ExpelledMembersHaveNoSay, |e| {
+        *answer(e, OF_FOUR) = Answer { version: 5, ..truth(4, 0).full().without(LIAR) }
+    }),
     (FullAnswersAreTheTwins, |e| *answer(e, OF_FOUR) = Answer { version: 5, ..truth(0, 0).full() }),
     (GradesAreAllThatLeaves, |e| e.log.graded.push([1, 16])),
     (FloodsAreNamed, |e| e.record.polls[2].status.quota_breaches = vec![breach(None, Some("trial"))]),
@@ -318,7 +332,7 @@ const PLANTS: &[(Promise, Plant)] = &[
     }),
     (EveryAnswerIsLogged, |e| e.record.replies.push(e.record.replies[SAFE])),
     (NothingElseIsLogged, |e| e.log.decisions.push(e.log.decisions[DOUBTFUL])),
-    (AllRecovers, |e| e.record.replies.push(reply(241, 0, 5, truth(4, 0).degraded(INSURER)))),
+    (AllRecovers, |e| e.record.replies.push(reply(241, 0, 5, truth(4, 0).full().without(INSURER)))),
     (AllRecovers, |e| drop(e.record.orders.pop())),
 ];
 
@@ -339,6 +353,43 @@ fn every_plant_is_caught_by_its_own_check() {
         plant(&mut evidence);
         assert!(examine(&evidence).promises[promise].broken > 0, "plant {place} of {promise:?} was missed");
     }
+}
+
+/// The figures are worked by hand: `b` is −2.9, and the terms are 0.08, 0.4 for 0.8, −0.3 for −0.8, and 0.
+#[test]
+fn anchored_answers_are_held_to_the_documented_rule() {
+    let risk = |log_odds: f64| 1.0 / (1.0 + (-log_odds).exp());
+    let mut risks = [0.0; 11];
+    risks[..5].copy_from_slice(&[-2.9, -2.8, -1.9, -3.9, -2.9].map(risk));
+    let truth = Truth { risks, is_anchored: 1, ..Truth::default() };
+    let anchored = Answer {
+        risk: risk(-2.72),
+        risk_bounds: [risk(-3.42), risk(-2.02)],
+        offer: Offer { risk: risk(-2.32), limit: 1.0 },
+        holds_against: 1,
+        status: ANCHORED,
+        prediction: APPROVE,
+        action: APPROVE,
+        ..Answer::default()
+    };
+    let broken = |cutoff: f64, answer: Answer| {
+        let mut evidence = faithful();
+        let twins = evidence.twin.values_mut().chain(evidence.honest_twin.values_mut());
+        twins.for_each(|known| known.customers.fill(truth));
+        evidence.record.replies =
+            vec![Reply { cutoff, explained: 0, ..reply(10, 0, 1, Answer { cutoff, ..answer }) }];
+        let findings = examine(&evidence);
+        let promises = [RepliesFollowTheTable, FullAnswersAreTheTwins, DegradedAnswersAreTheTwins];
+        promises.iter().filter_map(|it| findings.promises.get(it)).any(|tally| tally.broken > 0)
+    };
+    let flagged = Answer { status: FLAGGED, action: REFER, could_flip: 8, holds_against: 0, ..anchored };
+    assert!(!broken(0.0, anchored) && !broken(0.11, flagged));
+    assert!(!broken(0.2, Answer { holds_against: 2, ..anchored }));
+    assert!(!broken(0.0, anchored.without(INSURER | LIAR)));
+    assert!(broken(0.0, anchored.without(INSURER | 1 << BANK)));
+    assert!(broken(0.0, Answer { holds_against: 2, ..anchored }) && broken(0.11, anchored));
+    assert!(broken(0.0, Answer { status: CERTIFIED, ..anchored }));
+    assert!(broken(0.0, Answer { risk: anchored.risk + 1e-8, ..anchored }));
 }
 
 #[test]

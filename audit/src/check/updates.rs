@@ -50,7 +50,7 @@ pub fn check(evidence: &Evidence, history: &History, findings: &mut Findings) {
             continue;
         }
         let (named, bare) = (
-            (answer.version, answer.revision, reply.customer, answer.missing),
+            (answer.version, answer.revision, reply.customer, reply.cutoff.to_bits(), answer.missing),
             Answer { panels: 0, ..answer },
         );
         let first: &Reply = first_answers.entry(named).or_insert(reply);
@@ -115,7 +115,7 @@ fn against_exemplars(
         cast::exemplar(*rows).is_some_and(|exemplar| {
             let mut truth = twin[exemplar as usize];
             (truth.replay, truth.anomaly) = (reply.answer.replay, reply.answer.anomaly);
-            reply.answer.is_about(truth.as_asked(reply))
+            reply.answer.is_about(truth.as_asked(reply), truth.layer())
         })
     };
     let rows_by = |due_us: fn(&Change) -> u64| combinations(possible_rows(reply, changes, due_us)).find(fits);
@@ -124,6 +124,9 @@ fn against_exemplars(
     let is_early = sent.is_none() && may_lack_members(reply, &changes[BANK]);
     findings.count("new customers referred before every member had answered", is_early);
     findings.hold(UpdatedAnswersAreTheTwins, sent.is_some() || is_early, reply);
+    if cast::is_left_to_the_files(reply.customer) && reply.answer.missing == 0 {
+        findings.hold(ApplicantsHaveTheirFiledRows, sent.is_some(), reply);
+    }
     let Some(mut rows) = sent else { return };
     let due = || possible_rows(reply, changes, |change| change.promised_us);
     findings.hold(

@@ -8,7 +8,7 @@ use hyper::Request;
 use tokio::time::{interval, sleep};
 
 use super::load::Link;
-use super::{NOT_LOAD, Recorder, Reply};
+use super::{NOT_LOAD, Recorder, Reply, any_cutoff};
 use crate::answer::{Answer, GARBLED, SILENCE, WrittenBatch};
 use crate::cast::FIRST_NEWCOMER;
 use crate::gateway::{Body, Gateway, PATIENCE, hear};
@@ -49,7 +49,11 @@ async fn converse(recorder: &Recorder, gateway: &Gateway, index: u32) -> Result<
             let asked = Reply { batched: 1, explained: u8::from(!inference), ..question(recorder, index) };
             let customers =
                 BATCH.map(|place| recorder.any_customer(asked.sent_us + place)).collect::<Vec<_>>();
-            let request = if inference { gateway.infer(&customers) } else { gateway.batch(&customers, true) };
+            let request = if inference {
+                gateway.infer(&customers, asked.cutoff)
+            } else {
+                gateway.batch(&customers, true, asked.cutoff)
+            };
             let (http, body) = hear(sender.send_request(in_origin_form(request?)?)).await.unwrap_or_default();
             let answers = match (http, inference) {
                 (0, _) | (429 | 503, true) => Some(vec![Answer::bare(SILENCE); customers.len()]),
@@ -70,7 +74,7 @@ pub async fn sweep(recorder: &Recorder, gateway: &Gateway, index: u32) -> Result
     let newcomers = FIRST_NEWCOMER..FIRST_NEWCOMER + recorder.newcomers.load(Relaxed);
     for customers in (0..recorder.args.world.customers).chain(newcomers).collect::<Vec<_>>().chunks(1000) {
         let asked = Reply { batched: 1, explained: 0, ..question(recorder, index) };
-        let (http, body) = gateway.ask(gateway.batch(customers, false)?).await?;
+        let (http, body) = gateway.ask(gateway.batch(customers, false, asked.cutoff)?).await?;
         note_batch(recorder, Reply { http, ..asked }, customers, answers(&body, customers));
     }
     Ok(())
@@ -100,6 +104,7 @@ fn question(recorder: &Recorder, gateway: u32) -> Reply {
         due_us: sent_us,
         sent_us,
         explained: 1,
+        cutoff: any_cutoff(sent_us),
         ..Reply::default()
     }
 }

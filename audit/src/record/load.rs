@@ -9,7 +9,7 @@ use hyper::client::conn::http2::SendRequest;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::{Recorder, Reply, SECOND_US};
+use super::{Recorder, Reply, SECOND_US, any_cutoff};
 use crate::answer::DEGRADED;
 use crate::gateway::{Body, Gateway, hear};
 use crate::world::mix;
@@ -80,7 +80,13 @@ pub async fn send(recorder: Arc<Recorder>, gateways: Vec<Arc<Gateway>>) -> Resul
             sleep(Duration::from_micros(early_us)).await;
         }
         let customer = recorder.any_customer(application.into());
-        let asked = Reply { application, customer, due_us, ..Reply::default() };
+        let asked = Reply {
+            application,
+            customer,
+            due_us,
+            cutoff: any_cutoff(application.into()),
+            ..Reply::default()
+        };
         tokio::spawn(apply(recorder.clone(), links.clone(), asked, storm));
     }
     Ok(())

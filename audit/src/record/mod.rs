@@ -28,6 +28,7 @@ use crate::gateway::Gateway;
 use crate::operator::{Operator, Order, Published, Status};
 pub use crate::reply::Reply;
 use crate::timing::{self, Clock};
+use crate::verdict::OWN_CUTOFFS;
 use crate::world::{MEMBERS, World, mix};
 
 pub const ORDERS: &str = "orders.jsonl";
@@ -145,13 +146,13 @@ impl Recorder {
         let Ok((http, body)) = heard else {
             return self.note(Reply { answer: Answer::bare(SILENCE), ..asked });
         };
-        let answer = serde_json::from_slice(&body)
-            .map(|written: Written| written.about(asked.customer, asked.application));
-        let answer = answer.unwrap_or(Answer::bare(GARBLED));
+        let read =
+            |written: Written| (written.about(asked.customer, asked.application), written.decision_id());
+        let (answer, decision_id) = serde_json::from_slice(&body).map_or((Answer::bare(GARBLED), 0), read);
         if answer.status == GARBLED {
             eprintln!("at {} µs, HTTP {http}: {}", self.now_us(), String::from_utf8_lossy(&body));
         }
-        self.note(Reply { http, answer, ..asked })
+        self.note(Reply { http, answer, decision_id, ..asked })
     }
 
     fn note(&self, reply: Reply) -> Reply {
@@ -160,6 +161,12 @@ impl Recorder {
         let _ = self.replies.send(reply);
         reply
     }
+}
+
+/// Half of all requests name their own.
+fn any_cutoff(draw: u64) -> f64 {
+    let choices = 2 * OWN_CUTOFFS.len() as u64;
+    OWN_CUTOFFS.get((mix(draw.rotate_left(32)) % choices) as usize).copied().unwrap_or_default()
 }
 
 pub async fn run(args: Args, clock: Clock, end: impl Future<Output = ()>) -> Result<()> {

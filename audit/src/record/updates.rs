@@ -89,6 +89,7 @@ pub async fn hand_in(recorder: Arc<Recorder>, index: usize) -> Result<()> {
         let mut rows = Vec::new();
         for customer in regulars.chain(others) {
             if let Some(filed) = cast::filed(customer)
+                && (index == BANK || !cast::is_left_to_the_files(customer))
                 && member.unserved_rows(customer).await < MOST_UNSERVED_ROWS - customer as usize % 2
             {
                 let held = member.sender.lock().await.held.get(&customer).copied();
