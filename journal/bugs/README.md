@@ -225,6 +225,7 @@ These have no test, or have not been tried:
 - [N50](N50-a-refresh-after-a-loss-ended-an-alert.md). A refresh after a loss of entries ended the alerts of a member that was away.
 - [N36](N36-an-order-failed-while-the-store-was-away.md). An order failed at once if the bank's store was a folder that was out of reach.
 - [N51](N51-erased-rows-raise-a-replay.md). A returned customer got a `replay` from the rows that were erased.
+- [N52](N52-a-rollback-leaked-sealed-replays.md). A run after a rollback gave `replay` to customers whom no update had touched.
 
 ## Versions, training and the ledger
 - [V1](V1-a-lost-ledger-passed-for-a-new-one.md). A lost ledger passed for a new one.

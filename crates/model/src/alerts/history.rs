@@ -12,7 +12,7 @@ use crate::tensors::{Reader, WeightsError, Writer};
 /// of a hash, so its first rows are a fair sample, and much the same one every night.
 const TROUGH_ROWS: usize = 1 << 18;
 
-/// It belongs to one version and that version's roster, and takes 19 bits for each member and customer.
+/// It belongs to one version and that version's roster, and takes 20 bits for each member and customer.
 #[derive(Clone, Debug, PartialEq)]
 pub struct History {
     pub(super) members: Vec<MemberHistory>,
@@ -33,6 +33,8 @@ pub(super) struct MemberHistory {
     pub records: Records,
     /// The records that it held in an earlier version, and not in this one.
     pub withdrawn: Records,
+    /// The rows that it has updated under any version. Only the seals have a say in the alerts on the others.
+    pub ever_updated: Records,
     /// Its `replay` and `anomaly` alerts.
     pub ages: BTreeMap<Row, Age>,
     /// The same, as they would be if no member had ever sent an update.
@@ -108,6 +110,7 @@ impl History {
                     fade: 0,
                     records,
                     withdrawn,
+                    ever_updated: Records::none(rows),
                     ages,
                     sealed_ages,
                     just_ended,
@@ -143,6 +146,7 @@ impl History {
     /// Takes in a peak that an update has set.
     pub fn raise(&mut self, member: MemberId, row: Row, peak: Steps) {
         let (past, at) = (&mut self.members[member.index()], row.0 as usize);
+        past.ever_updated.set(at, true);
         if peak > past.peaks[at] {
             past.sealed_peaks.entry(row).or_insert(past.peaks[at]);
             past.peaks[at] = peak;
@@ -212,6 +216,7 @@ impl History {
             updated: BTreeMap::new(),
             records: pick_records(&member.records),
             withdrawn: pick_records(&member.withdrawn),
+            ever_updated: pick_records(&member.ever_updated),
             ages: moved(member.ages, &later),
             sealed_ages: moved(member.sealed_ages, &later),
             just_ended: member.just_ended.iter().filter_map(|row| later[row.0 as usize]).collect(),
@@ -238,6 +243,9 @@ impl History {
             write_ages("", &member.ages);
             if member.sealed_ages != member.ages {
                 write_ages("sealed_", &member.sealed_ages);
+            }
+            if member.ever_updated.count() > 0 {
+                writer.vector(&format!("{index}.ever_updated"), &member.ever_updated.0);
             }
             if !member.just_ended.is_empty() {
                 writer.vector(&format!("{index}.just_ended"), &bitmap(member.just_ended.iter(), rows).0);
@@ -272,6 +280,9 @@ impl History {
             };
             Ok(MemberHistory {
                 updated: BTreeMap::new(),
+                // Release 4 kept only the rows whose peaks an update had raised.
+                ever_updated: records(format!("{index}.ever_updated"))
+                    .unwrap_or_else(|_| bitmap(sealed_peaks.keys(), rows)),
                 sealed_peaks,
                 ages: read_ages("")?,
                 just_ended: records(format!("{index}.just_ended")).into_iter().flat_map(rows_in).collect(),

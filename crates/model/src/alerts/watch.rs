@@ -53,6 +53,8 @@ struct Past {
     /// Those of them that this version's own run ended.
     just_ended: BTreeSet<Row>,
     changed: Records,
+    /// The rows of the roster that updates to earlier versions had changed.
+    ever_updated: Records,
     /// The sealed view of each changed row, and whether it had a record.
     as_sealed: BTreeMap<Row, (Steps, bool)>,
     /// The rows in which an update has set a peak, which the next history may never hear of.
@@ -79,7 +81,9 @@ impl Watch {
             history
         });
         let past = |(member, history): (&mut Examined, MemberHistory)| {
-            let MemberHistory { peaks, threshold, records, withdrawn, ages, just_ended, .. } = history;
+            let MemberHistory {
+                peaks, threshold, records, withdrawn, ever_updated, ages, just_ended, ..
+            } = history;
             let held = Records::from_fn(rows, |row| records.holds(row) || withdrawn.holds(row));
             member.records = records;
             Past {
@@ -88,6 +92,7 @@ impl Watch {
                 ended: ages.into_iter().filter(|(_, age)| age.has_ended()).collect(),
                 just_ended,
                 changed: Records::none(rows),
+                ever_updated,
                 as_sealed: BTreeMap::new(),
                 peaked: Records::none(rows),
                 outlying: Records::none(rows),
@@ -185,11 +190,13 @@ impl Watch {
         (may_leap || self.alerts(row).replay.contains(id)).then_some(past.peaks[at])
     }
 
-    /// The same, for every row that has one.
+    /// The same, for every row that has one and that the member may send again. A rollback forgets what only seals have said.
     pub fn all_leapt_from(&self, id: MemberId) -> impl Iterator<Item = (Row, Steps)> {
-        let changed = &self.pasts[id.index()].changed;
-        let may_have =
-            move |&at: &usize| changed.holds(at) || self.sealed(at).is_some_and(|it| it.replay.contains(id));
+        let Past { changed, ever_updated, .. } = &self.pasts[id.index()];
+        let may_have = move |&at: &usize| {
+            changed.holds(at)
+                || self.sealed(at).is_some_and(|it| it.replay.contains(id) && ever_updated.holds(at))
+        };
         let rows = (0..self.rows()).filter(may_have).map(|at| Row(at as u32));
         rows.filter_map(move |row| Some((row, self.leapt_from(id, row)?)))
     }

@@ -252,6 +252,30 @@ async fn nor_do_more_rollbacks_than_versions_are_kept_and_a_refresh() {
     consortium.payroll_returns_to_its_alert(customers).await;
 }
 
+/// N52. Both leaps are in the seals of the version that is rolled back, and an update had a part in only one.
+#[tokio::test]
+async fn a_refresh_before_the_member_has_returned_brings_back_no_alert_that_only_seals_raised() {
+    let mut consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
+    consortium.train().await;
+    let ([leaper, never_updated, honest], risky) = consortium.safe_and_risky().await;
+    let table = fs::read(consortium.file("payroll")).unwrap();
+    consortium.update_with("payroll", leaper, risky).await;
+    consortium.export("payroll", &[(leaper, risky), (never_updated, risky)]);
+    consortium.state_all_updates("payroll").await;
+    success(consortium.command(&["refresh"]).await);
+    fs::write(consortium.file("payroll"), table).unwrap();
+    consortium.update_with("payroll", leaper, leaper).await;
+    consortium.state_all_updates("payroll").await;
+    success(consortium.command(&["refresh"]).await);
+    assert!(consortium.has_a_replay(leaper).await && consortium.has_a_replay(never_updated).await);
+
+    consortium.kill("payroll-embedder").await;
+    success(consortium.command(&["rollback", "--to", "1"]).await);
+    consortium.refresh_past_the_leap(leaper).await;
+    consortium.payroll_returns_to_its_alert([leaper, honest]).await;
+    assert!(!consortium.has_a_replay(never_updated).await, "the rollback has not restored the history");
+}
+
 /// N50.
 #[tokio::test]
 async fn lost_entries_end_no_alert_if_a_refresh_comes_before_the_member_has_returned() {
