@@ -16,7 +16,8 @@ pub mod view;
 pub use chain::{Chain, ChainError, Link};
 pub use floor::{Declaration, Floor, Floors, LeaderWait, PATIENCE_FOR_A_LEADER, PresentKeys};
 pub use record::{
-    Draw, DrawNote, Impasse, Next, Nights, Phase, Record, Rejection, ReportEntry, Serving, Spent, Tonight,
+    Approval, Draw, DrawNote, Impasse, NOT_APPROVED, Next, Nights, Phase, Record, Rejection, ReportEntry,
+    Serving, Spent, Tonight,
 };
 pub use run::{Clearance, Commit, Ingested, Inputs, Job, Order, Outcome, Reply, Run, Stage, StoredReport};
 pub use time::{Moment, UnchangedTimer};

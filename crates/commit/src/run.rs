@@ -3,7 +3,7 @@ use std::{collections::BTreeMap, fmt};
 use charter::{Candidate, CustomerId, Digest, MemberId, MemberSet, Revision, RunId, Step, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::record::LONGEST_SKIP;
+use crate::record::{Approval, LONGEST_SKIP};
 
 /// Where a report lies: under the run that made the assessment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -23,8 +23,9 @@ pub struct Order {
     /// The charter whose places `accepted_changes` and `cleared` use, if they name anyone. The run halts under another.
     pub charter: Option<Digest>,
     pub cancelled: bool,
-    /// Someone at the bank has approved the candidate that this run holds.
-    pub approved: bool,
+    /// Of the candidate that this run holds, or of the one that it is to adopt.
+    #[serde(default)]
+    pub approval: Option<Approval>,
 }
 
 /// Alerts on one member that the bank has looked into, and that a run is to end.
@@ -51,7 +52,7 @@ impl Order {
             cleared: None,
             charter: None,
             cancelled: false,
-            approved: false,
+            approval: None,
         }
     }
 }
@@ -108,6 +109,12 @@ pub struct Run {
     /// The number under which the members are asked to sign it.
     pub version: Option<Version>,
     pub report: Option<StoredReport>,
+    /// Of its own candidate, or of the one that it adopts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub approval: Option<Approval>,
+    /// It is not held for approval, since it only refreshes weights that have had one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_exempt: bool,
     pub outcome: Option<Outcome>,
     /// What is doubtful about the members' data: a few lines on each, at most.
     pub warnings: Vec<String>,
@@ -186,6 +193,8 @@ pub enum Outcome {
     /// The digest of the copy of the noisy labels.
     Exported(Digest),
     Cancelled,
+    /// Its candidate was still waiting for approval when a night was due.
+    SetAside,
     Halted {
         reason: String,
     },
@@ -228,6 +237,8 @@ impl Run {
             candidate: None,
             version: None,
             report: None,
+            approval: order.approval.clone(),
+            is_exempt: false,
             outcome: None,
             warnings: Vec::new(),
             reached_unix_ms: BTreeMap::new(),

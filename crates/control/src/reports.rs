@@ -10,7 +10,7 @@ use cluster::{
     store::{Store, StoreError, unless_lost},
     wire,
 };
-use commit::{Job, Record, ReportEntry, StoredReport};
+use commit::{Approval, Job, Record, ReportEntry, StoredReport};
 use futures::{StreamExt, TryStreamExt, stream};
 pub use report::{Assumptions, Baseline, Headline, Report};
 
@@ -20,6 +20,8 @@ use crate::ledger::keys;
 const FOLDER: &str = "reports";
 /// Followed by a version: its [`Baseline`]. These are tiny, and are never deleted, so that they last as long as the log.
 const BASELINES: &str = "baselines";
+/// Followed by a version: its [`Approval`]. These are never deleted either.
+const APPROVALS: &str = "approvals";
 const PARALLEL_READS: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
@@ -71,10 +73,12 @@ impl Reports {
             Which::Run(run) => record.reports.iter().chain(&held).find(|entry| entry.run == run),
             Which::Version(version) => record.report_on(version),
         };
-        match entry {
-            Some(&entry) => self.read(entry).await,
-            None => Ok(None),
-        }
+        let Some(&entry) = entry else { return Ok(None) };
+        let approval = match entry.version {
+            Some(version) => self.store.get_json(&format!("{APPROVALS}/{version}")).await?,
+            None => None,
+        };
+        Ok(self.read(entry).await?.map(|report| Report { approval, ..report }))
     }
 
     /// Of every version that held customers out.
@@ -108,6 +112,11 @@ impl Reports {
 /// The report stands only once the record's index names it.
 pub async fn save(store: &Store, report: &Report) -> Result<StoredReport, StoreError> {
     Ok(StoredReport { run: report.run, digest: store.save(&folder(report.run), wire::json(report)).await? })
+}
+
+/// This must be done before the version is served.
+pub async fn keep_approval(store: &Store, version: Version, approval: &Approval) -> Result<(), StoreError> {
+    store.put(&format!("{APPROVALS}/{version}"), wire::json(approval)).await
 }
 
 async fn baseline(store: &Store, report: StoredReport) -> Result<Option<Baseline>, StoreError> {

@@ -6,7 +6,7 @@
 use std::iter;
 
 use bytes::Bytes;
-use charter::{Candidate, Charter, CustomerKey, Digest, Row, Version};
+use charter::{Candidate, Charter, CustomerKey, Digest, Manifest, Row, Version};
 use cluster::blocking;
 use commit::{Job, Record, Reply};
 use control::clock;
@@ -86,9 +86,19 @@ impl Attempt<'_> {
                 "the served version's held-out answers are lost, so the gates that compare are waived"
             );
         }
-        let held_out = match past.as_ref().or(today.as_ref()) {
+        let mut adopted = None;
+        if let Some(Candidate { manifest, .. }) =
+            self.leader.record().adopted().and_then(|it| it.candidate.as_ref())
+        {
+            adopted = self
+                .answers(HISTORY_ANSWERS, manifest)
+                .await?
+                .or(self.answers(ANSWERS.name, manifest).await?);
+        }
+        let held_out = match adopted.as_ref().or(past.as_ref().or(today.as_ref()).map(|(_, answers)| answers))
+        {
             // The towers are old, and may have been trained when fewer customers were held out.
-            Some((_, answers)) if matches!(self.pinned(|run| run.job), Job::Refit | Job::Refresh) => {
+            Some(answers) if matches!(self.pinned(|run| run.job), Job::Refit | Job::Refresh) => {
                 let hash = HoldOutHash::new(&hub.secret);
                 let highest = answers.iter().map(|answer| hash.of(answer.customer)).max();
                 pinned.held_out.filter(|row| Some(hash.of(customers.key(row))) <= highest)
@@ -140,8 +150,11 @@ impl Attempt<'_> {
     /// The served version's held-out answers. If they are lost this is `None`, so that later versions can go on.
     async fn served_answers(&self, kind: &str) -> Result<Option<(Version, Vec<Answer>)>, RunError> {
         let Some(active) = &self.leader.record().serving.active else { return Ok(None) };
-        let file = attachments::load(self.store(), kind, &active.manifest).await?;
-        file.map(|file| Ok((active.version, read(&file)?))).transpose()
+        Ok(self.answers(kind, &active.manifest).await?.map(|answers| (active.version, answers)))
+    }
+
+    async fn answers(&self, kind: &str, manifest: &Manifest) -> Result<Option<Vec<Answer>>, RunError> {
+        attachments::load(self.store(), kind, manifest).await?.map(|file| read(&file)).transpose()
     }
 
     /// Also stores the candidate's answers, for its successors to be compared with.
@@ -202,6 +215,7 @@ impl Attempt<'_> {
         Ok(Report {
             run: self.run,
             version: None,
+            approval: None,
             job: self.pinned(|run| run.job),
             assessed_unix_ms: clock::unix_ms(),
             model_digest: candidate.model_digest(),

@@ -4,7 +4,7 @@ use bundle::{Sealer, Subject};
 use bytes::Bytes;
 use charter::{Contents, Digest, Manifest, MemberId, Publication, Row, Seal, Secret};
 use cluster::{blocking, store::StoreError, wire};
-use commit::{Job, Reply};
+use commit::Reply;
 use control::blanks::Blanks;
 use data::Roster;
 use model::{
@@ -91,7 +91,7 @@ impl Attempt<'_> {
             examined.into_iter().collect::<Result<_, _>>()?;
         let holders = |row: Row| (row, examined.iter().filter(|member| member.holds(row)).count() as u8);
         let holders = Vec::from_iter(assessment.measured.iter().map(|row| row.map(holders)));
-        let new_towers = matches!(self.pinned(|run| run.job), Job::Train { .. });
+        let new_towers = self.leader.record().brings_new_towers();
         let terms = Terms::new(self.charter(), new_towers);
         let layout = self.layout.clone();
         let raise = move || {

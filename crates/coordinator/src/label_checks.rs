@@ -74,10 +74,18 @@ pub async fn check(
     mut fields: BTreeMap<String, FieldProfile>,
 ) -> Result<Vec<String>, RunError> {
     let (charter, active) = (hub.charter(), record.serving.active.as_ref().map(|it| &it.manifest.contents));
-    let served: Option<Counts> = match active {
+    let mut served: Option<Counts> = match active {
         Some(active) => hub.store().get_json(&Counts::name(active.run, active.roster)).await?,
         None => None,
     };
+    if let Some((served, adopted)) =
+        served.as_mut().zip(record.adopted().and_then(|it| it.candidate.as_ref()))
+    {
+        let contents = &adopted.manifest.contents;
+        let counts: Option<Counts> =
+            hub.store().get_json(&Counts::name(contents.run, contents.roster)).await?;
+        served.fields = counts.map(|it| it.fields).unwrap_or_default();
+    }
     // A refresh keeps the heads, so it also keeps the fields that the next heads are held to.
     if let Some(served) = served.as_ref().filter(|it| run.job == Job::Refresh && !it.fields.is_empty()) {
         fields.clone_from(&served.fields);

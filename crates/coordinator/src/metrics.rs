@@ -31,6 +31,7 @@ pub struct Metrics {
     version: Gauge,
     published: Gauge,
     rejected: Gauge,
+    candidate: Gauge,
     /// By member.
     waiting_for: Vec<Gauge>,
 }
@@ -68,6 +69,7 @@ impl Metrics {
                 "candidate_rejected",
                 "1 if the gates have rejected a candidate since the last publication",
             ),
+            candidate: named("candidate_waiting", "1 while a candidate waits for approval"),
             waiting_for: by_member(node, "waiting_for", "1 while the run is paused for this member"),
         }
     }
@@ -82,6 +84,7 @@ impl Metrics {
         self.stale_ledger.set(pulse.refusal.is_some().into());
         self.version.set(record.serving.version().map_or(0, |version| version.0 as i64));
         self.published.set(record.published_unix_ms.map_or(0, |unix_ms| unix_ms as i64 / 1000));
+        self.candidate.set(record.waiting().is_some().into());
         self.rejected.set(record.rejected.is_some().into());
         for (member, waiting) in (0..).map(MemberId).zip(&self.waiting_for) {
             waiting.set(pulse.pause.as_ref().is_some_and(|pause| pause.members.contains(member)).into());

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 
 use charter::{Digest, MemberId, MemberSet, Night, Publication, Role, RunId};
 use cluster::{folders::Retirement, wire};
-use commit::{Job, Order, Outcome, Record, Run, Stage};
+use commit::{Job, NOT_APPROVED, Order, Outcome, Record, Run, Stage};
 use control::{
     clock, conduct,
     ledger::{keys, mirror},
@@ -60,6 +60,10 @@ pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallib
                         start(leader, &order, None).await;
                         continue;
                     }
+                }
+                Ok((Some(order), _)) if turns_down(&order, &record) => {
+                    leader.update(Record::turn_down).await;
+                    retired = RunId(0);
                 }
                 Ok(_) => {
                     if let Some((order, night)) = scheduler.tick(leader, &record).await
@@ -120,12 +124,25 @@ async fn order(leader: &Leader) -> Option<Order> {
     keys::read(&leader.hub.ledger, keys::ORDER).await.ok()?.0
 }
 
+fn turns_down(order: &Order, record: &Record) -> bool {
+    order.cancelled
+        && record.adopted().is_none()
+        && record.set_aside.as_ref().is_some_and(|it| it.id == order.run)
+}
+
 async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
     // Only a rollback is ever ordered while another run is active, and it takes that one's place.
     let ends_it =
-        |order: Order| order.run > run || leader.record().number_of(order.run) == run && order.cancelled;
+        |order: &Order| order.run > run || leader.record().number_of(order.run) == run && order.cancelled;
     let cancelled = async {
-        while leader.record().is_switching() || !order(leader).await.is_some_and(ends_it) {
+        loop {
+            match order(leader).await {
+                Some(order) if turns_down(&order, &leader.record()) => {
+                    _ = leader.update(Record::turn_down).await
+                }
+                Some(order) if !leader.record().is_switching() && ends_it(&order) => break,
+                _ => {}
+            }
             sleep(POLL).await;
         }
     };
@@ -144,9 +161,12 @@ async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
     };
     // A cancellation may have come just too late.
     let record = leader.settled().await;
-    if let Some(run) = record.active_run().filter(|_| !record.is_switching()) {
+    if outcome == Outcome::SetAside {
+        tracing::info!("the candidate is set aside, so that the night can refresh the served model");
+        leader.update(Record::put_aside).await;
+    } else if let Some(run) = record.active_run().filter(|_| !record.is_switching()) {
         let outcome = match run.is_held() {
-            true => Outcome::Rejected { reason: "it was not approved".into() },
+            true => Outcome::Rejected { reason: NOT_APPROVED.into() },
             false => outcome,
         };
         tracing::warn!(?outcome, "the run has ended");
@@ -237,7 +257,7 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
         }
         if let Some(run) = before.active_run().filter(|run| run.is_held()) {
             pause = None;
-            await_approval(leader, run.id).await;
+            await_approval(leader, run.id).await?;
             continue;
         }
         let excused = excusal.member;
@@ -301,18 +321,30 @@ async fn watch_store(leader: &Leader) -> Infallible {
     }
 }
 
-/// No term is open meanwhile, so any node may come and go.
-async fn await_approval(leader: &Arc<Leader>, run: RunId) {
+/// No term is open meanwhile, so any node may come and go. It gives up once a night is due.
+async fn await_approval(leader: &Arc<Leader>, run: RunId) -> Result<(), Outcome> {
     let advice = format!(
         "{AWAITS_APPROVAL}; read `tribunal report --run {run}`, and then run \
         `tribunal approve` or `tribunal cancel`"
     );
     let _hold = leader.progress.hold(MemberSet::only(leader.hub.charter().bank()), advice);
-    while !order(leader).await.is_some_and(|order| order.run == run && order.approved) {
+    let mut scheduler = Scheduler::default();
+    let approval = loop {
+        if let Some(approval) = order(leader).await.and_then(|it| it.approval).filter(|it| it.run == run) {
+            break approval;
+        }
+        if scheduler.tick(leader, &leader.record()).await.is_some() {
+            return Err(Outcome::SetAside);
+        }
         sleep(POLL).await;
-    }
-    tracing::info!("the candidate is approved");
-    leader.update(|record| record.run_mut().reach(Stage::Rollout, clock::unix_ms())).await;
+    };
+    tracing::info!(by = approval.by, "the candidate is approved");
+    let approve = move |record: &mut Record| {
+        record.run_mut().approval = Some(approval);
+        record.run_mut().reach(Stage::Rollout, clock::unix_ms());
+    };
+    leader.update(approve).await;
+    Ok(())
 }
 
 /// A new term is no proof that the trouble is over. One that fails like the last is the same pause.
@@ -329,7 +361,8 @@ async fn end_on_progress(leader: &Leader, before: &Record, pause: &mut Option<Ho
 
 /// Frees what no kept version needs. Whatever this misses goes after a later run.
 async fn retire(hub: Arc<Hub>, record: Arc<Record>) {
-    let kept = record.serving.kept().map(|version| version.manifest.contents.run).collect();
+    let kept = record.serving.kept().map(|version| version.manifest.contents.run);
+    let kept = kept.chain(record.set_aside.as_ref().map(|run| run.id)).collect();
     let retirement = Retirement { through: record.last_run(), kept };
     let numbers =
         |kept: &Publication| kept.carried_over.map(|it| it.version).into_iter().chain([kept.version]);

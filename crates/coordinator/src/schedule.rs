@@ -16,7 +16,7 @@ const STEADY: Duration = Duration::from_secs(1);
 pub struct Scheduler(UnchangedTimer<(Night, RunId)>);
 
 impl Scheduler {
-    /// To be called while no run is active or ordered. A night that begins during any other run is
+    /// To be called while no run is active or ordered, or one is held for approval. A night that begins during any other run is
     /// therefore still due when that has ended. Returns the order for a night that is due.
     pub async fn tick(&mut self, leader: &Arc<Leader>, record: &Record) -> Option<(Order, Night)> {
         let schedule = leader.hub.charter().schedule.as_ref()?;
@@ -29,7 +29,7 @@ impl Scheduler {
             Tonight::First => drop(leader.update(move |record| record.nights.mark(night)).await),
             Tonight::Due => {
                 let labels_are_stale = draws::is_stale_and_in_force(&leader.hub, record).await.ok()?;
-                let job = record.nightly_job(schedule, leader.hub.charter().digest(), labels_are_stale);
+                let job = record.nightly_job(schedule, leader.hub.charter().digest(), labels_are_stale)?;
                 return Some((Order::new(record.last_run().next(), job), night));
             }
         }

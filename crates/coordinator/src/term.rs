@@ -69,7 +69,7 @@ pub async fn work(
         Job::ExportLabels => Task::Export(labels::export(leader, run).await?),
         // A rollback is the operator's way out of trouble, so it meets no gate and needs no approval.
         Job::Rollback { to } => {
-            let (candidate, report) = (earlier(&record, Some(to))?, record.report_on(to).map(|it| it.stored));
+            let (candidate, report) = (earlier(&record, to)?, record.report_on(to).map(|it| it.stored));
             let (made_under, bank) =
                 (candidate.manifest.contents.charter, leader.hub.charter().label_holder.clone());
             let warning = match made_under == run.charter {
@@ -198,7 +198,7 @@ struct Served {
 
 /// Fails if the heads are lost or no longer fit the charter, before any member has read a file for them.
 async fn served(leader: &Leader, record: &Record) -> Result<Served, RunError> {
-    let Candidate { manifest, heads } = earlier(record, None)?;
+    let Candidate { manifest, heads } = record.weights().ok_or(RunError::NoSuchVersion)?;
     let unblinded = heads.towers;
     let heads = leader.hub.store().load(&bundle::folder(manifest.contents.run), heads.digest).await;
     let heads =
@@ -221,10 +221,9 @@ async fn require_bundle(leader: &Leader) -> Result<(), RunError> {
     Ok(())
 }
 
-/// What a kept version was made of, or the served one.
-fn earlier(record: &Record, version: Option<Version>) -> Result<Candidate, RunError> {
-    let version = version.or(record.serving.version());
-    let found = record.serving.kept().find(|kept| Some(kept.version) == version);
+/// What a kept version was made of.
+fn earlier(record: &Record, version: Version) -> Result<Candidate, RunError> {
+    let found = record.serving.kept().find(|kept| kept.version == version);
     found.map(Publication::candidate).ok_or(RunError::NoSuchVersion)
 }
 
@@ -253,7 +252,9 @@ impl Attempt<'_> {
             }
             self.leader.update(move |record| record.run_mut().nominate(candidate, stored)).await;
         }
-        if self.charter().gates.as_ref().is_some_and(|gates| gates.approval) {
+        if self.charter().gates.as_ref().is_some_and(|gates| gates.approval)
+            && !self.pinned(|run| run.is_exempt)
+        {
             self.reach(Stage::Approval).await;
             return Ok(Ending::Held);
         }
@@ -266,6 +267,11 @@ impl Attempt<'_> {
             self.carry_over(member, &mut publication).await?;
         }
         self.leader.with_store(|| control::models::keep(self.store(), &publication)).await;
+        if let Some(approval) = self.pinned(|run| run.approval.clone()) {
+            self.leader
+                .with_store(|| reports::keep_approval(self.store(), publication.version, &approval))
+                .await;
+        }
         self.leader.with_store(|| self.keep_blanks(&publication)).await;
         self.leader.hub.model_kept.notify_one();
         self.leader.with_store(|| last_served::file_past(self.leader)).await;

@@ -24,7 +24,7 @@ use std::collections::BTreeMap;
 pub use calibration::{Calibration, Group};
 pub use challenge::{Challenge, Challenges};
 use charter::{Digest, LabelPrivacy, RunId, Version};
-use commit::Job;
+use commit::{Approval, Job};
 pub use comparison::{Answer, Band, Comparison, Pair};
 pub use conduct::{Conduct, Dossier, Sheet, Valuation, Veto, VetoKind, day_of};
 pub use evidence::Evidence;
@@ -49,6 +49,9 @@ pub struct Report {
     /// A candidate has none while it waits for approval, or if it was rejected.
     pub version: Option<Version>,
     pub job: Job,
+    /// Who approved the version, if it was held for that.
+    #[serde(default)]
+    pub approval: Option<Approval>,
     pub assessed_unix_ms: u64,
     pub model_digest: Digest,
     /// As it stood at the assessment.

@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+mod approval;
 mod draws;
 mod nights;
 mod reports;
@@ -11,6 +12,7 @@ use charter::{
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    approval::{Approval, NOT_APPROVED},
     draws::{Absences, Draw, DrawNote, Spent},
     nights::{Nights, Tonight},
     reports::ReportEntry,
@@ -35,6 +37,9 @@ pub struct Record {
     pub chain: Chain,
     /// Oldest first. Only the last can be active.
     pub runs: Vec<Run>,
+    /// A run that has ended, and whose candidate still waits for approval.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub set_aside: Option<Run>,
     pub stage_clock: Option<StageClock>,
     pub draw: Option<Draw>,
     /// What the members are asked to remember about the draws.
@@ -50,7 +55,7 @@ pub struct Record {
     pub numbered: Version,
     pub serving: Serving,
     pub nights: Nights,
-    /// How many scheduled nights have only refitted the heads since new towers were last published.
+    /// How many scheduled nights have kept the towers since new towers were last published.
     pub refit_nights: u32,
     /// When the served version was published, by the wall clock.
     pub published_unix_ms: Option<u64>,
@@ -170,30 +175,39 @@ impl Record {
         self.active_run().is_none() && order.run > self.last_run()
     }
 
-    pub fn start(&mut self, run: Run) {
+    /// Starts a run that an operator has ordered.
+    pub fn start(&mut self, mut run: Run) {
+        self.make_way_for(&mut run);
+        self.push_run(run);
+    }
+
+    fn push_run(&mut self, run: Run) {
         assert!(self.active_run().is_none() && run.id > self.last_run(), "runs start one at a time");
         push_bounded(&mut self.runs, run, KEPT_RUNS);
     }
 
     /// What the next scheduled night should do, under the charter with this digest. While training
     /// would have to use stale noisy labels, nights keep the towers, and the heads learn today's labels at no ε.
-    pub fn nightly_job(&self, schedule: &Schedule, charter: Digest, labels_are_stale: bool) -> Job {
+    /// `None` if the night must wait for a candidate's approval, having no served model to refresh.
+    pub fn nightly_job(&self, schedule: &Schedule, charter: Digest, labels_are_stale: bool) -> Option<Job> {
         // An amendment may have changed the model's shape, or what the members are willing to disclose.
         let has_towers =
             self.serving.active.as_ref().is_some_and(|it| it.manifest.contents.charter == charter);
         let are_due = self.refit_nights >= schedule.towers_every_nights - 1 && !labels_are_stale;
-        if has_towers && !are_due && !self.serves_reversed_towers() {
-            Job::Refit
+        if self.waiting().is_some() {
+            has_towers.then_some(Job::Refresh)
+        } else if has_towers && !are_due && !self.serves_reversed_towers() {
+            Some(Job::Refit)
         } else {
-            Job::Train { epochs: None }
+            Some(Job::Train { epochs: None })
         }
     }
 
     /// Starts a night's run. Towers stay due until a run publishes some, so a failed night is tried again.
     pub fn start_night(&mut self, run: Run, night: Night) {
-        self.refit_nights += u32::from(run.job == Job::Refit);
+        self.refit_nights += u32::from(!matches!(run.job, Job::Train { .. }));
         self.nights.mark(night);
-        self.start(run);
+        self.push_run(Run { is_exempt: run.job == Job::Refresh, ..run });
     }
 
     /// Counts the active run once, since all of its terms reach the same verdict.
@@ -253,7 +267,7 @@ impl Record {
         }
         self.published_unix_ms = self.run_mut().reached_unix_ms.values().last().copied();
         self.rejected = None;
-        if let Job::Train { .. } = self.run_mut().job {
+        if self.brings_new_towers() {
             self.refit_nights = 0;
             // Training repeats itself to the bit, so the same towers come back if it was the labels that were wrong.
             let trained = self.served_towers();
@@ -268,10 +282,16 @@ impl Record {
         if let Outcome::Rejected { reason } = &outcome {
             self.rejected = Some(Rejection { run: self.last_run(), reason: reason.clone() });
         }
+        // An adoption that halts or fails a gate leaves the candidate waiting, since today's data may be at fault.
+        let is_adoption = self.adopted().is_some();
         let run = self.run_mut();
         run.commits.drain(..run.commits.len().saturating_sub(1));
         run.replies.clear();
-        run.outcome = Some(outcome);
+        match run.outcome.insert(outcome) {
+            Outcome::Served if is_adoption => self.set_aside = None,
+            Outcome::Cancelled if is_adoption => self.turn_down(),
+            _ => {}
+        }
         self.index_report();
     }
 

@@ -1,7 +1,7 @@
 //! The index of the reports in the bank's store.
 //!
 //! A report is stored before its run ends, so that no crash can leave a version without one. It joins
-//! the index in the write that ends the run as served or rejected. Whatever else lies in the store is void.
+//! the index in the write that ends the run as served, rejected or set aside. Whatever else lies in the store is void.
 
 use charter::{RunId, Version};
 use serde::{Deserialize, Serialize};
@@ -31,12 +31,14 @@ impl Record {
         let Some((run, stored)) = self.runs.last().and_then(|run| Some((run, run.report?))) else { return };
         let version = match run.outcome {
             Some(Outcome::Served) => self.serving.version(),
-            Some(Outcome::Rejected { .. }) => None,
+            Some(Outcome::Rejected { .. } | Outcome::SetAside) => None,
             _ => return,
         };
         self.reports.push(ReportEntry { run: run.id, job: run.job, version, stored });
-        let is_old =
-            |entry: &mut ReportEntry| self.serving.kept().all(|it| Some(it.version) != entry.version);
+        let is_old = |entry: &mut ReportEntry| {
+            self.serving.kept().all(|it| Some(it.version) != entry.version)
+                && self.set_aside.as_ref().is_none_or(|it| it.id != entry.run)
+        };
         let excess = self.reports.len().saturating_sub(KEPT_REPORTS);
         self.reports.extract_if(..excess, is_old).for_each(drop);
     }

@@ -1,6 +1,7 @@
 //! Single faults, told one step at a time. The lab's simulator tries them in every combination.
 
 mod additions;
+mod approval;
 mod cursors;
 mod floors;
 mod presence;

@@ -4,7 +4,7 @@ use std::{collections::HashSet, fmt, str::FromStr, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use bundle::{Bundle, Overlay, Snapshot};
-use charter::{CustomerId, CustomerKey, FieldValues, MemberSet, Publication, Row, Version};
+use charter::{Contents, CustomerId, CustomerKey, FieldValues, Lives, MemberSet, Publication, Row, Version};
 use data::CustomerList;
 use model::scoring::{Case, Ruling};
 
@@ -53,16 +53,33 @@ impl Operator {
         );
         let behind = if is_served { snapshot.behind } else { MemberSet::EMPTY };
         let mut book = Book { choice, snapshot, behind, known_now: None, erased_since: HashSet::new() };
-        let knows_more = |other: &&Publication| match choice {
+        let sealed = book.snapshot.bundle.publication.manifest.contents.clone();
+        let is_later = |other: &Publication| match choice {
             Choice::Version(version) => other.version > version,
-            Choice::Candidate => Some(other.version) == serving.version(),
+            Choice::Candidate => other.manifest.contents.run > sealed.run,
+        };
+        let knows_more = |other: &&Publication| {
+            is_later(other) || choice == Choice::Candidate && Some(other.version) == serving.version()
         };
         for other in serving.past.iter().chain(&serving.active).filter(knows_more) {
             let known = self.replay(other, |_, _| ()).await?;
             book.erased_since.extend(&known.ever_erased);
-            book.known_now = (choice != Choice::Candidate).then_some(known);
+            book.known_now = is_later(other).then_some(known);
+        }
+        // A candidate can outlast the versions that saw someone erased and added again.
+        if let Some(served) = serving.active.as_ref().filter(|it| choice == Choice::Candidate && is_later(it))
+        {
+            let (then, now) = (self.lives(&sealed).await?, self.lives(&served.manifest.contents).await?);
+            let added = book.known_now.iter().flat_map(|known| known.returned.iter().copied());
+            book.erased_since
+                .extend(now.iter().chain(added).filter(|(key, life)| then.of(key) != *life).map(|it| it.0));
         }
         Ok(book)
+    }
+
+    async fn lives(&self, contents: &Contents) -> Result<Lives> {
+        let Some(digest) = contents.lives_file() else { return Ok(Lives::default()) };
+        Ok(Lives::from_bytes(&self.store.load(&bundle::folder(contents.run), digest).await?)?)
     }
 
     pub async fn names_in(&self, book: &Book) -> Result<Names> {
@@ -88,7 +105,7 @@ impl Operator {
 
     async fn candidate(&self) -> Result<Bundle> {
         let record = self.record().await?;
-        let held = record.active_run().filter(|run| run.is_held()).and_then(|run| run.candidate.clone());
+        let held = record.waiting().and_then(|run| run.candidate.clone());
         let candidate = held.context("no candidate waits for approval")?;
         let charter = self.charter_in(&candidate.manifest.contents).await?;
         Ok(Bundle::of_candidate(&self.store, &charter, candidate).await?)

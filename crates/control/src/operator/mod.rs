@@ -1,6 +1,7 @@
 //! The operator's commands. All go through the ledger and the bank's store, so none depends on which
 //! coordinator leads.
 
+mod approval;
 mod book;
 mod census;
 mod orders;
@@ -24,8 +25,9 @@ use commit::Record;
 use tokio::sync::Mutex;
 
 pub use self::{
+    approval::{AWAITS_APPROVAL, Approver},
     book::{Book, Choice, Names},
-    orders::{AWAITS_APPROVAL, LABELS_NOT_NOISY, Published, Waivers},
+    orders::{LABELS_NOT_NOISY, Published, Waivers},
     status::{Glances, QuotaBreach, State, Status, Training},
     versions::Contributions,
 };

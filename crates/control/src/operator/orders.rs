@@ -6,26 +6,28 @@ use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use charter::{Digest, Epsilon, MemberSet, RunId, Version};
 use cluster::{folders, wire};
-use commit::{Clearance, Job, Order, Outcome, Run, Stage};
+use commit::{Approval, Clearance, Job, Order, Outcome, Run, Stage};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::{Operator, Status, Training, status::Seen};
+use super::{
+    Operator, Status, Training,
+    approval::{decided, waiting_for_approval},
+    status::Seen,
+};
 use crate::ledger::keys::{GATEWAYS, ORDER, ReadError, gateway_status};
 
-const POLL: Duration = Duration::from_millis(100);
+pub(super) const POLL: Duration = Duration::from_millis(100);
 /// A gateway that has not taken up a new version by then has died or frozen since the switch.
 const UPTAKE_PATIENCE: Duration = Duration::from_secs(2);
 /// Pauses that add up to this are more than a standby taking over.
 const STALLED: Duration = Duration::from_secs(10);
 
-pub const AWAITS_APPROVAL: &str = "the candidate waits for approval";
-
 pub const LABELS_NOT_NOISY: &str = "label privacy is off, so there are only true labels, and those never leave the \
     bank; amend the charter's `privacy.label_epsilon`, or let members grade on outcomes of their own";
 
 /// What a command hears while it waits: how its run is doing, or why the ledger cannot be read.
-type Progress<'a> = Result<&'a Training, &'a ReadError>;
+pub(super) type Progress<'a> = Result<&'a Training, &'a ReadError>;
 
 /// A run that ended with its version served.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,6 +44,7 @@ pub struct Published {
     /// The share of the roster that each member has a record of. A rollback reads no table, and has none.
     pub matched: BTreeMap<String, f64>,
     pub warning: Option<String>,
+    pub approval: Option<Approval>,
 }
 
 /// What the operator has looked into, and lets a run pass.
@@ -75,7 +78,7 @@ impl Operator {
         self.served(&run).await
     }
 
-    async fn served(&self, ended: &Run) -> anyhow::Result<Published> {
+    pub(super) async fn served(&self, ended: &Run) -> anyhow::Result<Published> {
         let published = published(ended)?;
         timeout(UPTAKE_PATIENCE, self.taken_up(published.version)).await.ok();
         // A backup from the very end of a switch leaves the coordinator no choice but to finish it.
@@ -101,8 +104,10 @@ impl Operator {
             let number_of = |run| seen.record.number_of(run);
             (ordered, following) = (ordered.map(number_of), following.map(number_of));
             let ours = |&(run, its): &(RunId, Job)| Some(run) == ordered && its == job;
-            let attaches = seen
-                .active()
+            let set_aside = seen.record.set_aside.as_ref();
+            let attaches = set_aside
+                .map(|run| (run.id, run.job))
+                .or(seen.active())
                 .filter(|&(_, its)| matches!((job, its), (Job::Train { .. }, Job::Train { .. })));
             // A rollback does not wait for approval of another run, nor for a member that holds it up.
             let Training { stage, waiting_for, .. } = &status.training;
@@ -110,19 +115,25 @@ impl Operator {
                 stalled += POLL;
             }
             let gives_way = stalled > STALLED || *stage == Some(Stage::Approval);
-            let overtakes = gives_way && matches!(job, Job::Rollback { .. });
+            let is_rollback = matches!(job, Job::Rollback { .. });
+            let is_its_turn = match seen.active() {
+                Some(_) => is_rollback && gives_way,
+                None => is_rollback || set_aside.is_none(),
+            };
             let mut known = seen.record.runs.iter().map(|run| (run.id, run.job)).chain(seen.active());
             if let (None, Some((run, its))) = (following, known.find(ours).or(attaches)) {
                 require_flags(&seen, (run, its), job, waivers)?;
                 following = Some(run);
             }
             match following {
+                Some(run) if set_aside.is_some_and(|it| it.id == run) => {
+                    return self.outcome_of(seen, report).await;
+                }
                 Some(run) if seen.active().is_none_or(|(active, _)| active != run) => {
-                    return ended(seen, run);
+                    return ended(&seen, run);
                 }
-                None if seen.active().is_none() || overtakes => {
-                    ordered = Some(self.order(job, waivers.clone(), &seen).await?)
-                }
+                None if is_its_turn => ordered = Some(self.order(job, waivers.clone(), &seen).await?),
+                None if let Some(run) = set_aside => report(Ok(&waiting_for_approval(run, &self.charter))),
                 // Until the leader has taken the order up, the status is that of the run before.
                 _ if stage.is_none() => {}
                 _ => report(Ok(&status.training)),
@@ -132,7 +143,7 @@ impl Operator {
     }
 
     /// Waits out an outage of the ledger. It fails only if the leader refuses to work.
-    async fn look_patiently(&self, report: impl Fn(Progress)) -> anyhow::Result<(Status, Seen)> {
+    pub(super) async fn look_patiently(&self, report: impl Fn(Progress)) -> anyhow::Result<(Status, Seen)> {
         loop {
             match self.look().await {
                 Err(error) => report(Err(&error)),
@@ -174,44 +185,33 @@ impl Operator {
         Ok(order.run)
     }
 
-    /// Approves the candidate that is held, which must be the `expected` run's, and waits until it is served.
-    pub async fn approve(
-        &self,
-        expected: Option<RunId>,
-        report: impl Fn(Progress),
-    ) -> anyhow::Result<Published> {
-        let record = self.record().await?;
-        let held = record.active_run().filter(|run| run.is_held() || run.is_approved());
-        let &Run { id, job, .. } = held.context("no candidate waits for approval")?;
-        ensure!(expected.is_none_or(|run| run == id), "the candidate that waits is that of run {id}");
-        loop {
-            let (Status { training, .. }, seen) = self.look_patiently(&report).await?;
-            if seen.active() != Some((id, job)) {
-                return self.served(&ended(seen, id)?).await;
-            }
-            // A cancellation or a rollback that came first stands.
-            let is_decided = |it: &Order| it.run > id || it.run == id && (it.cancelled || it.approved);
-            if !seen.order.as_ref().is_some_and(is_decided) {
-                let approval = wire::json(&Order { approved: true, ..Order::new(id, job) });
-                self.ledger.put(ORDER, approval, &[(ORDER, seen.order_revision)]).await.ok();
-            } else if !training.reason.as_ref().is_some_and(|it| it.starts_with(AWAITS_APPROVAL)) {
-                report(Ok(&training));
-            }
-            sleep(POLL).await;
-        }
-    }
-
-    /// Cancels the active run, and waits for it to end. It may have been too late to stop its version.
-    pub async fn cancel(&self) -> anyhow::Result<(RunId, Outcome)> {
-        let (run, job) = self.look().await?.1.active().context("no run is active")?;
+    /// Turns down the candidate that waits, or else cancels the active run, unless the `chosen` run says which. It waits
+    /// for the outcome, since it may have been too late to stop the version.
+    pub async fn cancel(&self, chosen: Option<RunId>) -> anyhow::Result<(RunId, Outcome)> {
+        let (_, seen) = self.look().await?;
+        let mut open = seen.record.waiting().map(|run| (run.id, run.job)).into_iter().chain(seen.active());
+        let (run, job) =
+            open.find(|&(run, _)| chosen.is_none_or(|it| it == run)).with_context(|| match chosen {
+                Some(run) => format!("run {run} is not active, and has no candidate that waits"),
+                None => "no run is active".into(),
+            })?;
+        let mut was_set_aside = None;
         loop {
             let (_, seen) = self.look().await?;
-            let run = seen.record.number_of(run);
-            if let Some(outcome) =
-                seen.record.runs.iter().find(|r| r.id == run).and_then(|run| run.outcome.clone())
-            {
-                return Ok((run, outcome));
+            let (record, run) = (&seen.record, seen.record.number_of(run));
+            match record.set_aside.as_ref().filter(|it| it.id == run) {
+                Some(set_aside) => was_set_aside = Some(set_aside.clone()),
+                None => {
+                    let ended =
+                        was_set_aside.clone().map(|run| decided(record, run)).or(ended(&seen, run).ok());
+                    if let Some(outcome) = ended.and_then(|run| run.outcome) {
+                        return Ok((run, outcome));
+                    }
+                }
             }
+            // Cancelling a candidate's adoption turns it down too.
+            let adoption = record.adopted().filter(|it| it.id == run).and(seen.active());
+            let (run, job) = adoption.unwrap_or((run, job));
             let cancellation = Order { cancelled: true, ..Order::new(run, job) };
             if seen.order.as_ref() != Some(&cancellation) {
                 self.ledger.put(ORDER, wire::json(&cancellation), &[(ORDER, seen.order_revision)]).await?;
@@ -223,7 +223,13 @@ impl Operator {
 
 /// Fails if another command ordered this run, and without something that this one was asked for.
 fn require_flags(seen: &Seen, (run, its): (RunId, Job), job: Job, waivers: &Waivers) -> anyhow::Result<()> {
-    let begun = seen.record.runs.iter().find(|it| it.id == run).map(|it| it.accepted_changes);
+    let begun = seen
+        .record
+        .runs
+        .iter()
+        .chain(&seen.record.set_aside)
+        .find(|it| it.id == run)
+        .map(|it| it.accepted_changes);
     let accepted = begun.or(seen.order.as_ref().map(|it| it.accepted_changes)).unwrap_or_default();
     let flag = match job {
         Job::Train { epochs: Some(_) } if job != its => "--epochs",
@@ -238,9 +244,11 @@ fn require_flags(seen: &Seen, (run, its): (RunId, Job), job: Job, waivers: &Waiv
     )
 }
 
-fn ended(seen: Seen, run: RunId) -> anyhow::Result<Run> {
-    let ended = seen.record.runs.into_iter().find(|ended| ended.id == run);
-    ended.with_context(|| format!("the ledger no longer lists run {run}"))
+pub(super) fn ended(seen: &Seen, run: RunId) -> anyhow::Result<Run> {
+    let ended = seen.record.runs.iter().find(|ended| ended.id == run).cloned();
+    ended
+        .map(|run| decided(&seen.record, run))
+        .with_context(|| format!("the ledger no longer lists run {run}"))
 }
 
 /// Why a run did not do its job.
@@ -276,5 +284,6 @@ fn published(run: &Run) -> anyhow::Result<Published> {
         stage_seconds,
         matched: run.matched(),
         warning: run.warning(),
+        approval: run.approval.clone(),
     })
 }

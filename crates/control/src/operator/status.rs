@@ -61,6 +61,9 @@ pub struct Status {
     pub auc_verdicts: u64,
     /// The last candidate that the gates rejected, unless a version has been published since.
     pub rejected: Option<Rejection>,
+    /// The run whose candidate waits for approval.
+    #[serde(default)]
+    pub candidate: Option<RunId>,
     /// When the schedule's next night begins, by this machine's clock.
     pub next_night: Option<Night>,
     pub training: Training,
@@ -254,6 +257,7 @@ impl Operator {
             label_privacy: seen.record.label_privacy(),
             auc_verdicts: seen.record.auc_verdicts,
             rejected: seen.record.rejected.clone(),
+            candidate: seen.record.waiting().map(|run| run.id),
             next_night: self.charter.schedule.as_ref().map(|it| it.after(it.night(clock::unix_ms()))),
             training: self.training(&seen, pulse, copied),
             quota_breaches: Vec::new(),
@@ -285,6 +289,7 @@ impl Operator {
         };
         (training.state, training.reason) = match (pulse.refusal.clone(), outcome, pulse.pause.clone()) {
             (Some(reason), ..) | (_, Some(Outcome::Halted { reason }), _) => (State::Halted, Some(reason)),
+            (_, Some(Outcome::SetAside), _) => (State::Idle, Some("its candidate is set aside".into())),
             (_, Some(Outcome::Cancelled), _) => (State::Idle, Some("cancelled".into())),
             (_, Some(Outcome::Rejected { reason }), _) => (State::Idle, Some(format!("rejected: {reason}"))),
             _ if !is_active && !order_waits => (State::Idle, None),

@@ -9,8 +9,8 @@ use bundle::{
     entries::{Base, Reader, Shelf, bank_keys},
 };
 use charter::{
-    Charter, Contents, CustomerId, CustomerKey, ExplainedRows, MemberId, Publication, Revision, RosterChange,
-    Row, Slopes, Version,
+    Charter, Contents, CustomerId, CustomerKey, ExplainedRows, Life, MemberId, Publication, Revision,
+    RosterChange, Row, Slopes, Version,
 };
 use cluster::shards::Source;
 use commit::overlay::Head;
@@ -43,6 +43,8 @@ pub(super) struct Customers {
     erased: HashSet<Row>,
     /// Also those who have been added again, and those whom the version never knew.
     pub ever_erased: Vec<CustomerKey>,
+    /// Those among the added who had been erased at some time, under any version.
+    pub returned: Vec<(CustomerKey, Life)>,
 }
 
 impl Customers {
@@ -57,7 +59,8 @@ impl Customers {
         if ended.is_some() || matches!(change, RosterChange::Erased(_)) {
             self.ever_erased.push(change.key());
         }
-        if let RosterChange::Added(customer, _) = *change {
+        if let RosterChange::Added(customer, life) = *change {
+            self.returned.extend((!life.is_empty()).then(|| (customer.key(), life)));
             self.added_rows.insert(customer.key(), Row((self.roster.len() + self.added.len()) as u32));
             self.added.push(customer);
         }
@@ -147,9 +150,9 @@ impl Operator {
         let keys = bank_keys(&charter, &self.charter);
         let base = Base::new(publication, charter, keys, roster.clone());
         let head = Shelf(self.store.clone()).later_than(self.head().await?, &base.bank_keys).await?;
-        let (added, added_rows, erased, ever_erased) = Default::default();
+        let (added, added_rows, erased, ever_erased, returned) = Default::default();
         let mut customers =
-            Customers { roster, revision: head.revision, added, added_rows, erased, ever_erased };
+            Customers { roster, revision: head.revision, added, added_rows, erased, ever_erased, returned };
         let mut reader = Reader::new(&self.store, base.into());
         while let Some(entries) = reader.next(&head).await? {
             for (member, changes) in entries.iter().flat_map(|entry| &entry.changes) {

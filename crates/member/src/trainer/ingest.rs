@@ -288,7 +288,12 @@ impl Session {
             Some(served) => nulls::accepted_through(self.store(), served).await?,
             None => 0,
         };
-        nulls::accept_through(self.store(), self.run, accepted).await?;
+        // These differ only if the run adopts a candidate's weights.
+        let with_the_bins = match order.preprocessing {
+            Some((run, _)) => nulls::accepted_through(self.store(), run).await?,
+            None => 0,
+        };
+        nulls::accept_through(self.store(), self.run, accepted.max(with_the_bins)).await?;
         if order.preprocessing.is_some() || order.pinned.is_some() || order.accept_change {
             return Ok(());
         }

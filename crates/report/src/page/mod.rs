@@ -74,7 +74,11 @@ impl Report {
     }
 
     fn origin(&self) -> Markup {
-        let assessed = DateTime::from_timestamp_millis(self.assessed_unix_ms as i64).unwrap_or_default();
+        let time = |unix_ms: u64| {
+            DateTime::from_timestamp_millis(unix_ms as i64)
+                .unwrap_or_default()
+                .format("%Y-%m-%d at %H:%M UTC")
+        };
         html! {
             p.note {
                 "Run " (self.run)
@@ -85,7 +89,11 @@ impl Report {
                     Job::Rollback { to } => { " returned to version " (to) ", whose figures these are. It has model " },
                 }
                 code { (format!("{:.12}", self.model_digest)) }
-                ". Assessed on " (assessed.format("%Y-%m-%d at %H:%M UTC")) "."
+                ". Assessed on " (time(self.assessed_unix_ms)) "."
+                @if let Some(approval) = &self.approval {
+                    " " (approval.by) " approved the candidate of run " (approval.run) " on " (time(approval.unix_ms))
+                    ", from the account " code { (approval.account) } "."
+                }
             }
             @if let Some(reason) = self.rejection() {
                 p.warning { b { "Not published: " } (reason) "." }

@@ -5,11 +5,11 @@ pub mod progress;
 use std::{convert::Infallible, time::Duration};
 
 use anyhow::Context;
-use charter::{RunId, Version};
+use charter::{Charter, MemberSet, RunId, Version};
 use clap::{Args, Subcommand};
 use cluster::quota::Breach;
-use commit::{Job, Outcome};
-use control::operator::{Operator, QuotaBreach, Waivers};
+use commit::{Job, Outcome, Stage};
+use control::operator::{Approver, Operator, QuotaBreach, Waivers};
 use indicatif::HumanDuration;
 use tokio::time::sleep;
 
@@ -56,9 +56,20 @@ pub enum Command {
         /// Only if it is this run's, whose report you have read
         #[arg(long, value_name = "N")]
         run: Option<RunId>,
+        /// Who approves it, for the record [default: the name of this account]
+        #[arg(long, value_name = "NAME")]
+        by: Option<String>,
+        #[command(flatten)]
+        accepted: Accepted,
     },
-    /// End the active run. The served version stays served
-    Cancel(Target),
+    /// Turn down the candidate that waits for approval, or else end the active run. The served version stays served
+    Cancel {
+        #[command(flatten)]
+        target: Target,
+        /// Which of the two, if a night's run is active while a candidate waits
+        #[arg(long, value_name = "N")]
+        run: Option<RunId>,
+    },
     /// Show the served version, and what training is doing
     Status(Reporting),
 }
@@ -73,6 +84,12 @@ pub struct Accepted {
     members: Vec<String>,
 }
 
+impl Accepted {
+    fn among(&self, charter: &Charter) -> anyhow::Result<MemberSet> {
+        Ok(self.members.iter().map(|name| charter.member_named(name)).collect::<Result<_, _>>()?)
+    }
+}
+
 impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
@@ -83,8 +100,8 @@ impl Command {
                 publish(&target, if refit { Job::Refit } else { Job::Refresh }, accepted).await
             }
             Self::Rollback { target, to } => roll_back(&target, to).await,
-            Self::Approve { target, run } => approve(&target, run).await,
-            Self::Cancel(target) => cancel(&target).await,
+            Self::Approve { target, run, by, accepted } => approve(&target, run, by, accepted).await,
+            Self::Cancel { target, run } => cancel(&target, run).await,
             Self::Status(target) => status(&target).await,
         }
     }
@@ -92,8 +109,7 @@ impl Command {
 
 async fn publish(target: &Reporting, job: Job, accepted: Accepted) -> anyhow::Result<()> {
     let operator = target.cluster.operator()?;
-    let accepted = accepted.members.iter().map(|name| operator.charter.member_named(name));
-    let waivers = Waivers { accepted_changes: accepted.collect::<Result<_, _>>()?, cleared: None };
+    let waivers = Waivers { accepted_changes: accepted.among(&operator.charter)?, cleared: None };
     let published = follow(&operator, job, waivers).await?;
     target.print(&published, summary(&published))
 }
@@ -113,16 +129,22 @@ async fn roll_back(target: &Reporting, to: Option<Version>) -> anyhow::Result<()
     publish(target, Job::Rollback { to }, Accepted::default()).await
 }
 
-async fn approve(target: &Reporting, run: Option<RunId>) -> anyhow::Result<()> {
-    let progress = Progress::new();
-    let published = target.cluster.operator()?.approve(run, move |training| progress.show(training)).await?;
+async fn approve(
+    target: &Reporting,
+    run: Option<RunId>,
+    by: Option<String>,
+    accepted: Accepted,
+) -> anyhow::Result<()> {
+    let (operator, progress) = (target.cluster.operator()?, Progress::new());
+    let approver = Approver { by, accepted_changes: accepted.among(&operator.charter)? };
+    let published = operator.approve(run, approver, move |training| progress.show(training)).await?;
     target.print(&published, summary(&published))
 }
 
-async fn cancel(target: &Target) -> anyhow::Result<()> {
+async fn cancel(target: &Target, run: Option<RunId>) -> anyhow::Result<()> {
     let operator = target.operator()?;
     let ended = tokio::select! {
-        ended = operator.cancel() => ended?,
+        ended = operator.cancel(run) => ended?,
         never = explain_waiting(&operator) => match never {},
     };
     match ended {
@@ -199,6 +221,9 @@ async fn status(target: &Reporting) -> anyhow::Result<()> {
     );
     let earlier = status.rejected.as_ref().filter(|rejected| Some(rejected.run) != training.run);
     lines.extend(earlier.map(|it| format!("The candidate of run {} was rejected: {}.", it.run, it.reason)));
+    lines.extend(status.candidate.filter(|_| training.stage != Some(Stage::Approval)).map(|run| {
+        format!("The candidate of run {run} waits for approval; read `tribunal report --run {run}`.")
+    }));
     let warnings = training.warning.iter().flat_map(|warning| warning.lines());
     lines.extend(warnings.map(|line| format!("warning: {line}")));
     lines.extend(status.label_privacy.map(|privacy| format!("Label privacy: {privacy}")));

@@ -86,8 +86,10 @@ pub fn summary(published: &Published) -> String {
     let shares = published.matched.iter().map(|(member, share)| format!("{member} {:.1}%", 100.0 * share));
     let shares = shares.reduce(|some, more| format!("{some}, {more}"));
     let matched = shares.map(|it| format!("\nEach member's share of the roster: {it}.")).unwrap_or_default();
+    let approved =
+        published.approval.as_ref().map(|it| format!(" Approved by {}.", it.by)).unwrap_or_default();
     format!(
-        "Serving version {version}, model {model_digest:.12}: {work} in {seconds:.1} s ({}).{matched}",
+        "Serving version {version}, model {model_digest:.12}: {work} in {seconds:.1} s ({}).{approved}{matched}",
         stages.join(", ")
     )
 }

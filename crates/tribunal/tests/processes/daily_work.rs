@@ -1,12 +1,16 @@
 //! What a lender does after deciding: scoring the whole book, trying a challenger, and proving a decision.
 
-use std::{collections::BTreeMap, fs};
+use std::{collections::BTreeMap, fs, time::SystemTime};
 
 use arrow_array::{cast::AsArray, types::Float64Type};
-use charter::CustomerId;
+use charter::{CustomerId, RunId, Version};
 use client::{Answer, Application};
+use commit::Record;
+use control::operator::Published;
+use data::synth;
+use local::Records;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use report::Monitoring;
+use report::{Monitoring, Report};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
@@ -26,7 +30,7 @@ async fn the_book_a_challenger_and_late_receipts_agree_with_what_gateways_answer
         run
     };
     let approve = async |run: JoinSet<_>| {
-        consortium.operator().approve(None, |_| ()).await.unwrap();
+        consortium.operator().approve(None, <_>::default(), |_| ()).await.unwrap();
         success(run.join_all().await.remove(0));
     };
     approve(hold(&["train", "--epochs", "1"]).await).await;
@@ -83,6 +87,85 @@ async fn the_book_a_challenger_and_late_receipts_agree_with_what_gateways_answer
     let retired = consortium.command(&["decisions", "--receipt", "--decision", &first_id]).await;
     assert_fails_naming(retired, &["1 of 1 decisions got no receipt"]);
     prove(&consortium, &unchanged).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nights_refresh_the_served_model_while_a_candidate_waits_and_its_approval_loses_nothing() {
+    // Only `go_to_day` begins a night.
+    let hour = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() / 3600 + 12) % 24;
+    let terms = [&format!("schedule.at_utc = '{hour:02}:00'"), "gates.approval = true", "keep_versions = 1"];
+    let world = synth::Settings { customers: 2000, features: 9, members: 3, ..Default::default() };
+    let mut consortium = Consortium::under(world, &terms).await;
+    consortium.restart_with_a_movable_clock("coordinator").await;
+    let operator = consortium.operator();
+    let until = async |what, holds: &dyn Fn(&Record) -> bool| {
+        eventually(what, async || operator.record().await.is_ok_and(|record| holds(&record))).await
+    };
+    let is_waiting = |run| move |record: &Record| record.waiting().is_some_and(|it| it.id == RunId(run));
+    let serves = |version| move |record: &Record| record.serving.version() == Some(Version(version));
+    until("the schedule begins", &|record| !record.nights.done().is_empty()).await;
+    let train = tokio::spawn(consortium.json::<Published>(&["train", "--epochs", "1"]));
+    until("the first candidate waits", &is_waiting(1)).await;
+    success(consortium.command(&["approve", "--by", "A. Officer"]).await);
+    let first = train.await.unwrap();
+    let report: Report = consortium.json(&["report"]).await;
+    assert_eq!(report.approval.unwrap().by, "A. Officer");
+
+    let train = tokio::spawn(consortium.json::<Published>(&["train", "--epochs", "2"]));
+    until("the second candidate waits", &is_waiting(2)).await;
+    let proposed: Report = consortium.json(&["report", "--run", "2"]).await;
+    let customers = consortium.customers();
+    let (left, updated, erased, returned) = (customers[0], customers[1], customers[2], customers[3]);
+    let sealed = book(&consortium, &["--version", "candidate"]).await;
+    // A customer leaves the bank's table with no update, so only a run can bring that.
+    let bank = Records::read(&consortium.file("bank")).unwrap();
+    let pairs = customers.iter().filter(|&&it| it != left).map(|&it| (it, it));
+    bank.borrowed(pairs).unwrap().write(&consortium.file("bank")).unwrap();
+    consortium.go_to_day(1);
+    until("the night is served", &serves(2)).await;
+    send_blank_row(&consortium, "telecom", updated.as_str()).await;
+    success(consortium.command(&["erase", erased.as_str(), returned.as_str()]).await);
+    send_blank_row(&consortium, "bank", returned.as_str()).await;
+    consortium.kill("coordinator").await;
+    consortium.start("coordinator");
+    // The version that saw those changes is then no longer kept.
+    for (day, version) in [(2, 3), (3, 4)] {
+        consortium.go_to_day(day);
+        until("the next night is served", &serves(version)).await;
+    }
+    let status = consortium.status().await;
+    assert_eq!((status.model_digest, status.candidate), (Some(first.model_digest), Some(RunId(2))));
+    let mut expected = sealed.clone();
+    [left, erased, returned].iter().for_each(|it| _ = expected.remove(it.as_str()).unwrap());
+    assert!(book(&consortium, &["--version", "candidate"]).await == expected);
+
+    assert_fails_naming(consortium.command(&["approve", "--by", "a\nb"]).await, &["one line"]);
+    let adopted: Published = consortium.json(&["approve", "--run", "2", "--by", "B. Officer"]).await;
+    for published in [adopted, train.await.unwrap()] {
+        assert_eq!((published.version, published.model_digest), (Version(5), proposed.model_digest));
+    }
+    let approval = consortium.json::<Report>(&["report"]).await.approval.unwrap();
+    assert_eq!((approval.run, approval.by.as_str()), (RunId(2), "B. Officer"));
+    let served = book_of(&decide(&consortium, &customers, "A").await);
+    let risk = |book: &Book, customer: CustomerId| book.get(customer.as_str()).map(|it| it[0].clone());
+    let differ = customers.iter().copied().filter(|&it| risk(&served, it) != risk(&sealed, it));
+    assert_eq!(Vec::from_iter(differ.filter(|it| ![updated, returned].contains(it))), [left, erased]);
+    let look_up = async || success(consortium.command(&["decisions", "--customer", updated.as_str()]).await);
+    eventually("the decision is in the log", async || !look_up().await.is_empty()).await;
+    let logged = look_up().await;
+    assert!(serde_json::from_str::<Value>(&logged).unwrap()["positions"][2].as_u64() > Some(0), "{logged}");
+    assert_eq!([left, erased, returned].map(|it| risk(&served, it).is_some()), [false, false, true]);
+
+    consortium.go_to_day(4);
+    until("the night's own candidate waits", &is_waiting(7)).await;
+    consortium.go_to_day(5);
+    until("the night after it is served", &serves(6)).await;
+    success(consortium.command(&["cancel"]).await);
+    assert_fails_naming(consortium.command(&["approve"]).await, &["no candidate"]);
+    let bundle = consortium.cluster.store("bank").join(bundle::folder(RunId(7)));
+    let is_gone =
+        async || lab::campaign::disk::files(&bundle).is_ok_and(|it| it.is_empty()) || !bundle.exists();
+    eventually("its bundle is deleted", is_gone).await;
 }
 
 async fn decide(consortium: &Consortium, customers: &[CustomerId], prefix: &str) -> Vec<Answer> {

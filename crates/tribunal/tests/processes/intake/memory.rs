@@ -97,7 +97,7 @@ async fn an_alert_that_updates_raised_lasts_until_it_is_cleared() {
         run
     };
     let approve = async |run: JoinSet<_>| {
-        let published = consortium.operator().approve(None, |_| ()).await.unwrap();
+        let published = consortium.operator().approve(None, <_>::default(), |_| ()).await.unwrap();
         success(run.join_all().await.remove(0));
         published.warning.unwrap_or_default()
     };
