@@ -100,8 +100,14 @@ def embed(file, weights, customers, levels):
     rows = pd.read_parquet(file).astype({"customer_id": str}).set_index("customer_id")
     rows = rows.reindex([str(customer) for customer in customers])
     inputs = preprocess(rows, json.loads((weights / "preprocessing.json").read_text()))
-    outputs = network(load_file(weights / "towers.safetensors"), "towers", inputs.astype("float64"))
-    values = np.round(levels * outputs / np.sqrt(1 + outputs**2))
+    towers = load_file(weights / "towers.safetensors")
+    outputs = network(towers, "towers", inputs.astype("float64"))
+    values = levels * outputs / np.sqrt(1 + outputs**2)
+    if "blank" in towers:
+        # Zero is kept for a customer with no record, and the levels lie half-way between the usual ones.
+        values = (np.floor(values) + 0.5) * (32 * inputs != towers["blank"]).any(axis=1)[:, None, None]
+    else:
+        values = np.round(values)
     return np.round(127 * values / levels).astype("int8")
 
 
@@ -121,7 +127,10 @@ def judge_anchored(
     pairs = []
     for number, other in enumerate(others, 1):
         seated = [other[:, 0], own[:, number]] if number <= bank else [own[:, number], other[:, 0]]
-        pairs.append(head(heads, number, [*seated, own[:, 0]]))
+        said = head(heads, number, [*seated, own[:, 0]])
+        if "no_record" in heads:
+            said = alone + np.where(other.ravel() == 0, heads["no_record"][number - 1], said)
+        pairs.append(said)
     terms = np.clip(anchor["weight"] * (np.array(pairs) - alone), -anchor["max_fall"], anchor["max_rise"])
     risks = 1 / (1 + np.exp(-np.column_stack([alone + terms.sum(axis=0), alone, *pairs])))
     return risks[:, 0], risks[:, 1:]

@@ -94,6 +94,11 @@ impl Table {
         self.layout.inputs()
     }
 
+    /// As [`Preprocessing::decode_blank`].
+    pub fn decode_blank(&self, inputs: &mut [Input]) {
+        self.layout.decode(&vec![crate::MISSING; self.columns], inputs);
+    }
+
     /// Overwrites `out` with the rows' inputs, row after row.
     ///
     /// # Panics

@@ -4,6 +4,7 @@
 //! same fused multiply-adds in the same order, and no operation mixes two, so an applicant gets the same bits in any company.
 
 use bytemuck::Zeroable;
+use charter::MemberId;
 
 use crate::{
     Layout,
@@ -20,6 +21,8 @@ pub struct ApplicantLanes {
     heads: Vec<Head>,
     /// The size of one applicant's contributions.
     row_bytes: usize,
+    /// By member, where its values begin in them.
+    starts: Vec<usize>,
 }
 
 #[derive(Clone)]
@@ -36,10 +39,11 @@ impl ApplicantLanes {
     /// `heads` has one network for each of the layout's panels.
     pub fn new(layout: &Layout, heads: &[Network]) -> Self {
         let widths = Vec::from_iter(layout.members().iter().map(|member| layout.embedding_bytes(member)));
+        let starts = Vec::from_iter((0..widths.len()).map(|member| widths[..member].iter().sum::<usize>()));
         let head = |(panel, network): (usize, &Network)| {
             let sources = layout.seats(panel).iter().flat_map(|seat| {
                 let member = seat.member.index();
-                let first = widths[..member].iter().sum::<usize>() + seat.start;
+                let first = starts[member] + seat.start;
                 (first..first + layout.embedding_width()).map(move |place| (member, place))
             });
             let (at, all, hidden) = (network.shape.ranges(), &network.weights, network.shape.hidden);
@@ -59,11 +63,16 @@ impl ApplicantLanes {
             values: layout.members().iter().map(|member| layout.sealed_levels(member).values()).collect(),
             heads: heads.iter().enumerate().map(head).collect(),
             row_bytes: widths.iter().sum(),
+            starts,
         }
     }
 
     pub fn row_bytes(&self) -> usize {
         self.row_bytes
+    }
+
+    pub fn start_of(&self, member: MemberId) -> usize {
+        self.starts[member.index()]
     }
 
     /// Room for any head's inputs.

@@ -82,7 +82,13 @@ impl Heads {
             (with_typical(MemberSet::EMPTY, application), with_typical(layout.members(), &[]));
         let of_field = |field| asked - with_typical(MemberSet::EMPTY, &with_median(application, field));
         let fields: Vec<_> = (0..application.len()).map(of_field).collect();
-        let of_member = |member| asked - with_typical(MemberSet::only(member), application);
+        let of_member = |member| {
+            if layout.sealed_levels(member).marks_no_record() && said(member, 0) == 0.0 {
+                // Having no record is the same news for everyone, whatever the bank would have forecast.
+                return with_typical(layout.members().without(member), &[]) - base;
+            }
+            asked - with_typical(MemberSet::only(member), application)
+        };
         let mut effects: Vec<_> = layout.members().iter().map(of_member).collect();
         let rest = asked - base - effects.iter().chain(&fields).sum::<f64>();
         effects[layout.bank().expect("an anchored layout has a bank").index()] += rest;

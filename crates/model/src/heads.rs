@@ -13,7 +13,7 @@ use charter::{Disclosure, Epsilon, MAX_MEMBERS, MemberId, Secret, Step, TopLayer
 use rayon::prelude::*;
 
 use crate::{
-    Layout, Plan, Schedule,
+    Layout, Levels, Plan, Schedule,
     alerts::{Alerts, Examined, OwnHead, Records},
     applicant_lanes::ApplicantLanes,
     embeddings::{Embeddings, Replies},
@@ -31,6 +31,7 @@ use crate::{
     slopes,
     sum_head::{self, GradientRounding},
     tensors::{Reader, WeightsError, Writer},
+    terms,
 };
 
 /// A guess at any lender's odds of default. The true odds would leak into the first gradients.
@@ -38,6 +39,7 @@ const FIRST_LOG_ODDS: f32 = -2.0;
 
 /// Only the heads of the anchored layer have a tensor of this name.
 const ANCHORED: &str = "anchored";
+const NO_RECORD: &str = "no_record";
 const BASE_LOG_ODDS: &str = "base_log_odds";
 const SLOPES: &str = "slopes";
 const TYPICAL: &str = "typical";
@@ -69,6 +71,8 @@ pub struct Heads {
     /// The same weights, arranged for scoring one applicant, and many.
     lanes: HeadLanes,
     applicant_lanes: ApplicantLanes,
+    /// For each member that has a [term](terms), what that is for a customer of whom it holds no record.
+    no_record: Vec<f32>,
     /// The log-odds of default among the refit's labels. No member has a hand in it.
     base_log_odds: f32,
     /// By member. They describe the heads that the towers trained through, and the refit leaves them alone.
@@ -90,6 +94,7 @@ impl Heads {
         Self {
             lanes,
             applicant_lanes: ApplicantLanes::new(&layout, &networks),
+            no_record: layout.members_with_terms().map(|_| 0.0).collect(),
             layout,
             starts: networks.clone(),
             networks,
@@ -148,6 +153,14 @@ impl Heads {
             if fields != median {
                 self.lanes.score(&value, &median, panels);
             }
+            self.add_bank_to_terms(|member| value(member, 0) != 0.0, panels);
+        }
+    }
+
+    /// Turns what the heads of terms have given into their panels' log-odds.
+    fn add_bank_to_terms(&self, holds: impl Fn(MemberId) -> bool, scores: &mut [f32]) {
+        for (panel, (member, no_record)) in (1..).zip(self.layout.members_with_terms().zip(&self.no_record)) {
+            scores[panel] = scores[0] + if holds(member) { scores[panel] } else { *no_record };
         }
     }
 
@@ -169,6 +182,11 @@ impl Heads {
                 };
                 let of_panel = lanes.score(panel, rows, fields, &mut room);
                 scores.chunks_exact_mut(width).zip(of_panel).for_each(|(row, score)| row[at] = score);
+            }
+        }
+        if !self.no_record.is_empty() {
+            for (row, scores) in contributions.chunks(lanes.row_bytes()).zip(scores.chunks_mut(width)) {
+                self.add_bank_to_terms(|member| row[lanes.start_of(member)] != Levels::NO_RECORD, scores);
             }
         }
     }
@@ -261,7 +279,16 @@ impl Heads {
             }
             refit.fit(panel, head, &self.layout.rises(self.layout.panels()[panel], applications.fields))
         };
-        let networks: Vec<_> = self.starts.par_iter().enumerate().map(fit).collect();
+        let (whole, of_terms) = self.starts.split_at(self.starts.len() - self.no_record.len());
+        let mut networks: Vec<_> = whole.par_iter().enumerate().map(fit).collect();
+        let bank = if of_terms.is_empty() { Vec::new() } else { refit.outputs(0, &networks[0]) };
+        let fit_term = |(at, start): (usize, &Network)| {
+            let mut head = start.with_more_inputs(fields.len());
+            let no_record = terms::fit(&refit, 1 + at, &mut head, &bank);
+            (head, no_record)
+        };
+        let (of_terms, no_record): (Vec<_>, _) = of_terms.par_iter().enumerate().map(fit_term).unzip();
+        networks.extend(of_terms);
         let describe = |(at, table): (_, &&[u8])| {
             let (layout, member) = (&self.layout, MemberId(at as u8));
             (slopes::typical(layout, member, table), OwnHead::fit(layout, member, table, true_labels))
@@ -269,7 +296,17 @@ impl Heads {
         let (typical, own_heads) = tables.par_iter().enumerate().map(describe).unzip();
         let lanes = HeadLanes::new(&self.layout, &networks);
         let applicant_lanes = ApplicantLanes::new(&self.layout, &networks);
-        Self { networks, lanes, applicant_lanes, base_log_odds, typical, own_heads, fields, ..self }
+        Self {
+            networks,
+            no_record,
+            lanes,
+            applicant_lanes,
+            base_log_odds,
+            typical,
+            own_heads,
+            fields,
+            ..self
+        }
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -281,6 +318,9 @@ impl Heads {
         writer.number(BASE_LOG_ODDS, self.base_log_odds);
         if self.layout.top_layer() == TopLayer::Anchored {
             writer.number(ANCHORED, 1f32);
+        }
+        if !self.no_record.is_empty() {
+            writer.vector(NO_RECORD, &self.no_record);
         }
         self.fields.write(&mut writer);
         for member in self.layout.members().iter() {
@@ -315,8 +355,13 @@ impl Heads {
         };
         let own_heads = layout.members().iter().map(|member| OwnHead::read(layout, member, &reader));
         let own_heads = own_heads.collect::<Result<_, _>>()?;
+        let no_record = match layout.members_with_terms().count() {
+            0 => Vec::new(),
+            terms => reader.vector(NO_RECORD, terms)?,
+        };
         Ok(Self {
             starts,
+            no_record,
             slopes: by_member(SLOPES)?,
             typical: by_member(TYPICAL)?,
             own_heads,

@@ -1,5 +1,3 @@
-use std::iter;
-
 use charter::{Charter, Disclosure, Learning, MemberId, MemberSet, Panel, TopLayer};
 
 use crate::{
@@ -9,14 +7,14 @@ use crate::{
     network::Shape,
 };
 
-/// How many levels a member rounds its values to: in training, and when they are sealed. Training can
+/// The levels that a member rounds its values to: in training, and when they are sealed. Training can
 /// do with fewer, because it dithers. `journal/disclosure.md` has the measurements.
-fn level_counts(charter: &Charter) -> [usize; 2] {
+fn member_levels(charter: &Charter) -> [Levels; 2] {
     match (charter.privacy.disclosure, charter.top_layer) {
-        (Disclosure::Scores, TopLayer::Panels) => [5, 15],
+        (Disclosure::Scores, TopLayer::Panels) => [5, 15].map(Levels::new),
         // One value this fine discloses half as much as the panels' seven. See `journal/anchored-layer.md`.
-        (Disclosure::Scores, TopLayer::Anchored) => [5, 31],
-        (Disclosure::Rich, _) => [5, 7],
+        (Disclosure::Scores, TopLayer::Anchored) => [Levels::new(5), Levels::marking_no_record(31)],
+        (Disclosure::Rich, _) => [5, 7].map(Levels::new),
     }
 }
 
@@ -60,8 +58,9 @@ impl Layout {
             learning.embedding_width = 1;
         }
         // The bank's own values never leave it, so it has nothing to gain by rounding them.
-        let counts = |member| if member == bank { [Levels::FINEST; 2] } else { level_counts(charter) };
-        let levels = everyone.iter().map(|member| counts(member).map(Levels::new)).collect();
+        let finest = || [Levels::FINEST; 2].map(Levels::new);
+        let levels =
+            everyone.iter().map(|it| if it == bank { finest() } else { member_levels(charter) }).collect();
         let top_layer = charter.top_layer;
         let mut plain = Self::new(top_layer.panels(everyone, bank), &learning);
         if top_layer == TopLayer::Anchored {
@@ -108,6 +107,11 @@ impl Layout {
 
     pub fn top_layer(&self) -> TopLayer {
         self.top_layer
+    }
+
+    /// The members whose panels' heads are [terms](crate::terms), in the order of those panels, which follow the bank's.
+    pub(crate) fn members_with_terms(&self) -> impl Iterator<Item = MemberId> {
+        self.members.iter().filter(|&member| self.sealed_levels(member).marks_no_record())
     }
 
     /// How many log-odds the heads give for one application: one for each panel. The anchored layer takes those at the
@@ -180,10 +184,13 @@ impl Layout {
     }
 
     /// For each input of a head that reads these fields, whether the risk must never fall as that input rises.
-    /// A score has a direction, and a `rich` value has none.
+    /// A score has a direction, and a `rich` value has none. Nor has a forecast, which is subtracted.
     pub(crate) fn rises(&self, panel: Panel, fields: &[String]) -> Vec<bool> {
-        let values = iter::repeat_n(self.disclosure == Disclosure::Scores, self.head_shape(panel).inputs);
-        values.chain(fields.iter().map(|field| self.rising_fields.contains(field))).collect()
+        let mut values = vec![self.disclosure == Disclosure::Scores; self.head_shape(panel).inputs];
+        if self.members_with_terms().any(|member| panel.contains(member)) {
+            values = panel.iter().chain(self.bank).map(|member| Some(member) != self.bank).collect();
+        }
+        values.into_iter().chain(fields.iter().map(|field| self.rising_fields.contains(field))).collect()
     }
 
     pub(crate) fn bank(&self) -> Option<MemberId> {

@@ -21,6 +21,7 @@ use crate::{
     rates::LearningRates,
     slopes, sum_head,
     tensors::{Reader, WeightsError, Writer},
+    terms::Forecast,
 };
 
 /// What a value of 1 from the bank adds to the log-odds. True labels earn a wider range than [`sum_head::GAIN`].
@@ -69,8 +70,9 @@ pub struct Retraining {
     schedule: Schedule,
     steps: Range<u64>,
     towers: TowerTraining,
-    /// One for each tower.
+    /// One of either for each tower, and the heads first.
     heads: Vec<LineHead>,
+    forecasts: Vec<Forecast>,
 }
 
 impl Retraining {
@@ -84,10 +86,14 @@ impl Retraining {
         secret: &Secret,
     ) -> Self {
         let bank = layout.bank().expect("a lesson is due only in a charter's layout");
-        let (plan, base) = (Plan::lesson(customers.len()), base_log_odds(&lesson.defaulted));
+        let (plan, base) =
+            (Plan::lesson(customers.len(), layout.top_layer()), base_log_odds(&lesson.defaulted));
         let typical = |(at, sent): (usize, &Vec<u8>)| slopes::typical(layout, MemberId(at as u8), sent);
         let typical: Vec<_> = lesson.embeddings.par_iter().enumerate().map(typical).collect();
-        let seated = (0..layout.panels().len()).filter(|&panel| layout.panels()[panel].contains(bank));
+        let forecast = |member: MemberId| Forecast::of(layout, member, &lesson.embeddings[member.index()]);
+        let forecasts: Vec<_> = layout.members_with_terms().map(forecast).collect();
+        let seated = (0..layout.panels().len() - forecasts.len())
+            .filter(|&panel| layout.panels()[panel].contains(bank));
         let head = |panel| {
             let others = layout.own_seats(panel).iter().filter(|seat| seat.member != bank);
             let others = others.map(|&seat| (seat, typical[seat.member.index()][seat.start]));
@@ -95,11 +101,12 @@ impl Retraining {
         };
         Self {
             heads: seated.collect::<Vec<_>>().into_par_iter().map(head).collect(),
+            forecasts,
             towers: TowerTraining::at_rates(
                 layout,
                 bank,
                 inputs,
-                (&plan, LearningRates::of_lesson(&plan, inputs)),
+                (&plan, LearningRates::of_lesson(&plan, inputs, layout.top_layer())),
                 secret,
             ),
             schedule: Schedule::new(&plan, seed, customers.iter().copied()),
@@ -114,13 +121,17 @@ impl Retraining {
         let positions = self.schedule.positions(Step(step));
         let customers: Vec<_> = positions.iter().map(|&at| self.customers[at as usize]).collect();
         let values = self.towers.forward(&customers, |range, out| fill(&positions[range], out));
-        let width = self.heads.len();
+        let width = self.heads.len() + self.forecasts.len();
         let learn = |(tower, head): (usize, &mut LineHead)| {
             head.learn(&positions, values[tower..].iter().step_by(width).copied().map(decode_embedding))
         };
         let by_tower: Vec<_> = self.heads.par_iter_mut().enumerate().map(learn).collect();
         let mut gradients = Vec::with_capacity(values.len());
-        (0..positions.len()).for_each(|row| gradients.extend(by_tower.iter().map(|tower| tower[row])));
+        for (row, values) in values.chunks(width).enumerate() {
+            gradients.extend(by_tower.iter().map(|tower| tower[row]));
+            let forecasts = self.forecasts.iter().zip(&values[self.heads.len()..]);
+            gradients.extend(forecasts.map(|(forecast, &own)| forecast.gradient(positions[row], own)));
+        }
         self.towers.backward(gradients.as_flattened());
         true
     }

@@ -6,10 +6,11 @@
 
 use crate::encoding::{decode_embedding, encode_embedding};
 
-/// An odd number of evenly spaced values from -1 to 1.
+/// An odd number of evenly spaced values from -1 to 1, or an even number and one more for a customer with no record.
 #[derive(Clone, Debug)]
 pub struct Levels {
     each_side: u8,
+    marks_no_record: bool,
     /// For every byte, the byte of the level that is nearest to it.
     nearest: [u8; 256],
 }
@@ -18,11 +19,29 @@ impl Levels {
     /// As many as a byte can hold.
     pub const FINEST: usize = 255;
 
+    /// No value is rounded to this byte by levels that mark who has no record.
+    pub const NO_RECORD: u8 = 0;
+
     /// # Panics
     /// Unless the count is odd, and from 3 to [`Self::FINEST`].
     pub fn new(count: usize) -> Self {
+        Self::of(count, false)
+    }
+
+    /// One of them is [`Self::NO_RECORD`]. The others are the middles of equal parts of -1 to 1.
+    pub(crate) fn marking_no_record(count: usize) -> Self {
+        let mut levels = Self::of(count, true);
+        levels.nearest[usize::from(Self::NO_RECORD)] = Self::NO_RECORD;
+        levels
+    }
+
+    pub(crate) fn marks_no_record(&self) -> bool {
+        self.marks_no_record
+    }
+
+    fn of(count: usize, marks_no_record: bool) -> Self {
         assert!(count % 2 == 1 && (3..=Self::FINEST).contains(&count));
-        let levels = Self { each_side: (count / 2) as u8, nearest: [0; 256] };
+        let levels = Self { each_side: (count / 2) as u8, marks_no_record, nearest: [0; 256] };
         Self {
             nearest: std::array::from_fn(|byte| levels.round(decode_embedding(byte as u8), 0.0)),
             ..levels
@@ -54,6 +73,11 @@ impl Levels {
     /// The byte to send for a value from -1 to 1. The dither is added first, in units of one level.
     #[inline(always)]
     pub(crate) fn round(&self, value: f32, dither: f32) -> u8 {
+        if self.marks_no_record {
+            let each_side = f32::from(self.each_side);
+            let below = (value * each_side + dither).floor().clamp(-each_side, each_side - 1.0);
+            return encode_embedding((below + 0.5) / each_side);
+        }
         self.byte(self.index_of(value, dither))
     }
 
@@ -82,6 +106,16 @@ mod tests {
                 assert!(moved <= 1.0 / (levels.count() - 1) as f32 + 0.005);
             }
         }
+    }
+
+    #[test]
+    fn only_no_record_is_read_as_no_record() {
+        let levels = Levels::marking_no_record(31);
+        let mut read: Vec<_> = (i8::MIN..=i8::MAX).map(|byte| levels.nearest(byte as u8) as i8).collect();
+        assert!(read.is_sorted() && read.iter().filter(|&&byte| byte == 0).count() == 1);
+        read.dedup();
+        assert!(read.len() == 31 && read.iter().all(|&byte| levels.nearest(byte as u8) == byte as u8));
+        assert_eq!([-1.0, -1e-9, 0.0, 1.0].map(|value| levels.round(value, 0.0) as i8), [-123, -4, 4, 123]);
     }
 
     #[test]

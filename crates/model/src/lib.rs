@@ -40,6 +40,7 @@ pub mod slopes;
 mod sum_head;
 mod sums;
 mod tensors;
+mod terms;
 mod towers;
 pub mod verdict;
 

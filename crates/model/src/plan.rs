@@ -3,13 +3,15 @@
 
 use std::ops::RangeInclusive;
 
-use charter::{Charter, Epsilon};
+use charter::{Charter, Epsilon, TopLayer};
 
 use crate::privacy::Noise;
 
 /// Small tables are read again until this many rows have been seen, but no more than `MAX_EPOCHS` times.
 const ENOUGH_SEEN: usize = 2_000_000;
 const MAX_EPOCHS: usize = 6;
+/// For the bank's towers under the anchored layer. Every risk rests on one of them, and its steps cost no round trip.
+const MAX_ANCHOR_EPOCHS: usize = 30;
 
 /// Every step costs a round trip, and more than this many gained little.
 const ENOUGH_STEPS: u64 = 1000;
@@ -75,8 +77,12 @@ impl Plan {
     }
 
     /// The plan for training the bank's towers again on as many.
-    pub(crate) fn lesson(rows: usize) -> Self {
-        Self::on_true_labels(rows, default_epochs(rows), ENOUGH_STEPS)
+    pub(crate) fn lesson(rows: usize, top_layer: TopLayer) -> Self {
+        let epochs = match top_layer {
+            TopLayer::Panels => default_epochs(rows),
+            TopLayer::Anchored => ENOUGH_SEEN.div_ceil(rows).min(MAX_ANCHOR_EPOCHS) as u32,
+        };
+        Self::on_true_labels(rows, epochs, ENOUGH_STEPS)
     }
 
     fn on_true_labels(rows: usize, epochs: u32, steps: u64) -> Self {

@@ -5,6 +5,8 @@
 //! set of constants serves from ten thousand rows to forty million, with or without label noise.
 //! `journal/learning-defaults.md` has the measurements behind them.
 
+use charter::TopLayer;
+
 use crate::Plan;
 
 const TOWER_RATE: f32 = 0.005;
@@ -30,6 +32,15 @@ const MAX_DECAY: f32 = 20.0;
 const SELECTION: f32 = 0.22;
 /// The share of that which some towers are held to.
 const MILD_SELECTION: f32 = 0.3;
+
+/// Under the usual prior a tower stays nearly straight, and on a few real columns that cost the anchored layer a third of
+/// all that pooling gains. So the prior on the bank's inputs eases once it has this many true labels for each.
+/// `journal/thin-files.md` has the measurements.
+const ROWS_PER_INPUT: f32 = 1000.0;
+/// No more labels than this count towards that, since on wide tables it only lost.
+const MAX_COUNTED_ROWS: usize = 32_000;
+/// The share of the usual prior that the rest of those towers' weights keep.
+const ANCHOR_DECAY: f32 = 0.2;
 
 /// Each of the pulls towards zero is per unit of learning rate.
 #[derive(Clone, Copy)]
@@ -79,8 +90,13 @@ impl LearningRates {
     }
 
     /// For the bank's towers on true labels. At the usual rate they underfit a small table.
-    pub fn of_lesson(plan: &Plan, inputs: usize) -> Self {
-        Self { peak_rate: LESSON_RATE, ..Self::of_anchored_towers(plan, inputs) }
+    pub fn of_lesson(plan: &Plan, inputs: usize, top_layer: TopLayer) -> Self {
+        let usual = Self { peak_rate: LESSON_RATE, ..Self::of_anchored_towers(plan, inputs) };
+        if top_layer == TopLayer::Panels {
+            return usual;
+        }
+        let share = (ROWS_PER_INPUT * inputs as f32 / plan.rows.min(MAX_COUNTED_ROWS) as f32).min(1.0);
+        Self { input_decay: share * usual.input_decay, decay: ANCHOR_DECAY * usual.decay, ..usual }
     }
 
     /// For a straight line, whose weights are all biases.

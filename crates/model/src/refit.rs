@@ -20,12 +20,12 @@ use crate::{
 
 /// The second stage's priors, as standard deviations: of the log-odds that one deviation of an input adds, of the
 /// factor on the network's output, and of the intercept. `journal/monotone-heads.md` has the measurements.
-const INPUT_PRIOR: f64 = 0.13;
+pub const INPUT_PRIOR: f64 = 0.13;
 const FACTOR_PRIOR: f64 = 0.1;
 const INTERCEPT_PRIOR: f64 = 2.0;
 
 /// An input that varies less is treated as if it varied this much, or a few rows could give it a huge weight.
-const MIN_DEVIATION: f64 = 0.02;
+pub const MIN_DEVIATION: f64 = 0.02;
 
 /// What every panel's refit has in common. No member has a hand in any of it but the embeddings.
 pub struct Refit<'a> {
@@ -44,6 +44,16 @@ impl Refit<'_> {
         set_last_unit(&mut head, &vec![0.0; rises.len()], 0.0);
         let head = self.descend(panel, head, rises);
         self.calibrate(panel, head, rises)
+    }
+
+    /// A head's log-odds for each row.
+    pub fn outputs(&self, panel: usize, head: &Network) -> Vec<f32> {
+        let (mut block, mut outputs) = (Block::default(), Vec::new());
+        for rows in cut(self.defaulted.len(), BLOCK_ROWS) {
+            head.forward(&mut block, rows.len(), |inputs| self.embeddings.gather(panel, rows, inputs));
+            outputs.extend(block.outputs.iter());
+        }
+        outputs
     }
 
     fn descend(&self, panel: usize, head: Network, rises: &[bool]) -> Network {
@@ -109,7 +119,7 @@ impl Refit<'_> {
 
 /// Makes the head's last unit a straight line. Inputs lie between -1 and 1, so a large enough bias keeps the
 /// unit from ever bending. Returns that bias. A unit that is all zeros gets no gradient, and stays so.
-fn set_last_unit(head: &mut Network, from_inputs: &[f32], to_output: f32) -> f32 {
+pub fn set_last_unit(head: &mut Network, from_inputs: &[f32], to_output: f32) -> f32 {
     let (at, units) = (head.shape.ranges(), head.shape.hidden);
     for (weights, &weight) in head.weights[at.hidden_weight].chunks_exact_mut(units).zip(from_inputs) {
         weights[units - 1] = weight;

@@ -9,7 +9,7 @@ use charter::{MemberId, Panel, TopLayer};
 use rayon::prelude::*;
 
 use crate::{
-    Layout,
+    Layout, Levels,
     encoding::{decode_embedding, encode_embedding},
     rng::SeededRng,
     sum_head,
@@ -64,16 +64,20 @@ pub(crate) fn measure(
         .collect()
 }
 
-/// The mean of each of a member's values, as the heads read them.
+/// The mean of each of a member's values, as the heads read them. A mark for no record is no value.
 pub(crate) fn typical(layout: &Layout, member: MemberId, embeddings: &[u8]) -> Vec<f32> {
     let (levels, mut sums) = (layout.sealed_levels(member), vec![0.0; layout.embedding_bytes(member)]);
-    for row in embeddings.chunks_exact(sums.len()) {
+    let is_value = |row: &&[u8]| !levels.marks_no_record() || row[0] != Levels::NO_RECORD;
+    let rows = embeddings.chunks_exact(sums.len()).filter(is_value);
+    for row in rows.clone() {
         for (sum, &byte) in sums.iter_mut().zip(row) {
             *sum += f64::from(decode_embedding(levels.nearest(byte)));
         }
     }
-    let rows = embeddings.len() / sums.len();
-    sums.into_iter().map(|sum| (sum / rows as f64) as f32).collect()
+    let rows = rows.count().max(1);
+    // A mean of exactly 0 would be read as that mark.
+    let unmarked = |mean| if mean == 0.0 && levels.marks_no_record() { f32::MIN_POSITIVE } else { mean };
+    sums.into_iter().map(|sum| unmarked((sum / rows as f64) as f32)).collect()
 }
 
 /// How far some embeddings push the log-odds on average, beside typical ones.

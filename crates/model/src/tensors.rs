@@ -23,6 +23,8 @@
 //! `start.00` and so on are what a refit begins from, and play no part in a risk.
 //!
 //! Under the anchored layer, the `x` of each head but the first goes on with the values of the bank's first tower.
+//! With `scores`, those heads give [terms](crate::terms), and `no_record` has each one's for a value of 0. A member sends that
+//! just when its inputs are its towers' `blank`, and otherwise the middle of one of 30 equal parts of -1 to 1.
 //! With application fields, a head's `x` ends with each field's rank among the `application.*.quantiles`.
 
 use bytemuck::{Pod, cast_slice, pod_read_unaligned};

@@ -19,6 +19,7 @@ use crate::{
 };
 
 const PREFIX: &str = "towers";
+const BLANK: &str = "blank";
 const SALT: &str = "salt";
 
 /// A keyed hash of everything that the bank has had these towers learn from, which is stored beside them.
@@ -40,6 +41,8 @@ pub struct Towers {
     network: Network,
     sealed_levels: Levels,
     salt: Salt,
+    /// The inputs of a customer with no record, if the sealed levels have a mark for one.
+    blank: Option<Vec<Input>>,
 }
 
 impl Towers {
@@ -55,15 +58,29 @@ impl Towers {
         let blocks = embeddings.par_chunks_mut(BLOCK_ROWS * width).enumerate();
         let undithered = vec![0.0; rows.min(BLOCK_ROWS) * width];
         blocks.for_each_init(Block::default, |block, (index, out)| {
-            towers.embed(block, index, &fill, (&self.sealed_levels, &undithered), out)
+            towers.embed(block, index, &fill, (&self.sealed_levels, &undithered), out);
+            let Some(blank) = &self.blank else { return };
+            for (row, out) in out.chunks_mut(width).enumerate() {
+                if block.inputs[row * blank.len()..].starts_with(blank) {
+                    out.fill(Levels::NO_RECORD);
+                }
+            }
         });
         embeddings
+    }
+
+    /// The same towers, which know a customer with no record by the inputs that `fill` writes.
+    #[must_use]
+    pub fn with_blank(self, fill: impl FnOnce(&mut [Input])) -> Self {
+        let mut inputs = vec![Input::ZERO; self.inputs()];
+        fill(&mut inputs);
+        Self { blank: self.sealed_levels.marks_no_record().then_some(inputs), ..self }
     }
 
     /// The same towers with as many levels as a byte can hold, for values that never leave their member.
     #[must_use]
     pub fn unrounded(self) -> Self {
-        Self { sealed_levels: Levels::new(Levels::FINEST), ..self }
+        Self { sealed_levels: Levels::new(Levels::FINEST), blank: None, ..self }
     }
 
     /// The same weights under a digest that is new for each nonce, and so does not show whether they have changed.
@@ -76,6 +93,9 @@ impl Towers {
         let mut writer = Writer::default();
         writer.weights(PREFIX, self.network.shape, &self.network.weights);
         writer.vector(SALT, &self.salt);
+        if let Some(blank) = &self.blank {
+            writer.vector(BLANK, &Vec::from_iter(blank.iter().map(|input| i16::from(input.0))));
+        }
         writer.finish()
     }
 
@@ -83,7 +103,14 @@ impl Towers {
         let reader = Reader::new(bytes)?;
         let shape = layout.towers_shape(member, reader.inputs(PREFIX)?);
         let network = Network { shape, weights: reader.weights(PREFIX, shape)? };
-        Ok(Self { network, sealed_levels: layout.sealed_levels(member).clone(), salt: read_salt(&reader)? })
+        let blank = (reader.count_under(BLANK) > 0).then(|| reader.vector::<i16>(BLANK, shape.inputs));
+        let blank = blank.transpose()?.map(|it| it.into_iter().map(|steps| Input(steps as i8)).collect());
+        Ok(Self {
+            network,
+            sealed_levels: layout.sealed_levels(member).clone(),
+            salt: read_salt(&reader)?,
+            blank,
+        })
     }
 }
 
@@ -220,6 +247,7 @@ impl TowerTraining {
             network: self.learner.network.clone(),
             sealed_levels: self.sealed_levels.clone(),
             salt: self.salt,
+            blank: None,
         }
     }
 }

@@ -170,6 +170,11 @@ impl Preprocessing {
         move |cells, inputs| layout.decode(cells, inputs)
     }
 
+    /// Writes the inputs of a customer of whom the member holds no record.
+    pub fn decode_blank(&self, inputs: &mut [Input]) {
+        self.decoder()(&vec![MISSING; self.columns.len()], inputs);
+    }
+
     /// The cells of a row with a number for each column, where NaN is null. It is short if there are too few.
     pub fn bin_numbers(&self, row: &[f64]) -> Vec<u8> {
         let cell = |(column, &number): (&Column, &f64)| match &column.bins {

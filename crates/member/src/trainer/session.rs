@@ -10,7 +10,7 @@ use cluster::{
     store::{Store, unless_lost},
 };
 use commit::Ingested;
-use data::{Labelled, MISSING, Preprocessing, Profile, Roster, Table};
+use data::{Labelled, Preprocessing, Profile, Roster, Table};
 use model::{Layout, Plan, Schedule, TowerTraining, Towers, alerts::Records};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -233,8 +233,10 @@ impl Session {
         last: (Step, Digest),
         default_rate: f64,
     ) -> Result<Digest, TrainerError> {
-        let towers = self.freeze(self.learner(Some(last)).await?.towers()).await?;
-        let (labels, epsilon) = (self.material()?.labelled.count(), self.charter().privacy.label_epsilon);
+        let (towers, material) = (self.learner(Some(last)).await?.towers(), self.material()?);
+        let towers =
+            self.freeze(towers.with_blank(|inputs| material.preprocessing.decode_blank(inputs))).await?;
+        let (labels, epsilon) = (material.labelled.count(), self.charter().privacy.label_epsilon);
         self.note_precision(towers, labels, default_rate, epsilon).await?;
         if let Some(allowance) = self.allowance()? {
             allowance.end(towers).await?;
@@ -274,9 +276,7 @@ impl Session {
     /// The frozen embedding of a customer of whom this member holds no record.
     pub fn blank(&self) -> Result<Bytes, TrainerError> {
         let (material, (_, towers)) = (self.material()?, self.frozen()?);
-        let nulls = vec![MISSING; material.preprocessing.columns().len()];
-        let decode = material.preprocessing.decoder();
-        Ok(towers.embed(1, |_, inputs| decode(&nulls, inputs)).into())
+        Ok(towers.embed(1, |_, inputs| material.preprocessing.decode_blank(inputs)).into())
     }
 
     /// The frozen embeddings of these rows of the history, or else of the refit's rows.

@@ -1,7 +1,7 @@
 //! What a lender may say of refitted heads: which way the risk moves, and that it reads as a probability.
 
 use charter::{Charter, Disclosure, MemberId, TopLayer};
-use model::{Applications, Heads, Layer, Layout, Outcomes, WeightsError, slopes, verdict::PanelRule};
+use model::{Applications, Heads, Layer, Layout, Levels, Outcomes, WeightsError, slopes, verdict::PanelRule};
 
 use crate::{MODES, charter_of, noise, slices};
 
@@ -213,7 +213,10 @@ fn the_anchored_layer_keeps_a_larger_loan_riskier_and_its_drivers_agree_with_the
                 let level = heads.layout().sealed_levels(member).nearest(said[member.index()][0]);
                 let own = slopes::push(heads.slopes(member), heads.typical(member), &[level]);
                 assert!(
-                    driver.abs() <= 0.7 && (disclosure == Disclosure::Rich || driver * f64::from(own) >= 0.0)
+                    driver.abs() <= 0.7
+                        && (disclosure == Disclosure::Rich
+                            || level == Levels::NO_RECORD
+                            || driver * f64::from(own) >= 0.0)
                 );
             }
         }

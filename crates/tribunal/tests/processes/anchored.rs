@@ -137,6 +137,16 @@ async fn members_that_hold_few_customers_leave_few_applicants_referred() {
         assert!(20 * referred <= answers.len(), "{referred} were referred among {members} members");
         consortium.passes_the_checker().await;
 
+        if disclosure != RICH {
+            // Having no record is the same news for everyone, whatever the bank knows of them.
+            let unknown =
+                consortium.world.roster().zip(&answers).filter(|&(at, _)| !consortium.world.holds(1, at));
+            let news = |panels: &[_]| logit(panels[1]) - logit(panels[0]);
+            let risks = |it: &Answer| Vec::from_iter(it.panels.iter().flatten().map(|panel| panel.risk));
+            let news = Vec::from_iter(unknown.map(|(_, it)| news(&risks(it))));
+            assert!(news.len() > 100 && news.iter().all(|it| (it - news[0]).abs() < 1e-5), "{news:?}");
+        }
+
         let by_holders = consortium.json::<Report>(&["report"]).await.figures.unwrap().by_holders;
         let mean: f64 = by_holders.iter().map(|it| f64::from(it.holders) * it.share).sum();
         assert!((mean - 1.0 - 0.425 * (members - 1) as f64).abs() < 0.3, "{by_holders:?}");

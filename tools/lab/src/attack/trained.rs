@@ -126,6 +126,7 @@ impl<'a> Trained<'a> {
         let rows = scene.rows();
         let embed = |member: MemberId, towers: Towers| {
             let table = &scene.tables[member.index()];
+            let towers = towers.with_blank(|inputs| table.decode_blank(inputs));
             let bytes = towers.embed(rows.len(), |at, out| table.decode(&rows[at], out));
             let holds = rows.iter().map(|&row| table.has_record(row)).collect();
             Seal { member, sheet: Sheet { width: layout.embedding_bytes(member), bytes }, holds }
