@@ -2,8 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use client::{Answer, Application, Prediction};
+use client::{Action, Alert, AlertKind, Answer, Application, Prediction};
+use control::reports::Report;
+use data::synth;
 use load::Line;
+use local::Records;
 use serde_json::{Value, json, value::to_raw_value};
 
 use crate::{anchored::ANCHORED, support::*};
@@ -120,4 +123,78 @@ async fn the_panels_decide_at_the_cutoff_that_a_request_names() -> anyhow::Resul
 #[tokio::test]
 async fn the_anchored_layer_decides_at_the_cutoff_that_a_request_names() -> anyhow::Result<()> {
     decides_at_the_named_cutoff(ANCHORED).await
+}
+
+/// The customers name each of these cut-offs in turn.
+async fn decided_at(consortium: &Consortium, cutoffs: &[Option<f64>]) -> Vec<Answer> {
+    let named = |(customer, &cutoff)| Application { cutoff, ..Application::new(customer, true) };
+    let applications = consortium.customers().into_iter().zip(cutoffs.iter().cycle()).map(named);
+    consortium.client().decide_all(&Vec::from_iter(applications)).await.unwrap()
+}
+
+#[tokio::test]
+async fn the_swap_set_tries_each_application_at_the_cutoff_that_it_named() {
+    let terms = [ANCHORED, RANGE, "policy.flagged = 'offer'", "gates = { max_changed_actions = 1.0 }"];
+    let consortium = Consortium::under(synth::Settings { members: 3, ..small_world() }, &terms).await;
+    consortium.train().await;
+    let cutoffs = [Some(0.05), None, Some(0.3)];
+    let before = decided_at(&consortium, &cutoffs).await;
+    let log = consortium.cluster.dir.join("log.parquet");
+    eventually("the decisions are in the store", async || {
+        consortium.command(&["decisions", "--out", text(&log)]).await.status.success()
+            && Records::read(&log).is_ok_and(|rows| rows.customers().unwrap().len() == before.len())
+    })
+    .await;
+
+    // Each customer gets the bank's row of the next.
+    let (customers, file) = (consortium.customers(), consortium.file("bank"));
+    let pairs = customers.iter().copied().zip(customers.iter().copied().cycle().skip(1));
+    Records::read(&file).unwrap().borrowed(pairs).unwrap().write(&file).unwrap();
+    success(consortium.command(&["refresh", "--accept-data-change", "bank"]).await);
+
+    let swap_set = consortium.json::<Report>(&["report"]).await.swap_set.unwrap();
+    let swaps = swap_set.swaps.iter().map(|it| ((json!(it.from), json!(it.to)), it.applications));
+    let after = decided_at(&consortium, &cutoffs).await;
+    let changed = Vec::from_iter(before.iter().zip(&after).filter(|(a, b)| a.action != b.action));
+    for (swap, applications) in swaps {
+        let served = changed.iter().filter(|(a, b)| (json!(a.action), json!(b.action)) == swap);
+        assert_eq!(served.count(), applications, "{swap:?}");
+    }
+    assert_eq!((swap_set.applications, swap_set.better + swap_set.worse), (before.len(), changed.len()));
+    // The charter's cut-off would have left these alone.
+    let is_safe = |it: &Answer| it.alerts.is_empty() && it.risk_bounds.unwrap()[1] <= 0.12;
+    assert!(changed.iter().any(|(a, b)| is_safe(a) && is_safe(b)));
+}
+
+/// A crowd's leaps are excused for customers who would be approved anyway, which none is below the default rate.
+#[tokio::test]
+async fn a_replay_is_alerted_if_it_could_matter_at_the_lowest_cutoff_that_a_request_may_name() {
+    let replayed_under = async |range: &str, lowest: f64| {
+        let world = synth::Settings { members: 3, absent: 0.0, ..small_world() };
+        let consortium = Consortium::under(world, &[ANCHORED, range, "privacy.label_epsilon = 4"]).await;
+        consortium.train().await;
+        let pull =
+            |it: &Answer| it.drivers.iter().flatten().find(|it| it.member == "insurer").unwrap().log_odds;
+        let honest = decided_at(&consortium, &[None]).await;
+        let donor = honest.iter().min_by(|a, b| pull(a).total_cmp(&pull(b))).unwrap();
+        let (donor, file) = (donor.customer_id.parse().unwrap(), consortium.file("insurer"));
+        let pairs =
+            (0..).zip(consortium.customers()).map(|(at, it)| (it, if at % 2 == 0 { donor } else { it }));
+        Records::read(&file).unwrap().borrowed(pairs).unwrap().write(&file).unwrap();
+        success(consortium.command(&["refresh", "--accept-data-change", "insurer"]).await);
+
+        let mut alerted = BTreeSet::new();
+        for cutoff in [Some(lowest), None, Some(0.3)] {
+            let mut answers = decided_at(&consortium, &[cutoff]).await;
+            answers.retain(|it| it.alerts.contains(&Alert::at("insurer", AlertKind::Replay)));
+            assert!(answers.iter().all(|it| it.action == Action::Refer));
+            alerted.insert(BTreeSet::from_iter(answers.into_iter().map(|it| it.customer_id)));
+        }
+        assert_eq!(alerted.len(), 1, "the alerts depend on the request");
+        alerted.pop_first().unwrap()
+    };
+    let above_the_rate = replayed_under("policy.cutoff_range = [0.12, 0.3]", 0.12).await;
+    let below_it = replayed_under(RANGE, 0.05).await;
+    assert!(!above_the_rate.is_empty() && below_it.is_superset(&above_the_rate));
+    assert!(below_it.len() > above_the_rate.len(), "{} in both", below_it.len());
 }
