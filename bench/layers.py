@@ -1,10 +1,13 @@
 """Both top layers on running clusters, beside LightGBM on the bank's columns and on pooled data.
 
     pip install lightgbm scikit-learn pandas pyarrow requests
-    python bench/layers.py DATA... [--program target/release/tribunal] [--folds 3] [--set FIELD=VALUE]...
+    python bench/layers.py DATA... [--program target/release/tribunal] [--folds 3] [--holding 0.7 0.15] [--set FIELD=VALUE]...
 
 DATA has one Parquet file for each member. Each fold hides a quarter of the labels from everything, and is judged on them.
+Past four, the folds are dealt anew. `--holding` drops rows at random in each fold, until the other members hold from the
+first share of their rows down to the second.
 
+    gain, low, high    the percentage of pooled LightGBM's gain in AUC over the bank alone, and its 90% interval over customers
     holds 1, holds 2   the share of predictions that so many members could not flip, when 80% are approved
     referred           the share with an alert
     profit, liar, pair under `offer`, where pooled LightGBM is 100: with no liar, with the worst one, and the worst two
@@ -17,7 +20,6 @@ import argparse
 import json
 import subprocess
 import tempfile
-from collections.abc import Iterator
 from itertools import combinations
 from pathlib import Path
 from typing import Any
@@ -67,16 +69,15 @@ def boosted(table: pd.DataFrame, labels: np.ndarray, hidden: np.ndarray) -> np.n
     return np.asarray(lightgbm.train(settings, known, 2000, [held]).predict(table[hidden], raw_score=True))
 
 
-def served(data: Path, hidden: np.ndarray, terms: list[str], program: Path, seed: int) -> list[dict[str, Any]]:
+def served(tables: dict[str, pa.Table], hidden: np.ndarray, terms: list[str], program: Path, seed: int) -> list[dict[str, Any]]:
     """The hidden customers' answers, from a cluster that has trained on the others."""
-    bank = pq.read_table(data / "bank.parquet")
+    bank = tables["bank"]
     with tempfile.TemporaryDirectory() as scratch:
         folder, cluster = Path(scratch, "data"), Path(scratch, "cluster")
         folder.mkdir()
-        for file in set(data.glob("*.parquet")) - {data / "bank.parquet"}:
-            (folder / file.name).symlink_to(file.resolve())
         labels = pa.array(bank["default"].to_numpy(), mask=hidden)
-        pq.write_table(bank.drop_columns("default").append_column("default", labels), folder / "bank.parquet")
+        for member, table in (tables | {"bank": bank.drop_columns("default").append_column("default", labels)}).items():
+            pq.write_table(table, folder / f"{member}.parquet")
 
         def tribunal(*arguments: str) -> None:
             subprocess.run([program, *arguments, "--dir", cluster], check=True, capture_output=True)
@@ -119,35 +120,61 @@ def judge(layer: str, answers: list[dict[str, Any]], labels: np.ndarray, pooled:
     return figures
 
 
-def measure(data: Path, options: argparse.Namespace) -> Iterator[dict[str, Any]]:
-    bank = pd.read_parquet(data / "bank.parquet").set_index("customer_id")
+def gain(labels: np.ndarray, folds: list[tuple[np.ndarray, list[np.ndarray]]]) -> dict[str, float]:
+    """Each fold has its hidden customers, and their scores by the bank alone, by the layer and by pooled data."""
+
+    def share(weights: np.ndarray) -> float:
+        aucs = [[roc_auc_score(labels[rows], it, sample_weight=weights[rows]) for it in scores] for rows, scores in folds]
+        alone, layer, pooled = np.mean(aucs, axis=0)
+        return float(100 * (layer - alone) / (pooled - alone))
+
+    resampled = [share(np.random.default_rng(seed).poisson(1, len(labels))) for seed in range(200)]
+    return dict(zip(["gain", "low", "high"], [share(np.ones(len(labels))), *np.quantile(resampled, [0.05, 0.95])]))
+
+
+def thinned(tables: dict[str, pa.Table], most: float, least: float, fold: int) -> dict[str, pa.Table]:
+    """The members take turns at each share."""
+    others, coins = sorted(set(tables) - {"bank"}), np.random.default_rng(1000 + fold)
+    shares = np.roll(np.linspace(most, least, len(others)), fold + fold // 4)
+    return tables | {it: tables[it].filter(coins.random(len(tables[it])) < share) for it, share in zip(others, shares)}
+
+
+def measure(data: Path, options: argparse.Namespace) -> pd.DataFrame:
+    whole = {file.stem: pq.read_table(file) for file in sorted(data.glob("*.parquet"))}
+    bank = whole["bank"].to_pandas().set_index("customer_id")
     labels = bank.pop("default").to_numpy(int)
-    files = sorted(set(data.glob("*.parquet")) - {data / "bank.parquet"})
-    others = [pd.read_parquet(file).set_index("customer_id").reindex(bank.index) for file in files]
-    table = pd.concat([bank, *others], axis=1, ignore_index=True)
-    table = table.astype({it: "float32" if pd.api.types.is_numeric_dtype(table[it]) else "category" for it in table})
-    cutoff = 1.5 * labels.mean()
+    cutoff, lines = 1.5 * labels.mean(), []
+    scores: dict[str, list[tuple[np.ndarray, list[np.ndarray]]]] = {layer: [] for layer in options.layers}
     for fold in range(options.folds):
-        hidden = bank.index.argsort().argsort() % 4 == fold
+        tables = thinned(whole, options.holding[0], options.holding[1], fold)
+        others = [it.to_pandas().set_index("customer_id").reindex(bank.index) for name, it in tables.items() if name != "bank"]
+        table = pd.concat([bank, *others], axis=1, ignore_index=True)
+        table = table.astype({it: "float32" if pd.api.types.is_numeric_dtype(table[it]) else "category" for it in table})
+        order = bank.index.argsort().argsort() if fold < 4 else np.random.default_rng(fold // 4).permutation(len(bank))
+        hidden = order % 4 == fold % 4
         pooled, alone = (boosted(it, labels, hidden) for it in (table, table.iloc[:, : bank.shape[1]]))
-        yield {"model": "the bank alone", "AUC": roc_auc_score(labels[hidden], alone)}
+        lines.append({"model": "the bank alone", "AUC": roc_auc_score(labels[hidden], alone)})
         for layer in options.layers:
             terms = [f"top_layer='{layer}'", f"cutoff={cutoff}", *options.set]
-            answers = served(data, hidden, terms, options.program, fold)
-            yield {"model": layer} | judge(layer, answers, labels[hidden], pooled, cutoff)
-        yield {"model": "pooled", "AUC": roc_auc_score(labels[hidden], pooled)}
+            answers = served(tables, hidden, terms, options.program, fold)
+            lines.append({"model": layer} | judge(layer, answers, labels[hidden], pooled, cutoff))
+            scores[layer].append((hidden, [alone, np.array([it["risk"] for it in answers]), pooled]))
+        lines.append({"model": "pooled", "AUC": roc_auc_score(labels[hidden], pooled)})
+    gains = pd.DataFrame({layer: gain(labels, folds) for layer, folds in scores.items()})
+    return pd.DataFrame(lines).groupby("model", sort=False).mean().join(gains.T)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("data", type=Path, nargs="+")
     parser.add_argument("--program", type=Path, default="target/release/tribunal")
-    parser.add_argument("--folds", type=int, choices=range(1, 5), default=3)
+    parser.add_argument("--folds", type=int, default=3)
+    parser.add_argument("--holding", type=float, nargs=2, default=[1, 1], metavar=("MOST", "LEAST"))
     parser.add_argument("--layers", nargs="+", choices=list(RULES), default=list(RULES))
     parser.add_argument("--set", action="append", default=[], metavar="FIELD=VALUE")
     options = parser.parse_args()
     for data in options.data:
-        means = pd.DataFrame(measure(data, options)).groupby("model", sort=False).mean()
+        means = measure(data, options)
         print(f"\n{data.name}\n{means.round(dict.fromkeys(means, 1) | {'AUC': 4}).to_string(na_rep='-')}", flush=True)
 
 
