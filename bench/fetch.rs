@@ -39,7 +39,7 @@ async fn main() -> Result<()> {
         let began = Instant::now();
         let get = |name: &String| {
             let (store, name) = (store.clone(), name.clone());
-            async { tokio::spawn(async move { store.get(&name).await }).await? .context("the store failed") }
+            async { tokio::spawn(async move { store.get(&name).await }).await?.context("the store failed") }
         };
         let sum = async |sum, file: Option<bytes::Bytes>| Ok(sum + file.unwrap_or_default().len());
         let bytes = stream::iter(&names).map(get).buffer_unordered(16).try_fold(0, sum).await?;

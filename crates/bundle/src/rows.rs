@@ -36,7 +36,7 @@ impl SealedRows {
         let digest = subject.seal(manifest).ok_or(BundleError::Misshapen("seals"))?.embeddings;
         let folder = crate::folder(manifest.contents.run);
         let rows = match source.stored(&folder, digest).await? {
-            Stored::Sharded(index) => Self::of_shards(&index, &Box::pin(source.join(&folder, &index)).await?),
+            Stored::Sharded(index) => Self::of_shards(&index, &source.join(&folder, &index).await?),
             Stored::Whole(file) => Self::of_release_4(&file),
         };
         let what = if subject.member().is_some() { "embeddings" } else { "alerts" };

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use crate::{
     in_background,
     metrics::ERRORS,
+    shards::Turns,
     store::{
         Store, StoreError,
         folder::{Durability, Folder},
@@ -37,6 +38,7 @@ pub struct Cache {
     /// When the disk last failed to open a file in time.
     hung_at: Arc<Mutex<Option<Instant>>>,
     is_resident: bool,
+    turns: Arc<Turns>,
 }
 
 /// An object that is to be read from the disk as it is needed.
@@ -53,7 +55,7 @@ impl Cache {
         let disk = Folder::open(dir, Durability::Unsynced).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot keep a cache at {}: {error}", dir.display()))
         })?;
-        Ok(Self { disk, store, hung_at: Arc::default(), is_resident: false })
+        Ok(Self { disk, store, hung_at: Arc::default(), is_resident: false, turns: Arc::default() })
     }
 
     pub fn store(&self) -> &Store {
@@ -61,9 +63,22 @@ impl Cache {
     }
 
     /// The same cache, which joins shards in memory however large they are, so that no read waits for the disk.
+    /// It fetches large objects at low priority, and its store's connections should serve nothing else.
     #[must_use]
     pub fn resident(&self) -> Self {
         Self { is_resident: true, ..self.clone() }
+    }
+
+    pub(crate) fn is_resident(&self) -> bool {
+        self.is_resident
+    }
+
+    pub(crate) fn turns(&self) -> Arc<Turns> {
+        self.turns.clone()
+    }
+
+    pub(crate) fn dir(&self) -> &Path {
+        self.disk.root()
     }
 
     pub(crate) fn spill_dir(&self) -> Option<PathBuf> {
@@ -104,28 +119,33 @@ impl Cache {
     /// The object in memory of its own, which no eviction of pages and no later damage to the disk can
     /// touch. The work gives way to other threads, and a disk that fails or has hung costs only the copy on it.
     pub async fn load_resident(&self, folder: &str, digest: Digest) -> Result<Bytes, StoreError> {
-        let (name, disk) = (name_by_digest(folder, digest)?, self.disk.paced());
-        let found = self.unless_hung(disk.run(&name, Folder::file)).await;
-        let is_hung = found.is_none();
-        match found {
-            None | Some(Ok(None)) => {}
-            Some(file) => {
-                match in_background(move || read_if_intact(&file?.ok_or(io::ErrorKind::NotFound)?, digest))
-                    .await
-                {
-                    Ok(bytes) => return Ok(bytes),
-                    Err(error) => tracing::warn!("fetching {name} again: {error}"),
-                }
+        let name = name_by_digest(folder, digest)?;
+        if let Some(file) = self.copy_of(&name).await {
+            match in_background(move || read_if_intact(&file, digest)).await {
+                Ok(bytes) => return Ok(bytes),
+                Err(error) => tracing::warn!("fetching {name} again: {error}"),
             }
         }
         let fetched = self.store.load(folder, digest).await?;
         let bytes = in_background(move || Resident::read(&fetched[..], fetched.len())).await;
         let bytes = bytes.map_err(|error| self.disk_error(&name, &error))?;
-        let copy = bytes.clone();
-        if !is_hung && let Err(error) = disk.run(&name, move |disk, name| disk.put(name, &copy)).await {
-            tracing::warn!("{}", self.disk_error(&name, &error));
-        }
+        self.keep_copy(&name, bytes.clone()).await;
         Ok(bytes)
+    }
+
+    /// The file on the disk, unchecked, unless the disk fails or has hung.
+    pub(crate) async fn copy_of(&self, name: &str) -> Option<File> {
+        let found = self.unless_hung(self.disk.run(name, Folder::file)).await?;
+        found.inspect_err(|error| tracing::warn!("fetching {name} again: {error}")).ok()?
+    }
+
+    /// Returns whether the disk took it.
+    pub(crate) async fn keep_copy(&self, name: &str, bytes: Bytes) -> bool {
+        if self.is_hung() {
+            return false;
+        }
+        let kept = self.disk.paced().run(name, move |disk, name| disk.put(name, &bytes)).await;
+        kept.inspect_err(|error| tracing::warn!("{}", self.disk_error(name, error))).is_ok()
     }
 
     /// Saves to the store, and keeps a copy if the disk will take it.

@@ -1,6 +1,12 @@
-use std::panic::AssertUnwindSafe;
+use std::{panic::AssertUnwindSafe, sync::LazyLock};
 
 use futures::FutureExt;
+use tokio::{
+    runtime::{Builder, Runtime},
+    task::JoinError,
+};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
 
 /// What a process returns when its main thread panics.
 const PANICKED: i32 = 101;
@@ -16,7 +22,11 @@ pub async fn vital<T>(task: impl Future<Output = T>) -> T {
 
 /// Runs work that waits on a disk, or computes for long, away from the threads that serve sockets.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
+    outcome(tokio::task::spawn_blocking(work)).await
+}
+
+async fn outcome<T>(task: impl Future<Output = Result<T, JoinError>>) -> T {
+    match task.await.map_err(JoinError::try_into_panic) {
         Ok(result) => result,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         // The runtime is shutting down, and is about to drop the caller too.
@@ -34,10 +44,31 @@ pub async fn in_background<T: Send + 'static>(work: impl FnOnce() -> T + Send + 
     blocking(|| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))).await
 }
 
+/// The same for a task, with the connections that it opens and the work that it hands to [`blocking`].
+pub(crate) async fn giving_way<T: Send + 'static>(task: impl Future<Output = T> + Send + 'static) -> T {
+    /// They mostly move bytes off sockets.
+    const MAX_THREADS: usize = 4;
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
+        let mut builder = Builder::new_multi_thread();
+        builder
+            .worker_threads(threads)
+            .on_thread_start(give_way)
+            .enable_all()
+            .build()
+            .expect("threads can be started")
+    });
+    outcome(AbortOnDropHandle::new(RUNTIME.spawn(task.in_current_span()))).await
+}
+
 /// Lowers this thread's priority for good. It still gets about a tenth of a busy core.
 pub fn give_way() {
     #[cfg(target_os = "linux")]
-    rustix::process::nice(10).ok();
+    rustix::process::setpriority_process(
+        None,
+        rustix::process::getpriority_process(None).unwrap_or(0).max(10),
+    )
+    .ok();
 }
 
 /// Gives a task that computes between its awaits a thread of its own. Dropping the future ends it.

@@ -21,7 +21,7 @@ mod view;
 
 use std::{sync::Arc, time::Duration};
 
-use cluster::{Node, config::GatewayConfig, ledger::Ledger};
+use cluster::{Node, config::GatewayConfig, ledger::Ledger, store::Store};
 use control::traffic::{Meter, Traffic};
 use control::{
     ledger::{
@@ -60,14 +60,20 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     let watched = Arc::downgrade(&tokens);
     node.ready_only_while(move || watched.upgrade().is_some_and(|tokens| tokens.are_readable()));
     let ledger = Ledger::connect(&config.ledger, &node.identity)?;
-    let cache = node.cache(&config.store)?;
-    let store = cache.store().clone();
+    let store = Store::open(&config.store)?;
+    let bundles = node.cache(&config.store)?.resident();
     let (log, shipping) = Log::open(&node, &limits, store.clone()).await?;
     let log = Arc::new(log);
     let metrics = Arc::new(Metrics::new(&node));
     let operator = Operator::over(node.charter.clone(), ledger.clone(), store.clone());
 
-    let views = Arc::new(Views::new(node.clone(), ledger.clone(), cache, metrics.clone(), &limits)?);
+    let views = Arc::new(Views::new(
+        node.clone(),
+        ledger.clone(),
+        (store.clone(), bundles),
+        metrics.clone(),
+        &limits,
+    )?);
     // This outlives the rest, so that the mirrors hear that the stream was closed.
     let mut mirroring =
         AbortOnDropHandle::new(tokio::spawn(mirroring::keep(node.clone(), views.clone(), log.lines())));

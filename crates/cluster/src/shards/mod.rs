@@ -6,23 +6,23 @@
 
 mod cut;
 mod index;
+mod join;
 mod room;
 
-use std::{collections::BTreeSet, io, path::PathBuf};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use charter::Digest;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
-use self::room::{Room, SMALL_BYTES, Slot};
+pub(crate) use self::join::Turns;
+use self::join::join_after;
 pub use self::{
     cut::{Cut, MAX_WHOLE_ROWS},
     index::{Index, Shard},
 };
 use crate::{
-    blocking,
     cache::Cache,
-    in_background,
     store::{Store, StoreError, name_by_digest, unless_lost},
 };
 
@@ -42,8 +42,7 @@ pub trait Source: Sync {
     /// One object, or one shard.
     fn part(&self, folder: &str, digest: Digest) -> impl Future<Output = Result<Bytes, StoreError>> + Send;
 
-    /// Where [`Self::join`] keeps a large object, unless it must stay in memory.
-    fn spill_dir(&self) -> Option<PathBuf>;
+    fn origin(&self) -> (&Store, Option<&Cache>);
 
     fn stored(
         &self,
@@ -69,7 +68,7 @@ pub trait Source: Sync {
     /// The shards end to end, fetched in parallel. A large object is mapped from a file with no name, so it needs
     /// no memory unless the disk fails. Bound [`Index::bytes`] first, if another organisation made the index.
     fn join(&self, folder: &str, index: &Index) -> impl Future<Output = Result<Bytes, StoreError>> + Send {
-        join_after(self, Bytes::new(), folder, index)
+        join_after(self.origin(), Bytes::new(), folder, index)
     }
 
     /// Loads what [`Cut::save`] has stored, as [`Self::join`] does.
@@ -78,7 +77,7 @@ pub trait Source: Sync {
             Ok(match self.stored(folder, digest).await? {
                 Stored::Whole(file) => Cut { digest, file, index: None },
                 Stored::Sharded(index) => {
-                    let file = join_after(self, index.header.clone(), folder, &index).await?;
+                    let file = join_after(self.origin(), index.header.clone(), folder, &index).await?;
                     Cut { digest, file, index: Some(index) }
                 }
             })
@@ -86,60 +85,13 @@ pub trait Source: Sync {
     }
 }
 
-async fn join_after(
-    source: &(impl Source + ?Sized),
-    header: Bytes,
-    folder: &str,
-    index: &Index,
-) -> Result<Bytes, StoreError> {
-    if let Some(dir) = source.spill_dir().filter(|_| index.bytes() > SMALL_BYTES) {
-        match join_in(source, &header, folder, index, blocking(move || Room::on_disk(&dir)).await).await {
-            Err(error @ StoreError::Disk { .. }) => tracing::warn!("using memory instead: {error}"),
-            joined => return joined,
-        }
-    }
-    join_in(source, &header, folder, index, Room::in_memory(header.len() + index.bytes())).await
-}
-
-async fn join_in(
-    source: &(impl Source + ?Sized),
-    header: &Bytes,
-    folder: &str,
-    index: &Index,
-    room: io::Result<Room>,
-) -> Result<Bytes, StoreError> {
-    let no_room = |error: io::Error| StoreError::Disk {
-        dir: source.spill_dir().unwrap_or_default(),
-        name: folder.into(),
-        reason: error.to_string(),
-    };
-    let sizes = [header.len()].into_iter().chain(index.shards.iter().map(|it| it.bytes as usize));
-    let (slots, contents) = room.map_err(no_room)?.divide(sizes);
-    let place = async |mut slot: Slot, digest: Option<Digest>| {
-        let shard = match digest {
-            Some(digest) => source.part(folder, digest).await?,
-            None => header.clone(),
-        };
-        let copy = move |place: &mut [u8]| {
-            (place.len() == shard.len())
-                .then(|| place.copy_from_slice(&shard))
-                .ok_or(io::ErrorKind::InvalidData.into())
-        };
-        in_background(move || slot.fill(copy)).await.map_err(no_room)
-    };
-    let digests = [None].into_iter().chain(index.shards.iter().map(|it| Some(it.digest)));
-    let placed = Vec::from_iter(slots.into_iter().zip(digests).map(|(slot, digest)| place(slot, digest)));
-    stream::iter(placed).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
-    contents().map_err(no_room)
-}
-
 impl Source for Cache {
     fn part(&self, folder: &str, digest: Digest) -> impl Future<Output = Result<Bytes, StoreError>> + Send {
         self.load_resident(folder, digest)
     }
 
-    fn spill_dir(&self) -> Option<PathBuf> {
-        self.spill_dir()
+    fn origin(&self) -> (&Store, Option<&Cache>) {
+        (self.store(), Some(self))
     }
 }
 
@@ -148,8 +100,8 @@ impl Source for Store {
         self.load(folder, digest)
     }
 
-    fn spill_dir(&self) -> Option<PathBuf> {
-        Some(std::env::temp_dir())
+    fn origin(&self) -> (&Store, Option<&Cache>) {
+        (self, None)
     }
 }
 
@@ -215,7 +167,7 @@ impl Store {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{room::SMALL_BYTES, *};
     use crate::store::StoreConfig;
 
     async fn save(store: &Store, shards: &[Bytes]) -> (Digest, Index) {
@@ -233,9 +185,13 @@ mod tests {
         let shards = [vec![1; SMALL_BYTES], vec![], vec![2; 5]].map(Bytes::from);
         let (digest, index) = save(&store, &shards).await;
         assert_eq!((index.digest(), index.rows(), &index.header[..]), (digest, 3, &b"header"[..]));
-        for source in [cache.clone(), cache.resident()] {
-            assert!(source.join("f", &index).await.unwrap() == shards.concat());
+        let (mapped, resident) = (cache.join("f", &index).await, cache.resident().join("f", &index).await);
+        assert!(mapped.as_ref().unwrap() == &shards.concat() && resident.unwrap() == shards.concat());
+        let copy = |at: usize| dir.path().join(format!("cache/f/{}", index.shards[at].digest));
+        while !(0..3).all(|at| copy(at).exists()) {
+            tokio::task::yield_now().await;
         }
+        std::fs::write(copy(0), "rot").unwrap();
 
         store.put(&format!("f/{}", index.shards[2].digest), vec![3; 5].into()).await.unwrap();
         assert!(store.verify("f", digest).await.unwrap_err().is_lost());

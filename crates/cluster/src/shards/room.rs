@@ -56,12 +56,17 @@ impl Room {
 impl Slot {
     /// Has `fill` write the slot's bytes. It may be called again after a failure.
     #[expect(unsafe_code, reason = "shards are read straight into their places")]
-    pub fn fill(&mut self, fill: impl FnOnce(&mut [u8]) -> io::Result<()>) -> io::Result<()> {
+    pub fn fill<E: From<io::Error>>(
+        &mut self,
+        fill: impl FnOnce(&mut [u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
         let Self(backing, range) = self;
         match &**backing {
             Backing::Memory(pages) => {
-                let pages =
-                    pages.as_ref().filter(|it| range.end <= it.len()).ok_or(io::ErrorKind::InvalidInput)?;
+                let pages = pages
+                    .as_ref()
+                    .filter(|it| range.end <= it.len())
+                    .ok_or_else(|| io::Error::from(io::ErrorKind::InvalidInput))?;
                 // SAFETY: the range is within the map, no other slot overlaps it, and nothing reads the room
                 // while a slot is left.
                 fill(unsafe {
@@ -71,7 +76,7 @@ impl Slot {
             Backing::File(file) => {
                 let mut bytes = vec![0; range.len()];
                 fill(&mut bytes)?;
-                file.write_all_at(&bytes, range.start as u64)
+                Ok(file.write_all_at(&bytes, range.start as u64)?)
             }
         }
     }

@@ -22,7 +22,7 @@ const PLACING_ATTEMPTS: usize = 64;
 const EMPTY_DRAFT_LIFETIME: Duration = Duration::from_secs(3600);
 const PIECE_BYTES: usize = 1 << 20;
 /// Far longer than the largest object takes on a slow disk.
-const DISK_TIMEOUT: Duration = Duration::from_secs(300);
+pub const DISK_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Durability {

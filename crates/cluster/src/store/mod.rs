@@ -16,6 +16,7 @@ mod series;
 
 use std::{
     collections::BTreeMap,
+    io::Read,
     ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
@@ -23,7 +24,7 @@ use std::{
 };
 
 use bucket::{Bucket, Failure};
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use charter::Digest;
 use data::{DataError, Packing, Preprocessing};
 use folder::{Durability, Folder};
@@ -328,11 +329,26 @@ impl Store {
         let Some(stored) = self.get(&name).await? else { return Err(StoreError::Absent { store, name }) };
         match self.recode(stored, Packing::unpack).await {
             Ok(bytes) if digest(bytes.clone()).await == expected => Ok(bytes),
-            _ => {
-                ERRORS.store.inc();
-                Err(StoreError::Corrupt { store, name })
-            }
+            _ => Err(self.corrupt(name)),
         }
+    }
+
+    /// The object's bytes as they are stored, unchecked. Reading them may wait for a disk.
+    pub(crate) async fn reader(&self, name: &str) -> Result<Box<dyn Read + Send>, StoreError> {
+        let found: Option<Box<dyn Read + Send>> = match &self.place {
+            Place::Folder(folder) => {
+                let file = folder.run(name, Folder::file).await;
+                file.map_err(|error| self.unreachable("read", name, &error.into()))?
+                    .map(|it| Box::new(it) as _)
+            }
+            Place::Bucket(_) => self.get(name).await?.map(|it| Box::new(it.reader()) as _),
+        };
+        found.ok_or_else(|| StoreError::Absent { store: self.url.to_string(), name: name.into() })
+    }
+
+    pub(crate) fn corrupt(&self, name: String) -> StoreError {
+        ERRORS.store.inc();
+        StoreError::Corrupt { store: self.url.to_string(), name }
     }
 
     async fn recode(
@@ -355,7 +371,7 @@ impl Store {
         }
     }
 
-    fn unreachable(&self, verb: &'static str, name: &str, reason: &Failure) -> StoreError {
+    pub(crate) fn unreachable(&self, verb: &'static str, name: &str, reason: &Failure) -> StoreError {
         ERRORS.store.inc();
         let (store, name) = (self.url.to_string(), name.to_owned());
         StoreError::Unreachable { store, verb, name, reason: without_body(&reason.to_string()) }

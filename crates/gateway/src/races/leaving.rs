@@ -7,7 +7,8 @@ use crate::view::Views;
 
 fn views(Gateway { node, metrics, ledger, store, .. }: &Gateway) -> Arc<Views> {
     let (cache, limits) = (node.cache(store).unwrap(), Limits::default());
-    let views = Views::new(node.clone(), ledger.clone(), cache, metrics.clone(), &limits);
+    let views =
+        Views::new(node.clone(), ledger.clone(), (cache.store().clone(), cache), metrics.clone(), &limits);
     Arc::new(views.unwrap())
 }
 

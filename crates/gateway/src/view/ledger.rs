@@ -123,7 +123,7 @@ impl Views {
     }
 
     async fn copy_of_record(&self) -> Result<StoredCopy, StoreError> {
-        let (asked, mut copy) = (clock::now(), pin!(mirror::newest(self.cache.store())));
+        let (asked, mut copy) = (clock::now(), pin!(mirror::newest(&self.store)));
         let record = match timeout(limits::SLOW_STORE_WARNING, &mut copy).await {
             Ok(record) => record,
             Err(_) => {

@@ -42,18 +42,18 @@ impl Views {
                 ))
             });
         }
-        self.cache
+        self.bundles
             .keep_only(viewer.loads().map(|(_, it)| bundle::folder(it.manifest.contents.run)).collect());
     }
 
     async fn load(self: Arc<Self>, id: LoadId, publication: Publication) {
         let bundle = loop {
-            match Bundle::load(&self.cache, &self.node.charter, publication.clone()).await {
+            match Bundle::load(&self.bundles, &self.node.charter, publication.clone()).await {
                 Ok(bundle) => break Arc::new(bundle),
                 Err(error) => self.pause_after(id, error.into()).await,
             }
         };
-        let mut overlay = Overlay::new(bundle.clone(), self.cache.store());
+        let mut overlay = Overlay::new(bundle.clone(), &self.store);
         let mut held_since = None;
         loop {
             let load = async {
@@ -76,7 +76,7 @@ impl Views {
             if matches!(followed, Err(ReadError::Lost(_)))
                 && reread.replace(head.revision) != Some(head.revision)
             {
-                let mut afresh = Overlay::new(bundle.clone(), self.cache.store());
+                let mut afresh = Overlay::new(bundle.clone(), &self.store);
                 if let Ok(snapshot) = afresh.follow(&head).await {
                     (overlay, followed) = (afresh, Ok(snapshot));
                 }
@@ -101,7 +101,7 @@ impl Views {
         let keys = bank_keys(&bundle.charter, &self.node.charter);
         loop {
             let announced = self.read_head().await?;
-            let head = Shelf(self.cache.store().clone()).later_than(announced.clone(), &keys).await?;
+            let head = Shelf(self.store.clone()).later_than(announced.clone(), &keys).await?;
             let now = clock::now();
             if !is_half_collected(&head.summary, &announced.summary, &origin)
                 || now.since(*held_since.get_or_insert(now)) >= limits::COLLECTION_TIMEOUT
@@ -129,7 +129,7 @@ impl Views {
             return Ok(head);
         };
         let (began, keys) = (clock::now(), bank_keys(&bundle.charter, &self.node.charter));
-        let found = Shelf(self.cache.store().clone()).later_than(head, &keys).await;
+        let found = Shelf(self.store.clone()).later_than(head, &keys).await;
         if let Err(ReadError::Lost(_)) = found {
             self.report_lost_entries().await;
         }

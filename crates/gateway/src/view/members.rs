@@ -75,9 +75,7 @@ impl Views {
         loop {
             ticks.tick().await;
             for member in self.node.charter.everyone().iter() {
-                if let Ok(stored) =
-                    StoredStays::read(self.cache.store(), self.node.charter.name(member)).await
-                {
+                if let Ok(stored) = StoredStays::read(&self.store, self.node.charter.name(member)).await {
                     self.tell(|viewer, now| viewer.on_stored_stays(member, &stored.stays, now));
                 }
             }

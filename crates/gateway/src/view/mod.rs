@@ -12,7 +12,9 @@ use std::{collections::BTreeMap, convert::Infallible, pin::pin, sync::Arc, time:
 
 use bundle::Snapshot;
 use charter::{MemberSet, Version};
-use cluster::{FloorFile, Node, cache::Cache, config::Limits, ledger::Ledger, metrics::Reading};
+use cluster::{
+    FloorFile, Node, cache::Cache, config::Limits, ledger::Ledger, metrics::Reading, store::Store,
+};
 use commit::{
     Moment,
     overlay::Head,
@@ -52,7 +54,8 @@ impl From<commit::view::View<Snapshot>> for View {
 pub struct Views {
     node: Arc<Node>,
     ledger: Ledger,
-    cache: Cache,
+    store: Store,
+    bundles: Cache,
     metrics: Arc<Metrics>,
     floor_file: FloorFile,
     timers: Timers,
@@ -77,7 +80,7 @@ impl Views {
     pub fn new(
         node: Arc<Node>,
         ledger: Ledger,
-        cache: Cache,
+        (store, bundles): (Store, Cache),
         metrics: Arc<Metrics>,
         limits: &Limits,
     ) -> anyhow::Result<Self> {
@@ -86,7 +89,8 @@ impl Views {
         let viewer = Viewer::new(node.charter.clone(), timers, floor_file.read(), now);
         Ok(Self {
             ledger: ledger.patient(limits::LEDGER_TIMEOUT),
-            cache,
+            store,
+            bundles,
             metrics,
             floor_file,
             timers,

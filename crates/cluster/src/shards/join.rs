@@ -1,0 +1,203 @@
+//! Fetching an object's shards in parallel, each straight into its place.
+
+use std::{
+    io::{self, ErrorKind, Read},
+    sync::{Arc, LazyLock, Weak},
+};
+
+use bytes::Bytes;
+use charter::Digest;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tokio::{sync::Semaphore, time::timeout};
+
+use super::{
+    Index,
+    room::{Room, SMALL_BYTES, Slot},
+};
+use crate::{
+    blocking,
+    cache::Cache,
+    store::{Store, StoreError, folder::DISK_TIMEOUT, name_by_digest},
+    threads::giving_way,
+};
+
+/// Shards on their way, for all of a cache's objects together. More would only queue on the link, ahead of answers.
+const FETCHES: usize = 16;
+/// Of a small object's shards, so many are synced to the disk at once.
+const SMALL_COPIES: usize = 4;
+/// A piece is hashed while it is still in the processor's cache.
+const PIECE_BYTES: usize = 256 << 10;
+
+/// What a cache's loads share.
+pub(crate) struct Turns {
+    fetches: Semaphore,
+    /// Threads of low priority, if they were many, would together outweigh those that answer clients.
+    cores: Semaphore,
+    disk: Semaphore,
+}
+
+impl Default for Turns {
+    fn default() -> Self {
+        static CORES: LazyLock<usize> =
+            LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+        Self { fetches: Semaphore::new(FETCHES), cores: Semaphore::new(*CORES), disk: Semaphore::new(1) }
+    }
+}
+
+struct Joining {
+    store: Store,
+    cache: Option<Cache>,
+    turns: Arc<Turns>,
+    folder: String,
+    index: Index,
+    header: Bytes,
+}
+
+/// Why a shard is not in its place.
+enum Unplaced {
+    Unreadable(io::Error),
+    Damaged,
+    NoRoom(io::Error),
+}
+
+/// `header`, and then the shards.
+pub(super) async fn join_after(
+    (store, cache): (&Store, Option<&Cache>),
+    header: Bytes,
+    folder: &str,
+    index: &Index,
+) -> Result<Bytes, StoreError> {
+    let turns = cache.map(Cache::turns).unwrap_or_default();
+    let (store, cache) = (store.clone(), cache.cloned());
+    let gives_way = cache.as_ref().is_some_and(Cache::is_resident) && index.bytes() > SMALL_BYTES;
+    let joining = Joining { store, cache, turns, folder: folder.into(), index: index.clone(), header };
+    if gives_way { giving_way(joining.run()).await } else { Box::pin(joining.run()).await }
+}
+
+impl Joining {
+    async fn run(self) -> Result<Bytes, StoreError> {
+        let is_small = self.index.bytes() <= SMALL_BYTES;
+        let dir = self.cache.as_ref().map_or_else(|| Some(std::env::temp_dir()), Cache::spill_dir);
+        let mut filled = None;
+        if let Some(dir) = dir.filter(|_| !is_small) {
+            let room = timeout(DISK_TIMEOUT, blocking(move || Room::on_disk(&dir))).await;
+            match self.fill(room.unwrap_or_else(|late| Err(late.into()))).await {
+                Err(error @ StoreError::Disk { .. }) => tracing::warn!("using memory instead: {error}"),
+                on_disk => filled = Some(on_disk?),
+            }
+        }
+        let (joined, uncached) = match filled {
+            Some(filled) => filled,
+            None => self.fill(Room::in_memory(self.header.len() + self.index.bytes())).await?,
+        };
+        let joined = Arc::new(joined);
+        if is_small {
+            let copies = Vec::from_iter(uncached.into_iter().map(|at| self.keep_copy(&joined, at).map(drop)));
+            stream::iter(copies).buffer_unordered(SMALL_COPIES).collect::<()>().await;
+        } else {
+            // The disk may be slower than the store, and only a restart needs the copies.
+            tokio::spawn(self.keep_copies(Arc::downgrade(&joined), uncached));
+        }
+        Ok(Bytes::from_owner(Shared(joined)))
+    }
+
+    /// Also returns the shards that the cache lacked.
+    async fn fill(&self, room: io::Result<Room>) -> Result<(Bytes, Vec<usize>), StoreError> {
+        let sizes =
+            [self.header.len()].into_iter().chain(self.index.shards.iter().map(|it| it.bytes as usize));
+        let (mut slots, contents) = room.map_err(|error| self.no_room(&error))?.divide(sizes);
+        let (mut first, header) = (slots.remove(0), self.header.clone());
+        let written = blocking(move || first.fill(|place| (&header[..]).read_exact(place)));
+        written.await.map_err(|error| self.no_room(&error))?;
+
+        let fetches = Vec::from_iter(slots.into_iter().enumerate().map(|(at, slot)| self.fetch(at, slot)));
+        let uncached: Vec<_> = stream::iter(fetches).buffer_unordered(FETCHES).try_collect().await?;
+        Ok((contents().map_err(|error| self.no_room(&error))?, uncached.into_iter().flatten().collect()))
+    }
+
+    /// Returns the shard's number, unless the cache had it.
+    async fn fetch(&self, at: usize, mut slot: Slot) -> Result<Option<usize>, StoreError> {
+        let (_turn, digest) = (self.turns.fetches.acquire().await, self.index.shards[at].digest);
+        let name = name_by_digest(&self.folder, digest)?;
+        if let Some(cache) = &self.cache
+            && let Some(file) = cache.copy_of(&name).await
+        {
+            let Some((unfilled, _)) = self.place(slot, file, digest).await? else { return Ok(None) };
+            tracing::warn!("fetching {name} again: the copy on disk is damaged");
+            slot = unfilled;
+        }
+        match self.place(slot, self.store.reader(&name).await?, digest).await? {
+            None => Ok(Some(at)),
+            Some((_, Some(error))) => Err(self.store.unreachable("read", &name, &error.into())),
+            Some((_, None)) => Err(self.store.corrupt(name)),
+        }
+    }
+
+    /// Gives the slot back if the source is not that shard, with the error if it could not be read.
+    async fn place(
+        &self,
+        mut slot: Slot,
+        source: impl Read + Send + 'static,
+        digest: Digest,
+    ) -> Result<Option<(Slot, Option<io::Error>)>, StoreError> {
+        let _turn = self.turns.cores.acquire().await;
+        let placed = blocking(move || (slot.fill(|place| read_checked(source, place, digest)), slot));
+        match timeout(DISK_TIMEOUT, placed).await.map_err(|late| self.no_room(&late.into()))? {
+            (Ok(()), _) => Ok(None),
+            (Err(Unplaced::Damaged), slot) => Ok(Some((slot, None))),
+            (Err(Unplaced::Unreadable(error)), slot) => Ok(Some((slot, Some(error)))),
+            (Err(Unplaced::NoRoom(error)), _) => Err(self.no_room(&error)),
+        }
+    }
+
+    /// It stops once nobody else needs the object.
+    async fn keep_copies(self, joined: Weak<Bytes>, shards: Vec<usize>) {
+        for at in shards {
+            let _turn = self.turns.disk.acquire().await;
+            let Some(joined) = joined.upgrade() else { return };
+            if !self.keep_copy(&joined, at).await {
+                return;
+            }
+        }
+    }
+
+    /// Returns whether there is a disk that took it.
+    async fn keep_copy(&self, joined: &Bytes, at: usize) -> bool {
+        let Some(cache) = &self.cache else { return false };
+        let shard = joined.slice(self.header.len()..).slice(self.index.byte_ranges().swap_remove(at));
+        cache.keep_copy(&format!("{}/{}", self.folder, self.index.shards[at].digest), shard).await
+    }
+
+    fn no_room(&self, error: &io::Error) -> StoreError {
+        let dir = self.cache.as_ref().map_or_else(std::env::temp_dir, |cache| cache.dir().into());
+        StoreError::Disk { dir, name: self.folder.clone(), reason: error.to_string() }
+    }
+}
+
+/// What is hashed is the copy in `place`, so nothing can change between the check and the use.
+fn read_checked(mut source: impl Read, place: &mut [u8], digest: Digest) -> Result<(), Unplaced> {
+    let mut hasher = blake3::Hasher::new();
+    for piece in place.chunks_mut(PIECE_BYTES) {
+        source.read_exact(piece).map_err(|error| match error.kind() {
+            ErrorKind::UnexpectedEof => Unplaced::Damaged,
+            _ => Unplaced::Unreadable(error),
+        })?;
+        hasher.update(piece);
+    }
+    let has_ended = source.read(&mut [0]).map_err(Unplaced::Unreadable)? == 0;
+    if has_ended && Digest::from(hasher.finalize()) == digest { Ok(()) } else { Err(Unplaced::Damaged) }
+}
+
+impl From<io::Error> for Unplaced {
+    fn from(error: io::Error) -> Self {
+        Self::NoRoom(error)
+    }
+}
+
+struct Shared(Arc<Bytes>);
+
+impl AsRef<[u8]> for Shared {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
