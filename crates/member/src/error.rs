@@ -36,6 +36,8 @@ pub enum TrainerError {
     TableNotKept,
     #[error("the copy of its table on its trainer's own disk has gone bad; check that disk")]
     DiskWentBad,
+    #[error("one of its workers was lost while it trained")]
+    WorkerLost,
     #[error("its store has lost this run's table, and its file has changed since; start a new run")]
     TableLost,
     #[error("it has begun to grade, and this run's table has its raw columns; start a new run")]
@@ -103,7 +105,7 @@ impl TrainerError {
             Self::DiskWentBad => true,
             // A `Begin` that arrives late, after the coordinator has repeated it, empties the session.
             Self::NotIngested | Self::NotFrozen => true,
-            Self::AlreadyTraining => true,
+            Self::AlreadyTraining | Self::WorkerLost => true,
             _ => false,
         }
     }

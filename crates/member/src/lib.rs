@@ -12,6 +12,7 @@ mod listing;
 mod nulls;
 mod precision;
 pub mod reasons;
+mod share;
 mod signed;
 mod strangers;
 pub mod tables;
@@ -36,6 +37,6 @@ pub fn tasks(kinds: Kinds) -> Kinds {
 }
 
 /// What a worker serves to its trainer beside those.
-pub fn worker_routes(_shop: Arc<Workshop>) -> Routes {
-    Routes::default()
+pub fn worker_routes(shop: Arc<Workshop>) -> Routes {
+    Routes::new(share::Service::server(shop))
 }

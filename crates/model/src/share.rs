@@ -85,10 +85,6 @@ impl Share {
         }
     }
 
-    pub(crate) fn dither_key(&self) -> &Secret {
-        &self.dithers.0
-    }
-
     /// Leaves a share that has no step and no buffers.
     pub(crate) fn take(&mut self) -> Self {
         let (shape, levels, dithers) = (self.shape, self.levels.clone(), self.dithers.clone());
@@ -126,11 +122,6 @@ impl Share {
         });
         self.pending = Some((towers, rows));
         embeddings
-    }
-
-    /// The length of what `backward` returns.
-    pub fn sum_bytes(&self) -> usize {
-        self.shape.weights() * size_of::<i32>()
     }
 
     /// Each weight's gradient, summed over the rows of the last `forward`. `None` unless there was one, and the

@@ -168,13 +168,18 @@ impl TowerTraining {
             salt: *salt_key.derive("untrained").expose(),
             salt_key,
             pending: None,
-            whole: Share::new(layout, member, inputs, Dithers::new(secret, "embedding dithers").0),
+            whole: Share::new(layout, member, inputs, Self::dither_key(secret)),
         }
     }
 
     /// What [`Share::new`] needs of the member's secret.
-    pub fn dither_key(&self) -> &Secret {
-        self.whole.dither_key()
+    pub fn dither_key(secret: &Secret) -> Secret {
+        Dithers::new(secret, "embedding dithers").0
+    }
+
+    /// The length of what [`Share::backward`] returns.
+    pub fn sum_bytes(&self) -> usize {
+        self.learner.network.weights.len() * size_of::<i32>()
     }
 
     /// Begins a step, whose rows may be dealt among any [`Share`]s. `customers` has a number for each row that stands
@@ -197,7 +202,7 @@ impl TowerTraining {
     /// Applies the step's update, from what each share's `backward` has returned.
     ///
     /// # Panics
-    /// Unless a step has begun, and each of the sums is [`Share::sum_bytes`] long.
+    /// Unless a step has begun, and each of the sums is [`Self::sum_bytes`] long.
     pub fn end_step(&mut self, gradients: &[u8], scales: &Scales, sums: &[&[u8]]) {
         let (_, customers) = self.pending.take().expect("a step has begun");
         let mut salt = blake3::Hasher::new_keyed(self.salt_key.expose());

@@ -9,6 +9,7 @@ mod lesson;
 mod reading;
 mod seal;
 mod session;
+mod shares;
 mod steps;
 
 use std::{
@@ -49,6 +50,7 @@ use self::{
     ingest::Storing,
     reading::{Reader, Wanted},
     session::Session,
+    shares::Losses,
 };
 use crate::{
     archive::{Archive, Kept},
@@ -83,6 +85,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         step: node.register("trainer_step", "The step of the weights in memory", Gauge::default()),
         reader: Reader::default(),
         storing: Storing::default(),
+        losses: Losses::default(),
         headway: AtomicBool::default(),
         node: node.clone(),
     };
@@ -166,6 +169,7 @@ struct Home {
     step: Gauge,
     reader: Reader,
     storing: Storing,
+    losses: Losses,
     /// Set for each shard that is stored, loaded or embedded.
     headway: AtomicBool,
 }
@@ -319,6 +323,10 @@ impl trainer_server::Trainer for Trainer {
             session.in_turn(session.refuse_file_without_consent()).await?;
         }
         let (ingested, warnings) = session.in_turn(session.ingest(order)).await?;
+        // This is the call that may take as long as a table is large. A run that fits its own preprocessing trains.
+        if order.preprocessing.is_none() {
+            session.in_turn(session.deal_rows()).await?;
+        }
         let material = session.material()?;
         let counted = material.clone();
         let (records, history_records) = blocking(move || {

@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::Status;
 use tracing::{Instrument, Span};
 
-use super::Home;
+use super::{Home, shares::Shares};
 use crate::{error::TrainerError, precision, tables::TableRef};
 
 type Frozen = OnceLock<(Digest, Arc<Towers>)>;
@@ -32,6 +32,8 @@ pub struct Session {
     turn: Mutex<()>,
     /// Held by the one stream that is training.
     pub training: Arc<Mutex<()>>,
+    /// That stream takes them.
+    pub shares: parking_lot::Mutex<Shares>,
     pub material: OnceLock<Arc<Material>>,
     rosters: Mutex<Vec<(Digest, Roster)>>,
     frozen: Frozen,
@@ -92,8 +94,8 @@ impl Rows {
 impl Session {
     pub fn new(home: Arc<Home>, run: RunId, term: Term) -> Self {
         let layout = Layout::of(&home.node.charter);
-        let (ended, turn, training, material, rosters, frozen, retrained) = Default::default();
-        Self { home, run, term, layout, ended, turn, training, material, rosters, frozen, retrained }
+        let (ended, turn, training, shares, material, rosters, frozen, retrained) = Default::default();
+        Self { home, run, term, layout, ended, turn, training, shares, material, rosters, frozen, retrained }
     }
 
     /// Does `work` once the term's earlier calls are done, and abandons it if a later term begins. An
@@ -187,7 +189,7 @@ impl Session {
     /// The towers and their optimiser, from a checkpoint or else from the member's secret.
     pub async fn learner(&self, from: Option<(Step, Digest)>) -> Result<TowerTraining, TrainerError> {
         let material = self.material()?;
-        let (plan, inputs) = (material.plan(self.charter())?, material.current.table.inputs());
+        let (plan, inputs) = (material.plan(self.charter())?, material.preprocessing.inputs());
         let mut learner = TowerTraining::new(&self.layout, self.member(), inputs, &plan, &self.home.secret);
         if let Some((step, digest)) = from {
             learner.restore(&self.checkpoints().load(step, digest).await?)?;
@@ -219,7 +221,7 @@ impl Session {
     }
 
     async fn freeze_in(&self, place: &Frozen, towers: Towers) -> Result<Digest, TrainerError> {
-        if towers.inputs() != self.material()?.current.table.inputs() {
+        if towers.inputs() != self.material()?.preprocessing.inputs() {
             return Err(TrainerError::OtherPreprocessing);
         }
         let digest =

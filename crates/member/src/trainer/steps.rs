@@ -1,6 +1,6 @@
 //! Drives the trainer's state machine with a real socket, store and clock.
 
-use std::{sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use charter::{Digest, Step};
@@ -8,12 +8,19 @@ use cluster::{on_own_thread, wire};
 use commit::training::{Course, Rows, TrainableTowers, Trainer, TrainerAction, UNCOMMITTED_GROUPS, Widths};
 use futures::{FutureExt, StreamExt, stream};
 use model::{Schedule, TowerTraining};
-use tokio::{sync::mpsc, task::JoinSet, time::sleep};
+use parking_lot::Mutex;
+use tokio::{
+    runtime::Handle,
+    sync::mpsc,
+    task::{JoinSet, block_in_place},
+    time::sleep,
+};
 use tonic::Streaming;
 
 use super::{
     Replies,
     session::{Material, Session},
+    shares::{LostWorker, Shares},
 };
 use crate::error::TrainerError;
 
@@ -34,16 +41,25 @@ pub async fn train(
     }
     let (learner, schedule) =
         session.in_turn(async { Ok((session.learner(from).await?, session.schedule().await?)) }).await?;
-    let towers =
-        MemberTowers { learner, schedule, batch_rows: plan.batch_rows, material, session: session.clone() };
+    session.in_turn(session.deal_rows()).await?;
+    let (shares, failure) = (mem::take(&mut *session.shares.lock()), Failure::default());
+    let towers = MemberTowers {
+        learner,
+        schedule,
+        batch_rows: plan.batch_rows,
+        shares,
+        failure: failure.clone(),
+        material,
+        session: session.clone(),
+    };
     let (outbox, mut outgoing) = mpsc::channel(Rows::queue_bound(&plan));
     let driver = on_own_thread(async move {
         let _only_stream = only_stream;
         let widths = Widths::of(&session.layout, session.member());
         let (mut trainer, actions) =
             Trainer::resume(course, widths, towers, from.map_or(Step(0), |(step, _)| step));
-        let ended =
-            session.ended.run_until_cancelled(drive(&session, &mut trainer, actions, inbox, outbox)).await;
+        let driven = drive(&session, (&mut trainer, &failure), actions, inbox, outbox);
+        let ended = session.ended.run_until_cancelled(driven).await;
         ended.unwrap_or(Err(TrainerError::Superseded))
     });
     let failure = driver.into_stream().filter_map(async |ended| ended.err().map(|error| Err(error.into())));
@@ -52,7 +68,7 @@ pub async fn train(
 
 async fn drive(
     session: &Session,
-    trainer: &mut Trainer<MemberTowers>,
+    (trainer, failure): (&mut Trainer<MemberTowers>, &Failure),
     mut actions: Vec<TrainerAction>,
     mut inbox: Streaming<wire::ToTrainer>,
     outbox: mpsc::Sender<wire::FromTrainer>,
@@ -60,6 +76,7 @@ async fn drive(
     let (checkpoints, material) = (session.checkpoints(), session.material()?);
     let mut storing = JoinSet::new();
     loop {
+        failure.check()?;
         for action in material.vouch(actions)? {
             match action {
                 // A full queue loses the message, as a network might. It will be repeated.
@@ -87,10 +104,37 @@ async fn drive(
     }
 }
 
+/// The state machine knows of no failure. So the towers note one here and go on with made-up values, and nothing that
+/// the machine has asked for since is done.
+#[derive(Clone, Default)]
+struct Failure(Arc<Mutex<Option<TrainerError>>>);
+
+impl Failure {
+    /// Waits for the workers, unless the term has failed or ends.
+    fn wait<T>(&self, session: &Session, work: impl Future<Output = Result<T, LostWorker>>) -> Option<T> {
+        let mut failure = self.0.lock();
+        if failure.is_some() {
+            return None;
+        }
+        match block_in_place(|| Handle::current().block_on(session.ended.run_until_cancelled(work))) {
+            Some(Ok(done)) => return Some(done),
+            Some(Err(lost)) => *failure = Some(session.lose(lost)),
+            None => *failure = Some(TrainerError::Superseded),
+        }
+        None
+    }
+
+    fn check(&self) -> Result<(), TrainerError> {
+        self.0.lock().take().map_or(Ok(()), Err)
+    }
+}
+
 struct MemberTowers {
     learner: TowerTraining,
     schedule: Schedule,
     batch_rows: usize,
+    shares: Shares,
+    failure: Failure,
     material: Arc<Material>,
     session: Arc<Session>,
 }
@@ -100,13 +144,23 @@ impl TrainableTowers for MemberTowers {
         self.session.home.step.set(step.0 as i64);
         let rows = self.material.labelled.rows(&self.schedule.positions(step));
         let training = self.material.training();
-        let (table, customers) = (&training.table, training.roster.stable_keys(&rows));
-        let embeddings = self.learner.forward(&customers, |range, inputs| table.decode(&rows[range], inputs));
+        let customers = training.roster.stable_keys(&rows);
+        let embeddings = if self.shares.is_empty() {
+            self.learner.forward(&customers, |range, inputs| training.table.decode(&rows[range], inputs))
+        } else {
+            let width = self.session.layout.embedding_bytes(self.session.member());
+            let gathered = self.shares.forward(&mut self.learner, (&rows, customers), width);
+            self.failure.wait(&self.session, gathered).unwrap_or_else(|| vec![0; rows.len() * width])
+        };
         (Rows::cut(&rows, self.batch_rows), embeddings.into())
     }
 
     fn backward(&mut self, gradients: &[u8]) {
-        self.learner.backward(gradients);
+        if self.shares.is_empty() {
+            self.learner.backward(gradients);
+        } else {
+            self.failure.wait(&self.session, self.shares.backward(&mut self.learner, gradients));
+        }
     }
 
     fn checkpoint(&self) -> Bytes {

@@ -223,8 +223,9 @@ fn how_the_rows_are_dealt_among_shares_changes_no_bit() {
         // The last share gets no rows.
         for count in [2, 4, 9] {
             let (mut whole, mut dealt) = (fresh(), fresh());
-            let mut shares: Vec<_> =
-                (0..count).map(|_| Share::new(layout, member, 12, dealt.dither_key().clone())).collect();
+            let mut shares: Vec<_> = (0..count)
+                .map(|_| Share::new(layout, member, 12, TowerTraining::dither_key(&secret(4))))
+                .collect();
             for step in 0..6 {
                 let rows: Vec<u32> = (0..701).collect();
                 let keys = |rows: &[u32]| Vec::from_iter(rows.iter().map(|&row| u64::from(row)));
