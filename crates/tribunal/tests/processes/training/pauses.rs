@@ -23,7 +23,7 @@ use super::{
 use crate::support::*;
 
 /// Loses, repeats and reorders batches in both directions. Some come whole steps late.
-fn bad_network() -> impl FnMut(Message) -> Vec<Message> + Clone {
+pub fn bad_network() -> impl FnMut(Message) -> Vec<Message> + Clone {
     let (mut seed, mut delayed) = (0, Vec::new());
     move |message| {
         if !matches!(message, Message::ToTrainer(_) | Message::FromTrainer(_)) {

@@ -11,6 +11,7 @@ use std::{
 };
 
 use charter::{Digest, Version};
+use cluster::config::RoleConfig;
 use commit::Record;
 use control::operator::{Operator, Published, State, Training};
 use data::synth;
@@ -90,6 +91,18 @@ impl Trial {
             go_betweens.push((trainer, go_between));
         }
         consortium.ready("telecom-trainer").await;
+        // A go-between knows only the coordinator's calls, so workers go to where the trainers now listen.
+        if consortium.settings.workers > 0 {
+            let moved = go_betweens.iter().map(|(trainer, _)| config_of(trainer).listen.to_string());
+            for worker in consortium.nodes("telecom-worker") {
+                edit_config(&worker, |config| match &mut config.role {
+                    RoleConfig::Worker(worker) => worker.trainers = moved.clone().collect(),
+                    _ => unreachable!(),
+                });
+            }
+            consortium.kill("telecom-worker").await;
+            consortium.start("telecom-worker");
+        }
         let operator = consortium.operator();
         let oracle = watch(operator.clone());
         Self { operator, fault_free, go_betweens, caught: Arc::default(), oracle, consortium }
