@@ -107,3 +107,24 @@ def test_one_customers_refusal_sends_no_other_customer_to_a_dead_gateway(monkeyp
             assert scorer.score_many(["refused"])[0].reason == "too few members"
             now[0] += 2 * gateways.REST_S * (turn % 20 == 19)
             assert scorer.score_many(["other"])[0].is_final
+
+
+def test_the_other_site_is_asked_only_while_the_callers_own_fails(monkeypatch: pytest.MonkeyPatch) -> None:
+    near, far, asked, down = "http://127.0.0.1:1", "http://127.0.0.1:2", [], set[str]()
+
+    def post(gateway: gateways.Gateway, *_: object) -> tuple[int, bytes]:
+        asked.append(gateway.url)
+        if gateway.url in down:
+            raise Unavailable("connection refused")
+        return batch(None)
+
+    now = [0.0]
+    monkeypatch.setattr(gateways.Gateway, "post", post)
+    monkeypatch.setattr(gateways, "monotonic", lambda: now[0])
+    with Client([near], "token", other_site=[far], batch_timeout_s=3600) as scorer:
+        for is_down in [False, True, False]:
+            down.add(near) if is_down else down.clear()
+            now[0] += 2 * gateways.REST_S
+            scorer.score_many([1])
+            scorer.score_many([2])
+    assert asked == [near, near, near, far, far, near, near]

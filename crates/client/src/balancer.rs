@@ -2,6 +2,7 @@
 //!
 //! - A call goes to the healthy gateway with the fewest requests in flight, for its limit ("least
 //!   outstanding requests"). A slow gateway therefore gets less, and a silent one soon gets nothing.
+//!   A gateway of another site is asked only when none of the caller's own is healthy and has room.
 //! - Each gateway has a limit on requests in flight. It falls by a quarter or more when replies show a standing
 //!   queue there, and grows back when they do not, much as TCP Vegas treats its window. The queue then
 //!   stands in the client, where shedding a request costs no gateway anything.
@@ -104,10 +105,11 @@ impl Balancer {
     /// gateways are asked only when there is no healthy one.
     pub fn begin(&mut self, now: Instant) -> Option<usize> {
         let chosen = self.best(&[], now)?;
-        let gateway = &self.gateways[chosen];
-        if gateway.in_flight as f64 >= gateway.limit {
-            let full = self.gateways.iter_mut().filter(|it| it.in_flight as f64 >= it.limit);
+        if self.gateways[chosen].is_full() || self.is_far(chosen) {
+            let full = self.gateways.iter_mut().filter(|it| it.is_full());
             full.flat_map(|it| &mut it.slow).for_each(|slow| slow.has_filled_the_limit = true);
+        }
+        if self.gateways[chosen].is_full() {
             return None;
         }
         self.turn = chosen + 1;
@@ -183,8 +185,13 @@ impl Balancer {
         // A survivor that stalls for a moment, or has refused someone, is a better hope than a gateway that has died.
         untried.min_by_key(|&at| {
             let gateway = &self.gateways[at];
-            (gateway.is_unfit, self.silences(at, now), gateway.state != State::Up, fullness(gateway))
+            let health = (gateway.is_unfit, self.silences(at, now), gateway.state != State::Up);
+            (health, gateway.is_full(), self.is_far(at), fullness(gateway))
         })
+    }
+
+    fn is_far(&self, at: usize) -> bool {
+        (1..=at).contains(&self.options.near)
     }
 
     fn occupy(&mut self, at: usize, now: Instant) -> usize {
@@ -212,6 +219,10 @@ impl Balancer {
 }
 
 impl Gateway {
+    fn is_full(&self) -> bool {
+        self.in_flight as f64 >= self.limit
+    }
+
     fn hear_answer(&mut self, options: Options, sent: Instant, now: Instant) {
         let (took, most_of_deadline) = (now.saturating_duration_since(sent), options.deadline * 2 / 3);
         let fastest = self.fastest_reply.map_or(took, |fastest| fastest.min(took));
@@ -381,6 +392,26 @@ mod tests {
         assert!(within(&simulation.run(30, &[0, 40]), MS) > 29_900);
         let Simulation { mut balancer, now, .. } = simulation;
         assert_eq!((balancer.hedge(&[0], now), balancer.hedge(&[1], now)), (Some(1), None));
+    }
+
+    #[test]
+    fn the_other_site_is_asked_only_when_the_callers_own_is_silent_or_full() {
+        let simulation = || {
+            let mut simulation = Simulation::new(3);
+            simulation.balancer.options.near = 2;
+            simulation
+        };
+        let mut well = simulation();
+        assert_eq!(within(&well.run(30, &[20, 20, 0]), MS), 30_000);
+        assert!(well.queues[2].is_empty());
+
+        well.run(30, &[0, 0, 40]);
+        assert_eq!(within(&well.run(30, &[0, 0, 40]), MS), 30_000);
+        assert_eq!(well.balancer.hedge(&[0], well.now), Some(2));
+
+        let mut overloaded = simulation();
+        overloaded.run_for(3000, 30, &[10, 10, 20]);
+        assert_eq!(within(&overloaded.run(30, &[10, 10, 20]), 150 * MS), 30_000);
     }
 
     #[test]

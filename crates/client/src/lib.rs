@@ -71,11 +71,19 @@ pub struct Options {
     /// tenth of a second of the traffic that a gateway gets once another has failed.
     pub connections: usize,
     pub http: Http,
+    /// How many of the first URLs are on the caller's own site. The others are then asked only when those fail or are full.
+    pub near: usize,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { deadline: Duration::from_secs(15), grace: Duration::ZERO, connections: 256, http: Http::Two }
+        Self {
+            deadline: Duration::from_secs(15),
+            grace: Duration::ZERO,
+            connections: 256,
+            http: Http::Two,
+            near: 0,
+        }
     }
 }
 

@@ -51,7 +51,11 @@ pub struct Node {
 
 impl Node {
     pub fn new(config: &NodeConfig) -> anyhow::Result<Arc<Self>> {
-        anyhow::ensure!(config.site.as_deref() != Some(""), "`site` is empty: name one, or leave it out");
+        let is_plain = |site: &str| site.chars().all(|it| it.is_alphanumeric() || "-_. ".contains(it));
+        anyhow::ensure!(
+            config.site.as_deref().is_none_or(|site| !site.is_empty() && is_plain(site)),
+            "`site` must be a name of letters, digits, spaces, `-`, `_` or `.`: give one, or leave it out"
+        );
         let file = CharterFile::read(&config.identity.charter)?;
         let signed_charter = file.with_signatures();
         let (charter, identity) = config.identity.load_under(file)?;
@@ -81,6 +85,7 @@ impl Node {
             ("member", charter.name(member).to_owned()),
             ("charter", charter.digest().to_string()),
         ];
+        let who = Vec::from_iter(who.into_iter().chain(config.site.clone().map(|site| ("site", site))));
         registry.register("tribunal_node", "Whose node this is, and under which charter", Info::new(who));
         registry.register("tribunal_ready", "1 while `/readyz` answers 200", ready_gauge.clone());
         registry.register(

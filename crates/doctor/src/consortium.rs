@@ -17,21 +17,22 @@ use control::operator::Operator;
 use futures::future::join_all;
 use local::{LocalCluster, LocalNode};
 
-use crate::{Check, Finding, Report, Severity, data_files, identity, ledger, node, reach, stores};
+use crate::{Check, Finding, Report, Severity, data_files, identity, ledger, node, reach, sites, stores};
 
 pub async fn consortium(dir: &Path) -> Report {
     let mut findings = Vec::new();
     if let Some(view) = View::open(dir, &mut findings) {
         let charter = view.identity.charter();
         let works = view.stores.iter().map(|(&member, store)| stores::works(charter.name(member), store));
-        let (data, stores, ledger, watched, gateways) = tokio::join!(
+        let (data, stores, ledger, watched, gateways, sites) = tokio::join!(
             data_files::check(charter, view.data.clone()),
             join_all(works),
             view.through_the_ledger(),
             join_all(view.config.nodes.iter().map(|node| reach::watched(node, charter))),
             gateways(dir),
+            sites::check(&view.config, &charter.label_holder),
         );
-        findings.extend([data, stores, ledger, watched, gateways].concat());
+        findings.extend([data, stores, ledger, watched, gateways, sites].concat());
     }
     Report::new(findings)
 }

@@ -11,6 +11,7 @@ mod ledger;
 mod node;
 mod reach;
 mod report;
+mod sites;
 mod stores;
 
 use std::time::{Duration, Instant};

@@ -16,6 +16,8 @@ pub enum Check {
     Ledger,
     Training,
     Reachability,
+    /// Whether the bank would outlast the loss of any one site.
+    Sites,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

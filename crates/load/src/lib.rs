@@ -54,16 +54,17 @@ pub struct Load {
 impl Load {
     /// Blocks until every request is answered or given up.
     pub fn run(self) -> Result<Report> {
-        self.run_over(Http::Two, None)
+        self.run_over(Http::Two, 0, None)
     }
 
-    /// Every request gives the same `application` fields.
-    pub fn run_over(self, http: Http, application: Option<Fields>) -> Result<Report> {
+    /// Every request gives the same `application` fields. `near` is as in [`client::Options`].
+    pub fn run_over(self, http: Http, near: usize, application: Option<Fields>) -> Result<Report> {
         let schedule = self.traffic.schedule()?;
         let threads = self.threads.unwrap_or_else(|| threads_for(schedule.per_second()));
         ensure!(threads > 0, "the load needs at least one thread");
         let mut plan = Plan::new(schedule.per_second(), threads, self.gateways.urls.len(), http);
         (plan.explain, plan.keeps_history) = (self.explain, self.history.is_some());
+        plan.options.near = near;
         plan.application = application.map(Into::into);
         let tally = Tally::new(schedule.seconds)?;
         let history = self.history.as_deref().map(History::create).transpose()?;

@@ -61,7 +61,7 @@ impl Plan {
             application: None,
             explain: false,
             keeps_history: false,
-            options: Options { deadline: DEADLINE, grace: PATIENCE - DEADLINE, connections, http },
+            options: Options { deadline: DEADLINE, grace: PATIENCE - DEADLINE, connections, http, near: 0 },
             warm_connections: in_flight(WARM_LATENCY_S) + 4,
             max_lag: short_backlog.clamp(DEADLINE / 2, PATIENCE),
         }

@@ -186,8 +186,15 @@ impl LocalCluster {
             ..Settings::default()
         };
         let (dir, keys) = (self.dir.clone(), self.keys_of_all(charter)?);
-        let founding =
-            Founding { settings: &settings, machines: None, dir, data, charter: charter.clone(), keys };
+        let founding = Founding {
+            settings: &settings,
+            machines: None,
+            dir,
+            data,
+            charter: charter.clone(),
+            keys,
+            servers: Vec::new(),
+        };
 
         let mut newcomers = charter.member_names();
         newcomers.retain(|name| self.nodes.iter().all(|node| node.member != *name));
@@ -200,8 +207,9 @@ impl LocalCluster {
     }
 
     fn a_trainer(&self) -> anyhow::Result<(&LocalNode, TrainerConfig)> {
-        let node =
-            self.nodes.iter().find(|node| node.role == Role::Trainer).context("there is no trainer")?;
+        // One on a site has the bank's own bucket, which is no model for another member's store.
+        let is_typical = |node: &&LocalNode| node.role == Role::Trainer && node.site.is_none();
+        let node = self.nodes.iter().find(is_typical).context("there is no trainer")?;
         match config::read::<NodeConfig>(&node.config)?.role {
             RoleConfig::Trainer(trainer) => Ok((node, trainer)),
             _ => bail!("{} is not a trainer", node.name),

@@ -18,9 +18,9 @@ use cluster::{
 use serde::Serialize;
 
 use crate::{
-    INTAKES_FILE, Lifetime, LocalCluster, LocalNode, Machines,
+    INTAKES_FILE, Lifetime, LocalCluster, LocalNode, LocalServer, Machines,
     posts::{self, Post},
-    write,
+    sites, write,
 };
 
 /// Members finish a step at different times, and all wait for the heads. Held to a share of few cores, they
@@ -47,6 +47,8 @@ pub struct Settings {
     pub store: Option<StoreConfig>,
     /// Gateways serve HTTPS, under the bank's authority. On other machines they always do.
     pub tls: bool,
+    /// Spreads the bank over two sites, with etcd and S3 servers unless `ledger` and `store` name others.
+    pub two_sites: bool,
 }
 
 impl LocalCluster {
@@ -57,19 +59,35 @@ impl LocalCluster {
         ensure!(settings.workers <= MAX_WORKERS, "a member may have {MAX_WORKERS} workers at most");
         let dir = absolute(&settings.dir)?;
         let former = Self::open(&dir).ok();
-        if former.iter().flat_map(|former| &former.nodes).any(|node| node.running().is_some()) {
+        if former.as_ref().is_some_and(Self::is_running) {
             bail!(
                 "a cluster is already running in {0}; stop it with `tribunal down --dir {0}`",
                 dir.display()
             );
         }
-        let founding = Founding::new(settings, None, dir)?;
-        let (posts, _ports) = posts::on_loopback(
+        if let Some(former) = &former {
+            let had_sites = former.nodes.iter().any(|node| node.site.is_some());
+            ensure!(
+                had_sites == settings.two_sites,
+                "{} was made {} `--sites 2`, which decides where its versions are; do the same, or choose a new folder",
+                dir.display(),
+                if had_sites { "with" } else { "without" }
+            );
+        }
+        let mut founding = Founding::new(settings, None, dir)?;
+        let (mut posts, _ports) = posts::on_loopback(
             &founding.charter,
             (settings.replicas, settings.workers),
-            settings.ledger.is_none(),
+            settings.ledger.is_none() && !settings.two_sites,
+            if settings.two_sites { sites::SERVER_PORTS } else { 0 },
             former.as_ref(),
         )?;
+        if settings.two_sites {
+            sites::place(&mut posts, &founding.charter.label_holder);
+            let first_port = posts[0].listen.port() - sites::SERVER_PORTS;
+            let earlier = former.as_ref().map_or(&[][..], |former| &former.servers);
+            founding.servers = sites::plan(settings, &founding.dir, first_port, earlier).await?;
+        }
         let mut cluster = founding.write(&posts, former)?;
         if let Err(error) = cluster.start_all("127.0.0.1", lifetime).await {
             cluster.down()?;
@@ -95,6 +113,7 @@ pub(crate) struct Founding<'a> {
     pub data: PathBuf,
     pub charter: Charter,
     pub keys: Vec<Keys>,
+    pub servers: Vec<LocalServer>,
 }
 
 impl<'a> Founding<'a> {
@@ -147,14 +166,14 @@ impl<'a> Founding<'a> {
             (charter?, keys)
         };
         sign(&file, &charter, &keys)?;
-        Ok(Self { settings, machines, dir, data, charter, keys })
+        Ok(Self { settings, machines, dir, data, charter, keys, servers: Vec::new() })
     }
 
     fn write(&self, posts: &[Post], former: Option<LocalCluster>) -> anyhow::Result<LocalCluster> {
         let bank = self.charter.label_holder.as_str();
         let addresses = |role| posts.iter().filter(move |post| post.role == role).map(Post::address);
-        let ledger =
-            self.settings.ledger.clone().or(addresses(Role::Ledger).next().map(LedgerConfig::embedded));
+        let embedded = addresses(Role::Ledger).next().map(LedgerConfig::embedded);
+        let ledger = self.settings.ledger.clone().or(sites::ledger(&self.servers)).or(embedded);
         let ledger = ledger.context("give one machine the role `ledger`, or use etcd")?;
         let coordinators: Vec<_> = addresses(Role::Coordinator).collect();
         let token = self.write_tokens(former)?;
@@ -169,6 +188,7 @@ impl<'a> Founding<'a> {
                 .iter()
                 .map(|post| self.node(post, posts, &ledger, &coordinators))
                 .collect::<Result<_, _>>()?,
+            servers: self.servers.clone(),
             children: Vec::new(),
         };
         let operator = OperatorConfig {
@@ -176,6 +196,7 @@ impl<'a> Founding<'a> {
             store: self.store(bank),
             ledger,
             gateways: None,
+            sites: self.servers.iter().map(|server| (server.url(), server.site.clone())).collect(),
             nodes: cluster.nodes.iter().map(WatchedNode::from).collect(),
         };
         write_toml(&self.dir.join("operator.toml"), &operator)?;
@@ -311,7 +332,7 @@ impl<'a> Founding<'a> {
             data_dir: self.dir.join("disks").join(&post.name),
             pid_file: Some(file.with_extension("pid")),
             threads: self.machines.is_none().then_some(threads),
-            site: None,
+            site: post.site.clone(),
             identity: self.identity(&post.member, &post.name, post.role)?,
             role,
         };
@@ -359,7 +380,9 @@ impl<'a> Founding<'a> {
             (_, Some(store)) => {
                 StoreConfig { url: format!("{}/{member}", store.url.trim_end_matches('/')), ..store }
             }
-            _ => StoreConfig::folder(&self.dir.join("stores").join(member)),
+            _ => sites::store(&self.servers)
+                .filter(|_| member == self.charter.label_holder)
+                .unwrap_or_else(|| StoreConfig::folder(&self.dir.join("stores").join(member))),
         }
     }
 }

@@ -7,6 +7,7 @@
 //!     nodes/         each node's configuration, log and process ID
 //!     keys/          by member
 //!     stores/        by member, and the embedded ledger's file
+//!     servers/       with two sites: each etcd and S3 server's files and disk
 //!     disks/         by node, and safe to wipe while it is down
 //! ```
 
@@ -19,6 +20,7 @@ mod posts;
 mod processes;
 mod records;
 mod signal;
+mod sites;
 
 use std::{
     collections::BTreeMap,
@@ -42,6 +44,7 @@ pub use posts::{Machine, Machines};
 pub use processes::Lifetime;
 pub use records::Records;
 pub use signal::signal;
+pub use sites::{LocalServer, ServerKind};
 
 /// It has a table for each member that updates can be handed in for, from this folder.
 const INTAKES_FILE: &str = "updates.toml";
@@ -58,6 +61,9 @@ pub struct LocalCluster {
     pub authority: Option<PathBuf>,
     #[serde(default)]
     pub nodes: Vec<LocalNode>,
+    /// With two sites, the ledger's and the bank's store's.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub servers: Vec<LocalServer>,
     /// The processes that this one has started, and must outlive if they are tethered.
     #[serde(skip)]
     children: Vec<std::process::Child>,
@@ -68,6 +74,8 @@ pub struct LocalNode {
     pub name: String,
     pub member: String,
     pub role: Role,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
     /// As first started. [`LocalNode::running`] follows restarts.
     pub pid: u32,
     pub data_dir: PathBuf,
@@ -89,6 +97,7 @@ impl LocalNode {
             name: config.name.clone(),
             member: member.into(),
             role: config.role.role(),
+            site: config.site.clone(),
             pid: 0,
             data_dir: config.data_dir.clone(),
             command: vec![text(program)?, "node".into(), "--config".into(), text(&file)?],

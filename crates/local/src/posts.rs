@@ -29,6 +29,7 @@ pub struct Machine {
     pub host: String,
     pub member: String,
     pub roles: Vec<Role>,
+    pub site: Option<String>,
 }
 
 /// One node to be.
@@ -37,6 +38,7 @@ pub struct Post {
     pub member: String,
     pub role: Role,
     pub host: String,
+    pub site: Option<String>,
     pub listen: SocketAddr,
     pub metrics: SocketAddr,
     /// Where an embedder takes updates.
@@ -62,13 +64,14 @@ pub fn on_loopback(
     charter: &Charter,
     (replicas, workers): (usize, usize),
     embeds_ledger: bool,
+    reserved: u16,
     former: Option<&LocalCluster>,
 ) -> anyhow::Result<(Vec<Post>, Ports)> {
     let mut hub = this_machine(&charter.label_holder, [Role::Coordinator, Role::Gateway], replicas);
     hub.roles.splice(..0, embeds_ledger.then_some(Role::Ledger));
     let members = charter.members.iter().map(|member| of_member(&member.name, replicas, workers));
     let former = former.and_then(|former| former.nodes.first()?.address.parse::<SocketAddr>().ok());
-    on_free_ports([hub].into_iter().chain(members).collect(), former.map(|address| address.port()))
+    on_free_ports([hub].into_iter().chain(members).collect(), reserved, former.map(|address| address.port()))
 }
 
 /// The nodes of members that join a cluster on this machine.
@@ -77,7 +80,7 @@ pub fn of_newcomers(
     replicas: usize,
     workers: usize,
 ) -> anyhow::Result<(Vec<Post>, Ports)> {
-    on_free_ports(members.iter().map(|member| of_member(member, replicas, workers)).collect(), None)
+    on_free_ports(members.iter().map(|member| of_member(member, replicas, workers)).collect(), 0, None)
 }
 
 fn of_member(member: &str, replicas: usize, workers: usize) -> Machine {
@@ -88,18 +91,25 @@ fn of_member(member: &str, replicas: usize, workers: usize) -> Machine {
 
 fn this_machine(member: &str, roles: [Role; 2], replicas: usize) -> Machine {
     let roles = roles.iter().flat_map(|&role| vec![role; replicas]).collect();
-    Machine { host: "127.0.0.1".into(), member: member.into(), roles }
+    Machine { host: "127.0.0.1".into(), member: member.into(), roles, site: None }
 }
 
-fn on_free_ports(machines: Vec<Machine>, preferred: Option<u16>) -> anyhow::Result<(Vec<Post>, Ports)> {
+/// The `reserved` ports are those just below the first post's.
+fn on_free_ports(
+    machines: Vec<Machine>,
+    reserved: u16,
+    preferred: Option<u16>,
+) -> anyhow::Result<(Vec<Post>, Ports)> {
     let roles = machines.iter().flat_map(|machine| &machine.roles);
-    let mut ports = Ports::claim(roles.map(|&role| 2 + u16::from(role == Role::Embedder)).sum(), preferred)?;
+    let count: u16 = roles.map(|&role| 2 + u16::from(role == Role::Embedder)).sum();
+    let mut ports = Ports::claim(reserved + count, preferred)?;
+    (0..reserved).for_each(|_| _ = ports.take());
     Ok((posts(&machines, || ports.take()), ports))
 }
 
 fn posts(machines: &[Machine], mut socket: impl FnMut() -> SocketAddr) -> Vec<Post> {
     let mut posts: Vec<Post> = Vec::new();
-    for Machine { host, member, roles } in machines {
+    for Machine { host, member, roles, site } in machines {
         for &role in roles {
             let index = posts.iter().filter(|post| (&post.member, post.role) == (member, role)).count();
             let name = format!("{member}-{role}-{index}");
@@ -108,6 +118,7 @@ fn posts(machines: &[Machine], mut socket: impl FnMut() -> SocketAddr) -> Vec<Po
                 member: member.clone(),
                 role,
                 host: host.clone(),
+                site: site.clone(),
                 listen: socket(),
                 metrics: socket(),
                 intake: None,

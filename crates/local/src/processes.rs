@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     os::unix::process::CommandExt,
+    path::Path,
     process::{Command, Stdio},
     time::{Duration, Instant},
 };
@@ -16,7 +17,7 @@ use cluster::{
 use rustix::process::{Pid, Signal};
 use tokio::time::sleep;
 
-use crate::{LocalCluster, LocalNode, PidFile};
+use crate::{LocalCluster, LocalNode, LocalServer, PidFile};
 
 const POLL: Duration = Duration::from_millis(20);
 const START_PATIENCE: Duration = Duration::from_secs(120);
@@ -79,12 +80,24 @@ impl LocalCluster {
     pub fn start(&mut self, name: &str, lifetime: Lifetime) -> anyhow::Result<u32> {
         self.reap();
         let node = self.node(name)?;
-        let log = File::options().append(true).create(true).open(node.config.with_extension("log"))?;
-        let (program, arguments) = node.command.split_first().context("a node has no command")?;
+        let (mut command, log) = (node.command.clone(), node.config.with_extension("log"));
+        command.extend((lifetime == Lifetime::Tethered).then(|| "--tethered".into()));
+        self.spawn(&command, &log, lifetime)
+    }
+
+    /// A tethered process must end when its standard input does.
+    pub(crate) fn spawn(
+        &mut self,
+        command: &[String],
+        log: &Path,
+        lifetime: Lifetime,
+    ) -> anyhow::Result<u32> {
+        let log = File::options().append(true).create(true).open(log)?;
+        let (program, arguments) = command.split_first().context("a node has no command")?;
         let mut command = Command::new(program);
         command.args(arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
         if lifetime == Lifetime::Tethered {
-            command.arg("--tethered").stdin(Stdio::piped());
+            command.stdin(Stdio::piped());
         }
         let child = command.spawn().with_context(|| format!("cannot start {program}"))?;
         let pid = child.id();
@@ -92,14 +105,23 @@ impl LocalCluster {
         Ok(pid)
     }
 
-    /// Starts those of one host's nodes that are down, and waits until they are ready.
+    /// Starts those of one host's nodes and servers that are down, and waits until they are ready. `127.0.0.1` stands
+    /// for every site of a trial on this machine.
     pub async fn start_all(&mut self, host: &str, lifetime: Lifetime) -> anyhow::Result<()> {
-        let is_down_there = |node: &&LocalNode| {
-            node.address.rsplit_once(':').is_some_and(|(its, _)| its == host) && node.running().is_none()
+        let is_there = |its: &str, has_site: bool| {
+            its == host || (has_site && host == "127.0.0.1" && its.starts_with("127."))
         };
+        let is_down_there = |node: &&LocalNode| {
+            node.address.rsplit_once(':').is_some_and(|(its, _)| is_there(its, node.site.is_some()))
+                && node.running().is_none()
+        };
+        let is_server_down_there =
+            |it: &&LocalServer| is_there(&it.address.ip().to_string(), true) && it.running().is_none();
+        let servers: Vec<_> = self.servers.iter().filter(is_server_down_there).cloned().collect();
         let down: Vec<_> = self.nodes.iter().filter(is_down_there).cloned().collect();
-        ensure!(!down.is_empty(), "no node of this cluster is down on {host}");
+        ensure!(down.len() + servers.len() > 0, "no node of this cluster is down on {host}");
         down.iter().try_for_each(LocalNode::consent_unless_stated)?;
+        self.start_servers(&servers, lifetime).await?;
         self.start_together(&down, lifetime).await
     }
 
@@ -157,11 +179,23 @@ impl LocalCluster {
                 std::thread::sleep(POLL);
             }
         }
+        // Neither kind of server holds anything unsynced, and etcd would wait for a successor.
+        let began = Instant::now();
+        while self.servers.iter().any(|server| server.running().is_some()) {
+            ensure!(began.elapsed() < 3 * STOP_PATIENCE, "some servers survive even SIGKILL");
+            self.servers.iter().for_each(|server| server.signal(Signal::KILL));
+            std::thread::sleep(POLL);
+        }
         // One of these may have been too young to have written its process ID.
         for mut child in self.children.drain(..) {
             child.kill().and_then(|()| child.wait()).ok();
         }
         Ok(())
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.nodes.iter().any(|it| it.running().is_some())
+            || self.servers.iter().any(|it| it.running().is_some())
     }
 
     /// Collects the processes that have exited, and says how many of ours are left.
@@ -180,7 +214,7 @@ fn ask_to_stop<'a>(nodes: impl Iterator<Item = &'a LocalNode>, began: Instant) -
     Ok(!running.is_empty())
 }
 
-fn last_lines(log: &str) -> String {
+pub(crate) fn last_lines(log: &str) -> String {
     let lines: Vec<_> = log.lines().collect();
     lines[lines.len().saturating_sub(8)..].join("\n")
 }

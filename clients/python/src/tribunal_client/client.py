@@ -65,6 +65,8 @@ class Client:
     connection, a call gets `deadline_s` or `batch_deadline_s`, by default three timeouts. When most
     calls fail, only one in ten is tried again, so that retries cannot swamp the gateways.
 
+    `other_site` lists more gateways, which are asked only when none of `gateways` is healthy and has room.
+
     A gateway that was passed over may have decided all the same. The application is then logged
     twice, though the caller sees one answer.
     """
@@ -74,6 +76,7 @@ class Client:
         gateways: Sequence[str],
         token: str,
         *,
+        other_site: Sequence[str] = (),
         authority: str | PathLike[str] | None = None,
         connections: int = 64,
         http2: bool = True,
@@ -84,7 +87,8 @@ class Client:
     ) -> None:
         if connections < 1:
             raise ValueError("`connections` must be at least 1")
-        self._balancer = Balancer([Gateway(url, authority, connections, http2) for url in gateways])
+        near, far = ([Gateway(url, authority, connections, http2) for url in urls] for urls in (gateways, other_site))
+        self._balancer = Balancer(near, far)
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._single = _Patience.of(timeout_s, deadline_s)
         self._batch = _Patience.of(batch_timeout_s, batch_deadline_s)

@@ -84,15 +84,19 @@ class Gateway:
 
 
 class Balancer:
-    """Gives each attempt to the healthy gateway that has the fewest in flight. Equals take turns."""
+    """Gives each attempt to the healthy gateway that has the fewest in flight. Equals take turns.
 
-    def __init__(self, gateways: Sequence[Gateway]) -> None:
+    One that is `far` gets only what none of the others can take.
+    """
+
+    def __init__(self, gateways: Sequence[Gateway], far: Sequence[Gateway] = ()) -> None:
         if not gateways:
             raise ValueError("name at least one gateway")
-        self.gateways = list(gateways)
+        self.gateways = [*gateways, *far]
+        self._far = set(far)
         self._room = threading.Condition()
         # The reserve lets every request in flight be tried again once.
-        self._most_credit = CALLS_PER_RETRY * sum(gateway.connections for gateway in gateways)
+        self._most_credit = CALLS_PER_RETRY * sum(gateway.connections for gateway in self.gateways)
         self._credit = self._most_credit
 
     def acquire(self, tried: Collection[Gateway], wait_s: float) -> Gateway | None:
@@ -138,9 +142,10 @@ class Balancer:
         now = monotonic()
         untried = [gateway for gateway in self.gateways if gateway not in tried] or self.gateways
 
-        def rank(gateway: Gateway) -> tuple[bool, bool, int]:
+        def rank(gateway: Gateway) -> tuple[bool, bool, bool, bool, int]:
             rests = (gateway.rests_until or 0) > now
-            return rests, rests and gateway.is_unfit, gateway.in_flight
+            is_full = gateway.in_flight >= gateway.connections
+            return rests, rests and gateway.is_unfit, is_full, gateway in self._far, gateway.in_flight
 
         best = min(untried, key=rank)
         return best if best.in_flight < best.connections else None

@@ -1,6 +1,9 @@
 //! `operator.toml`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
 
 use charter::Role;
 use serde::{Deserialize, Serialize};
@@ -20,6 +23,9 @@ pub struct OperatorConfig {
     /// The nodes whose metrics the operator can read, for `doctor`.
     #[serde(default)]
     pub nodes: Vec<WatchedNode>,
+    /// If the bank has two sites, where each of the ledger's `urls` and the store's `endpoints` is, for `doctor`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub sites: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

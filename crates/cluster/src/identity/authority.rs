@@ -51,12 +51,7 @@ impl Authority {
         self.certify(name, vec![host.to_owned()], LONGEST_LIFE_DAYS)
     }
 
-    pub(super) fn certify(
-        &self,
-        name: &str,
-        hosts: Vec<String>,
-        days: u32,
-    ) -> Result<Credentials, IdentityError> {
+    pub fn certify(&self, name: &str, hosts: Vec<String>, days: u32) -> Result<Credentials, IdentityError> {
         let mut params = params(name, hosts, days)?;
         params.is_ca = IsCa::ExplicitNoCa;
         // Python refuses a certificate without it, since 3.13.

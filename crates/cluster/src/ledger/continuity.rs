@@ -23,6 +23,10 @@ pub struct Continuity {
 }
 
 impl Continuity {
+    pub fn has_begun(&self) -> bool {
+        self.until != Moment::default()
+    }
+
     /// Takes in an answer to a call made at `asked`, over a connection that was made at `connected`.
     pub fn extend(&mut self, connected: Moment, asked: Moment, life: Option<Life>) {
         let known = std::mem::replace(&mut self.life, life.map(|it| it.number));

@@ -247,6 +247,10 @@ impl Ledger {
             let request = request.clone();
             async move { client.txn(request).await }
         };
+        // Only a read can go from server to server, so one finds a server that works for the first write.
+        if self.servers.all().len() > 1 && !self.continuity.lock().has_begun() {
+            self.get("").await?;
+        }
         // With no other server to turn to, giving up on a slow write would only leave it in doubt.
         let patience = if self.servers.all().len() == 1 { LONE_WRITE_TIMEOUT } else { Duration::ZERO };
         let reply = self.clone().patient(patience.max(self.patience)).ask(1, call).await?;

@@ -44,6 +44,9 @@ pub struct Load {
     /// Ask only this gateway. May be repeated [default: all of the cluster's]
     #[arg(long = "gateway", value_name = "URL")]
     gateways: Vec<String>,
+    /// Ask the other gateways only when this one fails or is full, as a client on its site would. May be repeated
+    #[arg(long, value_name = "URL")]
+    near: Vec<String>,
 }
 
 impl Load {
@@ -64,8 +67,13 @@ impl Load {
         if !self.gateways.is_empty() {
             gateways.urls = self.gateways;
         }
+        if let Some(unknown) = self.near.iter().find(|url| !gateways.urls.contains(url)) {
+            anyhow::bail!("{unknown} is not among the gateways: {}", gateways.urls.join(", "));
+        }
+        gateways.urls.sort_by_key(|url| !self.near.contains(url));
+        let near = gateways.urls.iter().filter(|url| self.near.contains(url)).count();
         let load = load::Load { gateways, traffic, history, explain, threads };
-        let report = cluster::blocking(move || load.run_over(self.http, self.terms.fields())).await?;
+        let report = cluster::blocking(move || load.run_over(self.http, near, self.terms.fields())).await?;
         self.target.print(&report, &report)
     }
 }

@@ -24,7 +24,7 @@ pub enum Command {
     Start {
         #[command(flatten)]
         target: Target,
-        /// This machine, as the cluster knows it
+        /// This machine, as the cluster knows it, or the address of one of a trial's sites
         #[arg(long, default_value = "127.0.0.1")]
         host: String,
     },

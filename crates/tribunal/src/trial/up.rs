@@ -21,6 +21,9 @@ pub struct Up {
     /// Workers for each member, which share the work of its trainer
     #[arg(long, value_name = "W", default_value_t = 0)]
     workers: usize,
+    /// With 2, spread the bank over two sites, on etcd and S3 servers that have a third
+    #[arg(long, value_name = "S", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
+    sites: u8,
     /// Decline above this probability of default [default: 0.12]
     #[arg(long, value_name = "P")]
     cutoff: Option<f64>,
@@ -52,7 +55,7 @@ pub struct Up {
     #[arg(long)]
     tls: bool,
     /// Start nothing, and write a folder to copy to the machines that this file lists
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["replicas", "workers", "store", "detach"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["replicas", "workers", "sites", "store", "detach"])]
     machines: Option<PathBuf>,
     /// Return once every node is ready, and leave them running
     #[arg(long)]
@@ -76,6 +79,7 @@ impl Up {
             ledger: self.ledger.as_deref().map(config::read).transpose()?,
             store: self.store.as_deref().map(config::read).transpose()?,
             tls: self.tls,
+            two_sites: self.sites == 2,
         };
         if let Some(machines) = &self.machines {
             let dir = LocalCluster::spread(&settings, &config::read(machines)?)?.dir;
@@ -106,7 +110,7 @@ impl Up {
         eprintln!("Ctrl-C stops them.");
         // An amendment replaces this process's nodes by others, and may change which there are.
         let current = || LocalCluster::open(&settings.dir);
-        let any_runs = || current().is_ok_and(|it| it.nodes.iter().any(|node| node.running().is_some()));
+        let any_runs = || current().is_ok_and(|it| it.is_running());
         let all_gone = async {
             while cluster.reap() > 0 || any_runs() {
                 tokio::time::sleep(Duration::from_millis(200)).await;

@@ -17,6 +17,7 @@ mod reasons;
 mod returns;
 mod stories;
 mod sweeps;
+mod two_sites;
 mod unanswered;
 mod unheard;
 mod unmounted;

@@ -1,0 +1,152 @@
+//! The bank's store on three Garage servers, set up and brought level as `docs/two-sites.md` describes.
+
+use std::{fs, io::Write, os::unix::fs::OpenOptionsExt, path::PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use cluster::{files, store::StoreConfig};
+use ed25519_dalek::SigningKey;
+use serde_json::{Value, json};
+use tokio::{process::Command, time::sleep};
+
+use super::{CALL_TIMEOUT, LocalServer, POLL, ServerKind, run};
+use crate::{found::write_toml, random, write};
+
+const SAMPLE: &str = include_str!("../../../../deploy/garage.toml");
+const BUCKET: &str = "tribunal";
+
+pub fn store(servers: &[LocalServer]) -> Option<StoreConfig> {
+    let ours = Vec::from_iter(servers.iter().filter(|it| it.kind == ServerKind::S3));
+    Some(StoreConfig {
+        url: format!("s3://{BUCKET}"),
+        endpoints: ours.iter().map(|it| it.url()).collect(),
+        credentials: Some(access_key_file(ours.first()?)),
+        ..StoreConfig::default()
+    })
+}
+
+fn access_key_file(server: &LocalServer) -> PathBuf {
+    server.folder.join("access-key.toml")
+}
+
+pub fn configure(servers: &mut [LocalServer]) -> Result<()> {
+    let access_key = access_key_file(&servers[0]);
+    if !access_key.exists() {
+        let (id, secret) = (hex::encode(random::<12>()?), hex::encode(random::<32>()?));
+        write(&access_key, &format!("access_key_id = \"GK{id}\"\nsecret_access_key = \"{secret}\"\n"))?;
+    }
+    let secret = servers[0].folder.join("rpc-secret");
+    write(&secret, &hex::encode(random::<32>()?))?;
+    let peer = |it: &LocalServer| Ok(format!("{}@{}", id(it)?, it.peer_address()));
+    let peers = servers.iter().map(peer).collect::<Result<Vec<_>>>()?;
+    for server in servers {
+        let mut config: Value = toml::from_str(SAMPLE)?;
+        config["metadata_dir"] = json!(server.data_dir.join("meta"));
+        config["data_dir"] = json!(server.data_dir.join("data"));
+        config["rpc_secret_file"] = json!(secret);
+        config["rpc_bind_addr"] = json!(server.peer_address());
+        config["rpc_public_addr"] = json!(server.peer_address());
+        config["bootstrap_peers"] = json!(peers);
+        config["s3_api"]["api_bind_addr"] = json!(server.address);
+        write_toml(&server.file("toml"), &toml::Value::try_from(config)?)?;
+        server.set_arguments(["--config".into(), server.file("toml").display().to_string(), "server".into()]);
+    }
+    Ok(())
+}
+
+/// A server is known by this key. It is kept off the server's disk, so that an empty one takes the same place.
+fn key(server: &LocalServer) -> Result<SigningKey> {
+    let (file, mut seed) = (server.file("key"), [0; 32]);
+    if !file.exists() {
+        write(&file, &hex::encode(random::<32>()?))?;
+    }
+    hex::decode_to_slice(files::read(&file)?, &mut seed)?;
+    Ok(SigningKey::from_bytes(&seed))
+}
+
+fn id(server: &LocalServer) -> Result<String> {
+    Ok(hex::encode(key(server)?.verifying_key()))
+}
+
+pub fn give_key(server: &LocalServer) -> Result<()> {
+    let (key, folder) = (key(server)?, server.data_dir.join("meta"));
+    fs::create_dir_all(&folder)?;
+    let mut private = fs::File::options();
+    private.write(true).create(true).truncate(true).mode(0o600);
+    private.open(folder.join("node_key"))?.write_all(&key.to_keypair_bytes())?;
+    Ok(fs::write(folder.join("node_key.pub"), key.verifying_key())?)
+}
+
+/// Gives each site a copy of everything, and makes the bucket. Every step may be repeated.
+pub async fn found(servers: &[LocalServer]) -> Result<()> {
+    let first = &servers[0];
+    let access_key: Value = files::read_private_toml(&access_key_file(first))?;
+    let (key_id, secret) = (&access_key["access_key_id"], &access_key["secret_access_key"]);
+    let role =
+        |it: &LocalServer| Ok(json!({"id": id(it)?, "zone": it.site, "capacity": 1u64 << 40, "tags": []}));
+    let roles = servers.iter().map(role).collect::<Result<Vec<_>>>()?;
+    let attempt = || async {
+        connect(first).await?;
+        if call(first, "GetClusterLayout", Value::Null).await?["version"] == 0 {
+            call(first, "UpdateClusterLayout", json!({"roles": roles})).await?;
+            call(first, "ApplyClusterLayout", json!({"version": 1})).await?;
+        }
+        // These two fail if an earlier attempt got through. If none has, so does the last call.
+        call(first, "ImportKey", json!({"accessKeyId": key_id, "secretAccessKey": secret})).await.ok();
+        call(first, "CreateBucket", json!({"globalAlias": BUCKET})).await.ok();
+        let bucket = call(first, "GetBucketInfo", json!({"globalAlias": BUCKET})).await?;
+        let permissions = json!({"read": true, "write": true, "owner": false});
+        let grant = json!({"bucketId": bucket["id"], "accessKeyId": key_id, "permissions": permissions});
+        call(first, "AllowBucketKey", grant).await
+    };
+    first.until(attempt).await.map(drop)
+}
+
+/// Has each of these servers send its peers whatever names they lack.
+///
+/// A read asks two servers, and one of them must have the last write. So before a server returns that may have forgotten
+/// some, the other two are brought level. Either then makes up for it.
+pub async fn level(servers: &[LocalServer]) -> Result<()> {
+    for server in servers {
+        let ask = || async {
+            connect(server).await?;
+            let repair = json!({"node": "self", "body": {"repairType": "tables"}});
+            call(server, "LaunchRepairOperation", repair).await
+        };
+        server.until(ask).await?;
+    }
+    for server in servers {
+        let has_finished = || async {
+            // A worker that has just been woken still looks idle.
+            for _ in 0..2 {
+                sleep(POLL).await;
+                let reply = call(server, "ListWorkers", json!({"node": "self", "body": {}})).await?;
+                let workers = reply["success"][id(server)?].as_array().context("it lists no workers")?;
+                let is_behind = |it: &Value| {
+                    ["object sync", "version sync", "block_ref sync"].iter().any(|name| it["name"] == *name)
+                        && it["queueLength"] != 0
+                };
+                ensure!(!workers.iter().any(is_behind), "it is not level with its peers");
+            }
+            Ok(())
+        };
+        server.until(has_finished).await?;
+    }
+    Ok(())
+}
+
+/// By itself, a server that started before its peers looks for them again only after a minute.
+async fn connect(server: &LocalServer) -> Result<Value> {
+    let config: Value = files::read_toml(&server.file("toml"))?;
+    call(server, "ConnectClusterNodes", config["bootstrap_peers"].clone()).await
+}
+
+/// The request goes through a file, since other users can read a command's arguments.
+async fn call(server: &LocalServer, endpoint: &str, request: Value) -> Result<Value> {
+    let mut command = Command::new(&server.program);
+    command.env("RUST_LOG", "error").arg("--config").arg(server.file("toml")).args(["json-api", endpoint]);
+    if !request.is_null() {
+        write(&server.file("request"), &request.to_string())?;
+        command.arg("-").stdin(fs::File::open(server.file("request"))?);
+    }
+    Ok(serde_json::from_str(&run(&mut command, CALL_TIMEOUT).await.with_context(|| endpoint.to_owned())?)?)
+}

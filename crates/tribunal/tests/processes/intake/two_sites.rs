@@ -1,0 +1,144 @@
+//! The bank on two sites and a third vote, on real etcd and S3 servers.
+
+use std::{collections::BTreeSet, path::Path, process::Command};
+
+use local::{Lifetime, LocalServer};
+use rustix::process::Signal;
+
+use super::*;
+
+struct Site {
+    name: &'static str,
+    nodes: Vec<local::LocalNode>,
+    servers: Vec<LocalServer>,
+}
+
+impl Site {
+    fn of(consortium: &Consortium, name: &'static str) -> Self {
+        let cluster = &consortium.cluster;
+        let nodes = cluster.nodes.iter().filter(|it| it.site.as_deref() == Some(name)).cloned().collect();
+        Self { name, nodes, servers: cluster.servers.iter().filter(|it| it.site == name).cloned().collect() }
+    }
+
+    fn signal(&self, signal: Signal) {
+        self.nodes.iter().for_each(|it| it.signal(signal));
+        self.servers.iter().for_each(|it| it.signal(signal));
+    }
+
+    fn disks(&self) -> impl Iterator<Item = &Path> {
+        self.nodes.iter().map(|it| &*it.data_dir).chain(self.servers.iter().map(|it| &*it.data_dir))
+    }
+
+    fn take_images(&self) {
+        self.signal(Signal::STOP);
+        for disk in self.disks().filter(|disk| disk.exists()) {
+            success(
+                Command::new("cp").arg("-a").arg(disk).arg(disk.with_extension("image")).output().unwrap(),
+            );
+        }
+        self.signal(Signal::CONT);
+    }
+
+    /// Its disks go too. Their images take their places, if there are any.
+    async fn lose(&self) {
+        self.signal(Signal::KILL);
+        let is_dead = async || {
+            self.nodes.iter().all(|it| it.running().is_none())
+                && self.servers.iter().all(|it| it.running().is_none())
+        };
+        eventually("the site is dead", is_dead).await;
+        for disk in self.disks().filter(|disk| disk.exists()) {
+            fs::remove_dir_all(disk).unwrap();
+            fs::rename(disk.with_extension("image"), disk).ok();
+        }
+    }
+}
+
+/// What clients have been told, all of which must stay true.
+#[derive(Default)]
+struct Told {
+    version: u64,
+    decisions: BTreeSet<String>,
+    /// Each customer, and whose row the bank has given them.
+    updates: Vec<(CustomerId, CustomerId)>,
+}
+
+impl Told {
+    async fn add_to(&mut self, consortium: &Consortium, donor: CustomerId) {
+        let (client, customer) = (consortium.client(), consortium.customers()[100 + self.updates.len()]);
+        let wanted = self.decisions.len() + 10;
+        eventually("applications are answered in full", async || {
+            let id = format!("A-{}", self.decisions.len());
+            let application = client::Application {
+                application_id: Some(&id),
+                ..client::Application::new(customer, false)
+            };
+            if let Ok(answer) = client.decide(&application).await
+                && answer.risk.is_some()
+                && answer.missing.is_empty()
+            {
+                assert_eq!(answer.version, Some(self.version));
+                self.decisions.insert(id);
+            }
+            self.decisions.len() == wanted
+        })
+        .await;
+        let file = consortium.lend("bank", &[(customer, donor)]);
+        let update = ["update", "--member", "bank", text(&file)];
+        eventually("an update is served", async || consortium.command(&update).await.status.success()).await;
+        self.updates.push((customer, donor));
+    }
+
+    async fn holds(&self, consortium: &Consortium) {
+        eventually("every decision is in the store, and the log is whole", async || {
+            let lines = String::from_utf8(consortium.command(&["decisions"]).await.stdout).unwrap();
+            self.decisions.iter().all(|id| lines.contains(&format!("\"{id}\"")))
+                && consortium.command(&["decisions", "--check"]).await.status.success()
+        })
+        .await;
+        let held = consortium.held_from("bank").await;
+        for (customer, donor) in &self.updates {
+            assert_eq!(held[&customer.key()], held[&donor.key()], "the update of {customer} is lost");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_site_is_lost_in_turn_and_returns_with_old_or_empty_disks_and_nothing_is_lost() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.two_sites = true).await;
+    let mut told = Told { version: consortium.train().await.version.0, ..Told::default() };
+    let diagnosis = async |consortium: &Consortium, words: &str| {
+        let says =
+            async || String::from_utf8_lossy(&consortium.command(&["doctor"]).await.stdout).contains(words);
+        eventually(&format!("doctor says {words:?}"), says).await;
+    };
+    diagnosis(&consortium, "south: the bank would go on without it").await;
+
+    let [donor, _] = consortium.opposites().await;
+    let [north, south, third] = ["north", "south", "third"].map(|name| Site::of(&consortium, name));
+    north.take_images();
+    for site in [north, south, third] {
+        eprintln!("losing {}", site.name);
+        told.add_to(&consortium, donor).await;
+        // A stall of this machine may have passed for a silent site, and to lose the other then is a second fault.
+        for gateway in consortium.nodes("gateway") {
+            let spans_sites = async || gateway.metric("tribunal_decision_one_site").await == Some(0.0);
+            eventually("decisions are on both sites", spans_sites).await;
+        }
+        told.holds(&consortium).await;
+
+        site.lose().await;
+        told.add_to(&consortium, donor).await;
+        if site.name == "north" {
+            diagnosis(&consortium, "south: its loss would leave no gateway").await;
+        }
+        let refreshed: control::operator::Published = consortium.json(&["refresh"]).await;
+        assert!(refreshed.version.0 > told.version);
+        told.version = refreshed.version.0;
+        told.holds(&consortium).await;
+
+        let host = site.servers[0].address.ip().to_string();
+        consortium.cluster.start_all(&host, Lifetime::Tethered).await.unwrap();
+    }
+    consortium.passes_the_checker().await;
+}
