@@ -31,6 +31,7 @@ nav:
       - docs/installing.md
       - docs/tutorial.md
       - docs/etcd-and-s3.md
+      - docs/two-sites.md
       - docs/nightly.md
       - docs/observability.md
       - docs/runbook.md

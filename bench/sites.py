@@ -90,6 +90,8 @@ class Trial:
             shell(f"ip link add {site} type veth peer name line netns {holder.pid}; ip link set {site} {link}")
             shell(f"ip route add {host} dev {site} src 127.0.0.1")
             setup = f"ip link set lo up; {routing}; ip link set line {link}; ip address add {host}/32 dev line"
+            # As deploy/garage.toml advises.
+            setup += "; echo 5 > /proc/sys/net/ipv4/tcp_retries2"
             shell(f"{setup}; ip route add default dev line src {host}", *self.inside(site))
         for node in self.of(None):
             with Path(node["config"]).with_suffix(".log").open("a") as log:
@@ -237,7 +239,9 @@ def strike(trial: Trial, record: Record, fault: str, rate: int, hold_s: int) -> 
 
     for gateway, customer in itertools.product(trial.cluster["gateways"], record.erased):
         record.ask(gateway, customer)
-    is_whole = any(trial.run("decisions", "--check").returncode == 0 or time.sleep(3) for _ in range(20))
+    patience = time.monotonic() + 60
+    while not (is_whole := trial.run("decisions", "--check").returncode == 0) and time.monotonic() < patience:
+        time.sleep(1)
     breaches, checked = record.breaches(), trial.run("check", str(history))
     waits = [served - sent for sent, served in record.erased.values() if served > began]
     figures = {
@@ -283,10 +287,10 @@ def main() -> None:
         trial.must("train")
         trial.spread()
         record = Record(trial)
-        is_clean = all([strike(trial, record, fault, options.rate, options.hold) for fault in options.faults])
+        outcomes = [strike(trial, record, fault, options.rate, options.hold) for fault in options.faults]
     finally:
         trial.run("down")
-    if not is_clean:
+    if not all(outcomes):
         sys.exit(f"a promise was broken; the logs are in {folder}")
     shutil.rmtree(folder)
 

@@ -52,7 +52,9 @@ export function showHealth(overview) {
     table("members", columns, members.map(memberRow)),
     table("hub", [], Object.entries(HUB_ROLES).map(hubRow)),
   );
-  show("summary", summary(overview, members));
+  const slow = Object.entries(Object.groupBy(overview.status?.slow ?? [], (it) => it.node));
+  const slowNotice = ([node, causes]) => notice("warn", `${node} is slow:`, `${list(causes.map((it) => it.detail))}.`);
+  show("summary", summary(overview, members), slow.map(slowNotice));
 }
 
 function memberOf(name, { nodes, served }) {

@@ -65,6 +65,15 @@ etcd:
   # A Secret with ca.crt, tls.crt and tls.key.
   certificate: tribunal-etcd
 
+# A bank with two sites installs the chart at each, as in docs/two-sites.md, and lists the other's under `coordinators`.
+sites:
+  # The name of this one.
+  own: ""
+  # For `tribunal doctor`, the site of each of `etcd.urls` and `store.endpoints`, as in {"etcd://10.0.1.9:2379": north}.
+  servers: {}
+  # And the other site's nodes, each as {name: ..., role: gateway, metrics: "http://HOST:9700/metrics"}.
+  otherNodes: []
+
 # Your own systems hand changed rows to your embedders on port 7006, as in docs/updates.md.
 updates:
   # A Secret with tokens.toml, tls.crt, tls.key and ca.crt. Without one, no updates are taken.

@@ -244,3 +244,15 @@ tests:
       - eval_time: 25m
         expr: sum without (alertname, severity) (ALERTS{alertname="CertificateExpiring"})
         exp_samples: [{labels: '{alertstate="firing"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_delay_seconds{instance="a", cause="disk"}', values: 0.001x4 0.04x35}
+      - {series: 'tribunal_slow{instance="a", cause="disk"}', values: 0x4 1x35}
+      - {series: 'tribunal_delay_seconds{instance="a", cause="store"}', values: 0.05x40}
+      - {series: 'tribunal_slow{instance="a", cause="store"}', values: 0x40}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="NodeSlow"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="NodeSlow"})
+        exp_samples: [{labels: '{alertstate="firing", cause="disk", instance="a"}', value: 1}]

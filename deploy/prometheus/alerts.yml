@@ -72,6 +72,14 @@ groups:
           summary: "{{ $labels.instance }} logs decisions without its own disk, or without the other site."
           runbook: docs/observability.md#decisionlogexposed
 
+      - alert: NodeSlow
+        expr: tribunal_delay_seconds and tribunal_slow == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} waits {{ $value | humanizeDuration }} for its {{ $labels.cause }} {{ $labels.peer }}"
+          runbook: docs/observability.md#nodeslow
+
       - alert: DecisionLogDamaged
         expr: increase(tribunal_decision_files_damaged_total[30m]) > 0
         labels: {severity: page}

@@ -4,6 +4,7 @@ pub mod cache;
 pub mod clock;
 mod codec;
 pub mod config;
+pub mod delays;
 pub mod durable;
 mod failover;
 pub mod files;

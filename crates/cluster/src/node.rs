@@ -170,6 +170,7 @@ impl Node {
     pub async fn serve_metrics(self: Arc<Self>, socket: TcpListener) {
         let routes = Router::new()
             .route("/metrics", get(scrape))
+            .route("/slow", get(async || crate::wire::json(&crate::delays::slow())))
             .route("/healthz", get(StatusCode::OK))
             .route("/readyz", get(async |State(node): State<Arc<Self>>| node.readiness()));
         let listener = PublicListener {

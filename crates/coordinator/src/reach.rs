@@ -6,7 +6,11 @@ use std::{convert::Infallible, fs::File, pin::pin, sync::atomic::Ordering::Relax
 
 use bytes::Bytes;
 use charter::{MemberId, MemberSet, Role, RunId};
-use cluster::{store::StoreError, wire};
+use cluster::{
+    delays::{Cause, Timer},
+    store::StoreError,
+    wire,
+};
 use commit::{Chain, Job, Record};
 use control::ledger::keys::{self, PULSE, Pulse, Reach};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
@@ -67,7 +71,10 @@ pub async fn watch_store(hub: &Hub) -> Infallible {
 pub async fn watch_disk(hub: &Hub) -> Infallible {
     loop {
         let path = hub.node.data_dir.join(PROBE);
-        let mut probe = pin!(cluster::blocking(move || File::create(path)?.sync_all()));
+        let mut probe = pin!(cluster::blocking(move || {
+            let _timer = Timer::start(Cause::Disk);
+            File::create(path)?.sync_all()
+        }));
         let is_hung = timeout(DISK_HUNG_AFTER, &mut probe).await.is_err();
         hub.is_disk_hung.store(is_hung, Relaxed);
         if is_hung {

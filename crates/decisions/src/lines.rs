@@ -208,9 +208,9 @@ impl Lines {
         let mut state = self.0.lock();
         let State { sequencer, world } = &mut *state;
         world.now = (world.settings.clock)();
-        let was_serving = sequencer.is_serving();
+        let had_prospects = sequencer.has_prospects();
         let result = news(sequencer, world);
-        let has_stopped = was_serving && !sequencer.is_serving() && !world.is_closed;
+        let has_stopped = had_prospects && !sequencer.has_prospects() && !world.is_closed;
         if world.settled.iter().any(|(_, first)| first.is_some()) {
             world.settings.counts.syncs.inc();
         }

@@ -24,15 +24,16 @@ pub async fn consortium(dir: &Path) -> Report {
     if let Some(view) = View::open(dir, &mut findings) {
         let charter = view.identity.charter();
         let works = view.stores.iter().map(|(&member, store)| stores::works(charter.name(member), store));
-        let (data, stores, ledger, watched, gateways, sites) = tokio::join!(
+        let (data, stores, ledger, watched, gateways, sites, slow) = tokio::join!(
             data_files::check(charter, view.data.clone()),
             join_all(works),
             view.through_the_ledger(),
             join_all(view.config.nodes.iter().map(|node| reach::watched(node, charter))),
             gateways(dir),
             sites::check(&view.config, &charter.label_holder),
+            join_all(view.config.nodes.iter().map(reach::slowness)),
         );
-        findings.extend([data, stores, ledger, watched, gateways, sites].concat());
+        findings.extend([data, stores, ledger, watched, gateways, sites, slow.concat()].concat());
     }
     Report::new(findings)
 }

@@ -104,5 +104,5 @@ async fn itself(config: &NodeConfig, identity: &Identity) -> Vec<Finding> {
     });
     let (watched, advertised) =
         tokio::join!(reach::watched(&node, identity.charter()), OptionFuture::from(advertised));
-    [watched].into_iter().chain(advertised).collect()
+    [watched].into_iter().chain(advertised).chain(reach::slowness(&node).await).collect()
 }

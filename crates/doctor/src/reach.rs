@@ -6,6 +6,7 @@ use charter::Charter;
 use client::Client;
 use cluster::{
     config::WatchedNode,
+    delays::{Cause, Delay},
     identity::{Expiry, Identity, Peer},
     net::{self, ProbeReply, metrics_page},
     release::{Incompatible, Release},
@@ -34,6 +35,20 @@ pub async fn watched(node: &WatchedNode, charter: &Charter) -> Finding {
         ))
     };
     with_grace(async || look().await.unwrap_or_else(|error| silent(&subject, &node.metrics, &error))).await
+}
+
+/// By its own measure. A node that does not answer fails another check.
+pub async fn slowness(node: &WatchedNode) -> Vec<Finding> {
+    let page = metrics_page(&node.metrics, "/slow").await.ok().flatten().unwrap_or_default();
+    let body = page.split_once("\r\n\r\n").unwrap_or_default().1;
+    let delays: Vec<Delay> = cluster::wire::document(body.as_bytes()).unwrap_or_default();
+    let finding = |it: &Delay| match it.cause {
+        Cause::MirrorDisk => {
+            Check::Speed.of(format!("the embedder at {}", it.peer)).warning(it, it.cause.fix())
+        }
+        _ => Check::Speed.of(&node.name).warning(it, it.cause.fix()),
+    };
+    delays.iter().map(finding).collect()
 }
 
 /// At the address where other members reach it.

@@ -16,6 +16,8 @@ pub enum Check {
     Ledger,
     Training,
     Reachability,
+    /// What a node waits too long for.
+    Speed,
     /// Whether the bank would outlast the loss of any one site.
     Sites,
 }

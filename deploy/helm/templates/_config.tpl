@@ -2,7 +2,10 @@
 {{- define "tribunal.node" -}}
 {{- $values := .root.Values }}
 {{- $it := get .roles .role -}}
-name = "{{ $values.member }}-{{ .pod.name }}"
+name = "{{ include "tribunal.owner" $values }}-{{ .pod.name }}"
+{{- with $values.sites.own }}
+site = {{ quote . }}
+{{- end }}
 listen = "0.0.0.0:{{ $it.port }}"
 metrics = "0.0.0.0:9700"
 data_dir = "/var/lib/tribunal/node"
@@ -26,7 +29,7 @@ secret = "/etc/tribunal/member/secret.toml"
 {{- end }}
 {{- if has .role (list "trainer" "embedder") }}
 {{- $coordinators := $values.coordinators }}
-{{- with .roles.coordinator }}{{ $coordinators = list }}{{ range .pods }}{{ $coordinators = append $coordinators .address }}{{ end }}{{ end }}
+{{- with .roles.coordinator }}{{ if not $values.sites.own }}{{ $coordinators = list }}{{ end }}{{ range .pods }}{{ $coordinators = append $coordinators .address }}{{ end }}{{ end }}
 enlist = { advertise = {{ quote .pod.advertises }}, coordinators = {{ toJson $coordinators }} }
 {{- end }}
 {{- if and (eq .role "embedder") $values.updates.secret }}
@@ -56,15 +59,35 @@ ledger = {{ include "tribunal.ledger" . }}
 urls = ["https://{{ include "tribunal.gatewayHost" .root }}:{{ .roles.gateway.port }}"]
 tokens = "/etc/tribunal/tokens/tokens.toml"
 authority = "/etc/tribunal/https/ca.crt"
-{{- range $role, $it := omit .roles "trainer" "embedder" }}
+{{- $sites := .root.Values.sites }}
+{{- with $sites.servers }}
+
+[sites]
+{{- range $url, $site := . }}
+{{ quote $url }} = {{ quote $site }}
+{{- end }}
+{{- end }}
+{{- range $sites.otherNodes }}
+
+[[nodes]]
+name = {{ quote .name }}
+role = {{ quote .role }}
+metrics = {{ quote .metrics }}
+{{- end }}
+{{- range $role, $it := ternary (omit .roles "trainer" "embedder") .roles (empty $sites.own) }}
 {{- range .pods }}
 
 [[nodes]]
-name = "{{ $.root.Values.member }}-{{ .name }}"
+name = "{{ include "tribunal.owner" $.root.Values }}-{{ .name }}"
 role = "{{ $role }}"
 metrics = "http://{{ .name }}.{{ $it.name }}-pods.{{ $.root.Release.Namespace }}.svc.{{ $.root.Values.clusterDomain }}:9700/metrics"
 {{- end }}
 {{- end }}
+{{- end }}
+
+{{/* What a node's name begins with. Two sites' pods may have the same names, and their nodes may not. */}}
+{{- define "tribunal.owner" -}}
+{{ .member }}{{ with .sites.own }}-{{ . }}{{ end }}
 {{- end }}
 
 {{/* What `tribunal update` and `tribunal erase` read. */}}

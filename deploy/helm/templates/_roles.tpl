@@ -10,6 +10,9 @@ The roles that this member runs, as YAML. Each has its own values, and also:
 {{- if not .Values.data }}{{ fail "set `data` to the volume that holds your table" }}{{ end }}
 {{- if eq (empty .Values.store.url) (empty .Values.store.volume) }}{{ fail "set either `store.url` or `store.volume`" }}{{ end }}
 {{- if not (or .Values.labelHolder .Values.coordinators) }}{{ fail "list the bank's `coordinators`, or set `labelHolder` if you are the bank" }}{{ end }}
+{{- if and .Values.sites.own (not (and .Values.etcd.urls .Values.store.url .Values.coordinators .Values.trainer.hosts .Values.embedder.hosts)) }}
+{{- fail "with `sites.own`, set `etcd.urls`, `store.url`, the other site's `coordinators`, `trainer.hosts` and `embedder.hosts`" }}
+{{- end }}
 {{- if gt (len .Release.Name) 38 }}{{ fail "the release's name may have 38 characters at most, since the pods' names begin with it" }}{{ end }}
 
 {{- $ports := dict "trainer" 7001 "embedder" 7002 }}

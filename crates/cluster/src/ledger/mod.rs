@@ -37,7 +37,9 @@ use tokio::time::timeout;
 use tonic::{Response, Status};
 
 use crate::{
-    clock, explain,
+    clock,
+    delays::{Cause, Timer},
+    explain,
     failover::{Attempt, FailoverList},
     identity::Identity,
     metrics::ERRORS,
@@ -253,6 +255,7 @@ impl Ledger {
         }
         // With no other server to turn to, giving up on a slow write would only leave it in doubt.
         let patience = if self.servers.all().len() == 1 { LONE_WRITE_TIMEOUT } else { Duration::ZERO };
+        let _timer = Timer::start(Cause::Ledger);
         let reply = self.clone().patient(patience.max(self.patience)).ask(1, call).await?;
         Ok(reply.succeeded.then_some(Revision(reply.header.unwrap_or_default().revision)))
     }

@@ -13,6 +13,8 @@ use prometheus_client::{
     registry::Registry,
 };
 
+use crate::delays::Gauges;
+
 /// A process is one node, so these are counted where they happen, with no handle to carry there.
 pub(crate) static ERRORS: LazyLock<Errors> = LazyLock::new(Errors::default);
 
@@ -29,6 +31,9 @@ pub(crate) fn registry() -> Registry {
     process::register(&mut registry);
     let build = Info::new([("release", crate::release::number())]);
     registry.register("tribunal_build", "The program that this node runs", build);
+    let help = "The shortest wait of the last few seconds, by its cause";
+    registry.register("tribunal_delay_seconds", help, Gauges::Seconds);
+    registry.register("tribunal_slow", "1 while that wait is too long", Gauges::IsSlow);
     for (name, help, counter) in [
         ("tribunal_store_errors", "Calls to the store that failed, or found damage", &ERRORS.store),
         ("tribunal_ledger_errors", "Calls to the ledger that no server answered", &ERRORS.ledger),

@@ -277,6 +277,7 @@ impl Store {
         if !prefix.is_empty() {
             check(prefix)?;
         }
+        let _timer = crate::delays::Timer::start(crate::delays::Cause::Store);
         let names = match &self.place {
             Place::Folder(folder) => folder.run(prefix, Folder::list).await.map_err(Failure::from),
             Place::Bucket(bucket) => bucket.list(prefix).await.map(|found| found.into_keys().collect()),

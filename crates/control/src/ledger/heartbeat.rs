@@ -6,6 +6,7 @@ use std::{convert::Infallible, time::Duration};
 use charter::Role;
 use cluster::{
     Node,
+    delays::{self, Delay},
     ledger::{Entry, Ledger, LedgerError},
     quota::Breach,
     wire,
@@ -27,6 +28,8 @@ pub struct Heartbeat {
     pub news: News,
     /// The quotas that members have lately exceeded at this node.
     pub breaches: Vec<Breach>,
+    #[serde(default)]
+    pub slow: Vec<Delay>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,7 +90,13 @@ pub async fn keep<F: Future<Output = News>>(
         beats.tick().await;
         let news = news().await;
         let breaches = node.identity.accounts().breaches();
-        let beat = Heartbeat { name: node.name.clone(), at_unix_ms: clock::unix_ms(), news, breaches };
+        let beat = Heartbeat {
+            name: node.name.clone(),
+            at_unix_ms: clock::unix_ms(),
+            news,
+            breaches,
+            slow: delays::slow(),
+        };
         let key = format!("{HEARTBEATS}{}/{}", beat.role(), beat.name);
         ledger.put(&key, wire::json(&beat), &[]).await.ok();
     }

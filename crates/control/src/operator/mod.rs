@@ -7,6 +7,7 @@ mod census;
 mod orders;
 mod refusals;
 mod restore;
+mod slow;
 mod status;
 mod versions;
 
@@ -28,6 +29,7 @@ pub use self::{
     approval::{AWAITS_APPROVAL, Approver},
     book::{Book, Choice, Names},
     orders::{LABELS_NOT_NOISY, Published, Waivers},
+    slow::SlowNode,
     status::{Glances, QuotaBreach, State, Status, Training},
     versions::Contributions,
 };

@@ -11,7 +11,7 @@ use commit::{Floor, Job, Order, Outcome, Record, Rejection, Run, Serving, Stage,
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::Operator;
+use super::{Operator, SlowNode};
 use crate::{
     clock,
     ledger::{
@@ -69,6 +69,8 @@ pub struct Status {
     pub training: Training,
     /// The quotas that members have lately exceeded at the bank's coordinators and gateways.
     pub quota_breaches: Vec<QuotaBreach>,
+    #[serde(default)]
+    pub slow: Vec<SlowNode>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -138,7 +140,8 @@ impl Operator {
 
     /// With earlier glances to compare, it does not wait to see which nodes are alive.
     pub async fn status_after(&self, glances: Option<&mut Glances>) -> Result<Status, ReadError> {
-        let quota_breaches = self.quota_breaches(glances).await?;
+        let (quota_breaches, slow) = tokio::join!(self.quota_breaches(glances), self.slow_nodes());
+        let (quota_breaches, slow) = (quota_breaches?, slow?);
         let ((mut status, seen), (head, _)) = (self.look().await?, keys::overlay(&self.ledger).await?);
         if let Some(active) = &seen.record.serving.active {
             let origin = Origin::of(active, &self.charter.label_holder);
@@ -147,7 +150,7 @@ impl Operator {
                 reason.or_insert_with(|| "has yet to catch up with the served version".into());
             }
         }
-        Ok(Status { quota_breaches, revision: head.revision, ..status })
+        Ok(Status { quota_breaches, slow, revision: head.revision, ..status })
     }
 
     /// The status, with no version unless a running node [vouches](crate::ledger::vouching) for the ledger.
@@ -261,6 +264,7 @@ impl Operator {
             next_night: self.charter.schedule.as_ref().map(|it| it.after(it.night(clock::unix_ms()))),
             training: self.training(&seen, pulse, copied),
             quota_breaches: Vec::new(),
+            slow: Vec::new(),
         };
         Ok((status, seen))
     }

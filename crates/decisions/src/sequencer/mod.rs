@@ -172,6 +172,11 @@ impl<S, G> Sequencer<S, G> {
         self.serving().is_some()
     }
 
+    /// Whether a stream serves, or one is being begun that groups can wait for.
+    pub fn has_prospects(&self) -> bool {
+        self.is_serving() || self.next.is_some()
+    }
+
     /// The places of the lines that hold the stream which is serving.
     pub fn holders(&self) -> impl Iterator<Item = Place> {
         let holds = |line: &&Line| self.serving().is_some_and(|stream| stream.has(line.id));

@@ -190,7 +190,13 @@ mod tests {
             let mut heart = None;
             let news =
                 News::Gateway { ready: true, traffic: Traffic::default(), refusal: None, log_warning: None };
-            let beat = Heartbeat { name: "gateway".into(), at_unix_ms, news, breaches: Vec::new() };
+            let beat = Heartbeat {
+                name: "gateway".into(),
+                at_unix_ms,
+                news,
+                breaches: Vec::new(),
+                slow: Vec::new(),
+            };
             let look = |(second, revision)| {
                 let now = Moment(Duration::from_secs(second));
                 let next = Heart::after(heart.as_ref(), beat.clone(), Revision(revision), now);

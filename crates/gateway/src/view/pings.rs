@@ -9,6 +9,7 @@ use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
 use charter::{Digest, MemberId, Role, Version};
 use cluster::{
+    delays::{self, Cause},
     identity::Peer,
     net::{self, Channel},
     wire::{self, embedder_client::EmbedderClient},
@@ -164,6 +165,12 @@ async fn ping(
     let listed = wire::log_cursor(&request.listed).ok()?;
     let told = wire::digest(&request.served_digest).ok();
     let mut reply = connection.ping(request).await.ok()?.into_inner();
+    if member == views.node.charter.bank() {
+        delays::note(Cause::Mirror, address, clock::now().since(sent));
+        delays::note(Cause::MirrorDisk, address, Duration::from_millis(reply.disk_ms));
+    } else {
+        delays::note(Cause::Member, address, clock::now().since(sent));
+    }
     *agreed.lock() =
         Agreed { floor: told.filter(|_| reply.served.is_none()), stays: reply.stays_json.is_empty() };
     let stays =

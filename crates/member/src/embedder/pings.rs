@@ -63,6 +63,9 @@ impl Home {
             stays_json: stays_json.unwrap_or_default(),
             ..PresenceReply::default()
         };
+        if self.node.identity.peer().member == self.node.charter.bank() {
+            reply.disk_ms = cluster::delays::disk().as_millis() as u64;
+        }
         for (at, version) in versions.iter().enumerate() {
             let version = version.try_into()?;
             let applied = wire::log_cursor(cursors.get(at).map_or(&[], |it| it))?;

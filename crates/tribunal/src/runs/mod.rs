@@ -219,6 +219,7 @@ async fn status(target: &Reporting) -> anyhow::Result<()> {
     lines.extend(
         log_warnings.iter().map(|(gateway, lack)| format!("warning: {gateway} answers, but {lack}.")),
     );
+    lines.extend(status.slow.iter().map(|it| format!("{} is slow: {}.", it.node, it.detail)));
     let earlier = status.rejected.as_ref().filter(|rejected| Some(rejected.run) != training.run);
     lines.extend(earlier.map(|it| format!("The candidate of run {} was rejected: {}.", it.run, it.reason)));
     lines.extend(status.candidate.filter(|_| training.stage != Some(Stage::Approval)).map(|run| {

@@ -5,6 +5,7 @@ mod stand_in;
 use std::{fs, path::Path, process::Output};
 
 use client::{Answer, Status};
+use cluster::config::{NodeConfig, OperatorConfig};
 use data::synth::World;
 use serde_json::{Value, json};
 use servers::{Etcd, Python, S3};
@@ -184,6 +185,7 @@ async fn the_chart_protects_its_pods_and_says_what_is_wrong_with_its_values() {
     }
     for (field, value, complaint) in [
         ("coordinators", json!([]), "list the bank's `coordinators`"),
+        ("sites", json!({"own": "north"}), "with `sites.own`, set `etcd.urls`"),
         ("store", json!({}), "either `store.url` or `store.volume`"),
         ("embedder", json!({"hosts": ["one.example"]}), "one entry for each of the 2 replicas"),
         ("embedder", json!({"replcas": 3}), "replcas"),
@@ -191,6 +193,32 @@ async fn the_chart_protects_its_pods_and_says_what_is_wrong_with_its_values() {
         let mut values = values_of("telecom");
         values[field] = value;
         assert_fails_naming(helm("telecom", &values).await, &[complaint]);
+    }
+}
+
+#[tokio::test]
+async fn the_chart_for_one_of_two_sites_names_it_and_knows_the_other() {
+    let mut values = values_of("bank");
+    let other = json!({"name": "south-gateway", "role": "gateway", "metrics": "http://south:9700/metrics"});
+    values["sites"] = json!({"own": "north", "servers": {"etcd://a:1": "third"}, "otherNodes": [other]});
+    values["coordinators"] = json!(["south:7003"]);
+    (values["etcd"], values["store"]) = (json!({"urls": ["etcd://a:1"]}), json!({"url": "s3://bank"}));
+    values["trainer"]["hosts"] = json!(["trainer.north"]);
+    values["embedder"] = json!({"hosts": ["embedder-0.north", "embedder-1.north"]});
+    let objects = render("bank", &values).await;
+    let file = |name: &str| objects.iter().find_map(|it| it["data"][name].as_str()).unwrap();
+
+    let embedder: NodeConfig = toml::from_str(file("tribunal-embedder-0.toml")).unwrap();
+    assert_eq!(
+        (&embedder.name[..], embedder.site.as_deref()),
+        ("bank-north-tribunal-embedder-0", Some("north"))
+    );
+    let coordinators = &embedder.role.enlist().unwrap().coordinators;
+    assert_eq!((coordinators.len(), &coordinators[0][..]), (3, "south:7003"));
+    let operator: OperatorConfig = toml::from_str(file("operator.toml")).unwrap();
+    assert_eq!(operator.sites["etcd://a:1"], "third");
+    for name in [&embedder.name, "south-gateway"] {
+        assert!(operator.nodes.iter().any(|it| it.name == name), "{name}");
     }
 }
 

@@ -2,10 +2,12 @@
 
 use std::path::Path;
 
+use cluster::delays::Cause;
+use control::operator::SlowNode;
 use rustix::fs::{CWD, Mode, mkfifoat};
 
 use super::scene::{BOTH, Scene};
-use crate::support::{eventually, success};
+use crate::support::{Consortium, eventually, success};
 
 /// Whoever opens this file to write it waits for ever.
 fn hang(file: &Path) {
@@ -47,4 +49,34 @@ async fn a_ledger_whose_disk_is_slower_than_its_writes_come_holds_up_no_rollback
     scene.start("ledger");
     scene.ready("ledger").await;
     scene.assert_rolls_back_and_erases(BOTH).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_doctor_the_console_and_the_metrics_name_a_mirror_whose_disk_is_slow() -> anyhow::Result<()> {
+    const MIRROR: &str = "bank-embedder-0";
+    const SLOW_SYNC: &str =
+        "#include <unistd.h>\nint fsync(int file) { usleep(200000); return fdatasync(file); }";
+    let mut consortium = Consortium::without_standbys().await;
+    consortium.stop(MIRROR).await;
+    let preload = consortium.preload("slow_sync", SLOW_SYNC);
+    consortium.run_under(MIRROR, &["env", &preload]);
+    consortium.start(MIRROR);
+
+    // A busy machine may make others slow too, but no disk quicker.
+    let is_named = |it: &SlowNode| (&it.node[..], it.cause) == (MIRROR, Cause::Disk) && it.ms >= 200;
+    eventually("the status names it", async || consortium.status().await.slow.iter().any(is_named)).await;
+    for (command, words) in [("status", " is slow: its disk takes"), ("doctor", ": its disk takes")] {
+        let says = async || {
+            let said = consortium.command(&[command]).await.stdout;
+            String::from_utf8_lossy(&said).contains(&format!("{MIRROR}{words}"))
+        };
+        eventually(&format!("{command} names it"), says).await;
+    }
+    let (mirror, gauge) = (consortium.nodes(MIRROR).remove(0), r#"tribunal_slow{cause="disk",peer=""}"#);
+    eventually("its metrics say so", async || mirror.metric(gauge).await == Some(1.0)).await;
+
+    let mut browser = servers::Browser::start()?;
+    browser.open(&consortium.cluster.console())?;
+    browser.submit("#token", &consortium.cluster.token)?;
+    browser.sees("#summary", "bank-embedder-0 is slow")
 }
