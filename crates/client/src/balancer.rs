@@ -410,8 +410,9 @@ mod tests {
         assert_eq!(well.balancer.hedge(&[0], well.now), Some(2));
 
         let mut overloaded = simulation();
-        overloaded.run_for(3000, 30, &[10, 10, 20]);
-        assert_eq!(within(&overloaded.run(30, &[10, 10, 20]), 150 * MS), 30_000);
+        let settling = overloaded.run_for(3000, 30, &[10, 10, 20]);
+        let settled = [overloaded.run(30, &[10, 10, 20]), overloaded.run(0, &[10, 10, 20])].concat();
+        assert_eq!(settling.len() + within(&settled, 150 * MS), 120_000);
     }
 
     #[test]
