@@ -15,7 +15,6 @@ mod packed;
 mod receipt;
 mod rows;
 mod seal;
-mod watch;
 
 use std::ops::Range;
 

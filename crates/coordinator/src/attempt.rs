@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use charter::{Charter, Digest, MemberId, Row, RunId, Term};
-use cluster::{blocking, store::Store, wire};
+use cluster::{blocking, shards::Spool, store::Store, wire};
 use commit::{Record, Reply, Run, Stage};
 use control::clock;
 use futures::{Stream, StreamExt};
@@ -97,7 +97,8 @@ impl Attempt<'_> {
         let request = wire::EmbedRequest { term: self.term.0, rows: rows.iter().map(|row| row.0).collect() };
         let chunks = trainer.embed(request).await?.into_inner();
         let piece = |chunk: wire::Chunk| self.refund(member, chunk.data);
-        collect(chunks, piece, count * self.layout.embedding_bytes(member)).await
+        let bytes = count * self.layout.embedding_bytes(member);
+        Ok(collect(chunks, piece, bytes, Spool::in_memory()).await?.finish().await?.into())
     }
 
     /// Takes a piece of embeddings that is about to be collected off the member's quota.
@@ -117,13 +118,14 @@ pub async fn collect<T>(
     pieces: impl Stream<Item = Result<T, Status>> + Unpin,
     mut data: impl FnMut(T) -> Bytes,
     bytes: usize,
-) -> Result<Vec<u8>, RunError> {
+    mut joined: Spool,
+) -> Result<Spool, RunError> {
     // An honest piece is a mebibyte. Without a limit, a member could send empty ones for ever.
-    let (mut joined, mut pieces) = (Vec::with_capacity(bytes), pieces.take(bytes / 1024 + 16));
+    let mut pieces = pieces.take(bytes / 1024 + 16);
     while joined.len() <= bytes
         && let Some(piece) = pieces.next().await
     {
-        joined.extend_from_slice(&data(piece?));
+        joined.push(&data(piece?)).await;
     }
     match joined.len() {
         sent if sent == bytes => Ok(joined),
@@ -141,7 +143,7 @@ mod tests {
     async fn a_reply_cannot_go_on_for_ever_in_empty_pieces() {
         let padded =
             |empty| stream::repeat(Bytes::new()).take(empty).chain(stream::iter(["four".into()])).map(Ok);
-        assert!(collect(padded(3), |piece| piece, 4).await.is_ok());
-        assert!(collect(padded(100_000), |piece| piece, 4).await.is_err());
+        assert!(collect(padded(3), |piece| piece, 4, Spool::in_memory()).await.is_ok());
+        assert!(collect(padded(100_000), |piece| piece, 4, Spool::in_memory()).await.is_err());
     }
 }

@@ -14,6 +14,7 @@ mod excusal;
 mod fence;
 mod hearsay;
 mod held_out;
+mod kept_history;
 mod label_checks;
 mod labels;
 mod last_served;
@@ -70,7 +71,7 @@ use self::{
 
 /// Adds the tasks that a coordinator gives to the bank's workers.
 pub fn tasks(kinds: Kinds) -> Kinds {
-    kinds
+    examine::tasks(kinds)
 }
 
 pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListener) -> anyhow::Result<()> {

@@ -413,20 +413,12 @@ impl Attempt<'_> {
         let heads = Heads::from_bytes(&self.layout, &heads)?;
         let assessment = self.assessment(pinned).await?;
         // At full size each of these is gigabytes, which can be on its way while the members seal.
-        let ((manifest, history, sampled), ..) = tokio::try_join!(
-            self.examine(
-                &contents,
-                (&pinned.roster, &pinned.customers, &heads),
-                &assessment,
-                self.alert_history(pinned)
-            ),
+        let ((manifest, sampled), _) = tokio::try_join!(
+            self.examine(&contents, pinned, (&heads, blinded.digest), &assessment),
             try_join_all(pinned.for_bundle.iter().map(|file| file.save(store, &folder))).err_into(),
         )?;
         let candidate = Candidate { manifest, heads: blinded };
-        let (report, ()) = tokio::try_join!(
-            self.assess((&candidate, heads), assessment, sampled),
-            self.keep_alert_history(&candidate.manifest, history),
-        )?;
+        let report = self.assess((&candidate, heads), assessment, sampled).await?;
         if let Some(warning) = report.warning() {
             self.warn(self.charter().bank(), warning).await;
         }

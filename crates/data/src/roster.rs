@@ -184,6 +184,11 @@ impl Roster {
         rows.iter().map(|&row| self.fingerprint(row).stable()).collect()
     }
 
+    /// Those of some rows, end to end and without a copy.
+    pub fn fingerprint_bytes(&self, rows: Range<usize>) -> Bytes {
+        self.fingerprints.slice(rows.start * Fingerprint::BYTES..rows.end * Fingerprint::BYTES)
+    }
+
     /// By row.
     pub fn fingerprints(&self) -> &[Fingerprint] {
         bytemuck::cast_slice(&self.fingerprints)

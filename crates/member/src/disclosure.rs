@@ -13,8 +13,8 @@ use cluster::{
     store::{Store, StoreError},
     wire,
 };
-use data::{Kind, Roster, Table};
-use model::{Regression, decode_embedding};
+use data::{Kind, Roster};
+use model::{Regression, alerts::Records, decode_embedding};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -34,9 +34,9 @@ pub(crate) struct View(BTreeMap<u64, Vec<u8>>);
 impl View {
     /// A roster is in the order of its customers' hashes, so its first rows are a fair sample, and much
     /// the same one every night.
-    pub fn of(roster: &Roster, table: &Table, values: &[u8]) -> Self {
+    pub fn of(roster: &Roster, records: &Records, values: &[u8]) -> Self {
         let rows = (0..).map(Row).zip(values.chunks_exact(values.len() / roster.len()));
-        let sample = rows.filter(|&(row, _)| table.has_record(row)).take(SAMPLE_ROWS);
+        let sample = rows.filter(|&(row, _)| records.holds(row.0 as usize)).take(SAMPLE_ROWS);
         Self(sample.map(|(row, values)| (roster.fingerprint(row).stable(), values.to_vec())).collect())
     }
 

@@ -33,7 +33,7 @@ pub use weights::Weights;
 
 /// Adds the tasks that a trainer gives to its workers.
 pub fn tasks(kinds: Kinds) -> Kinds {
-    kinds
+    kinds.with::<trainer::seal_tasks::Sealing>().with::<trainer::seal_tasks::Checking>()
 }
 
 /// What a worker serves to its trainer beside those.

@@ -14,7 +14,7 @@ use rayon::prelude::*;
 
 use crate::{
     Layout, Levels, Plan, Schedule,
-    alerts::{Alerts, Examined, OwnHead, Records},
+    alerts::{Alerts, Boundary, Examined, OwnHead, Records},
     applicant_lanes::ApplicantLanes,
     embeddings::{Embeddings, Replies},
     fields::{Applications, FieldInputs, Fields},
@@ -196,8 +196,34 @@ impl Heads {
         self.fields.alert(application, sealed)
     }
 
-    /// `seed` picks the rows that outliers are measured against, and must be hidden from the member.
+    /// Examines a whole seal at once. `seed` is as in [`Self::boundary`].
     pub fn examine(&self, member: MemberId, embeddings: &[u8], records: Records, seed: u64) -> Examined {
+        let width = self.layout.embedding_bytes(member);
+        let row = |row: usize| embeddings[row * width..][..width].to_vec();
+        let boundary = self.boundary(member, embeddings.len() / width, row, seed);
+        self.view(member, embeddings, records, boundary).with_outliers(embeddings)
+    }
+
+    /// `row` gives one of the `rows` in a member's seal. `seed` picks those that outliers are measured against, and must
+    /// be hidden from the member.
+    pub fn boundary(
+        &self,
+        member: MemberId,
+        rows: usize,
+        row: impl Fn(usize) -> Vec<u8>,
+        seed: u64,
+    ) -> Boundary {
+        Boundary::of(&self.layout, member, (rows, row), self.own_head(member).rare_distance, seed)
+    }
+
+    /// Examines one shard of a seal, but for its outliers.
+    pub fn view(
+        &self,
+        member: MemberId,
+        embeddings: &[u8],
+        records: Records,
+        boundary: Boundary,
+    ) -> Examined {
         Examined::new(
             &self.layout,
             self.own_head(member),
@@ -205,7 +231,7 @@ impl Heads {
             member,
             embeddings,
             records,
-            seed,
+            boundary,
         )
     }
 

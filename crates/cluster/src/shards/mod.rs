@@ -8,6 +8,7 @@ mod cut;
 mod index;
 mod join;
 mod room;
+mod spool;
 
 use std::collections::BTreeSet;
 
@@ -20,6 +21,7 @@ use self::join::join_after;
 pub use self::{
     cut::{Cut, MAX_WHOLE_ROWS},
     index::{Index, Shard},
+    spool::Spool,
 };
 use crate::{
     cache::Cache,

@@ -25,11 +25,7 @@ use super::{
     Erasures,
     peaks::{self, LifeTag, Owner, Peaks, PeaksFor, Rise},
 };
-use crate::{
-    alert_history::{self, SealedLives},
-    attachments,
-    error::RunError,
-};
+use crate::{alert_history::SealedLives, error::RunError, kept_history};
 
 /// The alerts' own threads. In the common pool, an update would wait behind whole stages of a run.
 static EXAMINERS: LazyLock<ThreadPool> =
@@ -72,9 +68,8 @@ impl Track {
         charter: &Charter,
         publication: &Publication,
     ) -> Result<Self, BundleError> {
-        let (bundle, history, sealed_lives) = tokio::try_join!(
+        let (bundle, sealed_lives) = tokio::try_join!(
             Bundle::load(cache, charter, publication.clone()),
-            attachments::load(cache.store(), alert_history::KIND, &publication.manifest).err_into(),
             SealedLives::load(cache.store(), &publication.manifest.contents, charter).err_into(),
         )?;
         let signed = publication.places_in(charter).into_iter().zip(publication.signed_versions());
@@ -85,7 +80,7 @@ impl Track {
             towers: publication.manifest.contents.towers.clone(),
             sealed_lives,
             tally: RwLock::default(),
-            watch: blocking(move || bundle.watch(history.as_deref())).await.into(),
+            watch: kept_history::watch(cache, bundle.into()).await?.into(),
         })
     }
 

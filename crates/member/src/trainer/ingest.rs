@@ -206,20 +206,6 @@ impl Session {
                 .is_some())
     }
 
-    /// Reads the table's shards back from the store. One that is damaged is deleted, so that the next term misses it.
-    pub async fn discard_damaged_shards(&self, material: &Material) -> Result<(), TrainerError> {
-        let TableRef { folder, shards, .. } = &material.current.stored;
-        let store = &self.store().for_shards(&material.preprocessing);
-        let check = |shard| async move {
-            self.home.note_headway();
-            match unless_lost(store.load(folder, shard).await)? {
-                Some(_) => Ok(()),
-                None => store.delete(&format!("{folder}/{shard}")).await,
-            }
-        };
-        Ok(stream::iter(shards.clone()).map(check).buffer_unordered(PARALLEL_SHARDS).try_collect().await?)
-    }
-
     async fn read_files(&self, order: &Order) -> Result<(Ingested, Vec<String>), TrainerError> {
         // Reading takes as much room as the table, so the disk may not also hold an interrupted attempt's shards.
         let folders = [self.current_folder(), self.history_folder()];

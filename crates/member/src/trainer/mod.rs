@@ -8,6 +8,7 @@ mod ingest;
 mod lesson;
 mod reading;
 mod seal;
+pub(crate) mod seal_tasks;
 mod session;
 mod shares;
 mod steps;
@@ -403,8 +404,7 @@ impl trainer_server::Trainer for Trainer {
         let contents = wire::document(&request.get_ref().contents_json)?;
         let session = self.session(request.get_ref().term)?;
         let room = self.room_for_a_long_reply(&session).await?;
-        let (embeddings, salt_key) = session.in_turn(session.seal(&contents)).await?;
-        let records = session.in_turn(session.records()).await?;
+        let (embeddings, records, salt_key) = session.in_turn(session.seal(&contents)).await?;
         let blank = session.blank()?;
         let mut pieces = (wire::chunks(embeddings), wire::chunks(records));
         let replies = std::iter::from_fn(move || match (pieces.0.next(), pieces.1.next()) {

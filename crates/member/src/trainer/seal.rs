@@ -1,21 +1,28 @@
 //! Committing to a version: sealing every customer's embedding, and signing the manifest.
 
-use std::sync::Arc;
+use std::{ops::Range, pin::pin, sync::Arc};
 
 use bundle::{Sealer, Subject};
 use bytes::Bytes;
-use charter::{Contents, Digest, LogCursor, Manifest, Row, Seal, Secret, Signature, Version};
-use cluster::{blocking, folders, store::unless_lost, wire};
-use data::SHARD_ROWS;
-use model::Towers;
+use charter::{Contents, Digest, LogCursor, Manifest, Seal, Secret, Signature, Version};
+use cluster::{blocking, folders, shards::Spool, store::unless_lost, wire, work::Blob};
+use futures::{StreamExt, TryStreamExt, stream};
+use model::{Towers, alerts::Records};
 use updates::tables::{MembersLog, require_later_updates};
 
-use super::session::{Material, Session};
+use super::{
+    seal_tasks::{Checking, Sealed, Sealing},
+    session::{Material, Rows, Session},
+};
 use crate::{disclosure::View, error::TrainerError, signed, waiting};
 
+/// For each worker, how many shards may be in hand or wait for an earlier one.
+const SHARDS_AHEAD: usize = 4;
+
 impl Session {
-    /// Returns every customer's embedding, and the key to the seal's salts.
-    pub async fn seal(&self, contents: &Contents) -> Result<(Bytes, Secret), TrainerError> {
+    /// Returns every customer's embedding, a bit for each that says whether this member holds a record of them, and the
+    /// key to the seal's salts.
+    pub async fn seal(&self, contents: &Contents) -> Result<(Bytes, Bytes, Secret), TrainerError> {
         let (material, (towers_digest, towers)) = (self.material()?, self.frozen()?);
         let (at, members) = (self.member().index(), self.charter().members.len());
         // A signed manifest is kept outside the store's quota, so it may not be padded.
@@ -37,29 +44,18 @@ impl Session {
 
         let salt_key = self.home.secret.derive(&format!("salts for {}", contents.digest()));
         let sealing = async {
-            let values = self.embed_everyone(&material, &towers).await?;
-            let seal = {
-                let (contents, salt_key, values) = (contents.clone(), salt_key.clone(), values.clone());
-                let (subject, material) = (Subject::Embeddings(self.member()), material.clone());
-                blocking(move || {
-                    let roster = &material.current.roster;
-                    Sealer::new(&contents, subject, &salt_key, values.len() / roster.len())
-                        .all(roster, &values)
-                        .1
-                })
-            };
-            let view = {
-                let (material, values) = (material.clone(), values.clone());
-                blocking(move || {
-                    material.vouch(View::of(&material.current.roster, &material.current.table, &values))
-                })
-            };
-            let (seal, view) = tokio::join!(seal, view);
-            view?.keep(self.store(), towers_digest).await?;
-            Ok((values, seal))
+            let width = self.layout.embedding_bytes(self.member());
+            let sealer = Sealer::new(contents, Subject::Embeddings(self.member()), &salt_key, width);
+            let (values, records, seal) =
+                self.seal_shards(&material, (towers_digest, towers), sealer).await?;
+            let (roster, sealed) = (material.current.roster.clone(), values.clone());
+            let (view, records) = blocking(move || (View::of(&roster, &records, &sealed), records)).await;
+            view.keep(self.store(), towers_digest).await?;
+            Ok((values, records, seal))
         };
         // Reading the table back mostly waits for the store, and embedding it needs only the processor.
-        let ((values, seal), ()) = tokio::try_join!(sealing, self.discard_damaged_shards(&material))?;
+        let ((values, records, seal), ()) =
+            tokio::try_join!(sealing, self.discard_damaged_shards(&material))?;
         // The embedders need this charter to round the version's updates, whatever is amended later.
         self.store().save(&folders::sealed(self.run, "charter"), self.charter().to_toml().into()).await?;
         self.store().save(&seals(contents), statement(contents, &seal)).await?;
@@ -68,24 +64,59 @@ impl Session {
         if !self.store_holds(material.ingested, material.lives).await? {
             return Err(TrainerError::TableNotKept);
         }
-        Ok((values, salt_key))
+        Ok((values, records.into_bytes().into(), salt_key))
     }
 
-    async fn embed_everyone(
+    async fn seal_shards(
         &self,
         material: &Arc<Material>,
-        towers: &Arc<Towers>,
-    ) -> Result<Bytes, TrainerError> {
-        let customers = material.current.roster.len();
-        let mut values = Vec::with_capacity(customers * self.layout.embedding_bytes(self.member()));
-        // A shard at a time, so that the work stops soon after the term does.
-        for start in (0..customers).step_by(SHARD_ROWS) {
+        (digest, towers): (Digest, Arc<Towers>),
+        sealer: Sealer,
+    ) -> Result<(Bytes, Records, Seal), TrainerError> {
+        let (Rows { roster, stored, .. }, crew) = (&material.current, &self.home.crew);
+        let (shards, workers) = (roster.shards(), crew.workers().len());
+        let seal = async |rows: Range<usize>| {
+            let task = Sealing {
+                charter: self.charter().digest(),
+                towers: (self.run, digest),
+                sealer: sealer.clone(),
+                customers: Blob(roster.fingerprint_bytes(rows.clone())),
+                table: stored.part(Sealing::pieces(&rows)),
+                rows,
+            };
+            if workers > 0 {
+                return crew.run(task).await;
+            }
+            // The table that is already loaded need not be checked against its digests again.
             let (material, towers) = (material.clone(), towers.clone());
-            let rows: Vec<_> = (start as u32..customers as u32).take(SHARD_ROWS).map(Row).collect();
-            values.extend(blocking(move || material.vouch(material.current.embed(&towers, &rows))).await?);
+            blocking(move || material.vouch(task.with(&towers, &material.current.table, 0)?)).await
+        };
+        let sealing = Vec::from_iter(shards.iter().cloned().map(seal));
+        let mut outputs = stream::iter(sealing).buffered(2 + SHARDS_AHEAD * workers);
+        let (mut values, mut records) = (Spool::new(&self.home.cache), Records::none(roster.len()));
+        let mut sealed = Vec::new();
+        while let Some(Sealed { embeddings, records: held, shard }) = outputs.try_next().await? {
+            let rows = &shards[sealed.len()];
+            values.push(&embeddings.0).await;
+            records.place(rows.clone(), &held.0);
+            sealed.push(shard);
             self.home.note_headway();
         }
-        Ok(values.into())
+        Ok((values.finish().await?, records, sealer.finish(sealed).1))
+    }
+
+    /// Reads the table's shards back from the store. One that is damaged is deleted, so that the next term misses it.
+    async fn discard_damaged_shards(&self, material: &Material) -> Result<(), TrainerError> {
+        let table = &material.current.stored;
+        let checks = Vec::from_iter((0..table.shards.len()).map(|at| Checking(table.part(at..at + 1))));
+        let mut checked = pin!(self.home.crew.run_all(checks));
+        while let Some(lost) = checked.try_next().await? {
+            self.home.note_headway();
+            for shard in lost {
+                self.store().delete(&format!("{}/{shard}", table.folder)).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Signs only a manifest that holds this member's own seal, and only one for each number.

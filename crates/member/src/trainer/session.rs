@@ -11,7 +11,7 @@ use cluster::{
 };
 use commit::Ingested;
 use data::{Labelled, Preprocessing, Profile, Roster, Table};
-use model::{Layout, Plan, Schedule, TowerTraining, Towers, alerts::Records};
+use model::{Layout, Plan, Schedule, TowerTraining, Towers};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
@@ -263,16 +263,6 @@ impl Session {
         });
         Ok(precision::keep(self.store(), towers, model::standard_error(held.await?, default_rate, epsilon))
             .await?)
-    }
-
-    /// One bit for each customer, which says whether this member holds a record of them.
-    pub async fn records(&self) -> Result<Bytes, TrainerError> {
-        let material = self.material()?;
-        let records = blocking(move || {
-            let Rows { roster, table, .. } = &material.current;
-            material.vouch(Records::from_fn(roster.len(), |row| table.has_record(Row(row as u32))))
-        });
-        Ok(records.await?.into_bytes().into())
     }
 
     /// The frozen embedding of a customer of whom this member holds no record.

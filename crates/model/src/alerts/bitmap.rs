@@ -1,5 +1,7 @@
 //! Which customers a member holds a record of.
 
+use std::ops::Range;
+
 use rayon::prelude::*;
 
 /// One bit for each row of the roster, lowest bit first. A member sends it when it seals.
@@ -26,11 +28,23 @@ impl Records {
         self.0[row / 8] >> (row % 8) & 1 == 1
     }
 
+    /// Those of one shard, counted from its first row.
+    #[must_use]
+    pub fn among(&self, rows: Range<usize>) -> Self {
+        Self::from_fn(rows.len(), |row| self.holds(rows.start + row))
+    }
+
+    /// Takes in one shard's bitmap, which counts from the first of its `rows`.
+    pub fn place(&mut self, rows: Range<usize>, bitmap: &[u8]) {
+        let shard = Self(bitmap.into());
+        rows.enumerate().for_each(|(at, row)| self.set(row, shard.holds(at)));
+    }
+
     pub fn into_bytes(self) -> Vec<u8> {
         self.0
     }
 
-    pub(super) fn none(rows: usize) -> Self {
+    pub fn none(rows: usize) -> Self {
         Self(vec![0; Self::bytes(rows)])
     }
 

@@ -4,13 +4,12 @@
 //! test needs no history. But honest members disagree too, and it notices only the strongest forgeries,
 //! or those that are so many that they outnumber the honest customers who look the same.
 
-use std::collections::HashMap;
-
 use charter::Row;
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use super::{
-    Examined, others_view,
+    Counts, Examined, others_view,
     own_head::{Steps, deviations},
 };
 
@@ -24,48 +23,65 @@ const SAFEST: [(f64, Steps); 2] = [(0.02, RISKY), (0.1, deviations(0.8))];
 /// Favourites are judged in bands of at least this many, so that a majority is unlikely to be chance.
 const MIN_BAND_ROWS: usize = 32;
 
-struct Favourite {
-    view: Steps,
-    others: Steps,
-    row: Row,
+/// A member's favourites, by its view and then the others'. All that they do not find risky counts as [`RISKY`] itself.
+#[derive(Serialize, Deserialize)]
+pub struct Favourites(Counts<(Steps, Steps)>);
+
+/// For each band of favourites: the last view in it, and the others' view above which a customer is disputed, if any is.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Disputes(Vec<(Steps, Option<Steps>)>);
+
+impl Favourites {
+    pub fn of(members: &[Examined], member: usize) -> Self {
+        let favourite = |(row, &view): (usize, &Steps)| {
+            (view < FAVOURITE).then(|| (view, others_view(members, member, row).max(RISKY)))
+        };
+        Self(Counts::of(members[member].views.par_iter().enumerate().filter_map(favourite).collect()))
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.0.add(other.0);
+    }
+
+    /// Finds where the others dispute too many of them to be honest, in a roster of so many `rows`.
+    pub fn disputes(&self, rows: usize, members: usize) -> Disputes {
+        let (mut bands, mut band, mut end) = (Vec::new(), Counts::default(), 0);
+        let counts = Vec::from_iter(self.0.iter());
+        // Customers with the same view are in the same band, so their order does not matter.
+        let mut views = counts.chunk_by(|(a, _), (b, _)| a.0 == b.0).peekable();
+        while let Some(same) = views.next() {
+            band.add(Counts(same.iter().map(|&((_, others), count)| (others, count)).collect()));
+            if band.rows() >= MIN_BAND_ROWS || views.peek().is_none() {
+                let (band, ((last, _), _)) = (std::mem::take(&mut band), same[0]);
+                end += band.rows();
+                let rank = (end * members) as f64 / rows as f64;
+                let by_rank = SAFEST.iter().find(|&&(share, _)| rank <= share).map(|&(_, view)| view);
+                bands.push((last, is_mostly_risky(&band).then_some(RISKY).or(by_rank)));
+            }
+        }
+        Disputes(bands)
+    }
 }
 
-/// The member's favourites that the others dispute, where there are too many of them to be honest.
-pub fn disputed(members: &[Examined], member: usize) -> Vec<Row> {
-    let own = &members[member].views;
-    let favourite = |(row, &view): (usize, &Steps)| {
-        (view < FAVOURITE).then(|| Favourite {
-            view,
-            others: others_view(members, member, row),
-            row: Row(row as u32),
-        })
-    };
-    let mut favourites: Vec<_> = own.par_iter().enumerate().filter_map(favourite).collect();
-    favourites.par_sort_unstable_by_key(|favourite| favourite.view);
-
-    let (mut disputed, mut start) = (Vec::new(), 0);
-    while start < favourites.len() {
-        // Customers with the same view are in the same band, so their order does not matter.
-        let last = favourites[favourites.len().min(start + MIN_BAND_ROWS) - 1].view;
-        let end = favourites.partition_point(|favourite| favourite.view <= last);
-        let (band, rank) = (&favourites[start..end], (end * members.len()) as f64 / own.len() as f64);
-        let by_rank = SAFEST.iter().find(|&&(share, _)| rank <= share).map(|&(_, view)| view);
-        if let Some(limit) = is_mostly_risky(band).then_some(RISKY).or(by_rank) {
-            disputed.extend(band.iter().filter(|it| it.others > limit).map(|it| it.row));
-        }
-        start = end;
+impl Disputes {
+    /// The member's disputed favourites in one shard.
+    pub fn among(&self, members: &[Examined], member: usize) -> Vec<Row> {
+        let limit = |view| self.0.get(self.0.partition_point(|&(last, _)| last < view))?.1;
+        let is_disputed = |&(row, &view): &(usize, &Steps)| {
+            view < FAVOURITE && limit(view).is_some_and(|limit| others_view(members, member, row) > limit)
+        };
+        let views = members[member].views.par_iter().enumerate();
+        views.filter(is_disputed).map(|(row, _)| Row(row as u32)).collect()
     }
-    disputed
 }
 
 /// The same test for one changed row, which is ranked among the views that the member has sealed.
 pub struct Safest([Steps; SAFEST.len()]);
 
 impl Safest {
-    pub fn among(sealed: &[Steps], members: usize) -> Self {
-        let mut views = sealed.to_vec();
-        let rank = |share: f64| (share * sealed.len() as f64) as usize / members;
-        Self(SAFEST.map(|(share, _)| FAVOURITE.min(*views.select_nth_unstable(rank(share)).1)))
+    pub(super) fn among(sealed: &Counts<Steps>, members: usize) -> Self {
+        let rank = |share: f64| (share * sealed.rows() as f64) as usize / members;
+        Self(SAFEST.map(|(share, _)| FAVOURITE.min(sealed.nth(rank(share)).unwrap_or_default())))
     }
 
     pub fn is_disputed(&self, view: Steps, others: Steps) -> bool {
@@ -75,13 +91,8 @@ impl Safest {
 
 /// Customers who share a code for "no record", such as -9, look alike to every member. The others then
 /// hold a single opinion about all of them, which is no evidence however often it is repeated.
-fn is_mostly_risky(band: &[Favourite]) -> bool {
-    let risky = || band.iter().map(|favourite| favourite.others).filter(|&others| others > RISKY);
-    let count = risky().count();
-    if 2 * count <= band.len().max(MIN_BAND_ROWS) {
-        return false;
-    }
-    let mut opinions = HashMap::<Steps, usize>::new();
-    risky().for_each(|opinion| *opinions.entry(opinion).or_default() += 1);
-    opinions.into_values().all(|holders| 2 * holders < count)
+fn is_mostly_risky(band: &Counts<Steps>) -> bool {
+    let opinions = || band.iter().filter(|&(others, _)| others > RISKY).map(|(_, holders)| holders);
+    let count: usize = opinions().sum();
+    2 * count > band.rows().max(MIN_BAND_ROWS) && opinions().all(|holders| 2 * holders < count)
 }

@@ -1,6 +1,9 @@
 //! What the bank remembers from one version to the next, in order to find leaps and withdrawn records.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use charter::{MemberId, Row};
 use rayon::prelude::*;
@@ -10,12 +13,15 @@ use crate::tensors::{Reader, WeightsError, Writer};
 
 /// Troughs only calibrate the threshold, so they are kept for this many rows. A roster is in the order
 /// of a hash, so its first rows are a fair sample, and much the same one every night.
-const TROUGH_ROWS: usize = 1 << 18;
+pub(super) const TROUGH_ROWS: usize = 1 << 18;
 
-/// It belongs to one version and that version's roster, and takes 20 bits for each member and customer.
+/// It belongs to one version and that version's roster, and takes 20 bits for each member and customer. It may
+/// be of one shard, and its rows then count from the shard's first.
 #[derive(Clone, Debug, PartialEq)]
 pub struct History {
     pub(super) members: Vec<MemberHistory>,
+    /// The roster's row at which it begins.
+    pub(super) first: usize,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -97,10 +103,17 @@ impl MemberHistory {
 impl History {
     /// A history in which no customer has been seen, so that nobody can leap.
     pub fn empty(members: usize, rows: usize) -> Self {
-        let (peaks, troughs) = (vec![Steps::MIN; rows], vec![Steps::MAX; rows.min(TROUGH_ROWS)]);
+        Self::empty_shard(members, 0..rows)
+    }
+
+    /// The same, for these rows of a roster.
+    pub fn empty_shard(members: usize, shard: Range<usize>) -> Self {
+        let (first, rows) = (shard.start, shard.len());
+        let (peaks, troughs) = (vec![Steps::MIN; rows], vec![Steps::MAX; trough_rows(&shard)]);
         let (records, withdrawn) = (Records::none(rows), Records::none(rows));
         let (sealed_peaks, ages, sealed_ages, just_ended, cleared, updated) = Default::default();
         Self {
+            first,
             members: vec![
                 MemberHistory {
                     peaks,
@@ -183,46 +196,65 @@ impl History {
     /// in this history, unless they are new.
     #[must_use]
     pub fn reseated(self, earlier: &[Option<MemberId>]) -> Self {
-        let rows = self.members[0].peaks.len();
+        let (first, rows) = (self.first, self.rows());
         let mut members: Vec<_> = self.members.into_iter().map(Some).collect();
         let take = |place: &Option<MemberId>| {
             let known = place.and_then(|place| members[place.index()].take());
-            known.unwrap_or_else(|| Self::empty(1, rows).members.remove(0))
+            known.unwrap_or_else(|| Self::empty_shard(1, rows.clone()).members.remove(0))
         };
-        Self { members: earlier.iter().map(take).collect() }
+        Self { first, members: earlier.iter().map(take).collect() }
     }
 
     /// Carries the history over to another roster. For each of its rows, `earlier` gives the same
     /// customer's row in this history's roster, if they were on it.
     #[must_use]
     pub fn reordered(self, earlier: &[Option<Row>]) -> Self {
-        let pick = |old: &[Steps], earlier: &[Option<Row>], unseen| {
-            let of = |row: &Option<Row>| row.and_then(|row| old.get(row.0 as usize).copied());
-            earlier.par_iter().map(|row| of(row).unwrap_or(unseen)).collect()
+        let mut later = Self::empty(self.members.len(), earlier.len());
+        later.take_over(&self, earlier);
+        later
+    }
+
+    /// Copies what one shard of another roster's history has of this one's customers. For each row here, `earlier` gives
+    /// the same customer's row on that roster, if they were on it.
+    pub fn take_over(&mut self, from: &Self, earlier: &[Option<Row>]) {
+        let theirs = from.rows();
+        let within = |(row, earlier): (usize, &Option<Row>)| {
+            Some(earlier.as_ref()?.0 as usize)
+                .filter(|it| theirs.contains(it))
+                .map(|it| (it - from.first, row))
         };
-        let pick_records = |old: &Records| {
-            Records::from_fn(earlier.len(), |row| earlier[row].is_some_and(|row| old.holds(row.0 as usize)))
+        let mut pairs = Vec::from_iter(earlier.iter().enumerate().filter_map(within));
+        pairs.sort_unstable();
+        let span = pairs.first().zip(pairs.last()).map_or(0..0, |(first, last)| first.0..last.0 + 1);
+        let span = Row(span.start as u32)..Row(span.end as u32);
+        let later = |row: &Row| {
+            pairs
+                .binary_search_by_key(&(row.0 as usize), |pair| pair.0)
+                .ok()
+                .map(|at| Row(pairs[at].1 as u32))
         };
-        let mut later = vec![None; self.members[0].peaks.len()];
-        for (row, earlier) in (0..).map(Row).zip(earlier) {
-            earlier.inspect(|earlier| later[earlier.0 as usize] = Some(row));
-        }
-        let reorder = |member: MemberHistory| MemberHistory {
-            peaks: pick(&member.peaks, earlier, Steps::MIN),
-            sealed_peaks: moved(member.sealed_peaks, &later),
-            troughs: pick(&member.troughs, &earlier[..earlier.len().min(TROUGH_ROWS)], Steps::MAX),
-            threshold: member.threshold,
-            fade: member.fade,
-            updated: BTreeMap::new(),
-            records: pick_records(&member.records),
-            withdrawn: pick_records(&member.withdrawn),
-            ever_updated: pick_records(&member.ever_updated),
-            ages: moved(member.ages, &later),
-            sealed_ages: moved(member.sealed_ages, &later),
-            just_ended: member.just_ended.iter().filter_map(|row| later[row.0 as usize]).collect(),
-            cleared: member.cleared.iter().filter_map(|row| later[row.0 as usize]).collect(),
-        };
-        Self { members: self.members.into_iter().map(reorder).collect() }
+        self.members.par_iter_mut().zip(&from.members).for_each(|(new, old)| {
+            (new.threshold, new.fade) = (old.threshold, old.fade);
+            for &(was, row) in &pairs {
+                new.peaks[row] = old.peaks[was];
+                if let Some((new, &old)) = new.troughs.get_mut(row).zip(old.troughs.get(was)) {
+                    *new = old;
+                }
+                new.records.set(row, old.records.holds(was));
+                new.withdrawn.set(row, old.withdrawn.holds(was));
+                new.ever_updated.set(row, old.ever_updated.holds(was));
+            }
+            new.sealed_peaks.extend(moved(old.sealed_peaks.range(span.clone()), later));
+            new.ages.extend(moved(old.ages.range(span.clone()), later));
+            new.sealed_ages.extend(moved(old.sealed_ages.range(span.clone()), later));
+            new.just_ended.extend(old.just_ended.range(span.clone()).filter_map(later));
+            new.cleared.extend(old.cleared.range(span.clone()).filter_map(later));
+        });
+    }
+
+    /// The roster's rows that it is of.
+    pub fn rows(&self) -> Range<usize> {
+        self.first..self.first + self.members[0].peaks.len()
     }
 
     pub fn into_bytes(self) -> Vec<u8> {
@@ -244,11 +276,20 @@ impl History {
             if member.sealed_ages != member.ages {
                 write_ages("sealed_", &member.sealed_ages);
             }
-            if member.ever_updated.count() > 0 {
-                writer.vector(&format!("{index}.ever_updated"), &member.ever_updated.0);
-            }
+            writer.vector(&format!("{index}.ever_updated"), &member.ever_updated.0);
             if !member.just_ended.is_empty() {
                 writer.vector(&format!("{index}.just_ended"), &bitmap(member.just_ended.iter(), rows).0);
+            }
+            if !member.cleared.is_empty() {
+                writer.vector(&format!("{index}.cleared"), &bitmap(member.cleared.iter(), rows).0);
+            }
+            if !member.updated.is_empty() {
+                let entry = |it: &Updated| [it.view, it.record.map_or(-1, Steps::from)];
+                writer.vector(&format!("{index}.updated"), &bitmap(member.updated.keys(), rows).0);
+                writer.vector(
+                    &format!("{index}.updates"),
+                    &Vec::from_iter(member.updated.values().flat_map(entry)),
+                );
             }
             if !member.sealed_peaks.is_empty() {
                 writer.vector(&format!("{index}.raised"), &bitmap(member.sealed_peaks.keys(), rows).0);
@@ -260,7 +301,12 @@ impl History {
     }
 
     pub fn from_bytes(bytes: &[u8], members: usize, rows: usize) -> Result<Self, WeightsError> {
-        let reader = Reader::new(bytes)?;
+        Self::of_shard(bytes, members, 0..rows)
+    }
+
+    /// The same, for these rows of a roster.
+    pub fn of_shard(bytes: &[u8], members: usize, shard: Range<usize>) -> Result<Self, WeightsError> {
+        let (reader, rows) = (Reader::new(bytes)?, shard.len());
         let records = |name: String| reader.vector(&name, Records::bytes(rows)).map(Records);
         let rows_in =
             |set: Records| Vec::from_iter((0..rows as u32).filter(|&row| set.holds(row as usize)).map(Row));
@@ -278,31 +324,47 @@ impl History {
                 let ages = ages.as_chunks().0.iter().map(|&[versions, view]| Age { versions, view });
                 Ok(aged.into_iter().zip(ages).collect())
             };
+            let mut updated = BTreeMap::new();
+            if let Ok(rows) = records(format!("{index}.updated")).map(rows_in) {
+                let entries = reader.vector(&format!("{index}.updates"), 2 * rows.len())?;
+                let entry = |&[view, record]: &[Steps; 2]| Updated {
+                    view,
+                    record: (record >= 0).then_some(record == 1),
+                };
+                updated.extend(rows.into_iter().zip(entries.as_chunks().0.iter().map(entry)));
+            }
             Ok(MemberHistory {
-                updated: BTreeMap::new(),
+                updated,
                 // Release 4 kept only the rows whose peaks an update had raised.
                 ever_updated: records(format!("{index}.ever_updated"))
                     .unwrap_or_else(|_| bitmap(sealed_peaks.keys(), rows)),
                 sealed_peaks,
                 ages: read_ages("")?,
                 just_ended: records(format!("{index}.just_ended")).into_iter().flat_map(rows_in).collect(),
-                cleared: BTreeSet::new(),
+                cleared: records(format!("{index}.cleared")).into_iter().flat_map(rows_in).collect(),
                 sealed_ages: read_ages("sealed_").or_else(|_| read_ages(""))?,
                 peaks: reader.vector(&format!("{index}.peaks"), rows)?,
-                troughs: reader.vector(&format!("{index}.troughs"), rows.min(TROUGH_ROWS))?,
+                troughs: reader.vector(&format!("{index}.troughs"), trough_rows(&shard))?,
                 threshold: reader.vector(&format!("{index}.threshold"), 1)?[0],
                 fade: reader.vector(&format!("{index}.fade"), 1)?[0],
                 records: records(format!("{index}.records"))?,
                 withdrawn: records(format!("{index}.withdrawn"))?,
             })
         };
-        Ok(Self { members: (0..members).map(read).collect::<Result<_, WeightsError>>()? })
+        Ok(Self { first: shard.start, members: (0..members).map(read).collect::<Result<_, WeightsError>>()? })
     }
 }
 
+fn trough_rows(shard: &Range<usize>) -> usize {
+    shard.len().min(TROUGH_ROWS.saturating_sub(shard.start))
+}
+
 /// `later` gives each row's place on another roster, if it has one.
-fn moved<T>(by_row: BTreeMap<Row, T>, later: &[Option<Row>]) -> BTreeMap<Row, T> {
-    by_row.into_iter().filter_map(|(row, it)| Some((later[row.0 as usize]?, it))).collect()
+fn moved<'a, T: Copy + 'a>(
+    by_row: impl Iterator<Item = (&'a Row, &'a T)>,
+    later: impl Fn(&Row) -> Option<Row>,
+) -> impl Iterator<Item = (Row, T)> {
+    by_row.filter_map(move |(row, &it)| Some((later(row)?, it)))
 }
 
 fn bitmap<'a>(chosen: impl Iterator<Item = &'a Row>, rows: usize) -> Records {

@@ -10,13 +10,14 @@
 //! Falls, rises and so the threshold come from the member's own values. The other members' values can only
 //! excuse a leap, so the most that a liar can do to an honest member is to withhold an excuse.
 
-use std::{cmp::Reverse, collections::HashSet};
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use charter::Row;
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use super::{
-    ByMember, Examined, Terms, Warning,
+    ByMember, Counts, Examined, Terms,
     history::MemberHistory,
     others_view,
     own_head::{Scale, Steps, deviations},
@@ -67,10 +68,10 @@ pub struct Threshold {
 }
 
 impl Threshold {
-    pub fn new(sealed: Steps, member: &Examined, members: usize) -> Self {
-        let sealed = sealed.max(FLOOR.on(member.scale));
-        let allowed = (HONEST_SHARE / members as f64 * member.views.len() as f64) as usize;
-        let rises = vec![0; CEILING.on(member.scale).max(sealed) as usize + 1];
+    pub fn new(sealed: Steps, scale: Scale, rows: usize, members: usize) -> Self {
+        let sealed = sealed.max(FLOOR.on(scale));
+        let allowed = (HONEST_SHARE / members as f64 * rows as f64) as usize;
+        let rises = vec![0; CEILING.on(scale).max(sealed) as usize + 1];
         Self { sealed, now: sealed, rises, exceeding: 0, allowed }
     }
 
@@ -90,62 +91,95 @@ impl Threshold {
 pub struct Leaps {
     pub rows: Vec<usize>,
     pub threshold: Steps,
-    /// Present if its new towers have overhauled its views.
-    pub warning: Option<Warning>,
-    crowds: Crowds,
-    /// In an overhaul, the first of the new leaps that is excused.
-    first_excused: Option<Rank>,
+    /// How many more an overhaul has excused.
+    pub excused: usize,
 }
 
-/// A new leap's place in an overhaul, where the largest and the most needed come first.
-type Rank = (Reverse<Steps>, usize);
+/// What the whole roster says of one member's leaps.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Limits {
+    threshold: Steps,
+    pub may_be_overhauled: bool,
+    pub crowds: Crowds,
+    /// In an overhaul, the first of the new leaps that is excused.
+    pub first_excused: Option<Rank>,
+}
 
-/// Brings the history up to date, and returns each member's leaps. If updates have had a part in that history, `sealed`
-/// is what the seals alone gave. Crowds and overhauls are taken from it, or updates for some customers would excuse others.
+/// A new leap's place in an overhaul, where the largest and the most needed come first. Then it goes by the roster's row.
+pub type Rank = (Reverse<Steps>, usize);
+
+/// Each member's examination, its history once that [has those views](remember), and the roster's row at which they begin.
+type Shard<'a> = (&'a [Examined], &'a [MemberHistory], usize);
+
+impl Limits {
+    pub fn of_all(rises: &[Rises], terms: Terms) -> Vec<Self> {
+        let rare = ByMember::from_fn(rises.len(), |at| rises[at].rare(rises.len()));
+        let of_member = |(at, rises): (usize, &Rises)| {
+            let like_others = rare.middle_of_others(at)[0];
+            let ceiling = rises.ceiling.max((CEILING_OVER_OTHERS * f32::from(like_others)) as Steps);
+            let moves_both_ways = rare.steps[at].min(rises.broad()) > rises.ceiling;
+            Self {
+                // Rises that are taken back become falls, so the threshold fades no faster than the peaks that they set.
+                threshold: rare.steps[at].max(rises.faded_threshold).clamp(rises.floor, ceiling),
+                may_be_overhauled: terms.new_towers && moves_both_ways,
+                crowds: Crowds::default(),
+                first_excused: None,
+            }
+        };
+        rises.iter().enumerate().map(of_member).collect()
+    }
+
+    /// For [`Crowds::among`].
+    pub(super) fn leaps_by_place(&self, (members, history, _): Shard, at: usize) -> Counts<(Steps, Steps)> {
+        let rows = leaps_of(members, history, at, self.threshold).into_iter();
+        Counts::of(rows.map(|row| (members[at].views[row], history[at].peaks[row])).collect())
+    }
+
+    /// For [`first_excused`].
+    pub fn new_leaps(&self, shard: Shard, at: usize, terms: Terms) -> Vec<Rank> {
+        let rows = if self.may_be_overhauled { self.outside_crowds(shard, at, terms) } else { Vec::new() };
+        let new = rows.into_par_iter().filter(|&row| !shard.1[at].is_alerted(row));
+        new.map(|row| rank(shard, at, row)).collect()
+    }
+
+    fn outside_crowds(&self, (members, history, _): Shard, at: usize, terms: Terms) -> Vec<usize> {
+        let (mut rows, past) = (leaps_of(members, history, at, self.threshold), &history[at]);
+        rows.retain(|&row| {
+            past.is_alerted(row) || !self.crowds.excuse(row, members, (at, past), terms.cutoff)
+        });
+        rows
+    }
+}
+
+/// Returns each member's leaps in a shard, and readies its history for the next version.
 pub fn find(
     members: &[Examined],
+    (history, first): (&mut [MemberHistory], usize),
+    limits: &[Limits],
     terms: Terms,
-    history: &mut [MemberHistory],
-    sealed: Option<&[Leaps]>,
 ) -> Vec<Leaps> {
-    members.iter().zip(history.iter_mut()).for_each(|(member, past)| remember(&member.views, past));
-    let rises: Vec<_> = members.iter().zip(&*history).map(|it| Rises::of(it, members.len())).collect();
-    let of_member = |(at, member): (usize, &Examined)| {
-        let like_others = ByMember::from_fn(members.len(), |at| rises[at].rare).middle_of_others(at)[0];
-        let ceiling = CEILING.on(member.scale).max((CEILING_OVER_OTHERS * f32::from(like_others)) as Steps);
-        // Rises that are taken back become falls, so the threshold fades no faster than the peaks that they set.
-        let wanted = rises[at].rare.max(history[at].threshold - history[at].fade);
-        let threshold = wanted.clamp(FLOOR.on(member.scale), ceiling);
-        let (past, sealed) = (&history[at], sealed.map(|sealed| &sealed[at]));
-        let mut rows = leaps_of(members, history, at, threshold);
-        let crowds = sealed.map_or_else(|| Crowds::among(&mut rows, member, past), |it| it.crowds.clone());
-        rows.retain(|&row| past.is_alerted(row) || !crowds.excuse(row, members, (at, past), terms.cutoff));
-
-        let moves_both_ways = rises[at].rare.min(rises[at].broad) > CEILING.on(member.scale);
-        let first_excused = match sealed {
-            Some(sealed) => sealed.first_excused,
-            None if terms.new_towers && moves_both_ways => overhaul(&rows, members, (at, past)),
-            None => None,
-        };
-        let warning = first_excused.map(|first| {
-            let before = rows.len();
-            rows.retain(|&row| past.is_alerted(row) || rank(row, members, (at, past)) < first);
-            Warning::Overhaul { excused: before - rows.len() }
-        });
-        Leaps { rows, threshold, warning, crowds, first_excused }
+    let of_member = |(at, limits): (usize, &Limits)| {
+        let shard = (members, &*history, first);
+        let mut rows = limits.outside_crowds(shard, at, terms);
+        let before = rows.len();
+        if let Some(excused) = limits.first_excused {
+            rows.retain(|&row| history[at].is_alerted(row) || rank(shard, at, row) < excused);
+        }
+        Leaps { excused: before - rows.len(), rows, threshold: limits.threshold }
     };
-    let found: Vec<_> = members.iter().enumerate().map(of_member).collect();
-    for ((leaps, member), past) in found.iter().zip(members).zip(history) {
+    let found: Vec<_> = limits.iter().enumerate().map(of_member).collect();
+    for (((leaps, member), past), limits) in found.iter().zip(members).zip(history).zip(limits) {
         past.threshold = leaps.threshold;
         past.fade = (FADE * f32::from(leaps.threshold - FLOOR.on(member.scale))) as Steps;
-        if leaps.warning.is_some() {
+        if limits.first_excused.is_some() {
             start_afresh(&member.views, &leaps.rows, past);
         }
     }
     found
 }
 
-fn remember(views: &[Steps], past: &mut MemberHistory) {
+/// Brings the peaks and the troughs up to date.
+pub fn remember(views: &[Steps], past: &mut MemberHistory) {
     let fade = past.fade;
     // A file that lacks an update which has been accepted must not set a peak for it to leap from again.
     let accepted = |&row: &Row| Some((row, past.peaks[row.0 as usize].max(past.accepted_update(row)?)));
@@ -161,22 +195,40 @@ fn remember(views: &[Steps], past: &mut MemberHistory) {
         .for_each(|(trough, &view)| *trough = trough.saturating_add(fade).min(view));
 }
 
-/// How far one member's views have moved towards decline.
-struct Rises {
-    /// The rise that only this member's part of [`HONEST_SHARE`] of the customers exceed.
-    rare: Steps,
-    /// Five times their root mean square. A few faked rises can lift `rare`, but it takes many to lift this.
-    broad: Steps,
+/// How far one member's views have moved towards decline, and what else its threshold follows from.
+#[derive(Serialize, Deserialize)]
+pub struct Rises {
+    counts: Counts<Reverse<Steps>>,
+    faded_threshold: Steps,
+    floor: Steps,
+    ceiling: Steps,
 }
 
 impl Rises {
-    fn of((member, past): (&Examined, &MemberHistory), members: usize) -> Self {
-        let rises = member.views.iter().zip(&past.troughs).map(|(view, &trough)| view.saturating_sub(trough));
-        let mut rises: Vec<_> = rises.collect();
-        let mean_square = rises.iter().map(|&rise| f64::from(rise).powi(2)).sum::<f64>() / rises.len() as f64;
-        let exceeding = (HONEST_SHARE / members as f64 * rises.len() as f64) as usize;
-        let rare = *rises.select_nth_unstable_by(exceeding, |a, b| b.cmp(a)).1;
-        Self { rare, broad: (5.0 * mean_square.sqrt()) as Steps }
+    pub fn of(member: &Examined, past: &MemberHistory) -> Self {
+        let rise = |(view, &trough): (&Steps, _)| Reverse(view.saturating_sub(trough));
+        Self {
+            counts: Counts::of(member.views.iter().zip(&past.troughs).map(rise).collect()),
+            faded_threshold: past.threshold - past.fade,
+            floor: FLOOR.on(member.scale),
+            ceiling: CEILING.on(member.scale),
+        }
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.counts.add(other.counts);
+    }
+
+    /// The rise that only this member's part of [`HONEST_SHARE`] of the customers exceed.
+    fn rare(&self, members: usize) -> Steps {
+        let exceeding = (HONEST_SHARE / members as f64 * self.counts.rows() as f64) as usize;
+        self.counts.nth(exceeding).unwrap_or_default().0
+    }
+
+    /// Five times their root mean square. A few faked rises can lift [`Self::rare`], but it takes many to lift this.
+    fn broad(&self) -> Steps {
+        let squares = self.counts.iter().map(|(Reverse(rise), count)| f64::from(rise).powi(2) * count as f64);
+        (5.0 * (squares.sum::<f64>() / self.counts.rows() as f64).sqrt()) as Steps
     }
 }
 
@@ -198,16 +250,21 @@ fn leaps_of(members: &[Examined], history: &[MemberHistory], member: usize, thre
 /// A member that changes its grader or its columns gets new towers that move most of its views, both ways, and
 /// so a crowd of leaps. That is an *overhaul*, and most of those leaps are excused. A liar could imitate one,
 /// so the operator is told, and the largest and the most needed leaps are kept, as are the alerts already raised.
-fn overhaul(leaps: &[usize], members: &[Examined], (member, past): (usize, &MemberHistory)) -> Option<Rank> {
-    let new = leaps.par_iter().filter(|&&row| !past.is_alerted(row));
-    let mut new: Vec<_> = new.map(|&row| rank(row, members, (member, past))).collect();
-    let kept = (OVERHAUL_SHARE * past.peaks.len() as f64) as usize;
-    (new.len() > kept).then(|| *new.select_nth_unstable(kept).1)
+pub fn first_excused(mut new_leaps: Vec<Rank>, rows: usize) -> Option<Rank> {
+    let kept = (OVERHAUL_SHARE * rows as f64) as usize;
+    (new_leaps.len() > kept).then(|| *new_leaps.select_nth_unstable(kept).1)
 }
 
-fn rank(row: usize, members: &[Examined], (member, past): (usize, &MemberHistory)) -> Rank {
-    let fall = past.peaks[row].saturating_sub(members[member].views[row]);
-    (Reverse(fall.saturating_add(others_view(members, member, row))), row)
+/// Drops the leaps that [`first_excused`] cannot choose, whichever others are added.
+pub fn keep_foremost(new_leaps: &mut Vec<Rank>, rows: usize) {
+    if let Some(last) = first_excused(new_leaps.clone(), rows) {
+        new_leaps.retain(|&rank| rank <= last);
+    }
+}
+
+fn rank((members, history, first): Shard, member: usize, row: usize) -> Rank {
+    let fall = history[member].peaks[row].saturating_sub(members[member].views[row]);
+    (Reverse(fall.saturating_add(others_view(members, member, row))), first + row)
 }
 
 /// Forgets what the member thought before an overhaul, except of the customers who have leapt.
@@ -221,28 +278,25 @@ fn start_afresh(views: &[Steps], leaps: &[usize], past: &mut MemberHistory) {
 /// Customers with much the same columns, such as all whom a member does not know, move together when the
 /// weights change, and no rise mirrors them. A liar could imitate such a crowd, so only those in it who
 /// have little to gain from a lie are excused, and no alert that has been raised ends in this way.
-#[derive(Clone)]
-struct Crowds {
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Crowds {
     many_leap: bool,
     /// The view and the peak of each crowd of identical customers.
-    identical: HashSet<(Steps, Steps)>,
+    identical: BTreeSet<(Steps, Steps)>,
 }
 
 impl Crowds {
-    fn among(leaps: &mut [usize], member: &Examined, past: &MemberHistory) -> Self {
-        let (views, peaks) = (&member.views, &past.peaks);
-        let are_many = |rows: &[usize]| rows.len() as f64 > CROWD_SHARE * views.len() as f64;
-        leaps.par_sort_unstable_by_key(|&row| (views[row], peaks[row]));
-        let mut identical = HashSet::new();
-        for arrivals in leaps.chunk_by(|&a, &b| views[a] == views[b]) {
-            for group in arrivals.chunk_by(|&a, &b| peaks[a] == peaks[b]) {
-                // Identical customers start from one peak, where the victims of a replay start from many.
-                if are_many(group) && 2 * group.len() > arrivals.len() {
-                    identical.insert((views[group[0]], peaks[group[0]]));
-                }
-            }
+    /// `leaps` are by view, and then by peak, in a roster of so many `rows`.
+    pub(super) fn among(leaps: &Counts<(Steps, Steps)>, rows: usize) -> Self {
+        let are_many = |count: usize| count as f64 > CROWD_SHARE * rows as f64;
+        let mut identical = BTreeSet::new();
+        for arrivals in Vec::from_iter(leaps.iter()).chunk_by(|(a, _), (b, _)| a.0 == b.0) {
+            let all: usize = arrivals.iter().map(|&(_, count)| count).sum();
+            // Identical customers start from one peak, where the victims of a replay start from many.
+            let crowds = arrivals.iter().filter(|&&(_, count)| are_many(count) && 2 * count > all);
+            identical.extend(crowds.map(|&(place, _)| place));
         }
-        Self { many_leap: are_many(leaps), identical }
+        Self { many_leap: are_many(leaps.rows()), identical }
     }
 
     fn excuse(

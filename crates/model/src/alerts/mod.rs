@@ -2,7 +2,7 @@
 //!
 //! The bank examines every sealed embedding once, as it publishes a version. Each member is first
 //! examined alone ([`Examined`]), and the members are then compared with each other and with their
-//! [`History`] ([`raise`]). What comes out is a few bytes for each customer, so serving an alert is a
+//! [`History`]. That goes a shard at a time, once [`Rules`] has had its passes over them all. What comes out is a few bytes for each customer, so serving an alert is a
 //! look-up. `docs/alerts.md` says what each test catches.
 //!
 //! | alert | raised when | module |
@@ -22,20 +22,22 @@ mod leaps;
 mod lifetime;
 mod own_head;
 mod records;
+mod rules;
 mod spread;
 mod watch;
 
-use std::collections::BTreeMap;
-
 use charter::{Charter, MAX_MEMBERS, MemberId, MemberSet, Row};
+use serde::{Deserialize, Serialize};
 
+use self::own_head::Scale;
 pub use self::{
     bitmap::Records,
     history::{History, Trace},
     own_head::Steps,
-    watch::{Inherited, Switch, Watch},
+    rules::{Rules, Survey, Tally, raise},
+    spread::Boundary,
+    watch::{Inherited, Switch, Watch, WatchBuilder},
 };
-use self::{history::MemberHistory, leaps::Leaps, lifetime::Age, own_head::Scale, spread::Boundary};
 pub(crate) use self::{own_head::OwnHead, records::RecordRule};
 use crate::Layout;
 
@@ -89,7 +91,7 @@ impl Alerts {
     }
 }
 
-/// What is kept of one member's embeddings, so that only one member's need be in memory at once.
+/// What the tests need of one member's embeddings, in one shard or in all.
 #[derive(Clone)]
 pub struct Examined {
     views: Vec<Steps>,
@@ -110,18 +112,24 @@ impl Examined {
         member: MemberId,
         embeddings: &[u8],
         records: Records,
-        seed: u64,
+        boundary: Boundary,
     ) -> Self {
-        let boundary = Boundary::of(layout, member, embeddings, own_head.rare_distance, seed);
         Self {
             views: own_head.views(layout, member, embeddings),
             scale: own_head.scale,
             base_log_odds,
             records,
             record_rule: layout.record_rule(),
-            outliers: boundary.outliers(embeddings).into_iter().map(|row| Row(row as u32)).collect(),
+            outliers: Vec::new(),
             boundary,
         }
+    }
+
+    /// Only [`Rules::raise`] needs them, and they take longer than the views.
+    #[must_use]
+    pub fn with_outliers(self, embeddings: &[u8]) -> Self {
+        let outliers = self.boundary.outliers(embeddings).into_iter().map(|row| Row(row as u32)).collect();
+        Self { outliers, ..self }
     }
 
     /// Whether the member holds a record of this customer.
@@ -131,7 +139,7 @@ impl Examined {
 }
 
 /// What the examination needs to know of the charter and the run.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Terms {
     /// Alerts are raised before any request, so this is the lowest that one may name.
     pub cutoff: f64,
@@ -170,76 +178,40 @@ pub enum Warning {
     Overhaul { excused: usize },
 }
 
-/// Raises the alerts, given each member's examination in order. `history` comes in as that of the
-/// served version, and goes out as that of the new one.
-pub fn raise(members: &[Examined], terms: Terms, history: &mut History) -> Raised {
-    let Raised { mut alerts, mut warnings } = records::compare(members, history);
-    // Some tests look at all customers together. They are first run as if no member had ever sent an update.
-    let mut sealed = Vec::from_iter(history.members.iter().map(MemberHistory::of_seals_alone));
-    let sealed_leaps = leaps::find(members, terms, &mut sealed, None);
-    let leaps = leaps::find(members, terms, &mut history.members, Some(&sealed_leaps));
-    for (index, (past, mut sealed)) in history.members.iter_mut().zip(sealed).enumerate() {
-        let (member, Examined { views, outliers, .. }) = (MemberId(index as u8), &members[index]);
-        let anomalies = [&favourites::disputed(members, index)[..], outliers].concat();
-        count_version(&mut sealed, views, (&sealed_leaps[index], &anomalies), terms);
-        for (row, Found { replay, anomaly }) in count_version(past, views, (&leaps[index], &anomalies), terms)
-        {
-            let alerts = &mut alerts[row.0 as usize];
-            let add = |named: MemberSet, is_found| if is_found { named.with(member) } else { named };
-            (alerts.replay, alerts.anomaly) = (add(alerts.replay, replay), add(alerts.anomaly, anomaly));
-        }
-        warnings.extend(leaps[index].warning.map(|warning| (member, warning)));
-        past.updated.clear();
-        past.keep_beside(sealed);
+/// How many rows have each value. Those of several shards add up to the roster's.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Counts<K: Ord>(std::collections::BTreeMap<K, usize>);
+
+impl<K: Ord + Copy + Send> Counts<K> {
+    fn of(mut values: Vec<K>) -> Self {
+        rayon::slice::ParallelSliceMut::par_sort_unstable(&mut values[..]);
+        Self(values.chunk_by(|a, b| a == b).map(|same| (same[0], same.len())).collect())
     }
-    Raised { alerts, warnings }
+
+    fn add(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(value, count)| *self.0.entry(value).or_default() += count);
+    }
+
+    /// In rising order.
+    fn iter(&self) -> impl DoubleEndedIterator<Item = (K, usize)> {
+        self.0.iter().map(|(&value, &count)| (value, count))
+    }
+
+    fn rows(&self) -> usize {
+        self.0.values().sum()
+    }
+
+    /// The value that so many rows come before, in rising order.
+    fn nth(&self, mut before: usize) -> Option<K> {
+        self.iter()
+            .find(|&(_, count)| before.checked_sub(count).map(|left| before = left).is_none())
+            .map(|it| it.0)
+    }
 }
 
-/// Ages one member's alerts by a version, and returns those that are raised in it.
-fn count_version(
-    past: &mut MemberHistory,
-    views: &[Steps],
-    (leaps, anomalies): (&Leaps, &[Row]),
-    terms: Terms,
-) -> BTreeMap<Row, Found> {
-    let mut found = BTreeMap::<Row, Found>::new();
-    leaps.rows.iter().for_each(|&row| found.entry(Row(row as u32)).or_default().replay = true);
-    anomalies.iter().for_each(|&row| found.entry(row).or_default().anomaly = true);
-    let before = past.ages.clone();
-    past.just_ended = std::mem::take(&mut past.cleared);
-    let stays = |&(&row, age): &(&Row, &Age)| {
-        age.still_accepts(views[row.0 as usize], leaps.threshold) || past.accepted_update(row).is_some()
-    };
-    past.ages = before.iter().filter(stays).map(|(&row, &age)| (row, age)).collect();
-    found.retain(|&row, found| {
-        let at = row.0 as usize;
-        let mut age = Age::next(before.get(&row).copied(), views[at], found.replay, leaps.threshold);
-        let is_raised = !age.has_ended();
-        if age.versions as u16 >= terms.lifetime {
-            age.end(&mut past.peaks[at]);
-            past.just_ended.insert(row);
-        }
-        past.ages.insert(row, age);
-        is_raised
-    });
-    found
-}
-
-/// What the tests have found against one member for one customer.
-#[derive(Default)]
-struct Found {
-    replay: bool,
-    anomaly: bool,
-}
-
-/// The highest view of a row that a majority of the other members reach. One liar cannot move it outside
-/// the range of the honest views.
-///
-/// A member with no record counts as finding the customer average. Having none may well be risky, but then the members
-/// that know few customers would dispute all of another's favourites.
 fn others_view(members: &[Examined], member: usize, row: usize) -> Steps {
-    let view = |at: usize| if members[at].records.holds(row) { members[at].views[row] } else { 0 };
-    ByMember::from_fn(members.len(), view).middle_of_others(member)[0]
+    let view = |at: usize| members[at].records.holds(row).then_some(members[at].views[row]);
+    ByMember::of_views(members.len(), view).others_view(member)
 }
 
 /// One number for each member, without allocating.
@@ -252,6 +224,18 @@ struct ByMember {
 impl ByMember {
     fn from_fn(members: usize, of: impl Fn(usize) -> Steps) -> Self {
         Self { steps: std::array::from_fn(|at| if at < members { of(at) } else { Steps::MAX }), members }
+    }
+
+    /// A member with no record counts as finding the customer average. Having none may well be risky, but then the members
+    /// that know few customers would dispute all of another's favourites.
+    fn of_views(members: usize, view: impl Fn(usize) -> Option<Steps>) -> Self {
+        Self::from_fn(members, |at| view(at).unwrap_or(0))
+    }
+
+    /// The highest view that a majority of the other members reach. One liar cannot move it outside
+    /// the range of the honest views.
+    fn others_view(self, member: usize) -> Steps {
+        self.middle_of_others(member)[0]
     }
 
     /// The lower and the upper median of the other members' numbers.

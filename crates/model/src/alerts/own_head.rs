@@ -38,7 +38,7 @@ pub struct OwnHead {
     mean: f32,
     pub(super) scale: Scale,
     /// The squared distance from the member's other embeddings that few of the refit's rows exceed.
-    pub(super) rare_distance: f32,
+    pub(crate) rare_distance: f32,
 }
 
 /// The standard deviation of an own head's log-odds.

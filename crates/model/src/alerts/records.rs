@@ -5,8 +5,9 @@
 
 use charter::{Charter, MemberId, MemberSet, TopLayer};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
-use super::{Alerts, Examined, History, Raised, Records, Warning, history::MemberHistory};
+use super::{Alerts, Examined, History, Records, Warning, history::MemberHistory};
 
 /// The operator is warned once a member has withdrawn its records of this share of the roster,
 const WITHDRAWN_SHARE: f64 = 0.01;
@@ -54,8 +55,31 @@ impl RecordRule {
     }
 }
 
+/// The records that one member has withdrawn.
+#[derive(Serialize, Deserialize)]
+pub struct Denials {
+    customers: usize,
+    referred: usize,
+    by_update: bool,
+}
+
+impl Denials {
+    pub fn add(&mut self, other: Self) {
+        self.customers += other.customers;
+        self.referred += other.referred;
+        self.by_update |= other.by_update;
+    }
+
+    /// In a roster of so many `rows`.
+    pub fn warning(&self, rows: usize) -> Option<Warning> {
+        let &Self { customers, referred, by_update } = self;
+        (customers as f64 > WITHDRAWN_SHARE * rows as f64 || referred as f64 > REFERRED_SHARE * rows as f64)
+            .then_some(Warning::Withdrawn { customers, referred, by_update })
+    }
+}
+
 /// Compares each member's records with the served version's, and raises `no_record`.
-pub fn compare(members: &[Examined], history: &mut History) -> Raised {
+pub fn compare(members: &[Examined], history: &mut History) -> (Vec<Alerts>, Vec<Denials>) {
     for (member, past) in members.iter().zip(&mut history.members) {
         for ((withdrawn, before), now) in
             past.withdrawn.0.iter_mut().zip(&past.records.0).zip(&member.records.0)
@@ -78,17 +102,12 @@ pub fn compare(members: &[Examined], history: &mut History) -> Raised {
 
     let (held, denied): (Vec<Records>, Vec<_>) = history.members.iter().map(with_updates).unzip();
     let is_referred = |row| rule.alerts(|member| held[member].holds(row)).no_record;
-    let mut warnings = Vec::new();
-    for ((member, past), denied) in everyone().zip(&denied) {
-        let customers = denied.count();
-        let referred = (0..rows).into_par_iter().filter(|&row| denied.holds(row) && is_referred(row)).count();
-        if customers as f64 > WITHDRAWN_SHARE * rows as f64 || referred as f64 > REFERRED_SHARE * rows as f64
-        {
-            let by_update = past.updated.values().any(|updated| updated.record == Some(false));
-            warnings.push((member, Warning::Withdrawn { customers, referred, by_update }));
-        }
-    }
-    Raised { alerts, warnings }
+    let denials = |(past, denied): (&MemberHistory, &Records)| Denials {
+        customers: denied.count(),
+        referred: (0..rows).into_par_iter().filter(|&row| denied.holds(row) && is_referred(row)).count(),
+        by_update: past.updated.values().any(|updated| updated.record == Some(false)),
+    };
+    (alerts, history.members.iter().zip(&denied).map(denials).collect())
 }
 
 /// The records that a member holds, and those that it has withdrawn, once its updates count. Otherwise it could keep

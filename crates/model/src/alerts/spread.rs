@@ -5,6 +5,7 @@
 
 use charter::MemberId;
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use crate::{Layout, rng::SeededRng};
 
@@ -23,23 +24,29 @@ const MAX_LEVELS: usize = 13;
 const LANES: usize = 16;
 
 /// Where a member's usual embeddings end.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Boundary {
     spread: Spread,
     far: f32,
 }
 
 impl Boundary {
-    pub fn of(layout: &Layout, member: MemberId, embeddings: &[u8], rare_distance: f32, seed: u64) -> Self {
+    pub(crate) fn of(
+        layout: &Layout,
+        member: MemberId,
+        (rows, row): (usize, impl Fn(usize) -> Vec<u8>),
+        rare_distance: f32,
+        seed: u64,
+    ) -> Self {
         let width = layout.embedding_bytes(member);
-        let (rows, mut rng) = (embeddings.len() / width, SeededRng::new(seed, "alerts"));
+        let mut rng = SeededRng::new(seed, "alerts");
         let pick = |at| if rows <= SAMPLE_ROWS { at } else { rng.below(rows) };
-        let sample = (0..rows.min(SAMPLE_ROWS)).map(pick).flat_map(|row| &embeddings[row * width..][..width]);
+        let sample = (0..rows.min(SAMPLE_ROWS)).map(pick).flat_map(row);
         // The margin keeps the rows that tie at the rare distance inside it, though the seal's spread differs a little.
         let far = (1.2 * rare_distance).clamp(FAR * width as f32, FARTHEST * width as f32);
         // A lone value has no others to disagree with. It is far from the mean for every customer of a member that holds few.
         let far = if width == 1 { f32::INFINITY } else { far };
-        Self { spread: Spread::fit(layout, member, &sample.copied().collect::<Vec<_>>()), far }
+        Self { spread: Spread::fit(layout, member, &sample.collect::<Vec<_>>()), far }
     }
 
     /// The places of the embeddings that lie beyond it.
@@ -49,10 +56,10 @@ impl Boundary {
 }
 
 /// The mean and the covariance of one member's embeddings.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Spread {
     /// What the heads read each byte as.
-    values: [f32; 256],
+    values: Vec<f32>,
     mean: Vec<f32>,
     pub covariance: Vec<Vec<f64>>,
     /// The covariance's Cholesky factor.
@@ -81,7 +88,7 @@ impl Spread {
         }
         let narrow = |values: &Vec<f64>| values.iter().map(|&value| value as f32).collect();
         let factor = cholesky(width, |i, j| covariance[i][j]).iter().map(narrow).collect();
-        Self { values, mean: narrow(&mean), covariance, factor }
+        Self { values: values.into(), mean: narrow(&mean), covariance, factor }
     }
 
     /// How much higher each value is, on average, for those who defaulted. There is none with only one outcome.
@@ -153,7 +160,7 @@ pub fn dot(a: &[f64], b: &[f64]) -> f64 {
     a.iter().zip(b).map(|(a, b)| a * b).sum()
 }
 
-fn mean<'a>(values: &[f32; 256], width: usize, rows: impl Iterator<Item = &'a [u8]>) -> Vec<f64> {
+fn mean<'a>(values: &[f32], width: usize, rows: impl Iterator<Item = &'a [u8]>) -> Vec<f64> {
     let (mut sums, mut count) = (vec![0.0; width], 0.0);
     for row in rows {
         sums.iter_mut().zip(row).for_each(|(sum, &byte)| *sum += f64::from(values[usize::from(byte)]));

@@ -3,28 +3,47 @@
 //! A member's alerts on a customer are the sealed ones until it changes that customer's row. From then on they
 //! follow from the nightly tests, and are worked out again whenever any member changes the row.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use charter::{MemberId, MemberSet, Row};
+use arrayvec::ArrayVec;
+use bytes::Bytes;
+use charter::{MAX_MEMBERS, MemberId, MemberSet, Row};
 
 use super::{
-    Alerts, ByMember, Examined, History, Records, Trace,
+    Alerts, Boundary, ByMember, Counts, Examined, History, Records, Trace,
     favourites::Safest,
     history::MemberHistory,
     leaps::{Threshold, is_leap},
     lifetime::Age,
-    others_view,
     own_head::Steps,
 };
-use crate::{Heads, Layout};
+use crate::Heads;
 
-/// What it takes to examine updates to one version: about 26 bytes a customer, with five members.
+/// What it takes to examine updates to one version. Beside its table, that is 7 bits for each member and customer, and
+/// the rows that have changed.
 pub struct Watch {
     heads: Heads,
-    sealed: Vec<u8>,
-    /// Their views and records are kept up to date.
-    members: Vec<Examined>,
+    /// For each sealed row: every member's view and peak, and then its alerts. It may be mapped from a disk.
+    table: Bytes,
+    /// The version's roster, and the customers who have been added since.
+    rows: usize,
     pasts: Vec<Past>,
+}
+
+/// Makes a [`Watch`] from a version's shards, in order.
+pub struct WatchBuilder {
+    watch: Watch,
+    views: Vec<Counts<Steps>>,
+    thresholds: Vec<Steps>,
+}
+
+const MARKS_BYTES: usize = 2 * size_of::<Steps>();
+
+/// What one member makes of one row.
+#[derive(Clone, Copy)]
+struct Marks {
+    view: Steps,
+    peak: Steps,
 }
 
 /// How a version differs from the one whose peaks it takes over.
@@ -45,7 +64,11 @@ pub struct Inherited {
 }
 
 struct Past {
-    peaks: Vec<Steps>,
+    /// The rows that are no longer as the table has them.
+    moved: HashMap<Row, Marks>,
+    boundary: Boundary,
+    records: Records,
+    sealed_records: Records,
     /// The records that the member has ever held.
     held: Records,
     /// The alerts that have ended, with the views that were accepted.
@@ -55,8 +78,6 @@ struct Past {
     changed: Records,
     /// The rows of the roster that updates to earlier versions had changed.
     ever_updated: Records,
-    /// The sealed view of each changed row, and whether it had a record.
-    as_sealed: BTreeMap<Row, (Steps, bool)>,
     /// The rows in which an update has set a peak, which the next history may never hear of.
     peaked: Records,
     outlying: Records,
@@ -64,63 +85,131 @@ struct Past {
     safest: Safest,
 }
 
-impl Watch {
-    /// `members` are the examined seals, whose records are replaced here, and `sealed` is the version's alerts. With
-    /// no history, leaps are measured from the seals, and records are read from those alerts.
-    pub fn new(heads: Heads, mut members: Vec<Examined>, sealed: Vec<u8>, history: Option<History>) -> Self {
-        let (count, rows, layout) = (members.len(), members[0].views.len(), heads.layout());
+impl WatchBuilder {
+    /// For a roster of so many `rows`, given each member's boundary.
+    pub fn new(heads: Heads, rows: usize, boundaries: Vec<Boundary>) -> Self {
+        let count = boundaries.len();
+        let past = |(member, boundary)| Past {
+            moved: HashMap::new(),
+            boundary,
+            records: Records::none(rows),
+            sealed_records: Records::none(0),
+            held: Records::none(rows),
+            ended: BTreeMap::new(),
+            just_ended: BTreeSet::new(),
+            changed: Records::none(rows),
+            ever_updated: Records::none(rows),
+            peaked: Records::none(rows),
+            outlying: Records::none(rows),
+            threshold: Threshold::new(0, heads.own_head(member).scale, rows, count),
+            safest: Safest::among(&Counts::default(), count),
+        };
+        let pasts = heads.layout().members().iter().zip(boundaries).map(past).collect();
+        let watch = Watch { heads, table: Bytes::new(), rows: 0, pasts };
+        Self { watch, views: vec![Counts::default(); count], thresholds: vec![0; count] }
+    }
+
+    /// Takes the next shard's embeddings, by member, and its `sealed` alerts. Returns its part of the table.
+    pub fn add(&mut self, embeddings: &[Vec<u8>], sealed: &[u8], history: Option<History>) -> Vec<u8> {
+        let heads = &self.watch.heads;
+        let views = |(id, it): (_, &Vec<u8>)| heads.own_head(id).views(heads.layout(), id, it);
+        self.add_views(heads.layout().members().iter().zip(embeddings).map(views).collect(), sealed, history)
+    }
+
+    /// With no history, leaps are measured from the seals, and records are read from the alerts.
+    fn add_views(&mut self, views: Vec<Vec<Steps>>, sealed: &[u8], history: Option<History>) -> Vec<u8> {
+        let (layout, first, rows) = (self.watch.heads.layout(), self.watch.rows, views[0].len());
+        let alerts = |row: usize| &sealed[row * layout.alert_bytes()..][..layout.alert_bytes()];
         let history = history.unwrap_or_else(|| {
-            let mut history = History::empty(count, rows);
-            for (id, (past, member)) in layout.members().iter().zip(history.members.iter_mut().zip(&members))
-            {
-                let is_held = |row| {
-                    sealed_at(layout, &sealed, row).is_some_and(|it| layout.record_rule().is_held(it, id))
-                };
-                (past.peaks, past.records) = (member.views.clone(), Records::from_fn(rows, is_held));
+            let mut history = History::empty(views.len(), rows);
+            for (id, (past, views)) in layout.members().iter().zip(history.members.iter_mut().zip(&views)) {
+                let is_held = |row| layout.record_rule().is_held(Alerts::from_bytes(alerts(row)), id);
+                (past.peaks, past.records) = (views.clone(), Records::from_fn(rows, is_held));
             }
             history
         });
-        let past = |(member, history): (&mut Examined, MemberHistory)| {
-            let MemberHistory {
-                peaks, threshold, records, withdrawn, ever_updated, ages, just_ended, ..
-            } = history;
-            let held = Records::from_fn(rows, |row| records.holds(row) || withdrawn.holds(row));
-            member.records = records;
-            Past {
-                peaks,
-                held,
-                ended: ages.into_iter().filter(|(_, age)| age.has_ended()).collect(),
-                just_ended,
-                changed: Records::none(rows),
-                ever_updated,
-                as_sealed: BTreeMap::new(),
-                peaked: Records::none(rows),
-                outlying: Records::none(rows),
-                threshold: Threshold::new(threshold, member, count),
-                safest: Safest::among(&member.views, count),
+        let mut table = Vec::with_capacity(rows * self.watch.row_bytes());
+        for row in 0..rows {
+            for (views, past) in views.iter().zip(&history.members) {
+                table.extend([views[row], past.peaks[row]].map(Steps::to_le_bytes).as_flattened());
             }
-        };
-        let pasts = members.iter_mut().zip(history.members).map(past).collect();
-        Self { heads, sealed, members, pasts }
+            table.extend(alerts(row));
+        }
+        let on_roster = |row: Row| Row(first as u32 + row.0);
+        for (at, (history, views)) in history.members.into_iter().zip(views).enumerate() {
+            let (MemberHistory { threshold, records, withdrawn, ever_updated, ages, just_ended, .. }, past) =
+                (history, &mut self.watch.pasts[at]);
+            for row in 0..rows {
+                past.records.set(first + row, records.holds(row));
+                past.ever_updated.set(first + row, ever_updated.holds(row));
+                past.held.set(first + row, records.holds(row) || withdrawn.holds(row));
+            }
+            let ended = ages.into_iter().filter(|(_, age)| age.has_ended());
+            past.ended.extend(ended.map(|(row, age)| (on_roster(row), age)));
+            past.just_ended.extend(just_ended.into_iter().map(on_roster));
+            self.thresholds[at] = self.thresholds[at].max(threshold);
+            self.views[at].add(Counts::of(views));
+        }
+        self.watch.rows += rows;
+        table
+    }
+
+    /// `table` has what each call to [`Self::add`] returned, end to end.
+    pub fn finish(self, table: Bytes) -> Watch {
+        let (mut watch, count) = (Watch { table, ..self.watch }, self.views.len());
+        for (id, past) in watch.heads.layout().members().iter().zip(&mut watch.pasts) {
+            let scale = watch.heads.own_head(id).scale;
+            past.threshold = Threshold::new(self.thresholds[id.index()], scale, watch.rows, count);
+            past.safest = Safest::among(&self.views[id.index()], count);
+            past.sealed_records = past.records.clone();
+        }
+        watch
+    }
+}
+
+impl Watch {
+    /// For a whole roster at once. `members` are the examined seals, and `sealed` is the version's alerts.
+    pub fn new(heads: Heads, members: Vec<Examined>, sealed: Vec<u8>, history: Option<History>) -> Self {
+        let (views, boundaries): (Vec<_>, _) = members.into_iter().map(|it| (it.views, it.boundary)).unzip();
+        let mut builder = WatchBuilder::new(heads, views[0].len(), boundaries);
+        let table = builder.add_views(views, &sealed, history);
+        builder.finish(table.into())
     }
 
     /// The version's roster, and the customers who have been added since.
     pub fn rows(&self) -> usize {
-        self.members[0].views.len()
+        self.rows
     }
 
     /// Makes room for a new customer, of whom no member has said anything yet.
     pub fn add_row(&mut self) {
-        let row = self.rows();
-        for (member, past) in self.members.iter_mut().zip(&mut self.pasts) {
-            member.views.push(0);
-            past.peaks.push(Steps::MIN);
+        for past in &mut self.pasts {
             for bitmap in
-                [&mut member.records, &mut past.held, &mut past.changed, &mut past.peaked, &mut past.outlying]
+                [&mut past.records, &mut past.held, &mut past.changed, &mut past.peaked, &mut past.outlying]
             {
-                bitmap.set(row, false);
+                bitmap.set(self.rows, false);
             }
         }
+        self.rows += 1;
+    }
+
+    fn row_bytes(&self) -> usize {
+        self.pasts.len() * MARKS_BYTES + self.heads.layout().alert_bytes()
+    }
+
+    /// `None` for a customer who has been added.
+    fn in_table(&self, row: usize) -> Option<&[u8]> {
+        self.table.get(row * self.row_bytes()..(row + 1) * self.row_bytes())
+    }
+
+    fn sealed_marks(&self, member: usize, row: Row) -> Option<Marks> {
+        let &[a, b, c, d] = self.in_table(row.0 as usize)?.as_chunks::<MARKS_BYTES>().0.get(member)?;
+        Some(Marks { view: Steps::from_le_bytes([a, b]), peak: Steps::from_le_bytes([c, d]) })
+    }
+
+    fn marks(&self, member: usize, row: Row) -> Marks {
+        let known = self.pasts[member].moved.get(&row).copied().or_else(|| self.sealed_marks(member, row));
+        known.unwrap_or(Marks { view: 0, peak: Steps::MIN })
     }
 
     /// Takes in one member's new embeddings of these rows, laid end to end. `has_record` takes an index into `rows`.
@@ -132,7 +221,7 @@ impl Watch {
         has_record: impl Fn(usize) -> bool,
     ) {
         let views = self.heads.own_head(id).views(self.heads.layout(), id, embeddings);
-        let outliers = self.members[id.index()].boundary.outliers(embeddings);
+        let outliers = self.pasts[id.index()].boundary.outliers(embeddings);
         for (at, (&row, view)) in rows.iter().zip(views).enumerate() {
             self.set(id, row, (view, has_record(at)), outliers.binary_search(&at).is_ok());
         }
@@ -140,32 +229,29 @@ impl Watch {
 
     /// The member's sealed embedding counts again. That is an update like any other, so it may be a leap.
     pub fn restore(&mut self, id: MemberId, row: Row) {
-        if let Some(&sealed) = self.pasts[id.index()].as_sealed.get(&row) {
-            self.set(id, row, sealed, false);
+        let (past, at) = (&self.pasts[id.index()], row.0 as usize);
+        if let Some(sealed) = self.sealed_marks(id.index(), row).filter(|_| past.changed.holds(at)) {
+            self.set(id, row, (sealed.view, past.sealed_records.holds(at)), false);
         }
     }
 
     fn set(&mut self, id: MemberId, row: Row, (view, has_record): (Steps, bool), is_outlying: bool) {
-        let (is_added, at) = (self.is_added(row), row.0 as usize);
-        let (member, past) = (&mut self.members[id.index()], &mut self.pasts[id.index()]);
-        if !is_added && !past.changed.holds(at) {
-            past.as_sealed.insert(row, (member.views[at], member.records.holds(at)));
-        }
-        member.views[at] = view;
-        member.records.set(at, has_record);
+        let (mut peak, at) = (self.peak(id, row), row.0 as usize);
+        let past = &mut self.pasts[id.index()];
+        past.records.set(at, has_record);
         past.held.set(at, has_record || past.held.holds(at));
         past.changed.set(at, true);
         past.outlying.set(at, is_outlying);
-        let peak = &mut past.peaks[at];
         // Only a new peak counts as a rise, so that moving one row up and down lifts no threshold.
-        if *peak != Steps::MIN {
-            past.threshold.note_rise(view.saturating_sub(*peak));
+        if peak != Steps::MIN {
+            past.threshold.note_rise(view.saturating_sub(peak));
         }
         // A member that does not know a new customer yet has no view to leap from.
-        if past.held.holds(at) && view > *peak {
-            *peak = view;
+        if past.held.holds(at) && view > peak {
+            peak = view;
             past.peaked.set(at, true);
         }
+        past.moved.insert(row, Marks { view, peak });
     }
 
     fn is_added(&self, row: Row) -> bool {
@@ -173,21 +259,20 @@ impl Watch {
     }
 
     fn sealed(&self, row: usize) -> Option<Alerts> {
-        sealed_at(self.heads.layout(), &self.sealed, row)
+        Some(Alerts::from_bytes(&self.in_table(row)?[self.pasts.len() * MARKS_BYTES..]))
     }
 
     /// The riskiest view that the member has had of the row.
     pub fn peak(&self, id: MemberId, row: Row) -> Steps {
-        self.pasts[id.index()].peaks[row.0 as usize]
+        self.marks(id.index(), row).peak
     }
 
     /// The peak that the member has fallen from, if the row has a `replay`, or may get one from an update's peak.
     pub fn leapt_from(&self, id: MemberId, row: Row) -> Option<Steps> {
-        let (past, at) = (&self.pasts[id.index()], row.0 as usize);
+        let (past, Marks { view, peak }) = (&self.pasts[id.index()], self.marks(id.index(), row));
         // No history has a customer who is on no roster, and the next version may be sent a table's row in its place.
-        let may_leap = past.peaked.holds(at)
-            && (self.is_added(row) || past.peaks[at] > self.members[id.index()].views[at]);
-        (may_leap || self.alerts(row).replay.contains(id)).then_some(past.peaks[at])
+        let may_leap = past.peaked.holds(row.0 as usize) && (self.is_added(row) || peak > view);
+        (may_leap || self.alerts(row).replay.contains(id)).then_some(peak)
     }
 
     /// The same, for every row that has one and that the member may send again. A rollback forgets what only seals have said.
@@ -214,8 +299,8 @@ impl Watch {
         // tell whether the row is unchanged, so the peak follows the view only as far as honest views are known to move.
         let is_alerted = || earlier.alerts(their_row).replay.contains(their_id);
         if switch.other_towers && earlier.is_added(their_row) && !is_alerted() {
-            let before = earlier.members[their_id.index()].views[their_row.0 as usize];
-            let drift = before.saturating_sub(self.members[id.index()].views[row.0 as usize]);
+            let before = earlier.marks(their_id.index(), their_row).view;
+            let drift = before.saturating_sub(self.marks(id.index(), row).view);
             peak = peak.saturating_sub(drift.clamp(0, ours.threshold.sealed.max(theirs.threshold.sealed)));
         }
         // The earlier version began with every other ending, so a peak that it has must have come after that.
@@ -225,12 +310,12 @@ impl Watch {
 
     /// Takes over what [`Self::inheritance`] gave, unless that alert has ended in this version.
     pub fn inherit(&mut self, id: MemberId, row: Row, Inherited { peak, outlasts_ending }: Inherited) {
-        let (past, at) = (&mut self.pasts[id.index()], row.0 as usize);
-        let view = self.members[id.index()].views[at];
+        let Marks { view, peak: present } = self.marks(id.index(), row);
+        let past = &mut self.pasts[id.index()];
         let is_accepted =
             past.ended.get(&row).is_some_and(|age| age.still_accepts(view, past.threshold.sealed));
         if outlasts_ending || !is_accepted {
-            past.peaks[at] = peak.max(past.peaks[at]);
+            past.moved.insert(row, Marks { view, peak: peak.max(present) });
         }
     }
 
@@ -240,15 +325,16 @@ impl Watch {
 
     /// What the member's updates have said of each row that they changed, for [`History::take_in`].
     pub fn traces(&self, id: MemberId) -> impl Iterator<Item = (Row, Trace)> {
-        let (member, past) = (&self.members[id.index()], &self.pasts[id.index()]);
+        let past = &self.pasts[id.index()];
         (0..self.rows()).filter(|&at| past.changed.holds(at)).map(move |at| {
             let Alerts { replay, anomaly, .. } = self.alerts(Row(at as u32));
+            let Marks { view, peak } = self.marks(id.index(), Row(at as u32));
             let trace = Trace {
-                peak: past.peaks[at],
-                view: member.views[at],
+                peak,
+                view,
                 is_replay: replay.contains(id),
                 is_anomaly: anomaly.contains(id),
-                has_record: member.records.holds(at),
+                has_record: past.records.holds(at),
                 has_held: past.held.holds(at),
             };
             (Row(at as u32), trace)
@@ -256,16 +342,18 @@ impl Watch {
     }
 
     pub fn alerts(&self, row: Row) -> Alerts {
-        let (row, count) = (row.0 as usize, self.members.len());
+        let count = self.pasts.len();
+        let marks: ArrayVec<_, MAX_MEMBERS> = (0..count).map(|at| self.marks(at, row)).collect();
+        let row = row.0 as usize;
         let sealed = self.sealed(row);
         let mut alerts = sealed.unwrap_or_default();
         let those = |is: &dyn Fn(usize) -> bool| -> MemberSet {
             (0..count).filter(|&at| is(at)).map(|at| MemberId(at as u8)).collect()
         };
         let changed = those(&|at| self.pasts[at].changed.holds(row));
-        let falls = ByMember::from_fn(count, |at| {
-            self.pasts[at].peaks[row].saturating_sub(self.members[at].views[row]).max(0)
-        });
+        let falls = ByMember::from_fn(count, |at| marks[at].peak.saturating_sub(marks[at].view).max(0));
+        let views =
+            ByMember::of_views(count, |at| self.pasts[at].records.holds(row).then_some(marks[at].view));
         alerts.replay = those(&|at| {
             let (member, Threshold { sealed, now, .. }) = (MemberId(at as u8), &self.pasts[at].threshold);
             // A member that lifts its threshold does not thereby end an alert that was sealed.
@@ -278,13 +366,12 @@ impl Watch {
         // The seal's test looks at whole bands of customers, which one row cannot repeat. So its finding stands.
         alerts.anomaly = those(&|at| {
             let (member, past) = (MemberId(at as u8), &self.pasts[at]);
-            let is_disputed =
-                || past.safest.is_disputed(self.members[at].views[row], others_view(&self.members, at, row));
+            let is_disputed = || past.safest.is_disputed(marks[at].view, views.others_view(at));
             alerts.anomaly.contains(member)
                 || changed.contains(member) && (past.outlying.holds(row) || is_disputed())
         });
 
-        let holders = those(&|at| self.members[at].records.holds(row));
+        let holders = those(&|at| self.pasts[at].records.holds(row));
         // A new customer needs an answer from all members but one. That one counts as missing instead.
         let is_unheard_of = sealed.is_none() && changed.len() + 1 < count;
         let by_records = self.heads.layout().record_rule().alerts(|at| holders.contains(MemberId(at as u8)));
@@ -295,8 +382,4 @@ impl Watch {
         });
         alerts
     }
-}
-
-fn sealed_at(layout: &Layout, sealed: &[u8], row: usize) -> Option<Alerts> {
-    sealed.chunks_exact(layout.alert_bytes()).nth(row).map(Alerts::from_bytes)
 }

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use charter::{Disclosure, MemberId, MemberSet, Row};
 use model::{
     Heads, Layout,
-    alerts::{Alerts, History, Records, Switch, Terms, Warning, Watch, raise},
+    alerts::{Alerts, History, Records, Rules, Survey, Switch, Tally, Terms, Warning, Watch, raise},
     verdict::{PanelRule, Standing},
 };
 use proptest::prelude::*;
@@ -580,6 +580,71 @@ fn the_threads_change_neither_the_alerts_nor_the_history() {
             (pool.unwrap().install(|| world.publish()), world.history)
         };
         assert!(with(1) == with(5));
+    }
+}
+
+impl World<'_> {
+    /// Publishes a version whose roster is cut at these rows.
+    fn publish_in_shards(&mut self, cuts: &[usize]) -> Vec<Alerts> {
+        let (heads, embeddings) = (self.heads, self.embeddings());
+        let shard = |cut: &[usize]| {
+            let view = |(member, all): (MemberId, &Vec<u8>)| {
+                let width = all.len() / ROWS;
+                let boundary = heads.boundary(member, ROWS, |row| all[row * width..][..width].into(), 1);
+                let own = &all[cut[0] * width..cut[1] * width];
+                heads
+                    .view(member, own, Records::from_fn(cut[1] - cut[0], |_| true), boundary)
+                    .with_outliers(own)
+            };
+            let mut history = History::empty_shard(MEMBERS, cut[0]..cut[1]);
+            history
+                .take_over(&self.history, &Vec::from_iter((cut[0]..cut[1]).map(|it| Some(Row(it as u32)))));
+            (Vec::from_iter(heads.layout().members().iter().zip(&embeddings).map(view)), history)
+        };
+        let shards = Vec::from_iter(cuts.windows(2).map(shard));
+        let mut rules = Rules::new(self.terms, ROWS);
+        while rules.rows_to_survey().is_some() {
+            let mut sum = Survey::default();
+            shards.iter().for_each(|(members, history)| rules.add(&mut sum, rules.survey(members, history)));
+            rules.learn(sum);
+        }
+        let (mut alerts, mut tally) = (Vec::new(), Tally::default());
+        self.history = History::empty(MEMBERS, ROWS);
+        for (members, mut history) in shards {
+            let (raised, counted) = rules.raise(&members, &mut history);
+            alerts.extend(raised);
+            tally.add(counted);
+            let rows = history.rows();
+            let stored = History::of_shard(&history.into_bytes(), MEMBERS, rows).unwrap();
+            self.history.take_over(&stored, &Vec::from_iter((0..ROWS as u32).map(Row).map(Some)));
+        }
+        self.warnings = rules.warnings(&tally);
+        alerts
+    }
+}
+
+#[test]
+fn shards_change_neither_the_alerts_nor_the_history_nor_the_warnings() {
+    for mut world in World::published() {
+        let (victims, crowd) = (victims(200), Vec::from_iter((0..ROWS).step_by(25)));
+        let mut overhauls = 0;
+        for night in 0..4 {
+            world.pass_a_night();
+            world.terms.new_towers = night == 2;
+            match night {
+                0 => world.set(LIAR, &[&crowd[..], &victims[..100]].concat(), |_| 0.0),
+                1 => world.set(LIAR, &[&crowd[..], &victims[..100]].concat(), |_| STRONGEST),
+                2 => world.change_grader(0.3),
+                _ => world.set(LIAR, &victims, |_| STRONGEST),
+            }
+            let mut cut = world.clone();
+            let alerts = world.publish();
+            assert!(cut.publish_in_shards(&[0, 1, 1, 3003, 7500, ROWS]) == alerts, "night {night}");
+            assert!((&cut.history, &cut.warnings) == (&world.history, &world.warnings), "night {night}");
+            assert!(night == 0 || replayed(&alerts, &victims) > 0.0);
+            overhauls += world.warnings.len();
+        }
+        assert_eq!(overhauls, 1);
     }
 }
 

@@ -22,6 +22,7 @@ mod put_back;
 mod real_servers;
 mod retention;
 mod retries;
+mod shards;
 mod shares;
 mod stale_labels;
 mod stalls;

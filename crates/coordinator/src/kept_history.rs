@@ -1,0 +1,129 @@
+//! Reading a version's alert history back, a shard at a time.
+
+use std::{ops::Range, sync::Arc};
+
+use bundle::Bundle;
+use charter::{Manifest, MemberId, Row};
+use cluster::{
+    blocking,
+    cache::Cache,
+    shards::{Index, Spool},
+    store::{Store, StoreError, unless_lost},
+};
+use futures::{StreamExt, TryStreamExt, stream};
+use model::alerts::{History, Watch, WatchBuilder};
+
+use super::{alert_history, attachments};
+
+/// How many shards are on their way while one is worked on.
+const SHARDS_AHEAD: usize = 3;
+
+pub struct KeptHistory {
+    store: Store,
+    folder: String,
+    members: usize,
+    files: Files,
+}
+
+enum Files {
+    /// As it was stored before 5.0.0.
+    Whole(Arc<History>),
+    Sharded(Index),
+}
+
+impl KeptHistory {
+    /// `None` if it is lost.
+    pub async fn open(store: &Store, manifest: &Manifest) -> Result<Option<Self>, StoreError> {
+        let Some(file) = attachments::load(store, alert_history::KIND, manifest).await? else {
+            return Ok(None);
+        };
+        let (members, rows) = (manifest.contents.members.len(), manifest.customers as usize);
+        let files = match Index::from_bytes(&file) {
+            Some(index) => Some(Files::Sharded(index)),
+            None => blocking(move || History::from_bytes(&file, members, rows))
+                .await
+                .ok()
+                .map(Arc::new)
+                .map(Files::Whole),
+        };
+        let folder = alert_history::shards(manifest.contents.run);
+        Ok(files.map(|files| Self { store: store.clone(), folder, members, files }))
+    }
+
+    /// The history of these `rows` of some roster. For each of them, `earlier` gives the same customer's row in this
+    /// version's, if they were on it. `None` if a shard that it needs is lost.
+    pub async fn gather(
+        &self,
+        rows: Range<usize>,
+        earlier: Vec<Option<Row>>,
+    ) -> Result<Option<History>, StoreError> {
+        let (members, earlier) = (self.members, Arc::new(earlier));
+        let take_over = async |mut history: History, from: Arc<History>| {
+            let earlier = earlier.clone();
+            blocking(move || {
+                history.take_over(&from, &earlier);
+                history
+            })
+            .await
+        };
+        let mut history = History::empty_shard(members, rows);
+        let index = match &self.files {
+            Files::Whole(whole) => return Ok(Some(take_over(history, whole.clone()).await)),
+            Files::Sharded(index) => index,
+        };
+        // Rosters are in one order. Even a shard of newcomers reads one, since each has the members' thresholds.
+        let [first, last] = [earlier.iter().flatten().next(), earlier.iter().flatten().next_back()]
+            .map(|row| row.map_or(0, |row| row.0 as usize));
+        for (shard, rows) in index.shards.iter().zip(index.row_ranges()) {
+            if rows.start <= last && first < rows.end {
+                let Some(file) = unless_lost(self.store.load(&self.folder, shard.digest).await)? else {
+                    return Ok(None);
+                };
+                let Ok(from) = blocking(move || History::of_shard(&file, members, rows)).await else {
+                    return Ok(None);
+                };
+                history = take_over(history, from.into()).await;
+            }
+        }
+        Ok(Some(history))
+    }
+}
+
+/// Builds what works out the alerts of the rows that are updated after a version was sealed. This reads every embedding,
+/// which takes seconds at full size. It does without any of the history that is lost.
+pub async fn watch(cache: &Cache, bundle: Arc<Bundle>) -> Result<Watch, StoreError> {
+    let kept = KeptHistory::open(cache.store(), &bundle.publication.manifest).await?;
+    let sealed = bundle.clone();
+    let mut builder = blocking(move || {
+        // No member is told the nonce, so none can know which rows its outliers are measured against.
+        let seed = u64::from_le_bytes(std::array::from_fn(|at| sealed.publication.heads.nonce.0[at]));
+        let rows = sealed.roster.len();
+        let boundary = |id: MemberId| {
+            sealed.heads.boundary(id, rows, |row| sealed.members[id.index()].values(row..row + 1), seed)
+        };
+        WatchBuilder::new(
+            sealed.heads.clone(),
+            rows,
+            sealed.charter.everyone().iter().map(boundary).collect(),
+        )
+    })
+    .await;
+    let fetch = async |rows: Range<usize>| {
+        let Some(kept) = &kept else { return Ok((rows, None)) };
+        let same = (rows.start as u32..rows.end as u32).map(Row).map(Some).collect();
+        Ok::<_, StoreError>((rows.clone(), kept.gather(rows, same).await?))
+    };
+    let shards = Vec::from_iter(bundle.roster.shards().into_iter().map(fetch));
+    let (mut shards, mut table) = (stream::iter(shards).buffered(SHARDS_AHEAD), Spool::new(cache));
+    while let Some((rows, history)) = shards.try_next().await? {
+        let sealed = bundle.clone();
+        let part;
+        (part, builder) = blocking(move || {
+            let embeddings = Vec::from_iter(sealed.members.iter().map(|it| it.values(rows.clone())));
+            (builder.add(&embeddings, &sealed.alerts.values(rows), history), builder)
+        })
+        .await;
+        table.push(&part).await;
+    }
+    Ok(builder.finish(table.finish().await?))
+}
