@@ -1,79 +1,135 @@
 //! The first half of an ingest: each stretch of a table becomes sorted runs of binned rows.
 
-use std::sync::atomic::AtomicBool;
+use std::{path::Path, sync::atomic::AtomicBool};
 
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    DataError, Doubt, Preprocessing, Problem, Roster, Source,
+    DataError, Doubt, KeyRange, Preprocessing, Problem, Profile, Roster, RowBinner, SortedFile, Source,
+    Stretch,
+    doubt::Concern,
     ingest::carry_on,
-    preprocessing::{Binner, ColumnBinner, Extent},
+    preprocessing::{Binner, ColumnBinner, Learnt},
     profile::Counts,
-    source::{Stretch, slab_rows},
+    source::{first_error, slab_rows},
     spill::{Entry, Run, Spill},
     transpose::transpose,
 };
 
-pub(crate) struct Binning<'a> {
-    pub source: &'a Source,
-    pub preprocessing: &'a Preprocessing,
-    pub spill: &'a Spill,
-    pub cancelled: &'a AtomicBool,
-}
-
-/// All that binning some consecutive rows gives.
-struct Outcome<'a> {
+/// What binning some consecutive rows has given. A table's begins [empty](Self::new), and takes in its stretches'.
+#[derive(Serialize, Deserialize)]
+pub struct Binning {
     runs: Vec<Run>,
     counts: Counts,
-    binner: Binner<'a>,
+    learnt: Learnt,
+    stretches: usize,
+    /// As in its task.
+    is_in_turn: bool,
 }
 
-impl<'a> Binning<'a> {
-    pub fn whole_table(&self) -> Result<(Vec<Run>, Counts, Vec<Doubt>), DataError> {
-        let (source, width) = (self.source, self.spill.columns);
-        let binner = Binner::new(self.preprocessing, Extent::WholeTable);
-        let mut all = Outcome { runs: Vec::new(), counts: Counts::new(width), binner };
-        source.unless_changed(source.waves(width).iter().try_for_each(|wave| {
-            let outcomes: Vec<_> = wave.par_iter().map(|it| self.stretch(it, all.binner.fork())).collect();
-            for (at, (stretch, outcome)) in wave.iter().zip(outcomes).enumerate() {
-                let next = match outcome {
-                    Ok(next) if all.binner.agrees_with(&next.binner) => next,
-                    Err(error) if at == 0 || !error.is_bad_input() => return Err(error),
-                    // The stretches just before it may have shown how a column writes its numbers or dates.
-                    _ => self.stretch(stretch, all.binner.fork())?,
-                };
-                all.runs.extend(next.runs);
-                all.counts.join(&next.counts);
-                all.binner.join(next.binner);
-            }
-            Ok(())
-        }))?;
-        let doubts = all.binner.finish(&source.id_column()).map_err(|problem| source.error(problem))?;
-        Ok((all.runs, all.counts, doubts))
+/// The task of binning one stretch. It changes nothing but by what it returns, so it may be repeated.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct BinStretch {
+    pub stretch: Stretch,
+    known: Learnt,
+    /// Whether all the stretches before it had been taken in.
+    is_in_turn: bool,
+}
+
+/// A binned table in which a customer may yet have two rows.
+pub struct UncheckedFile(SortedFile);
+
+impl Binning {
+    pub fn new(preprocessing: &Preprocessing) -> Self {
+        let width = preprocessing.columns().len();
+        Self {
+            runs: Vec::new(),
+            counts: Counts::new(width),
+            learnt: Learnt::new(width),
+            stretches: 0,
+            is_in_turn: true,
+        }
     }
 
-    /// One task. It changes nothing but by what it returns, so it may be repeated.
-    fn stretch(&self, stretch: &Stretch, mut binner: Binner<'a>) -> Result<Outcome<'a>, DataError> {
-        let names = Vec::from_iter(self.preprocessing.columns());
+    /// A task that begins from what is known so far.
+    pub fn task(&self, stretch: &Stretch) -> BinStretch {
+        let is_in_turn = stretch.number == self.stretches;
+        BinStretch { stretch: stretch.clone(), known: self.learnt.fork(), is_in_turn }
+    }
+
+    /// Takes in the next stretch's outcome, unless the stretches since its task was made have shown that a column
+    /// writes its numbers or dates otherwise. It then needs a new task, whose outcome is always taken.
+    #[must_use]
+    pub fn take(&mut self, next: Option<Self>) -> bool {
+        let Some(next) = next.filter(|next| next.is_in_turn || self.learnt.agrees_with(&next.learnt)) else {
+            return false;
+        };
+        self.stretches += next.stretches;
+        self.runs.extend(next.runs);
+        self.counts.join(&next.counts);
+        self.learnt.join(next.learnt);
+        true
+    }
+
+    pub fn finish(
+        self,
+        source: &Source,
+        bins: &RowBinner,
+        spill: &Spill,
+    ) -> Result<UncheckedFile, DataError> {
+        source.require_unchanged()?;
+        let preprocessing = &bins.preprocessing;
+        let doubts = Binner::resume(bins, self.learnt).finish(&source.id_column());
+        let mut doubts = doubts.map_err(|problem| source.error(problem))?;
+        let unread = preprocessing.unread(&source.features(true));
+        doubts.extend(Doubt::merge(unread.into_iter().map(|name| Concern::NewColumn.about(name))));
+        let rows = spill.whole(self.runs, preprocessing.columns().len());
+        Ok(UncheckedFile(SortedFile { rows, profile: Profile::of(preprocessing, &self.counts), doubts }))
+    }
+}
+
+impl BinStretch {
+    /// `None` if the stretch cannot be read by what was known, which the stretches just before it may yet mend.
+    pub fn run(
+        &self,
+        (source, bins, spill): (&Source, &RowBinner, &Spill),
+        cancelled: &AtomicBool,
+    ) -> Result<Option<Binning>, DataError> {
+        match self.bin((source, bins, spill), cancelled) {
+            Ok(binned) => Ok(Some(binned)),
+            Err(error) if error.is_bad_input() && !self.is_in_turn => Ok(None),
+            Err(error) => source.unless_changed(Err(error)),
+        }
+    }
+
+    fn bin(
+        &self,
+        (source, bins, spill): (&Source, &RowBinner, &Spill),
+        cancelled: &AtomicBool,
+    ) -> Result<Binning, DataError> {
+        let mut binner = Binner::resume(bins, self.known.clone());
+        let names = Vec::from_iter(bins.preprocessing.columns());
         let (mut runs, mut counts) = (Vec::new(), Counts::new(names.len()));
         let mut write = |entries: &mut Vec<Entry>, columns: &mut [ColumnBinner]| {
             let bytes = Vec::from_iter(columns.iter().map(|column| &column.bytes[..]));
             let cells = transpose(&bytes, entries.len());
-            runs.push(
-                rayon::join(|| self.spill.write(entries, &cells), || counts.add(entries, &bytes, &cells)).0?,
-            );
+            let sort = || spill.write(entries, &cells, names.len());
+            let (run, ()) = rayon::join(sort, || counts.add(entries, &bytes, &cells));
+            drop(cells);
+            runs.push(spill.shelve(run?)?);
             columns.iter_mut().for_each(|column| column.bytes.clear());
             entries.clear();
             Ok(())
         };
-        let too_many = |_| self.source.error(Problem::TooMany { what: "rows", limit: Roster::MAX_ROWS });
+        let too_many = |_| source.error(Problem::TooMany { what: "rows", limit: Roster::MAX_ROWS });
         let mut entries = Vec::new();
-        self.source.scan_stretch(
-            stretch,
+        source.scan_stretch(
+            &self.stretch,
             (&names, &mut binner.columns),
             ColumnBinner::add,
             |columns, batches| {
-                carry_on(self.cancelled)?;
+                carry_on(cancelled)?;
                 entries.reserve(batches.iter().map(|batch| batch.ids.keys.len()).sum());
                 for batch in batches {
                     binner.ids.add_all(&batch.ids);
@@ -96,6 +152,43 @@ impl<'a> Binning<'a> {
         if !entries.is_empty() {
             write(&mut entries, &mut binner.columns)?;
         }
-        Ok(Outcome { runs, counts, binner })
+        Ok(Binning { runs, counts, learnt: binner.into_learnt(), stretches: 1, is_in_turn: self.is_in_turn })
+    }
+}
+
+impl UncheckedFile {
+    pub fn ranges(&self) -> Vec<KeyRange> {
+        self.0.ranges()
+    }
+
+    /// Takes the [repeated rows](KeyRange::repeated_rows) of each of its ranges.
+    pub fn check(self, source: &Source, repeats: Vec<Option<[u64; 2]>>) -> Result<SortedFile, DataError> {
+        let twice = |[first, row]: [u64; 2]| Problem::DuplicateRow { column: source.id_column(), row, first };
+        repeats.into_iter().flatten().next().map_or(Ok(self.0), |rows| Err(source.error(twice(rows))))
+    }
+}
+
+impl SortedFile {
+    /// Does the tasks on this machine's threads, for a tool that has no workers.
+    pub fn read(
+        source: &Source,
+        preprocessing: &Preprocessing,
+        scratch: &Path,
+        cancelled: &AtomicBool,
+    ) -> Result<Self, DataError> {
+        let (bins, spill) = (RowBinner::new(preprocessing.clone()), Spill::on_disk(scratch)?);
+        let run = |task: BinStretch| task.run((source, &bins, &spill), cancelled);
+        let mut all = Binning::new(preprocessing);
+        for wave in source.waves(preprocessing.columns().len()) {
+            let outcomes = first_error(wave.par_iter().map(|stretch| run(all.task(stretch))))?;
+            for (stretch, mut outcome) in wave.iter().zip(outcomes) {
+                while !all.take(outcome) {
+                    outcome = run(all.task(stretch))?;
+                }
+            }
+        }
+        let file = all.finish(source, &bins, &spill)?;
+        let repeats = first_error(file.ranges().par_iter().map(KeyRange::repeated_rows))?;
+        file.check(source, repeats)
     }
 }

@@ -5,36 +5,34 @@ use std::{
     collections::{HashMap, HashSet},
     io,
     ops::Range,
-    path::Path,
     sync::atomic::{AtomicBool, Ordering},
 };
 
 use bytes::Bytes;
 use charter::{CustomerKey, Row};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    DataError, Doubt, MISSING, Preprocessing, Problem, Profile, Roster, SHARD_ROWS, Source,
-    binning::Binning,
-    doubt::Concern,
-    preprocessing::{Pass, Search},
+    DataError, Doubt, KeyRange, MISSING, Preprocessing, Profile, Roster, SHARD_ROWS, Search, Sifted,
+    has_record,
     source::{ROWS_PER_TASK, first_error},
-    spill::{Entry, PARTS, Spill, part_of},
+    spill::{Entry, PARTS, part_of},
     table::SHARD,
 };
 
-/// Bounds the memory of the ranges that are merged at once.
-const MAX_TASKS: usize = 16;
+/// Bounds the memory of the ranges that one machine merges at once.
+pub const MAX_RANGES_AT_ONCE: usize = 16;
 
 /// A member's whole file, binned and checked. Making one is nearly all of an ingest, and needs no roster.
 /// So it can begin before the bank has one, and no roster can steer what it finds.
 pub struct SortedFile {
-    spill: Spill,
-    profile: Profile,
-    doubts: Vec<Doubt>,
+    pub(crate) rows: KeyRange,
+    pub(crate) profile: Profile,
+    pub(crate) doubts: Vec<Doubt>,
 }
 
-/// Up to [`SHARD_ROWS`] rows, in the order of their keys.
+/// Rows in the order of their keys.
 #[derive(Default)]
 pub struct KeyedRows {
     pub keys: Vec<CustomerKey>,
@@ -42,60 +40,46 @@ pub struct KeyedRows {
     pub cells: Vec<u8>,
 }
 
+/// The task of making the shards for some of a roster's rows.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Merge {
+    pub keys: KeyRange,
+    rows: Range<usize>,
+}
+
 impl SortedFile {
-    /// `scratch` needs a byte for each cell and 37 for each row, and gives the room back as the shards are emitted.
-    pub fn read(
-        source: &Source,
-        preprocessing: &Preprocessing,
-        scratch: &Path,
-        cancelled: &AtomicBool,
-    ) -> Result<Self, DataError> {
-        let mut spill = Spill::new(scratch, preprocessing.columns().len())?;
-        let (runs, counts, mut doubts) =
-            Binning { source, preprocessing, spill: &spill, cancelled }.whole_table()?;
-        spill.runs = runs;
-        let unread = preprocessing.unread(&source.features(true));
-        doubts.extend(Doubt::merge(unread.into_iter().map(|name| Concern::NewColumn.about(name))));
-        let twice = |[first, row]: [u64; 2]| {
-            Err(source.error(Problem::DuplicateRow { column: source.id_column(), row, first }))
-        };
-        in_order(
-            &spill.ranges(),
-            |parts| spill.entries(parts).map(|entries| repeated_rows(&entries)),
-            |rows| rows.map_or(carry_on(cancelled), twice),
-        )?;
-        Ok(Self { spill, profile: Profile::of(preprocessing, &counts), doubts })
+    /// Each is one task's share.
+    pub fn ranges(&self) -> Vec<KeyRange> {
+        self.rows.split()
     }
 
-    /// Looks for an earlier file's rows under other customers' IDs, and leaves the answer for
-    /// [`Profile::changes_since`], whose `bins` these are.
+    /// A search for an earlier file's rows under other customers' IDs, unless too few have changed to show any.
+    /// `bins` are those of [`Profile::changes_since`].
+    pub fn search(&self, earlier: &Profile, bins: [&Preprocessing; 2]) -> Option<Search> {
+        Search::new((&earlier.cohort, bins[0]), (&self.profile.cohort, bins[1]))
+    }
+
+    /// Leaves a finished search's answer in the profile.
+    pub fn note(&mut self, search: &Search) {
+        self.profile.has_others_rows = search.rows_have_passed_to_others();
+    }
+
+    /// Does the whole [search](Self::search) on this machine's threads.
     pub fn seek_former_rows(
         &mut self,
         earlier: &Profile,
         bins: [&Preprocessing; 2],
         cancelled: &AtomicBool,
     ) -> Result<(), DataError> {
-        let search = Search::new((&earlier.cohort, bins[0]), (&self.profile.cohort, bins[1]));
-        let Some(mut search) = search else { return Ok(()) };
-        for pass in [Pass::Former, Pass::Todays] {
-            for wave in self.spill.ranges().chunks(tasks_at_once()) {
+        let Some(mut search) = self.search(earlier, bins) else { return Ok(()) };
+        while search.next_pass() {
+            for wave in self.ranges().chunks(ranges_at_once()) {
                 carry_on(cancelled)?;
-                let sift = |parts| {
-                    let (entries, mut sieve) = (self.spill.entries(parts)?, search.sieve(pass));
-                    let add = |at: usize, row: &[u8]| {
-                        if entries[at].is_live() {
-                            sieve.add(entries[at].key().prefix(), row);
-                        }
-                    };
-                    self.spill.for_each_row(parts, add).map(|()| sieve)
-                };
-                first_error(wave.par_iter().map(sift))?.into_iter().for_each(|sieve| search.join(sieve));
-            }
-            if !search.rows_have_passed_to_others() {
-                break;
+                let sifted = first_error(wave.par_iter().map(|keys| keys.sift(&search)))?;
+                sifted.into_iter().for_each(|sifted| search.join(sifted));
             }
         }
-        self.profile.has_others_rows = search.rows_have_passed_to_others();
+        self.note(&search);
         Ok(())
     }
 
@@ -104,94 +88,24 @@ impl SortedFile {
         &self,
         wanted: &HashSet<CustomerKey>,
     ) -> Result<HashMap<CustomerKey, Vec<u8>>, DataError> {
-        let (width, mut ranges, mut found) = (self.spill.columns, self.spill.ranges(), HashMap::new());
+        let (width, mut ranges, mut found) = (self.rows.columns, self.ranges(), HashMap::new());
         let mut is_wanted = [false; PARTS];
         wanted.iter().for_each(|key| is_wanted[part_of(key.prefix())] = true);
-        ranges.retain(|parts| is_wanted[parts.clone()].contains(&true));
-        let choose = |entries: &[Entry]| {
-            (0..entries.len()).filter(|&at| wanted.contains(&entries[at].key())).collect()
+        ranges.retain(|keys| is_wanted[keys.parts.clone()].contains(&true));
+        let pick = |keys: &KeyRange| {
+            let entries = keys.entries()?;
+            keys.rows_at(
+                &entries,
+                (0..entries.len()).filter(|&at| wanted.contains(&entries[at].key())).collect(),
+            )
         };
-        let keep = |KeyedRows { keys, cells }| {
-            found.extend(
-                keys.into_iter().enumerate().map(|(at, key)| (key, cells[at * width..][..width].to_vec())),
-            );
-            Ok(())
-        };
-        in_order(&ranges, |parts| self.rows_in(parts, choose), keep)?;
+        for wave in ranges.chunks(ranges_at_once()) {
+            for KeyedRows { keys, cells } in first_error(wave.par_iter().map(pick))? {
+                let row = |(at, key)| (key, cells[at * width..][..width].to_vec());
+                found.extend(keys.into_iter().enumerate().map(row));
+            }
+        }
         Ok(found)
-    }
-
-    /// The live rows among some that are chosen by their positions, in the order of their keys.
-    fn rows_in(
-        &self,
-        parts: &Range<usize>,
-        choose: impl Fn(&[Entry]) -> Vec<usize>,
-    ) -> Result<KeyedRows, DataError> {
-        let (entries, width) = (self.spill.entries(parts)?, self.spill.columns);
-        let mut chosen = choose(&entries);
-        chosen.retain(|&at| entries[at].is_live());
-        chosen.sort_by_cached_key(|&at| (entries[at].key().prefix(), entries[at].key()));
-        let mut cells = vec![MISSING; chosen.len() * width];
-        if !chosen.is_empty() {
-            let mut places = vec![None; entries.len()];
-            chosen.iter().enumerate().for_each(|(place, &at)| places[at] = Some(place));
-            self.spill.for_each_row(parts, |at, row| {
-                places[at].into_iter().for_each(|place| cells[place * width..][..width].copy_from_slice(row));
-            })?;
-        }
-        Ok(KeyedRows { keys: chosen.into_iter().map(|at| entries[at].key()).collect(), cells })
-    }
-
-    /// The file's customers who are not on the roster, unless there are more than so many.
-    pub fn strangers(&self, roster: &Roster, most: usize) -> Result<Option<Vec<CustomerKey>>, DataError> {
-        let mut found = Vec::new();
-        for ranges in self.spill.ranges().chunks(MAX_TASKS) {
-            let more = first_error(ranges.par_iter().map(|parts| self.split_by(roster, parts)))?;
-            found.extend(more.into_iter().flat_map(|(_, strangers)| strangers));
-            if found.len() > most {
-                return Ok(None);
-            }
-        }
-        found.sort_unstable();
-        Ok(Some(found))
-    }
-
-    /// How many of some parts' customers are on the roster, and those who are not.
-    fn split_by(
-        &self,
-        roster: &Roster,
-        parts: &Range<usize>,
-    ) -> Result<(usize, Vec<CustomerKey>), DataError> {
-        let mut entries = self.spill.entries(parts)?;
-        entries.retain(Entry::is_live);
-        let strangers = Vec::from_iter(strangers_among(&entries, roster).map(|at| entries[at].key()));
-        Ok((entries.len() - strangers.len(), strangers))
-    }
-
-    /// Emits the rows of everyone who is neither on the roster nor erased, in the order of their keys.
-    pub fn emit_strangers(
-        &self,
-        roster: &Roster,
-        is_erased: impl Fn(&CustomerKey) -> bool + Sync,
-        cancelled: &AtomicBool,
-        mut emit: impl FnMut(KeyedRows) -> io::Result<()>,
-    ) -> Result<(), DataError> {
-        let (width, mut piece) = (self.spill.columns, KeyedRows::default());
-        let choose = |entries: &[Entry]| {
-            strangers_among(entries, roster).filter(|&at| !is_erased(&entries[at].key())).collect()
-        };
-        let take = |KeyedRows { keys, cells }| {
-            for (at, key) in keys.into_iter().enumerate() {
-                piece.keys.push(key);
-                piece.cells.extend(&cells[at * width..][..width]);
-                if piece.keys.len() == SHARD_ROWS {
-                    emit(std::mem::take(&mut piece)).map_err(DataError::Emit)?;
-                }
-            }
-            carry_on(cancelled)
-        };
-        in_order(&self.spill.ranges(), |parts| self.rows_in(parts, choose), take)?;
-        if piece.keys.is_empty() { Ok(()) } else { emit(piece).map_err(DataError::Emit) }
     }
 
     /// Whether the roster has exactly the file's customers, apart from any that it may leave off.
@@ -200,78 +114,127 @@ impl SortedFile {
         roster: &Roster,
         may_be_left_off: impl Fn(&CustomerKey) -> bool + Sync,
     ) -> Result<bool, DataError> {
-        let count = |parts| {
-            let (listed, strangers) = self.split_by(roster, &parts)?;
-            Ok(strangers.iter().all(&may_be_left_off).then_some(listed))
+        let count = |keys: KeyRange| {
+            let entries = keys.entries()?;
+            let (live, strangers) =
+                (entries.iter().filter(|it| it.is_live()), strangers_among(&entries, roster));
+            let are_excused = strangers.iter().all(|&at| may_be_left_off(&entries[at].key()));
+            Ok(are_excused.then_some(live.count() - strangers.len()))
         };
-        let listed = first_error(self.spill.ranges().into_par_iter().map(count))?;
+        let listed = first_error(self.ranges().into_par_iter().map(count))?;
         Ok(listed.into_iter().sum::<Option<usize>>() == Some(roster.len()))
     }
 
-    /// Emits the rows of the roster's customers, and returns what was found in the whole file. A customer
-    /// whom the file lacks is all missing.
+    /// The tasks that make the roster's shards, in order, and what was found in the whole file.
+    pub fn into_merges(self, roster: &Roster) -> Result<(Vec<Merge>, Profile, Vec<Doubt>), DataError> {
+        roster.check_order()?;
+        // Neighbouring tasks both read the part between them, so each takes at least four.
+        let least = roster.len().div_ceil(SHARD_ROWS * PARTS / 4);
+        let step = SHARD_ROWS * self.rows.shards_per_task(roster.len()).max(least);
+        let merges = (0..roster.len()).step_by(step).map(|first| {
+            let rows = first..roster.len().min(first + step);
+            Merge { keys: self.rows.narrowed(parts_of(roster, &rows)), rows }
+        });
+        Ok((merges.collect(), self.profile, self.doubts))
+    }
+
+    /// Does those tasks on this machine's threads.
     pub fn into_shards(
-        mut self,
+        self,
         roster: &Roster,
         cancelled: &AtomicBool,
         mut emit: impl FnMut(Bytes) -> io::Result<()>,
     ) -> Result<(Profile, Vec<Doubt>), DataError> {
-        roster.check_order()?;
-        // Neighbouring tasks both read the part between them, so each takes at least four.
-        let step = SHARD_ROWS * roster.len().div_ceil(SHARD_ROWS * PARTS / 4);
-        let tasks = Vec::from_iter(
-            (0..roster.len()).step_by(step).map(|first| first..roster.len().min(first + step)),
-        );
-        let mut emit_all = |shards: Vec<Vec<Bytes>>| {
-            shards.into_iter().flatten().try_for_each(|shard| {
-                carry_on(cancelled)?;
-                emit(shard).map_err(DataError::Emit)
-            })
-        };
-        let mut merged = Vec::new();
-        for wave in tasks.chunks(tasks_at_once()) {
-            self.spill.release_below(parts_of(roster, &wave[0]).start);
-            let mut next = Ok(Vec::new());
-            // The store takes one wave's shards while the next is merged.
-            rayon::in_place_scope(|scope| {
-                scope.spawn(|_| next = first_error(wave.par_iter().map(|rows| self.merge(roster, rows))));
-                emit_all(merged)
-            })?;
-            merged = next?;
+        let (merges, profile, doubts) = self.into_merges(roster)?;
+        for wave in merges.chunks(ranges_at_once()) {
+            carry_on(cancelled)?;
+            let merged = first_error(wave.par_iter().map(|merge| merge.run(roster)))?;
+            merged
+                .into_iter()
+                .flat_map(|(shards, _)| shards)
+                .try_for_each(&mut emit)
+                .map_err(DataError::Emit)?;
         }
-        self.spill.release_below(PARTS);
-        emit_all(merged).map(|()| (self.profile, self.doubts))
+        Ok((profile, doubts))
     }
+}
 
-    /// The shards for some of the roster's rows.
-    fn merge(&self, roster: &Roster, rows: &Range<usize>) -> Result<Vec<Bytes>, DataError> {
-        let (parts, width) = (parts_of(roster, rows), self.spill.columns);
-        let places = rows_of(&self.spill.entries(&parts)?, roster);
+impl Merge {
+    /// The shards, in which a customer whom the file lacks is all missing, and how many rows [have a record](has_record).
+    pub fn run(&self, roster: &Roster) -> Result<(Vec<Bytes>, u64), DataError> {
+        let (rows, width, mut records) = (&self.rows, self.keys.columns, 0);
+        let places = rows_of(&self.keys.entries()?, roster);
         let heights = rows.clone().step_by(SHARD_ROWS).map(|first| SHARD_ROWS.min(rows.end - first));
         let mut shards: Vec<_> =
             heights.map(|height| SHARD.zeros(&[height, width])).collect::<Result<_, _>>()?;
-        self.spill.for_each_row(&parts, |at, cells| {
+        self.keys.for_each_row(|at, cells| {
             if let Some(row) = places[at].map(|row| row.0 as usize).filter(|row| rows.contains(row)) {
                 let (file, start) = &mut shards[(row - rows.start) / SHARD_ROWS];
                 file[*start + row % SHARD_ROWS * width..][..width].copy_from_slice(cells);
+                records += u64::from(has_record(cells));
             }
         })?;
-        Ok(shards.into_iter().map(|(file, _)| file.into()).collect())
+        Ok((shards.into_iter().map(|(file, _)| file.into()).collect(), records))
     }
 }
 
-fn tasks_at_once() -> usize {
-    rayon::current_num_threads().min(MAX_TASKS)
+impl KeyRange {
+    /// The first two rows of a customer who has more than one.
+    pub fn repeated_rows(&self) -> Result<Option<[u64; 2]>, DataError> {
+        let entries = self.entries()?;
+        let mut prefixes = Vec::from_iter(entries.iter().map(|entry| entry.key().prefix()));
+        prefixes.sort_unstable();
+        let shared =
+            Vec::from_iter(prefixes.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]));
+        let suspects = entries.iter().filter(|entry| shared.binary_search(&entry.key().prefix()).is_ok());
+        let mut suspects = Vec::from_iter(suspects.map(|entry| (entry.key(), entry.row())));
+        suspects.sort_unstable();
+        Ok(suspects.windows(2).find(|pair| pair[0].0 == pair[1].0).map(|pair| [pair[0].1, pair[1].1]))
+    }
+
+    /// This range's part in a search's current pass.
+    pub fn sift(&self, search: &Search) -> Result<Sifted, DataError> {
+        let (entries, mut sieve) = (self.entries()?, search.sieve());
+        self.for_each_row(|at, row| {
+            if entries[at].is_live() {
+                sieve.add(entries[at].key().prefix(), row);
+            }
+        })?;
+        Ok(sieve.into())
+    }
+
+    /// The customers who are not on the roster, and the rows of those of them who are wanted.
+    pub fn strangers(
+        &self,
+        roster: &Roster,
+        is_wanted: impl Fn(&CustomerKey) -> bool,
+    ) -> Result<(Vec<CustomerKey>, KeyedRows), DataError> {
+        let entries = self.entries()?;
+        let mut chosen = strangers_among(&entries, roster);
+        let all = chosen.iter().map(|&at| entries[at].key()).collect();
+        chosen.retain(|&at| is_wanted(&entries[at].key()));
+        Ok((all, self.rows_at(&entries, chosen)?))
+    }
+
+    /// The live rows among some that are chosen by their positions among its entries.
+    fn rows_at(&self, entries: &[Entry], mut chosen: Vec<usize>) -> Result<KeyedRows, DataError> {
+        let width = self.columns;
+        chosen.retain(|&at| entries[at].is_live());
+        chosen.sort_by_cached_key(|&at| (entries[at].key().prefix(), entries[at].key()));
+        let mut cells = vec![MISSING; chosen.len() * width];
+        if !chosen.is_empty() {
+            let mut places = vec![None; entries.len()];
+            chosen.iter().enumerate().for_each(|(place, &at)| places[at] = Some(place));
+            self.for_each_row(|at, row| {
+                places[at].into_iter().for_each(|place| cells[place * width..][..width].copy_from_slice(row));
+            })?;
+        }
+        Ok(KeyedRows { keys: chosen.into_iter().map(|at| entries[at].key()).collect(), cells })
+    }
 }
 
-/// Runs a task for each range, several at once, and hands on their results in order.
-fn in_order<T: Send>(
-    ranges: &[Range<usize>],
-    task: impl Fn(&Range<usize>) -> Result<T, DataError> + Sync,
-    mut take: impl FnMut(T) -> Result<(), DataError>,
-) -> Result<(), DataError> {
-    let mut waves = ranges.chunks(tasks_at_once());
-    waves.try_for_each(|wave| first_error(wave.par_iter().map(&task))?.into_iter().try_for_each(&mut take))
+fn ranges_at_once() -> usize {
+    rayon::current_num_threads().min(MAX_RANGES_AT_ONCE)
 }
 
 /// The parts that hold the keys of some of a roster's rows.
@@ -288,19 +251,10 @@ fn rows_of(entries: &[Entry], roster: &Roster) -> Vec<Option<Row>> {
     rows
 }
 
-fn strangers_among(entries: &[Entry], roster: &Roster) -> impl Iterator<Item = usize> + use<> {
-    rows_of(entries, roster).into_iter().enumerate().filter_map(|(at, row)| row.is_none().then_some(at))
-}
-
-/// The first two rows of a customer who has more than one.
-fn repeated_rows(entries: &[Entry]) -> Option<[u64; 2]> {
-    let mut prefixes = Vec::from_iter(entries.iter().map(|entry| entry.key().prefix()));
-    prefixes.sort_unstable();
-    let shared = Vec::from_iter(prefixes.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]));
-    let suspects = entries.iter().filter(|entry| shared.binary_search(&entry.key().prefix()).is_ok());
-    let mut suspects = Vec::from_iter(suspects.map(|entry| (entry.key(), entry.row())));
-    suspects.sort_unstable();
-    suspects.windows(2).find(|pair| pair[0].0 == pair[1].0).map(|pair| [pair[0].1, pair[1].1])
+/// The positions of the live ones that are not on the roster.
+fn strangers_among(entries: &[Entry], roster: &Roster) -> Vec<usize> {
+    let rows = rows_of(entries, roster);
+    (0..entries.len()).filter(|&at| rows[at].is_none() && entries[at].is_live()).collect()
 }
 
 pub(crate) fn carry_on(cancelled: &AtomicBool) -> Result<(), DataError> {

@@ -29,22 +29,24 @@ mod tensor;
 mod transpose;
 
 pub use binned::Binned;
+pub use binning::{BinStretch, Binning, UncheckedFile};
 pub use customer_list::{CustomerList, CustomerListBuilder};
 pub use doubt::Doubt;
 pub use error::{DataError, Problem};
-pub use ingest::{KeyedRows, SortedFile};
+pub use ingest::{KeyedRows, MAX_RANGES_AT_ONCE, Merge, SortedFile};
 pub use labelled::Labelled;
 pub use loan_terms::{FieldProfile, LoanTerms};
 pub use packing::Packing;
-pub use preprocessing::{BinMeans, Kind, MISSING, Preprocessing, RowBinner, has_record};
+pub use preprocessing::{BinMeans, Kind, MISSING, Preprocessing, RowBinner, Search, Sifted, has_record};
 pub use profile::{Change, Fall, Profile};
 pub use record::Record;
 pub use roster::Roster;
 pub use rows::{LoneRow, Rows};
 pub use source::{
-    Comparison, Description, Entry, MAX_COLUMNS, Overlap, S3Access, Source, Storage, Survey, digest_of_both,
-    history_in, members_in,
+    Comparison, Description, Entry, MAX_COLUMNS, Overlap, S3Access, Source, Storage, Stretch, Survey,
+    digest_of_both, history_in, members_in,
 };
+pub use spill::{KeyRange, Shelf, Spill};
 pub use table::{Shard, Table};
 pub use tensor::Tensor;
 

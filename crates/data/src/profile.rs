@@ -168,6 +168,7 @@ impl Profile {
 }
 
 /// The counts for some rows.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Counts {
     customers: u64,
     checksum: Wrapping<u64>,
@@ -175,7 +176,7 @@ pub(crate) struct Counts {
     columns: Vec<ColumnCounts>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 struct ColumnCounts {
     present: u64,
     other: u64,

@@ -1,9 +1,10 @@
 //! Sorts a file's rows by their customers' keys, which is every roster's order, writing each once.
 //!
 //! Keys are spread evenly, so their first bits deal the rows into [`PARTS`]. Each slab of the file becomes a [`Run`],
-//! which has its rows part by part. Any range of keys can then be merged by itself, from a slice of every run.
-//! Only the runs' tables of contents stay in memory. The rest waits in files that have no name, so not even a crash
-//! leaves them behind. Each file has its own range of parts, and can go when those have been merged.
+//! which has its rows part by part. Any [`KeyRange`] can then be merged by itself, from a slice of every run.
+//! Only the runs' tables of contents stay in memory. If other machines are to read the rest, it lies on a [`Shelf`].
+//! Otherwise it waits in files that have no name, so not even a crash leaves them behind. Each file has its own range
+//! of parts, and goes with the last [`KeyRange`] that needs it.
 
 use std::{
     fs::{self, File},
@@ -12,14 +13,16 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
-        OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
 use bytemuck::{Pod, Zeroable};
-use charter::CustomerKey;
+use bytes::Bytes;
+use charter::{CustomerKey, Digest};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{DataError, SHARD_ROWS};
@@ -29,18 +32,37 @@ const FILES: usize = 64;
 const PARTS_PER_FILE: usize = 64;
 /// So much stays in memory, so that a small table needs no disk.
 const IN_MEMORY_BYTES: u64 = 64 << 20;
+/// A task reads twice from every run on a shelf, however few its rows. So it takes up to this many bytes of them,
+/// as long as that leaves so many tasks to share out.
+const SHELVED_TASK_BYTES: usize = 128 << 20;
+const SHELVED_TASKS: usize = 128;
 
-pub(crate) struct Spill {
-    scratch: PathBuf,
-    pub columns: usize,
-    pub runs: Vec<Run>,
+/// Objects that all of a member's machines can reach. Its calls block.
+pub trait Shelf: Send + Sync {
+    fn put(&self, object: Bytes) -> io::Result<Digest>;
+    /// Those bytes of those objects, in order.
+    fn read(&self, pieces: Vec<(Digest, Range<u64>)>) -> Box<dyn Iterator<Item = io::Result<Bytes>> + '_>;
+}
+
+/// Where runs are written.
+pub struct Spill {
+    home: Home,
     files: Vec<ScratchFile>,
     bytes: AtomicU64,
 }
 
+#[derive(Clone, Default)]
+enum Home {
+    /// A range has just come from another machine.
+    #[default]
+    Unknown,
+    Disk(PathBuf),
+    Shelf(Arc<dyn Shelf>),
+}
+
 #[derive(Default)]
 struct ScratchFile {
-    file: OnceLock<File>,
+    file: OnceLock<Arc<File>>,
     len: AtomicU64,
 }
 
@@ -53,24 +75,42 @@ pub(crate) struct Entry {
 }
 
 /// A segment for each file.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Run(Vec<Segment>);
 
+/// A table's rows whose keys are in some parts. It can be sent to another machine if they lie on a shelf.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct KeyRange {
+    pub(crate) columns: usize,
+    pub(crate) parts: Range<usize>,
+    /// For each file that has any of the parts, every run's segment.
+    files: Vec<Arc<Vec<Segment>>>,
+    #[serde(skip)]
+    home: Home,
+}
+
+#[derive(Serialize, Deserialize)]
 struct Segment {
     /// The first row of each part, and then the number of rows.
-    starts: [u32; PARTS_PER_FILE + 1],
+    starts: Vec<u32>,
     entries: Block,
     cells: Block,
 }
 
+#[derive(Serialize, Deserialize)]
 struct Block {
     place: Place,
     /// By part.
-    checksums: [u32; PARTS_PER_FILE],
+    checksums: Vec<u32>,
 }
 
+#[derive(Serialize, Deserialize)]
 enum Place {
+    Shelf(Digest, u64),
+    #[serde(skip)]
     Memory(Vec<u8>),
-    Disk { offset: u64 },
+    #[serde(skip)]
+    Disk(Arc<File>, u64),
 }
 
 impl Entry {
@@ -97,14 +137,19 @@ pub(crate) fn part_of(prefix: u64) -> usize {
 }
 
 impl Spill {
-    pub fn new(scratch: &Path, columns: usize) -> Result<Self, DataError> {
+    /// Either place needs a byte for each cell and 37 for each row. A disk gets the room back as the shards are made.
+    pub fn on_disk(scratch: &Path) -> Result<Self, DataError> {
         fs::create_dir_all(scratch).map_err(DataError::disk(scratch))?;
         let files = (0..FILES).map(|_| ScratchFile::default()).collect();
-        Ok(Self { scratch: scratch.into(), columns, runs: Vec::new(), files, bytes: 0.into() })
+        Ok(Self { home: Home::Disk(scratch.into()), files, bytes: 0.into() })
     }
 
-    /// Writes some rows. They count once the run is among [`Self::runs`].
-    pub fn write(&self, entries: &[Entry], cells: &[u8]) -> Result<Run, DataError> {
+    pub fn on_shelf(shelf: Arc<dyn Shelf>) -> Self {
+        Self { home: Home::Shelf(shelf), files: Vec::new(), bytes: 0.into() }
+    }
+
+    /// Sorts some rows. A run for a shelf stays in memory until [`Self::shelve`].
+    pub(crate) fn write(&self, entries: &[Entry], cells: &[u8], columns: usize) -> Result<Run, DataError> {
         let parts = Vec::from_iter(entries.iter().map(|entry| part_of(entry.key().prefix())));
         let mut starts = [0; PARTS + 1];
         parts.iter().for_each(|&part| starts[part + 1] += 1);
@@ -115,113 +160,186 @@ impl Spill {
             next[part] += 1;
         }
         let segment = |file: usize| {
-            let all = &starts[file * PARTS_PER_FILE..];
-            let (order, starts) = (
-                &order[all[0] as usize..all[PARTS_PER_FILE] as usize],
-                std::array::from_fn(|at| all[at] - all[0]),
-            );
+            let all = &starts[file * PARTS_PER_FILE..][..=PARTS_PER_FILE];
+            let order = &order[all[0] as usize..all[PARTS_PER_FILE] as usize];
+            let starts = Vec::from_iter(all.iter().map(|start| start - all[0]));
             let block = |rows: &[u8], width: usize| {
                 let mut bytes = Vec::with_capacity(order.len() * width);
                 order.iter().for_each(|&row| bytes.extend_from_slice(&rows[row as usize * width..][..width]));
-                let checksums = std::array::from_fn(|at| checksum(&bytes[place(&starts, at..at + 1, width)]));
+                let parts = (0..PARTS_PER_FILE).map(|at| &bytes[place(&starts, at..at + 1, width)]);
+                let checksums = parts.map(checksum).collect();
                 self.keep(file, bytes).map(|place| Block { place, checksums })
             };
             let entries = block(bytemuck::cast_slice(entries), size_of::<Entry>())?;
-            Ok(Segment { starts, entries, cells: block(cells, self.columns)? })
+            Ok(Segment { entries, cells: block(cells, columns)?, starts })
         };
         let segments: io::Result<_> = (0..FILES).into_par_iter().map(segment).collect();
-        segments.map(Run).map_err(DataError::disk(&self.scratch))
+        segments.map(Run).map_err(|cause| self.home.error(cause))
     }
 
     fn keep(&self, file: usize, bytes: Vec<u8>) -> io::Result<Place> {
-        let (ScratchFile { file, len }, size) = (&self.files[file], bytes.len() as u64);
+        let (Home::Disk(scratch), size) = (&self.home, bytes.len() as u64) else {
+            return Ok(Place::Memory(bytes));
+        };
         if self.bytes.fetch_add(size, Relaxed) + size <= IN_MEMORY_BYTES {
             return Ok(Place::Memory(bytes));
         }
+        let ScratchFile { file, len } = &self.files[file];
         let file = match file.get() {
             Some(file) => file,
-            None => tempfile::tempfile_in(&self.scratch).map(|new| file.get_or_init(|| new))?,
+            None => tempfile::tempfile_in(scratch).map(|new| file.get_or_init(|| new.into()))?,
         };
         let offset = len.fetch_add(size, Relaxed);
-        file.write_all_at(&bytes, offset).map(|()| Place::Disk { offset })
+        file.write_all_at(&bytes, offset).map(|()| Place::Disk(file.clone(), offset))
     }
 
-    /// All of the parts, in ranges of about a shard's rows, or of one part if that is more.
-    pub fn ranges(&self) -> Vec<Range<usize>> {
-        let rows: usize =
-            self.runs.iter().flat_map(|run| &run.0).map(|it| it.starts[PARTS_PER_FILE] as usize).sum();
-        let step = PARTS / rows.div_ceil(SHARD_ROWS).next_power_of_two().min(PARTS);
-        (0..PARTS).step_by(step).map(|first| first..first + step).collect()
+    /// Makes one object of a run, if there is a shelf. It waits for that, so it is best not called on rayon's threads.
+    pub(crate) fn shelve(&self, mut run: Run) -> Result<Run, DataError> {
+        let Home::Shelf(shelf) = &self.home else { return Ok(run) };
+        let mut blocks = Vec::from_iter(run.0.iter_mut().flat_map(|it| [&mut it.entries, &mut it.cells]));
+        let held =
+            blocks.iter().map(|it| if let Place::Memory(bytes) = &it.place { &bytes[..] } else { &[] });
+        let held = Vec::from_iter(held);
+        let lengths = Vec::from_iter(held.iter().map(|bytes| bytes.len() as u64));
+        let (object, mut offset) = (shelf.put(held.concat().into()).map_err(DataError::Emit)?, 0);
+        for (block, length) in blocks.iter_mut().zip(lengths) {
+            block.place = Place::Shelf(object, offset);
+            offset += length;
+        }
+        Ok(run)
     }
 
-    /// The rows of some parts, in no order, and including those that are deleted.
-    pub fn entries(&self, parts: &Range<usize>) -> Result<Vec<Entry>, DataError> {
+    /// All the rows of these runs.
+    pub(crate) fn whole(&self, runs: Vec<Run>, columns: usize) -> KeyRange {
+        let mut files = Vec::from_iter((0..FILES).map(|_| Vec::with_capacity(runs.len())));
+        runs.into_iter().for_each(|run| files.iter_mut().zip(run.0).for_each(|(file, it)| file.push(it)));
+        KeyRange {
+            columns,
+            parts: 0..PARTS,
+            files: files.into_iter().map(Arc::new).collect(),
+            home: self.home.clone(),
+        }
+    }
+}
+
+impl Home {
+    fn error(&self, cause: io::Error) -> DataError {
+        if let Self::Disk(scratch) = self { DataError::disk(scratch)(cause) } else { DataError::Emit(cause) }
+    }
+}
+
+impl KeyRange {
+    /// Tells a range that has come from another machine where its rows are.
+    #[must_use]
+    pub fn or_on(mut self, shelf: Arc<dyn Shelf>) -> Self {
+        if let Home::Unknown = self.home {
+            self.home = Home::Shelf(shelf);
+        }
+        self
+    }
+
+    pub fn is_shelved(&self) -> bool {
+        !matches!(self.home, Home::Disk(_))
+    }
+
+    pub fn covers(&self, key: &CustomerKey) -> bool {
+        self.parts.contains(&part_of(key.prefix()))
+    }
+
+    /// Some of its parts.
+    pub(crate) fn narrowed(&self, parts: Range<usize>) -> Self {
+        let first = self.parts.start / PARTS_PER_FILE;
+        let files =
+            &self.files[parts.start / PARTS_PER_FILE - first..parts.end.div_ceil(PARTS_PER_FILE) - first];
+        Self { columns: self.columns, parts, files: files.into(), home: self.home.clone() }
+    }
+
+    /// How many shards' worth of rows one task should take, among so many rows.
+    pub(crate) fn shards_per_task(&self, rows: usize) -> usize {
+        let fitting = SHELVED_TASK_BYTES / SHARD_ROWS / (self.columns + size_of::<Entry>());
+        if self.is_shelved() { fitting.min(rows / SHARD_ROWS / SHELVED_TASKS).max(1) } else { 1 }
+    }
+
+    /// Cuts the whole of a table into ranges of about a task's rows, or of one part if that is more.
+    pub(crate) fn split(&self) -> Vec<Self> {
+        let rows =
+            self.files.iter().flat_map(|it| it.iter()).map(|it| it.starts[PARTS_PER_FILE] as usize).sum();
+        let tasks = usize::div_ceil(rows, SHARD_ROWS * self.shards_per_task(rows));
+        let step = PARTS / tasks.next_power_of_two().min(PARTS);
+        (0..PARTS).step_by(step).map(|first| self.narrowed(first..first + step)).collect()
+    }
+
+    /// In no order, and including those that are deleted.
+    pub(crate) fn entries(&self) -> Result<Vec<Entry>, DataError> {
         let mut entries = Vec::new();
         let take = |bytes: &[u8]| entries.extend_from_slice(bytemuck::cast_slice(bytes));
-        self.read(parts, |segment| &segment.entries, size_of::<Entry>(), take)?;
+        self.read(|segment| &segment.entries, size_of::<Entry>(), take).map_err(|it| self.home.error(it))?;
         Ok(entries)
     }
 
     /// Visits the cells of those same rows, each with its position among them. A table with no columns has none.
-    pub fn for_each_row(
-        &self,
-        parts: &Range<usize>,
-        mut visit: impl FnMut(usize, &[u8]),
-    ) -> Result<(), DataError> {
+    pub(crate) fn for_each_row(&self, mut visit: impl FnMut(usize, &[u8])) -> Result<(), DataError> {
         let mut positions = 0..;
         let take = |bytes: &[u8]| {
             bytes.chunks_exact(self.columns.max(1)).zip(&mut positions).for_each(|(row, at)| visit(at, row));
         };
-        self.read(parts, |segment| &segment.cells, self.columns, take)
+        self.read(|segment| &segment.cells, self.columns, take).map_err(|it| self.home.error(it))
     }
 
     fn read(
         &self,
-        parts: &Range<usize>,
-        block: impl Fn(&Segment) -> &Block,
+        block: fn(&Segment) -> &Block,
         width: usize,
         mut visit: impl FnMut(&[u8]),
-    ) -> Result<(), DataError> {
+    ) -> io::Result<()> {
+        let firsts = (self.parts.start / PARTS_PER_FILE..).map(|file| file * PARTS_PER_FILE);
+        let slices = self.files.iter().zip(firsts).flat_map(|(segments, first)| {
+            let parts = self.parts.start.saturating_sub(first)..PARTS_PER_FILE.min(self.parts.end - first);
+            segments.iter().map(move |it| (it, parts.clone(), place(&it.starts, parts.clone(), width)))
+        });
+        let slices = slices.filter(|(.., all)| !all.is_empty());
+        let shelved = slices.clone().filter_map(|(segment, _, all)| match block(segment).place {
+            Place::Shelf(object, at) => Some((object, at + all.start as u64..at + all.end as u64)),
+            _ => None,
+        });
+        let mut fetched = match &self.home {
+            Home::Shelf(shelf) => shelf.read(shelved.collect()),
+            _ => Box::new(std::iter::empty()),
+        };
         let mut buffer = Vec::new();
-        let mut read = |file: usize, segment: &Segment| {
-            let (Block { place: kept, checksums }, first) = (block(segment), file * PARTS_PER_FILE);
-            let mut parts = parts.start.saturating_sub(first)..PARTS_PER_FILE.min(parts.end - first);
-            let all = place(&segment.starts, parts.clone(), width);
+        for (segment, mut parts, all) in slices {
+            let Block { place: kept, checksums } = block(segment);
+            let piece;
             let bytes = match kept {
-                Place::Memory(bytes) => &bytes[all],
-                Place::Disk { offset } => {
+                Place::Memory(bytes) => {
+                    visit(&bytes[all]);
+                    continue;
+                }
+                Place::Disk(file, offset) => {
                     buffer.resize(buffer.len().max(all.len()), 0);
-                    let file = self.files[file].file.get().ok_or(io::ErrorKind::NotFound)?;
                     file.read_exact_at(&mut buffer[..all.len()], offset + all.start as u64)?;
-                    let is_intact = |at: usize| {
-                        let part = place(&segment.starts, at..at + 1, width);
-                        checksum(&buffer[part.start - all.start..][..part.len()]) == checksums[at]
-                    };
-                    if !parts.all(is_intact) {
-                        return Err(io::Error::new(
-                            io::ErrorKind::InvalidData,
-                            "what was written there has changed",
-                        ));
-                    }
                     &buffer[..all.len()]
                 }
+                Place::Shelf(..) => {
+                    piece = fetched.next().ok_or(io::ErrorKind::NotFound)??;
+                    &piece[..]
+                }
             };
+            let is_intact = |at: usize| {
+                let part = place(&segment.starts, at..at + 1, width);
+                checksum(&bytes[part.start - all.start..][..part.len()]) == checksums[at]
+            };
+            if bytes.len() != all.len() || !parts.all(is_intact) {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, "what was written there has changed"));
+            }
             visit(bytes);
-            Ok(())
-        };
-        let mut files = parts.start / PARTS_PER_FILE..parts.end.div_ceil(PARTS_PER_FILE);
-        let done = files.try_for_each(|file| self.runs.iter().try_for_each(|run| read(file, &run.0[file])));
-        done.map_err(DataError::disk(&self.scratch))
-    }
-
-    /// Gives back the room of the parts below this one, as far as they fill whole files.
-    pub fn release_below(&mut self, part: usize) {
-        self.files[..part / PARTS_PER_FILE].par_iter_mut().for_each(|it| drop(it.file.take()));
+        }
+        Ok(())
     }
 }
 
 /// Where some of a segment's parts lie in a block whose rows have this many bytes.
-fn place(starts: &[u32; PARTS_PER_FILE + 1], parts: Range<usize>, width: usize) -> Range<usize> {
+fn place(starts: &[u32], parts: Range<usize>, width: usize) -> Range<usize> {
     starts[parts.start] as usize * width..starts[parts.end] as usize * width
 }
 
@@ -232,10 +350,9 @@ fn checksum(bytes: &[u8]) -> u32 {
 #[test]
 fn keys_and_cells_that_change_on_the_disk_are_refused() {
     let scratch = tempfile::tempdir().unwrap();
-    let mut spill = Spill { bytes: IN_MEMORY_BYTES.into(), ..Spill::new(scratch.path(), 50).unwrap() };
-    spill.runs.push(spill.write(&[Entry::zeroed(); 2], &[1; 100]).unwrap());
-    let are_read =
-        || [spill.entries(&(0..PARTS)).is_ok(), spill.for_each_row(&(0..PARTS), |_, _| {}).is_ok()];
+    let spill = Spill { bytes: IN_MEMORY_BYTES.into(), ..Spill::on_disk(scratch.path()).unwrap() };
+    let rows = spill.whole(vec![spill.write(&[Entry::zeroed(); 2], &[1; 100], 50).unwrap()], 50);
+    let are_read = || [rows.entries().is_ok(), rows.for_each_row(|_, _| {}).is_ok()];
     assert_eq!(are_read(), [true, true]);
     for (offset, expected) in [(100, [true, false]), (7, [false, false])] {
         spill.files[0].file.get().unwrap().write_all_at(&[2], offset).unwrap();

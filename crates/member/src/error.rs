@@ -75,6 +75,8 @@ pub enum TrainerError {
          run the command once with `--accept-data-change {member}`"
     )]
     UnreadableUpdate { column: String, member: String },
+    #[error("its worker sees another table than its trainer; give them the same `data`")]
+    OtherTable,
     #[error("no customer has a label")]
     NoLabels,
     #[error("nothing has been ingested in this term")]

@@ -33,7 +33,9 @@ pub use weights::Weights;
 
 /// Adds the tasks that a trainer gives to its workers.
 pub fn tasks(kinds: Kinds) -> Kinds {
-    kinds.with::<trainer::seal_tasks::Sealing>().with::<trainer::seal_tasks::Checking>()
+    trainer::ingest_tasks(kinds)
+        .with::<trainer::seal_tasks::Sealing>()
+        .with::<trainer::seal_tasks::Checking>()
 }
 
 /// What a worker serves to its trainer beside those.

@@ -30,6 +30,9 @@ pub struct Part {
     /// The roster is recorded because, under any other, the rows would pass for other customers'.
     pub roster: Digest,
     pub shards: Vec<Digest>,
+    /// How many rows have a record. A listing from before 5.0.0 does not say.
+    #[serde(default)]
+    pub records: u64,
     /// Its checksum covers the whole file. So the digest shows that some row has changed, but not whose.
     pub profile: Profile,
 }

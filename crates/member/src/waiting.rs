@@ -23,7 +23,7 @@ use updates::{
     Loss,
     rule::Contains,
     tables::MembersLog,
-    version_table::{KeptRow, RosterLives, VersionTable, hint},
+    version_table::{KeptRow, RosterLives, VersionTable},
 };
 
 use crate::archive::TableId;
@@ -32,6 +32,18 @@ use crate::archive::TableId;
 const FORMAT: u8 = 4;
 /// If a table has more customers than this who are not on the roster, it counts as having anyone.
 const LISTED_STRANGERS: usize = 1 << 20;
+
+/// The [hint](updates::version_table::hint) of each of a table's customers who are not on the roster, until there are too many to list.
+#[derive(Default)]
+pub struct Hints(Vec<u32>);
+
+impl Hints {
+    pub fn extend(&mut self, more: Vec<u32>) {
+        if self.0.len() <= LISTED_STRANGERS {
+            self.0.extend(more);
+        }
+    }
+}
 
 /// See [`VersionTable`] for the fields.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -128,10 +140,10 @@ impl Waiting {
         contains: Contains,
         roster: &Roster,
         lives: &Lives,
-        keeps_strangers: bool,
+        (hints, keeps_strangers): (Hints, bool),
     ) -> Result<Self, DataError> {
-        let strangers = file.strangers(roster, LISTED_STRANGERS)?;
-        let strangers = strangers.map(|all| BTreeSet::from_iter(all.iter().map(hint)).into_iter().collect());
+        let strangers =
+            (hints.0.len() <= LISTED_STRANGERS).then(|| BTreeSet::from_iter(hints.0).into_iter().collect());
         Ok(Self {
             contains,
             kept: log.kept_rows(file, roster, lives)?,

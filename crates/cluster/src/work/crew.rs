@@ -13,7 +13,7 @@ use std::{
 use charter::{Role, RunId};
 use futures::{Stream, StreamExt, stream, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::{counter::Counter, family::Family};
 use tokio::{
     sync::Notify,
     time::{sleep, timeout},
@@ -56,10 +56,13 @@ const LEAST_LAG: Duration = Duration::from_secs(1);
 const FIRST_GUESS: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// How far [`Crew::run_all`] gets ahead of the output that is awaited.
-const WINDOW: usize = 128;
+const WINDOW: usize = 256;
 
 #[derive(Clone)]
-pub struct Crew(Arc<Shared>);
+pub struct Crew {
+    shared: Arc<Shared>,
+    is_alone: bool,
+}
 
 struct Shared {
     shop: Arc<Workshop>,
@@ -73,6 +76,7 @@ struct Shared {
     usual: Mutex<HashMap<&'static str, Duration>>,
     ended_run: AtomicU64,
     repeated: Counter,
+    delegated: Family<[(&'static str, &'static str); 1], Counter>,
 }
 
 #[derive(Clone)]
@@ -100,6 +104,10 @@ impl Hand {
         self.heard.lock().elapsed() < SILENCE
     }
 
+    fn room_for(&self, task: &impl Task) -> usize {
+        task.at_once(self.worker.as_ref().map_or(rayon::current_num_threads(), |it| it.threads)).max(1)
+    }
+
     fn takes_tasks(&self) -> bool {
         self.is_heard() && self.failed.lock().is_none_or(|at| at.elapsed() > REST)
     }
@@ -111,7 +119,7 @@ struct Slot(Crew, Arc<Hand>);
 impl Drop for Slot {
     fn drop(&mut self) {
         self.1.running.fetch_sub(1, Relaxed);
-        self.0.0.room.notify_waiters();
+        self.0.shared.room.notify_waiters();
     }
 }
 
@@ -120,13 +128,24 @@ impl Crew {
         let node = shop.node.clone();
         let help = "Tasks that were begun again, because a worker failed or lagged";
         let repeated = node.register("tasks_repeated", help, Counter::default());
+        let delegated =
+            node.register("delegated_tasks", "Tasks that its workers have done", Family::default());
         let (workers, queue, room, usual, ended_run) = Default::default();
         let own = Hand::new(None);
-        let crew = Self(Arc::new(Shared { shop, own, workers, queue, room, usual, ended_run, repeated }));
-        let counted = Arc::downgrade(&crew.0);
-        let count = move || counted.upgrade().map_or(0, |it| Self(it).headcount().0) as f64;
+        let shared =
+            Arc::new(Shared { shop, own, workers, queue, room, usual, ended_run, repeated, delegated });
+        let counted = Arc::downgrade(&shared);
+        let count = move || {
+            counted.upgrade().map_or(0, |shared| Self { shared, is_alone: false }.headcount().0) as f64
+        };
         node.register("workers", "The workers that this node hears from", Reading::new(count));
-        crew
+        Self { shared, is_alone: false }
+    }
+
+    /// The same crew without its workers, for tasks that need what only the employer has.
+    #[must_use]
+    pub fn alone(&self) -> Self {
+        Self { is_alone: true, ..self.clone() }
     }
 
     /// What the employer must serve, to those that [`Self::admits`].
@@ -139,16 +158,16 @@ impl Crew {
     }
 
     fn workers_peer(&self) -> Peer {
-        Peer { role: Role::Worker, ..self.0.shop.node.identity.peer() }
+        Peer { role: Role::Worker, ..self.shared.shop.node.identity.peer() }
     }
 
     pub fn shop(&self) -> &Arc<Workshop> {
-        &self.0.shop
+        &self.shared.shop
     }
 
     /// Those that take tasks just now, by name.
     pub fn workers(&self) -> Vec<Worker> {
-        let all = self.0.workers.lock();
+        let all = self.shared.workers.lock();
         let mut workers =
             Vec::from_iter(all.values().filter(|it| it.takes_tasks()).filter_map(|it| it.worker.clone()));
         workers.sort_by(|a, b| a.name.cmp(&b.name));
@@ -157,7 +176,7 @@ impl Crew {
 
     /// How many workers it hears from, and how many have fallen silent without taking their leave.
     pub fn headcount(&self) -> (usize, usize) {
-        let mut all = self.0.workers.lock();
+        let mut all = self.shared.workers.lock();
         all.retain(|_, it| it.heard.lock().elapsed() < MISSED_FOR);
         let heard = all.values().filter(|it| it.is_heard()).count();
         (heard, all.len() - heard)
@@ -165,8 +184,13 @@ impl Crew {
 
     /// Has every workshop drop what it keeps of the runs up to this one.
     pub fn retire(&self, through: RunId) {
-        self.0.ended_run.store(through.0, Relaxed);
-        self.0.shop.kept.lock().clear();
+        self.shared.ended_run.store(through.0, Relaxed);
+        self.shared.shop.kept.lock().clear();
+    }
+
+    /// How many tasks like this one could run at once just now. It is at least 1.
+    pub fn room_for(&self, task: &impl Task) -> usize {
+        self.hands(|_| true).iter().map(|hand| hand.room_for(task)).sum()
     }
 
     /// The outputs, in the order of the tasks.
@@ -197,27 +221,27 @@ impl Crew {
         let (mut attempts, mut tried) = (FuturesUnordered::new(), Vec::new());
         loop {
             let slot = match tried.last().filter(|_| !attempts.is_empty()) {
-                None => self.wait_for_slot::<T>(&tried).await,
+                None => self.wait_for_slot(&task, &tried).await,
                 Some(latest) => tokio::select! {
                     Some(ended) = attempts.next() => match ended {
                         Some(result) => return result,
                         None => continue,
                     },
-                    slot = self.spare_slot::<T>(latest, &tried) => slot,
+                    slot = self.spare_slot(&task, latest, &tried) => slot,
                 },
             };
-            self.0.repeated.inc_by((!tried.is_empty()).into());
+            self.shared.repeated.inc_by((!tried.is_empty()).into());
             tried.push((slot.1.clone(), Instant::now()));
             attempts.push(self.attempt(task.clone(), slot));
         }
     }
 
-    async fn wait_for_slot<T: Task>(&self, tried: &[(Arc<Hand>, Instant)]) -> Slot {
-        let _turn = self.0.queue.lock().await;
+    async fn wait_for_slot<T: Task>(&self, task: &T, tried: &[(Arc<Hand>, Instant)]) -> Slot {
+        let _turn = self.shared.queue.lock().await;
         loop {
-            let mut room = pin!(self.0.room.notified());
+            let mut room = pin!(self.shared.room.notified());
             room.as_mut().enable();
-            if let Some(slot) = self.free_slot::<T>(tried) {
+            if let Some(slot) = self.free_slot(task, tried) {
                 return slot;
             }
             // A worker may also fall silent, or end its rest.
@@ -228,6 +252,7 @@ impl Crew {
     /// Waits until the latest attempt lags, and there is room that no other task wants.
     async fn spare_slot<T: Task>(
         &self,
+        task: &T,
         (hand, began): &(Arc<Hand>, Instant),
         tried: &[(Arc<Hand>, Instant)],
     ) -> Slot {
@@ -236,10 +261,10 @@ impl Crew {
         }
         loop {
             sleep(LOOK_EVERY).await;
-            let usual = self.0.usual.lock().get(T::KIND).copied().unwrap_or(FIRST_GUESS);
+            let usual = self.shared.usual.lock().get(T::KIND).copied().unwrap_or(FIRST_GUESS);
             if (began.elapsed() > LEAST_LAG.max(usual * LAG_FACTOR) || !hand.is_heard())
-                && let Ok(_turn) = self.0.queue.try_lock()
-                && let Some(slot) = self.free_slot::<T>(tried)
+                && let Ok(_turn) = self.shared.queue.try_lock()
+                && let Some(slot) = self.free_slot(task, tried)
             {
                 return slot;
             }
@@ -247,29 +272,31 @@ impl Crew {
     }
 
     /// At the least busy worker that has not tried. The employer works only if there is none, busy or not.
-    fn free_slot<T: Task>(&self, tried: &[(Arc<Hand>, Instant)]) -> Option<Slot> {
+    fn free_slot<T: Task>(&self, task: &T, tried: &[(Arc<Hand>, Instant)]) -> Option<Slot> {
         let is_new = |hand: &Arc<Hand>| tried.iter().all(|(other, _)| !Arc::ptr_eq(hand, other));
-        let mut hands = Vec::from_iter(self.0.workers.lock().values().cloned());
-        hands.retain(|hand| tried.len() < WORKERS_PER_TASK && hand.takes_tasks() && is_new(hand));
-        if hands.is_empty() {
-            hands.push(self.0.own.clone());
-        }
-        let threads =
-            |hand: &Hand| hand.worker.as_ref().map_or(rayon::current_num_threads(), |it| it.threads);
-        hands.retain(|hand| hand.running.load(Relaxed) < T::at_once(threads(hand)).max(1));
+        let mut hands = self.hands(|hand| tried.len() < WORKERS_PER_TASK && is_new(hand));
+        hands.retain(|hand| hand.running.load(Relaxed) < hand.room_for(task));
         let hand = hands.into_iter().min_by_key(|hand| hand.running.load(Relaxed))?;
         hand.running.fetch_add(1, Relaxed);
         Some(Slot(self.clone(), hand))
     }
 
+    /// The chosen workers that take tasks, or else the employer.
+    fn hands(&self, is_chosen: impl Fn(&Arc<Hand>) -> bool) -> Vec<Arc<Hand>> {
+        let mut hands = Vec::from_iter(self.shared.workers.lock().values().cloned());
+        hands.retain(|hand| !self.is_alone && hand.takes_tasks() && is_chosen(hand));
+        if hands.is_empty() { vec![self.shared.own.clone()] } else { hands }
+    }
+
     /// `None` if it failed at a worker. That may be the worker's fault, so it decides nothing.
     async fn attempt<T: Task>(&self, task: T, slot: Slot) -> Option<Result<T::Output, T::Error>> {
-        let Some(worker) = &slot.1.worker else { return Some(task.run(self.0.shop.clone()).await) };
+        let Some(worker) = &slot.1.worker else { return Some(task.run(self.shared.shop.clone()).await) };
         let began = Instant::now();
         match self.call(worker, task).await {
             Ok(output) => {
+                self.shared.delegated.get_or_create(&[("kind", T::KIND)]).inc();
                 let took = began.elapsed();
-                let mut usual = self.0.usual.lock();
+                let mut usual = self.shared.usual.lock();
                 usual.entry(T::KIND).and_modify(|it| *it = (*it * 3 + took) / 4).or_insert(took);
                 Some(Ok(output))
             }
@@ -287,7 +314,7 @@ impl Crew {
     }
 
     async fn call<T: Task>(&self, worker: &Worker, task: T) -> Result<T::Output, Status> {
-        let store_quota_bytes = self.0.shop.cache.store().quota_bytes().unwrap_or(0);
+        let store_quota_bytes = self.shared.shop.cache.store().quota_bytes().unwrap_or(0);
         let head = Piece { kind: T::KIND.into(), store_quota_bytes, ..Piece::default() };
         let request = stream::iter([head].into_iter().chain(pieces(encode(task).await?)));
         decode(WorkerClient::new(worker.channel.clone()).run(request).await?.into_inner()).await
@@ -301,10 +328,10 @@ impl Employer for Crew {
             return Err(Status::permission_denied("only this member's own workers may offer themselves"));
         }
         let OfferRequest { name, address, threads, release, charter, leaving } = request.into_inner();
-        let (node, name, threads) = (&self.0.shop.node, crate::quote(name), threads as usize);
-        let reply = Response::new(OfferReply { ended_run: self.0.ended_run.load(Relaxed) });
+        let (node, name, threads) = (&self.shared.shop.node, crate::quote(name), threads as usize);
+        let reply = Response::new(OfferReply { ended_run: self.shared.ended_run.load(Relaxed) });
         let is_alike = release == release::number() && wire::digest(&charter)? == node.charter.digest();
-        let mut all = self.0.workers.lock();
+        let mut all = self.shared.workers.lock();
         let is_same = |worker: &Worker| (&worker.name, worker.threads) == (&name, threads);
         let known = all.remove(&address).filter(|it| it.worker.as_ref().is_some_and(is_same));
         if leaving {

@@ -36,7 +36,7 @@ pub trait Task: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
 
     /// How many tasks a node with so many threads may be running when it takes this one. The default suits a task
     /// that uses every thread: one computes while another waits for the store.
-    fn at_once(_threads: usize) -> usize {
+    fn at_once(&self, _threads: usize) -> usize {
         2
     }
 

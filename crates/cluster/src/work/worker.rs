@@ -46,7 +46,10 @@ impl Kinds {
         let handler: Handler = |shop, pieces| {
             let run = async move {
                 let done = decode::<T>(pieces).await?.run(shop).await;
-                encode(done.map_err(|error| Status::aborted(crate::quote(error.to_string())))?).await
+                let done = done.map_err(|error| crate::quote(error.to_string()));
+                let done =
+                    done.inspect_err(|error| tracing::warn!(kind = T::KIND, "cannot do a task: {error}"));
+                encode(done.map_err(Status::aborted)?).await
             };
             run.boxed()
         };

@@ -1,9 +1,13 @@
 //! Binning a whole file, or the rows of updates.
 
-use std::sync::{Arc, OnceLock, Weak};
+use std::{
+    borrow::Cow,
+    sync::{Arc, OnceLock, Weak},
+};
 
 use arrow_array::Array;
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use super::{
     Column, MISSING, Preprocessing,
@@ -37,7 +41,7 @@ const MIN_TABLE_ROWS: u64 = 1000;
 
 pub(crate) struct ColumnBinner<'a> {
     column: &'a Column,
-    index: OnceLock<NumberIndex>,
+    index: Cow<'a, OnceLock<NumberIndex>>,
     /// What the earlier batches have shown.
     notation: Option<Notation>,
     tally: Tally,
@@ -48,11 +52,45 @@ pub(crate) struct ColumnBinner<'a> {
     pub bytes: Vec<u8>,
 }
 
+/// All that a binner knows of some consecutive rows.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Learnt {
+    columns: Vec<(Option<Notation>, Tally)>,
+    ids: IdTally,
+}
+
+impl Learnt {
+    pub fn new(width: usize) -> Self {
+        Self { columns: vec![Default::default(); width], ids: IdTally::default() }
+    }
+
+    /// What the binner of some later rows begins from.
+    pub fn fork(&self) -> Self {
+        let columns = self.columns.iter().map(|(notation, tally)| (*notation, tally.fork()));
+        Self { columns: columns.collect(), ids: IdTally::default() }
+    }
+
+    /// Whether a fork has read its numbers and dates as they would be read now.
+    pub fn agrees_with(&self, fork: &Self) -> bool {
+        let mut both = self.columns.iter().zip(&fork.columns).filter_map(|(a, b)| a.0.zip(b.0));
+        both.all(|(ours, theirs)| ours.agrees_with(theirs))
+    }
+
+    /// Takes in the fork that has binned the next rows.
+    pub fn join(&mut self, fork: Self) {
+        for ((notation, tally), (theirs, more)) in self.columns.iter_mut().zip(fork.columns) {
+            *notation = notation.iter().copied().chain(theirs).reduce(Notation::or);
+            tally.join(more);
+        }
+        self.ids.join(&fork.ids);
+    }
+}
+
 impl<'a> Binner<'a> {
     pub fn new(preprocessing: &'a Preprocessing, extent: Extent) -> Self {
         let start = |column| ColumnBinner {
             column,
-            index: OnceLock::new(),
+            index: Cow::default(),
             notation: None,
             tally: Tally::default(),
             extent,
@@ -60,6 +98,17 @@ impl<'a> Binner<'a> {
             bytes: Vec::new(),
         };
         Self { columns: preprocessing.columns.iter().map(start).collect(), ids: IdTally::default(), extent }
+    }
+
+    /// A binner for more of a whole table's rows.
+    pub fn resume(bins: &'a RowBinner, learnt: Learnt) -> Self {
+        let mut binner = Self { ids: learnt.ids, ..Self::new(&bins.preprocessing, Extent::WholeTable) };
+        for ((it, index), (notation, tally)) in
+            binner.columns.iter_mut().zip(&bins.indexes).zip(learnt.columns)
+        {
+            (it.index, it.notation, it.tally) = (Cow::Borrowed(index), notation, tally);
+        }
+        binner
     }
 
     /// The bytes of each column of a batch that was read by [`Preprocessing::columns`].
@@ -70,36 +119,11 @@ impl<'a> Binner<'a> {
         rayon::join(|| first_error(columns), || self.ids.add_all(&batch.ids)).0
     }
 
-    /// A binner for some later rows, which knows what this one knows so far.
-    pub fn fork(&self) -> Self {
-        let fork = |it: &ColumnBinner<'a>| ColumnBinner {
-            index: it.index.clone(),
-            tally: it.tally.fork(),
-            dictionary: None,
-            bytes: Vec::new(),
-            ..*it
-        };
-        Self {
-            columns: self.columns.iter().map(fork).collect(),
-            ids: IdTally::default(),
-            extent: self.extent,
+    pub fn into_learnt(self) -> Learnt {
+        Learnt {
+            columns: self.columns.into_iter().map(|it| (it.notation, it.tally)).collect(),
+            ids: self.ids,
         }
-    }
-
-    /// Whether a fork has read its numbers and dates as this binner now would.
-    pub fn agrees_with(&self, fork: &Self) -> bool {
-        let mut both = self.columns.iter().zip(&fork.columns).filter_map(|(a, b)| a.notation.zip(b.notation));
-        both.all(|(ours, theirs)| ours.agrees_with(theirs))
-    }
-
-    /// Takes in the fork that has binned the next rows.
-    pub fn join(&mut self, fork: Self) {
-        for (ours, theirs) in self.columns.iter_mut().zip(fork.columns) {
-            ours.notation = ours.notation.into_iter().chain(theirs.notation).reduce(Notation::or);
-            ours.index = theirs.index;
-            ours.tally.join(theirs.tally);
-        }
-        self.ids.join(&fork.ids);
     }
 
     pub fn finish(self, id_column: &str) -> Result<Vec<Doubt>, Problem> {
@@ -175,7 +199,7 @@ impl ColumnBinner<'_> {
     }
 }
 
-/// Bins the rows of updates. They come a few at a time, so the columns' indexes are built once.
+/// Bins the rows of updates, or stretches of a table. They come a few at a time, so the columns' indexes are built once.
 pub struct RowBinner {
     pub preprocessing: Preprocessing,
     indexes: Vec<OnceLock<NumberIndex>>,

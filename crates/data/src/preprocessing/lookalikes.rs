@@ -14,6 +14,7 @@ use std::{
 };
 
 use multiversion::multiversion;
+use serde::{Deserialize, Serialize};
 
 use super::{Cohort, MISSING, Preprocessing};
 
@@ -33,11 +34,15 @@ const LEADS: [u32; 6] = [3, 6, 12, 24, 48, 96];
 const LANES: usize = 64;
 const COLUMNS_PER_LOOK: usize = 16;
 
-pub(crate) struct Search {
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Search {
+    /// `None` before the first.
+    pass: Option<Pass>,
     former: Vec<Sought>,
     todays: Vec<Sought>,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 struct Sought {
     cells: Vec<u8>,
     /// This customer is passed over.
@@ -46,16 +51,25 @@ struct Sought {
 }
 
 /// Today's rows can only speak against a finding, so they need not be sought unless the former ones have made one.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Pass {
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Pass {
     Former,
     Todays,
 }
 
 /// One pass of a search, over some of the file's rows.
 pub(crate) struct Sieve {
-    pass: Pass,
     groups: Vec<Lanes>,
+}
+
+/// What a sieve has found for each row that was sought.
+#[derive(Serialize, Deserialize)]
+pub struct Sifted(Vec<Nearest>);
+
+impl From<Sieve> for Sifted {
+    fn from(sieve: Sieve) -> Self {
+        Self(sieve.groups.iter().flat_map(|it| it.nearest).collect())
+    }
 }
 
 /// Sought rows, side by side.
@@ -68,12 +82,12 @@ struct Lanes {
 }
 
 /// The two least distances so far, each with its customer.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Nearest([(u32, u64); 2]);
 
 impl Search {
     /// `None` if too few rows have changed to show anything. Each cohort comes with the bins that made its cells.
-    pub fn new(
+    pub(crate) fn new(
         (earlier, old): (&Cohort, &Preprocessing),
         (now, new): (&Cohort, &Preprocessing),
     ) -> Option<Self> {
@@ -108,10 +122,20 @@ impl Search {
         now.rows().for_each(|(_, row)| *holders.entry(row).or_default() += 1);
         let todays = now.rows().filter(|(_, row)| holders[row] <= 2).take(former.len().max(FEWEST));
         let todays: Vec<_> = todays.map(|(owner, row)| sought(row.into(), owner, u32::MAX)).collect();
-        (former.len() >= MIN_FOUND && todays.len() >= FEWEST).then_some(Self { former, todays })
+        (former.len() >= MIN_FOUND && todays.len() >= FEWEST).then_some(Self { pass: None, former, todays })
     }
 
-    pub fn sieve(&self, pass: Pass) -> Sieve {
+    /// Whether every range of the file must be [sifted](crate::KeyRange::sift), or sifted again.
+    pub fn next_pass(&mut self) -> bool {
+        self.pass = match self.pass {
+            None => Some(Pass::Former),
+            Some(Pass::Former) if self.rows_have_passed_to_others() => Some(Pass::Todays),
+            Some(_) => return false,
+        };
+        true
+    }
+
+    pub(crate) fn sieve(&self) -> Sieve {
         let lanes = |sought: &[Sought]| Lanes {
             columns: (0..sought[0].cells.len())
                 .map(|at| from_fn(|lane| sought.get(lane).map_or(0, |it| it.cells[at])))
@@ -120,18 +144,18 @@ impl Search {
             owners: sought.iter().map(|it| it.owner).collect(),
             nearest: [Nearest([(u32::MAX, u64::MAX); 2]); LANES],
         };
-        let sought = if pass == Pass::Former { &self.former } else { &self.todays };
-        Sieve { pass, groups: sought.chunks(LANES).map(lanes).collect() }
+        let sought = if self.pass == Some(Pass::Former) { &self.former } else { &self.todays };
+        Sieve { groups: sought.chunks(LANES).map(lanes).collect() }
     }
 
-    pub fn join(&mut self, sieve: Sieve) {
-        let sought = if sieve.pass == Pass::Former { &mut self.former } else { &mut self.todays };
-        for (sought, Nearest(two)) in sought.iter_mut().zip(sieve.groups.iter().flat_map(|it| it.nearest)) {
+    pub fn join(&mut self, Sifted(found): Sifted) {
+        let sought = if self.pass == Some(Pass::Former) { &mut self.former } else { &mut self.todays };
+        for (sought, Nearest(two)) in sought.iter_mut().zip(found) {
             sought.nearest = two.into_iter().fold(sought.nearest, Nearest::with);
         }
     }
 
-    pub fn rows_have_passed_to_others(&self) -> bool {
+    pub(crate) fn rows_have_passed_to_others(&self) -> bool {
         SOUGHT.into_iter().any(|sought| self.finds_enough_among(sought.min(self.todays.len())))
     }
 
@@ -220,11 +244,12 @@ fn a_sieve_finds_the_nearest_rows_that_comparing_every_pair_does() {
         Vec::from_iter((0..40).map(|at| xxhash_rust::xxh3::xxh3_64_with_seed(&[at], customer) as u8 % 7))
     };
     let sought = |owner| Sought { cells: row(owner), owner, nearest: Nearest([(u32::MAX, owner); 2]) };
-    let mut search = Search { former: Vec::new(), todays: (0..100).map(sought).collect() };
+    let mut search =
+        Search { pass: Some(Pass::Todays), former: Vec::new(), todays: (0..100).map(sought).collect() };
     for customers in [0..300, 300..1000] {
-        let mut sieve = search.sieve(Pass::Todays);
+        let mut sieve = search.sieve();
         customers.for_each(|customer| sieve.add(customer, &row(customer)));
-        search.join(sieve);
+        search.join(sieve.into());
     }
     for Sought { cells, owner, nearest } in search.todays {
         let apart =

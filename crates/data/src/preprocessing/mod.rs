@@ -20,13 +20,16 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use self::numbers::NumberBins;
-pub use self::{binner::RowBinner, exposure::BinMeans};
+pub use self::{
+    binner::RowBinner,
+    exposure::BinMeans,
+    lookalikes::{Search, Sifted},
+};
 pub(crate) use self::{
-    binner::{Binner, ColumnBinner, Extent},
+    binner::{Binner, ColumnBinner, Extent, Learnt},
     categories::{CategoryBins, OTHER},
     column::Column,
     layout::Layout,
-    lookalikes::{Pass, Search},
     movement::Cohort,
     sample::{ColumnSample, SAMPLE_ROWS, Sample},
 };

@@ -1,6 +1,8 @@
 //! What a file's columns have held, as far as it shows that the model will miss or misread them. A run, an update,
 //! a grader and `doctor` all count in this one way.
 
+use serde::{Deserialize, Serialize};
+
 use super::{
     CategoryBins, Column, MISSING,
     categories::{FIRST_FREQUENT, MAX_FREQUENT, OTHER},
@@ -17,7 +19,7 @@ use crate::{
 const ENOUGH_WORDS: u64 = 1000;
 
 /// The tally of one column.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Tally {
     rows: u64,
     values: u64,
@@ -172,7 +174,7 @@ impl Tally {
 }
 
 /// What the cells of a column of categories would be among numbers.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Mixture {
     numbers: u64,
     dates: u64,
@@ -240,7 +242,7 @@ impl Mixture {
 }
 
 /// The tally of the column of IDs.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct IdTally {
     pub rows: u64,
     first_formatted: Option<u64>,

@@ -42,12 +42,13 @@ pub(crate) use self::{
     ids::{FileIds, Ids, ROWS_PER_TASK},
     names::find_columns,
     notation::{DecimalMark, NO_NUMBER, Notation, Value, unless_null},
-    stretch::{Stretch, slab_rows},
+    stretch::slab_rows,
 };
 pub use self::{
     comparison::Comparison,
     description::{Description, S3Access, members_in},
     storage::{Entry, Storage},
+    stretch::Stretch,
     survey::{Overlap, Survey},
 };
 use self::{
@@ -247,6 +248,25 @@ impl Source {
             .map(|(file, range)| Ok((&file.name, Digest::of(&self.storage.read(file, range)?))))
             .collect();
         self.unless_changed(hashed.map(|it| Digest::of_json(&it)).map_err(|problem| self.error(problem)))
+    }
+
+    /// Another machine's table is cut into the same stretches, and read in the same way, if this is the same.
+    pub fn outline(&self) -> Digest {
+        let files = Vec::from_iter(self.files.iter().map(|file| (&file.name, file.len)));
+        Digest::of_json(&(files, &*self.groups, &self.columns, self.description.reading()))
+    }
+
+    /// Two machines that have the same stamp see the very same files, and not only copies.
+    pub fn stamp(&self) -> Digest {
+        Digest::of_json(&Vec::from_iter(
+            self.files
+                .iter()
+                .map(|file| (file.written.duration_since(SystemTime::UNIX_EPOCH).ok(), &file.stamp)),
+        ))
+    }
+
+    pub fn require_unchanged(&self) -> Result<(), DataError> {
+        self.unless_changed(Ok(()))
     }
 
     /// Whether its description says anything that rows in its shape could be misread without.

@@ -8,6 +8,7 @@ use std::ops::Range;
 use arrow_array::new_null_array;
 use arrow_schema::DataType;
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use super::{
     BATCH_ROWS, Batch, Cells, Source, Stored, first_error,
@@ -26,12 +27,16 @@ const MAX_WAVE_CELLS: u64 = 128 << 20;
 const PAGES_IN_CELLS: u64 = 1 << 20;
 
 /// Some whole row groups. They follow from the files alone, so any process finds the same ones.
-pub(crate) struct Stretch {
-    pub first_row: u64,
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Stretch {
+    /// Counted from 0.
+    pub(crate) number: usize,
+    pub(crate) first_row: u64,
     /// There are none if the table is not Parquet, and the stretch is then all of it.
     pieces: Vec<Piece>,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 struct Piece {
     file: usize,
     groups: Range<usize>,
@@ -43,6 +48,20 @@ impl Stretch {
     fn rows(&self) -> u64 {
         self.pieces.last().map_or(0, |last| last.rows.end - self.first_row)
     }
+
+    /// Whether it is all of a table that cannot be cut.
+    pub fn is_uncut(&self) -> bool {
+        self.pieces.is_empty()
+    }
+
+    /// How many like it a machine has the memory to read at once.
+    pub fn most_at_once(&self, columns: usize) -> usize {
+        (MAX_WAVE_CELLS / self.cells(columns).max(1)).max(1) as usize
+    }
+
+    fn cells(&self, columns: usize) -> u64 {
+        self.rows().min(PAGES_IN_CELLS) * (columns as u64 + 1)
+    }
 }
 
 /// The most rows that [`Source::scan_stretch`] visits at once.
@@ -51,15 +70,15 @@ pub(crate) fn slab_rows(columns: usize) -> usize {
 }
 
 impl Source {
-    fn stretches(&self) -> Vec<Stretch> {
-        let (mut all, mut next_row) = (vec![Stretch { first_row: 1, pieces: Vec::new() }], 1);
+    pub fn stretches(&self) -> Vec<Stretch> {
+        let (mut all, mut next_row) = (vec![Stretch { number: 0, first_row: 1, pieces: Vec::new() }], 1);
         if self.groups.contains(&None) {
             return all;
         }
         for (file, groups) in self.groups.iter().flatten().enumerate() {
             for (group, &count) in groups.iter().enumerate().filter(|it| *it.1 > 0) {
                 if all.last().is_some_and(|last| last.rows() >= MIN_STRETCH_ROWS) {
-                    all.push(Stretch { first_row: next_row, pieces: Vec::new() });
+                    all.push(Stretch { number: all.len(), first_row: next_row, pieces: Vec::new() });
                 }
                 let (pieces, rows) =
                     (&mut all.last_mut().expect("there is one").pieces, next_row..next_row + count);
@@ -77,7 +96,7 @@ impl Source {
 
     /// Every stretch in order, in groups that may be read at once.
     pub(crate) fn waves(&self, columns: usize) -> Vec<Vec<Stretch>> {
-        let cells = |stretch: &Stretch| stretch.rows().min(PAGES_IN_CELLS) * (columns as u64 + 1);
+        let cells = |stretch: &Stretch| stretch.cells(columns);
         let mut waves = Vec::<Vec<Stretch>>::new();
         for stretch in self.stretches() {
             let has_room = |wave: &&mut Vec<Stretch>| {
@@ -103,7 +122,7 @@ impl Source {
         take: impl Fn(&mut S, Stored, u64) -> Result<(), Problem> + Sync,
         mut visit: impl FnMut(&mut [S], &[Batch]) -> Result<(), DataError> + Send,
     ) -> Result<(), DataError> {
-        if stretch.pieces.is_empty() {
+        if stretch.is_uncut() {
             return self.scan(names, |batch| {
                 let columns = states.par_iter_mut().zip(&batch.columns);
                 first_error(columns.map(|(state, cells)| take(state, Stored::Cells(cells), batch.first_row)))

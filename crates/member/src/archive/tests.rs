@@ -53,6 +53,7 @@ impl Nights {
         let (packed, folder) = (store.for_shards(&bins), folders::sealed(run, "table"));
         let save_shard = async |shard: &bytes::Bytes| packed.save(&folder, shard.clone()).await.unwrap();
         let current = Part {
+            records: 0,
             roster: save("roster", roster.to_bytes()).await,
             shards: futures::future::join_all(shards.iter().map(save_shard)).await,
             profile,

@@ -17,14 +17,14 @@ use cluster::{
     store::{Store, StoreError},
     wire,
 };
-use data::{KeyedRows, MISSING, Packing, Preprocessing};
-use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all};
+use data::{KeyedRows, MISSING, Packing, Preprocessing, SHARD_ROWS};
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use self::volume::Volume;
 use crate::archive::TableId;
 
-const PARALLEL_WRITES: usize = 4;
 const PARALLEL_READS: usize = 64;
 
 /// Each customer's cells, which are all [`MISSING`] if the table has none. Whoever is left out has been lost by the store.
@@ -39,24 +39,6 @@ pub struct Strangers {
 }
 
 impl Strangers {
-    /// Makes a volume of each piece. The keys must rise throughout. Nothing finds them until [`Volumes::file_under`].
-    pub async fn save(
-        store: &Store,
-        run: RunId,
-        preprocessing: &Preprocessing,
-        pieces: impl Stream<Item = KeyedRows>,
-    ) -> Result<Volumes, StoreError> {
-        let packing = Arc::new(Packing::of(preprocessing));
-        let save = |rows| {
-            let packing = packing.clone();
-            async move {
-                let (volume, bytes) = blocking(move || Volume::write(&rows, &packing)).await;
-                store.put(&volume.name(run), bytes).await.map(|()| volume)
-            }
-        };
-        pieces.map(save).buffered(PARALLEL_WRITES).try_collect().await.map(Volumes)
-    }
-
     /// `None` if the store has lost them, or has let them go with their version.
     pub async fn open(
         store: &Store,
@@ -124,9 +106,36 @@ impl Strangers {
 }
 
 /// The list of one table's volumes. It is stored as its digest, and then JSON.
+#[derive(Default, Serialize, Deserialize)]
 pub struct Volumes(Vec<Volume>);
 
 impl Volumes {
+    /// Stores one range's rows. Nothing finds them until [`Self::file_under`].
+    pub async fn save(
+        store: &Store,
+        run: RunId,
+        preprocessing: &Preprocessing,
+        rows: KeyedRows,
+    ) -> Result<Self, StoreError> {
+        let (packing, rows, mut volumes) = (Arc::new(Packing::of(preprocessing)), Arc::new(rows), Vec::new());
+        for first in (0..rows.keys.len()).step_by(SHARD_ROWS) {
+            let (packing, rows) = (packing.clone(), rows.clone());
+            let (volume, bytes) = blocking(move || {
+                let keys = &rows.keys[first..rows.keys.len().min(first + SHARD_ROWS)];
+                Volume::write(keys, &rows.cells[first * packing.columns()..], &packing)
+            })
+            .await;
+            store.put(&volume.name(run), bytes).await?;
+            volumes.push(volume);
+        }
+        Ok(Self(volumes))
+    }
+
+    /// Adds those of the next range of keys.
+    pub fn extend(&mut self, next: Self) {
+        self.0.extend(next.0);
+    }
+
     /// Two trainers may each file one. Either will do, since they differ only in people who have been erased.
     pub async fn file_under(&self, store: &Store, table: TableId) -> Result<(), StoreError> {
         let json = wire::json(&self.0);

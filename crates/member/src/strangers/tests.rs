@@ -33,14 +33,12 @@ impl Stored {
         let bins = Preprocessing::fit(&source, false).unwrap();
         let file = SortedFile::read(&source, &bins, folder.path(), &cancelled).unwrap();
         let listed = CustomerList::sorted((0..rows).step_by(10).map(CustomerId::from));
-        let (roster, mut pieces) = (Roster::for_inspection(&listed).unwrap(), Vec::new());
-        let keep = |piece| {
-            pieces.push(piece);
-            Ok(())
-        };
-        file.emit_strangers(&roster, |it| *it == key(ERASED), &cancelled, keep).unwrap();
-        let volumes = Strangers::save(&store, TABLE.run, &bins, futures::stream::iter(pieces)).await;
-        volumes.unwrap().file_under(&store, TABLE).await.unwrap();
+        let (roster, mut volumes) = (Roster::for_inspection(&listed).unwrap(), Volumes::default());
+        for keys in file.ranges() {
+            let (_, rows) = keys.strangers(&roster, |it| *it != key(ERASED)).unwrap();
+            volumes.extend(Volumes::save(&store, TABLE.run, &bins, rows).await.unwrap());
+        }
+        volumes.file_under(&store, TABLE).await.unwrap();
 
         let mut due = Found::from_iter((0..2 * rows).map(|id| (key(id), vec![MISSING; 2])));
         let strangers = (0..rows).filter(|&id| id % 10 != 0 && id != ERASED);

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use charter::{CustomerKey, Digest, RunId};
-use data::{KeyedRows, Packing};
+use data::Packing;
 use serde::{Deserialize, Serialize};
 
 /// With 400 columns, this makes a page about as large as a full volume's head: 32 KB.
@@ -31,7 +31,7 @@ pub struct Page {
 
 impl Volume {
     /// There must be a row.
-    pub fn write(KeyedRows { keys, cells }: &KeyedRows, packing: &Packing) -> (Self, Bytes) {
+    pub fn write(keys: &[CustomerKey], cells: &[u8], packing: &Packing) -> (Self, Bytes) {
         let (rows, width) = (keys.len(), packing.columns());
         let (mut head, mut bytes) = (Vec::new(), vec![0; head_bytes(rows)]);
         bytes.reserve(rows * row_bytes(packing));

@@ -2,13 +2,14 @@
 //! silence. The bank says which version that is, but can only choose among those that the member has signed.
 
 use charter::{Manifest, RunId};
-use cluster::{blocking, folders, wire};
+use cluster::{folders, wire};
 use data::{Change, DataError, Fall, Kind, Preprocessing, Profile};
 use serde::{Deserialize, Serialize};
 
 use super::{
+    binning,
     ingest::Order,
-    reading::{CancelOnDrop, Files},
+    reading::Files,
     session::{Material, Session},
 };
 use crate::{error::TrainerError, signed};
@@ -92,17 +93,16 @@ impl Session {
     /// The part of the check that needs the whole of each file, and so comes before the roster's rows are picked.
     pub async fn seek_former_rows(&self, mut files: Files, order: &Order) -> Result<Files, TrainerError> {
         let (Some(earlier), _) = self.baseline(order.served_run).await? else { return Ok(files) };
-        let cancel = CancelOnDrop::default();
-        let cancelled = cancel.0.clone();
-        let seek = move || {
-            let bins = [&earlier.preprocessing, &files.preprocessing];
-            files.current.seek_former_rows(&earlier.current, bins, &cancelled)?;
-            if let Some((history, earlier)) = files.history.as_mut().zip(earlier.history.as_ref()) {
-                history.seek_former_rows(earlier, bins, &cancelled)?;
+        let bins = [&earlier.preprocessing, &files.preprocessing];
+        let history = files.history.as_mut().zip(earlier.history.as_ref());
+        for (file, earlier) in
+            [Some((&mut files.current, &earlier.current)), history].into_iter().flatten().collect::<Vec<_>>()
+        {
+            if let Some(search) = file.search(earlier, bins) {
+                binning::seek(&self.home, self.run, file, search).await?;
             }
-            Ok(files)
-        };
-        blocking(seek).await
+        }
+        Ok(files)
     }
 
     /// Returns the warnings, or halts the run on a breaking change that the order does not accept.

@@ -2,19 +2,17 @@
 //! is free to change. The table stays for as long as its version, whose reasons come from it. A history
 //! is read in the same way, into a second table that goes when the run ends.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::sync::Arc;
 
 use charter::{Digest, Lives, RunId};
-use cluster::{blocking, cache::Cache, folders, store::unless_lost, wire};
+use cluster::{blocking, folders, store::unless_lost, wire};
 use commit::Ingested;
 use data::{Doubt, HISTORY, Labelled, Preprocessing, SortedFile};
 use futures::{
-    FutureExt, StreamExt, TryFutureExt, TryStreamExt,
+    FutureExt,
     future::{BoxFuture, Shared},
-    stream,
 };
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use updates::{
@@ -23,17 +21,18 @@ use updates::{
 };
 
 use super::{
-    reading::{CancelOnDrop, Files, Wanted},
+    reading::{Files, Wanted},
     session::{Material, Rows, Session},
+    shelf::StoreShelf,
 };
 use crate::{
     archive::TableId,
     error::TrainerError,
     listing::{Listing, Part},
     nulls, signed,
-    strangers::{Strangers, Volumes},
-    tables::{PARALLEL_SHARDS, TableRef},
-    waiting::Waiting,
+    strangers::Strangers,
+    tables::TableRef,
+    waiting::{Hints, Waiting},
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -165,14 +164,14 @@ impl Session {
             return Ok(None);
         };
         let preprocessing: Preprocessing = wire::document(&preprocessing)?;
-        let rows = async |Part { roster, shards, profile }, folder: String| {
+        let rows = async |Part { roster, shards, records, profile }, folder: String| {
             let stored = TableRef { folder, preprocessing: (self.run, ingested.preprocessing), shards };
             let table = match stored.load(self.home.crew.shop(), || self.home.note_headway()).await {
                 Err(TrainerError::Store(error)) if error.is_lost() => return Ok(None),
                 table => table?,
             };
             let roster = self.roster(roster).await?;
-            Ok::<_, TrainerError>(Some(Rows { roster, table, stored, profile }))
+            Ok::<_, TrainerError>(Some(Rows { roster, table, stored, records, profile }))
         };
         let Some(current) = rows(current, self.current_folder()).await? else { return Ok(None) };
         let history = match history {
@@ -225,20 +224,27 @@ impl Session {
         }
         let log = self.home.read_log().await?;
         self.require_readable_updates(order, &preprocessing, &log, &contains).await?;
-        let (current, waiting) = self.waiting(current, order, log.clone(), contains.clone()).await?;
-        let (current, strangers) = self.strangers(current, order.roster, log, &preprocessing).await?;
-        let cache = self.home.cache.for_shards(&preprocessing);
-        let (current, mut doubts) = self.shard(current, order.roster, (&cache, &folders[0])).await?;
+        let is_shelved = current.ranges()[0].is_shelved();
+        let preprocessing = save("preprocessing", wire::json(&preprocessing)).await?;
+        let erased = self.keeps_strangers().then(|| log.clone());
+        let erased = blocking(move || erased.map(|log| log.ever_erased())).await;
+        let (hints, volumes) =
+            self.strangers(&current, (order.roster, preprocessing), erased.as_ref()).await?;
+        let (current, waiting) = self.waiting(current, order, log, (contains.clone(), hints)).await?;
+        let (current, mut doubts) =
+            self.shard(current, (order.roster, preprocessing), self.current_folder()).await?;
         let history = match history.zip(order.history) {
             Some((file, roster)) => {
-                let (part, more) = self.shard(file, roster, (&cache, &folders[1])).await?;
+                let (part, more) = self.shard(file, (roster, preprocessing), self.history_folder()).await?;
                 doubts.retain(|doubt| !more.contains(doubt));
                 doubts.extend(more);
                 Some(part)
             }
             None => None,
         };
-        let preprocessing = save("preprocessing", wire::json(&preprocessing)).await?;
+        if is_shelved {
+            StoreShelf::of(self.store(), self.run).clear().await?;
+        }
         let salt = Digest(*self.home.secret.derive("listings' salt").expose());
         let tags = match order.tags {
             Some(digest) => Some(self.keep_with_version("roster", digest).await?),
@@ -250,8 +256,8 @@ impl Session {
         let table = save("listing", listing.clone()).await?;
         let id = TableId { run: self.run, listing: table };
         self.store().save(&id.sources(), wire::json(&source)).await?;
-        if let Some(strangers) = strangers {
-            strangers.file_under(self.store(), id).await?;
+        if self.keeps_strangers() {
+            volumes.file_under(self.store(), id).await?;
         }
         waiting.save(self.store(), id).await?;
         self.store().save(&self.listing_folder(), listing).await?;
@@ -313,7 +319,7 @@ impl Session {
         file: SortedFile,
         order: &Order,
         log: MembersLog,
-        table: Contains,
+        (table, hints): (Contains, Hints),
     ) -> Result<(SortedFile, Waiting), TrainerError> {
         let (roster, lives) = (self.roster(order.roster).await?, self.keep_lives(order).await?);
         let must_agree =
@@ -324,7 +330,7 @@ impl Session {
             if must_agree && !agrees()?? {
                 return Err(TrainerError::TwoReadings);
             }
-            let waiting = Waiting::of(&log, &file, table, &roster, &lives, keeps_strangers)?;
+            let waiting = Waiting::of(&log, &file, table, &roster, &lives, (hints, keeps_strangers))?;
             Ok((file, waiting))
         })
         .await
@@ -335,62 +341,11 @@ impl Session {
         self.member() != self.charter().bank()
     }
 
-    /// Stores the rows of the people whom the bank may yet add.
-    async fn strangers(
-        &self,
-        file: SortedFile,
-        roster: Digest,
-        log: MembersLog,
-        preprocessing: &Preprocessing,
-    ) -> Result<(SortedFile, Option<Volumes>), TrainerError> {
-        if !self.keeps_strangers() {
-            return Ok((file, None));
-        }
-        let roster = self.roster(roster).await?;
-        let (cancel, (sender, mut pieces)) = (CancelOnDrop::default(), mpsc::channel(1));
-        let cancelled = cancel.0.clone();
-        let pick = blocking(move || {
-            let erased = log.ever_erased();
-            let emit = |piece| sender.blocking_send(piece).map_err(|_| io::ErrorKind::Interrupted.into());
-            file.emit_strangers(&roster, |it| erased.contains(it), &cancelled, emit)?;
-            Ok::<_, TrainerError>(file)
-        });
-        let pieces = stream::poll_fn(move |context| pieces.poll_recv(context));
-        let pieces = pieces.inspect(|_| self.home.note_headway()).boxed();
-        let save = Strangers::save(self.store(), self.run, preprocessing, pieces);
-        tokio::try_join!(pick, save.map_ok(Some).err_into())
-    }
-
     async fn keep_lives(&self, order: &Order) -> Result<Lives, TrainerError> {
         let Some(digest) = order.lives else { return Ok(Lives::default()) };
         let file = self.input(digest).await?.file;
         let lives = Lives::from_bytes(&file).map_err(|error| Status::invalid_argument(error.to_string()))?;
         self.store().save(&folders::sealed(self.run, "lives"), file).await?;
         Ok(lives)
-    }
-
-    /// Stores a file's rows in a roster's order.
-    async fn shard(
-        &self,
-        file: SortedFile,
-        roster: Digest,
-        (cache, folder): (&Cache, &str),
-    ) -> Result<(Part, Vec<Doubt>), TrainerError> {
-        let order = self.roster(roster).await?;
-        let (cancel, (sender, mut shards)) = (CancelOnDrop::default(), mpsc::channel(1));
-        let cancelled = cancel.0.clone();
-        let place = blocking(move || {
-            let emit = |shard| sender.blocking_send(shard).map_err(|_| io::ErrorKind::Interrupted.into());
-            file.into_shards(&order, &cancelled, emit).map_err(TrainerError::from)
-        });
-        // In any order, so that a shard whose server is slow does not leave the other servers idle.
-        let saved = stream::poll_fn(move |context| shards.poll_recv(context))
-            .enumerate()
-            .map(|(at, shard)| cache.save(folder, shard).map_ok(move |digest| (at, digest)))
-            .buffer_unordered(PARALLEL_SHARDS)
-            .inspect(|_| self.home.note_headway())
-            .err_into();
-        let ((profile, doubts), shards) = tokio::try_join!(place, saved.try_collect::<BTreeMap<_, _>>())?;
-        Ok((Part { roster, shards: shards.into_values().collect(), profile }, doubts))
     }
 }

@@ -2,15 +2,18 @@
 //! terms but what is in the member's store, so any of a member's trainers can take over.
 
 mod allowance;
+mod binning;
 mod check;
 mod grading;
 mod ingest;
 mod lesson;
+mod merging;
 mod reading;
 mod seal;
 pub(crate) mod seal_tasks;
 mod session;
 mod shares;
+mod shelf;
 mod steps;
 
 use std::{
@@ -24,7 +27,7 @@ use std::{
 
 use charter::{Role, Row, RunId, Secret, Term, Version};
 use cluster::{
-    LastRun, Node, blocking,
+    LastRun, Node,
     cache::Cache,
     config::{self, Consent, TrainerConfig, Trainings},
     folders::Retirement,
@@ -32,7 +35,7 @@ use cluster::{
     net, on_own_thread,
     store::Store,
     wire::{self, trainer_server},
-    work::{Crew, Workshop},
+    work::{Crew, Kinds, Workshop},
 };
 use futures::{StreamExt, TryFutureExt, stream, stream::BoxStream};
 use parking_lot::Mutex;
@@ -64,6 +67,11 @@ use crate::{
 
 /// How many large replies may be in memory: the current term's, and one that a paused coordinator has left unread.
 const MAX_LONG_REPLIES: usize = 2;
+
+pub(crate) fn ingest_tasks(kinds: Kinds) -> Kinds {
+    let kinds = kinds.with::<binning::Bin>().with::<binning::FindRepeats>().with::<binning::Sift>();
+    kinds.with::<merging::StoreStrangers>().with::<merging::StoreShards>()
+}
 
 pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) -> anyhow::Result<()> {
     let last_run = Arc::new(LastRun::of(&node));
@@ -329,18 +337,12 @@ impl trainer_server::Trainer for Trainer {
             session.in_turn(session.deal_rows()).await?;
         }
         let material = session.material()?;
-        let counted = material.clone();
-        let (records, history_records) = blocking(move || {
-            let history = counted.history.as_ref().map(|history| history.table.records() as u64);
-            counted.vouch((counted.current.table.records() as u64, history))
-        })
-        .await?;
         Ok(Response::new(wire::IngestReply {
             ingested: Some(ingested.into()),
             warning: check::summarise(&warnings),
             columns: material.preprocessing.columns().map(String::from).collect(),
-            records,
-            history_records,
+            records: material.current.records,
+            history_records: material.history.as_ref().map(|history| history.records),
         }))
     }
 

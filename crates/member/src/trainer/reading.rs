@@ -1,16 +1,13 @@
 //! Reading the member's files. That needs no roster, so it can begin while the bank is still making one.
 
-use std::{
-    path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
 };
 
-use charter::{Charter, CursorSet, Digest, RunId};
-use cluster::{blocking, folders, tables::watched, wire};
-use data::{HISTORY, Preprocessing, SortedFile};
+use charter::{CursorSet, Digest, RunId};
+use cluster::{blocking, folders, wire};
+use data::{Preprocessing, RowBinner, SortedFile, Spill};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 use updates::{
@@ -18,7 +15,11 @@ use updates::{
     tables::{self, Found, MembersLog, Table},
 };
 
-use super::Home;
+use super::{
+    Home,
+    binning::{self, Reading},
+    shelf::StoreShelf,
+};
 use crate::{described, error::TrainerError, signed, waiting};
 
 /// What a run wants read.
@@ -71,11 +72,6 @@ impl Drop for CancelOnDrop {
     }
 }
 
-/// Towers skip banned columns and the bank's application fields: those are a past loan's, and requests bring their own.
-fn is_left_out(charter: &Charter, is_label_holder: bool, column: &str) -> bool {
-    (is_label_holder && charter.has_field(column)) || charter.bans(column)
-}
-
 impl Home {
     /// Starts on the files in the background, in place of any others.
     pub fn read_ahead(self: &Arc<Self>, wanted: Wanted) {
@@ -105,34 +101,71 @@ impl Home {
             }
             None => None,
         };
-        let (turn, cancel) = (self.reader.turn.clone().lock_owned().await, CancelOnDrop::default());
-        let (cancelled, store) = (cancel.0.clone(), self.cache.store().clone());
-        let log = self.read_log().await?;
+        let turn = Arc::new(self.reader.turn.clone().lock_owned().await);
+        let (store, log) = (self.cache.store().clone(), self.read_log().await?);
         let signed = self.last_signed().await.map_err(TrainerError::Log)?;
-        let read = move || {
-            let charter = &self.node.charter;
-            let name = self.node.identity.name();
-            let is_label_holder = name == charter.label_holder;
-            let is_left_out = |column: &str| is_left_out(charter, is_label_holder, column);
-            let find = |folder: &Path| watched::find(folder, name).map(|source| source.without(is_left_out));
-            let current = find(&self.data)?;
+        let is_label_holder = self.node.identity.name() == self.node.charter.label_holder;
+        let home = self.clone();
+        let fit = move || {
+            let current = binning::open(&home.node, &home.data, false)?;
             current.stated_position()?;
-            let history = wanted.history.then(|| find(&self.data.join(HISTORY))).transpose()?;
+            let history = wanted.history.then(|| binning::open(&home.node, &home.data, true)).transpose()?;
             let preprocessing = match earlier {
                 Some(earlier) => earlier,
                 None => Preprocessing::fit(history.as_ref().unwrap_or(&current), is_label_holder)?
-                    .salted(&self.secret),
+                    .salted(&home.secret),
             };
-            let sort = |source| SortedFile::read(source, &preprocessing, &self.node.data_dir, &cancelled);
-            let (sorted, digest) = (sort(&current)?, current.digest()?);
-            let sources = is_label_holder
-                .then(|| data::digest_of_both((&current, digest), history.as_ref()))
-                .transpose()?;
-            let history = history.as_ref().map(sort).transpose()?;
-            let table = Table { source: current, digest, preprocessing, is_label_holder };
-            Ok::<_, TrainerError>((turn, Arc::new(table), sorted, history, sources))
+            Ok::<_, TrainerError>((turn, current, history, Arc::new(RowBinner::new(preprocessing))))
         };
-        let (turn, table, current, history, sources) = blocking(read).await?;
+        let (turn, current, history, bins) = blocking(fit).await?;
+
+        // Without workers the rows need not pass through the store. Any that join later help from the next stage on.
+        let stored_bins = match self.crew.workers().is_empty() {
+            true => None,
+            false => {
+                let folder = folders::sealed(wanted.run, "preprocessing");
+                Some(store.save(&folder, wire::json(&bins.preprocessing)).await?)
+            }
+        };
+        let begin = async |source, is_history| {
+            let (scratch, run) = (self.node.data_dir.clone(), wanted.run);
+            let spill = match stored_bins {
+                Some(_) => Spill::on_shelf(StoreShelf::of(&store, run)),
+                None => blocking(move || Spill::on_disk(&scratch)).await?,
+            };
+            let (bins, digest, _turn) = (bins.clone(), Default::default(), turn.clone());
+            Ok::<_, TrainerError>(Arc::new(Reading {
+                source,
+                run,
+                is_history,
+                bins,
+                stored_bins,
+                spill,
+                digest,
+                _turn,
+            }))
+        };
+        let reading = begin(current.clone(), false).await?;
+        let (sorted, digest) = tokio::try_join!(reading.sort(&self.crew), reading.digest())?;
+        let table = Arc::new(Table {
+            source: current,
+            digest,
+            preprocessing: bins.preprocessing.clone(),
+            is_label_holder,
+        });
+        let (current, both) = (sorted, (table.clone(), history.clone(), turn.clone()));
+        drop(reading);
+        let sources = blocking(move || {
+            let (table, history, _turn) = both;
+            is_label_holder
+                .then(|| data::digest_of_both((&table.source, digest), history.as_ref()))
+                .transpose()
+        });
+        let sources = sources.await?;
+        let history = match history {
+            Some(source) => Some(begin(source, true).await?.sort(&self.crew).await?),
+            None => None,
+        };
         if table.source.needs_description() {
             described::mark(&store, wanted.run).await?;
         }

@@ -87,7 +87,7 @@ impl Task for Checking {
     type Output = Vec<Digest>;
     type Error = TrainerError;
 
-    fn at_once(_: usize) -> usize {
+    fn at_once(&self, _: usize) -> usize {
         PARALLEL_SHARDS
     }
 

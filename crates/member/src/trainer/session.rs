@@ -62,6 +62,8 @@ pub struct Rows {
     pub table: Table,
     /// Where a task finds it.
     pub stored: TableRef,
+    /// How many rows have a record.
+    pub records: u64,
     pub profile: Profile,
 }
 

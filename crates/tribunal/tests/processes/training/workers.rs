@@ -1,12 +1,96 @@
 //! Workers change how long a run takes, and nothing else.
 
+use std::fs;
+
+use charter::Digest;
+use data::synth;
+use local::LocalNode;
+use rustix::process::Signal;
+
 use crate::support::*;
 
-#[tokio::test(flavor = "multi_thread")]
-async fn the_model_and_the_answers_are_the_same_with_any_workers() {
-    let consortium = Consortium::up_with(small_world(), |it| (it.replicas, it.workers) = (1, 2)).await;
+/// A task that fails at the workers is done by their employer, so only a count can show that they have worked.
+const KINDS: [&str; 4] = ["bin", "find repeats", "store strangers", "store shards"];
+
+/// Each member's table is a few stretches and shards. Few of the customers have labels, so training is short.
+async fn up(workers: usize) -> Consortium {
+    let world = synth::Settings { customers: 210_000, features: 20, unlabelled: 0.98, ..Default::default() };
+    Consortium::up_with(world, |it| (it.replicas, it.workers) = (1, workers)).await
+}
+
+/// A new model's digest, and what it answers for customers from every shard.
+async fn outcome(consortium: &Consortium, published: Digest) -> (Digest, Vec<String>) {
+    let customers = Vec::from_iter(consortium.customers().into_iter().step_by(100));
+    let mut answers = Vec::new();
+    eventually("every member is present", async || {
+        answers = consortium.client().score_all(&customers, true).await.unwrap();
+        answers.iter().all(|it| it.missing.is_empty() && it.risk.is_some())
+    })
+    .await;
+    let gist =
+        |it: client::Answer| format!("{:?}", (it.status, it.risk, it.risk_bounds, it.panels, it.alerts));
+    (published, answers.into_iter().map(gist).collect())
+}
+
+async fn await_workers(consortium: &Consortium, count: u8) {
     for node in [consortium.nodes("trainer"), consortium.nodes("coordinator")].concat() {
-        eventually("it has its workers", async || node.metric("tribunal_workers").await == Some(2.0)).await;
+        let has_them = async || node.metric("tribunal_workers").await == Some(count.into());
+        eventually(&format!("{} has {count} workers", node.name), has_them).await;
     }
-    consortium.train().await;
+}
+
+async fn delegated(employers: &[LocalNode], kind: &str) -> f64 {
+    let mut sum = 0.0;
+    for node in employers {
+        sum +=
+            node.metric(&format!("tribunal_delegated_tasks_total{{kind=\"{kind}\"}}")).await.unwrap_or(0.0);
+    }
+    sum
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_model_and_the_answers_are_the_same_with_any_workers_whatever_befalls_them() {
+    let expected = {
+        let alone = up(0).await;
+        outcome(&alone, alone.train().await.model_digest).await
+    };
+    let mut consortium = up(8).await;
+    let trainers = consortium.nodes("trainer");
+
+    // Those that are paused or dead still count as there, and so are given the first tasks.
+    await_workers(&consortium, 8).await;
+    let training = tokio::spawn(consortium.train());
+    consortium.signal("worker-0", Signal::STOP);
+    consortium.kill("worker-1").await;
+    eventually("binning has begun", async || {
+        training.is_finished() || delegated(&trainers, "bin").await > 0.0
+    })
+    .await;
+    consortium.kill("worker-2").await;
+    consortium.nodes("worker-2").iter().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
+    ["worker-1", "worker-2"].into_iter().for_each(|part| consortium.start(part));
+    let published = training.await.unwrap();
+    assert!(outcome(&consortium, published.model_digest).await == expected, "with 8");
+
+    // These go once the weights are being trained, and the paused ones wake with tasks that nobody wants.
+    consortium.signal("worker-0", Signal::CONT);
+    for gone in 3..8 {
+        consortium.stop(&format!("worker-{gone}")).await;
+    }
+    await_workers(&consortium, 3).await;
+    let training = tokio::spawn(consortium.train());
+    let has_steps =
+        async || training.is_finished() || consortium.status().await.training.committed_step.0 > 0;
+    eventually("steps are committed", has_steps).await;
+    consortium.kill("worker-1").await;
+    consortium.kill("worker-2").await;
+    let published = training.await.unwrap();
+    assert!(outcome(&consortium, published.model_digest).await == expected, "with 3");
+
+    await_workers(&consortium, 1).await;
+    let published = consortium.train().await;
+    assert!(outcome(&consortium, published.model_digest).await == expected, "with 1");
+    for kind in KINDS {
+        assert!(delegated(&trainers, kind).await > 0.0, "no worker has done a task of the kind `{kind}`");
+    }
 }
