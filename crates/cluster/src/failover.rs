@@ -1,20 +1,23 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-/// Interchangeable servers. Callers in the same lane use the same one until it fails, and then the next.
+/// Interchangeable servers. Callers in the same lane use the same one until it fails, and then the one that has
+/// failed least since its last answer. So a server that is gone is not tried again each time that another is slow.
 pub struct FailoverList<T> {
     servers: Vec<T>,
     /// The current server of each lane. There are as many lanes as servers, and each starts at its own.
     lanes: Vec<AtomicUsize>,
+    /// For each server, how many attempts have failed in a row.
+    failures: Vec<AtomicUsize>,
 }
 
 /// One attempt to have a call answered by one server.
 pub struct Attempt<'a, T> {
     pub server: &'a T,
+    list: &'a FailoverList<T>,
     lane: &'a AtomicUsize,
     /// Where the lane was when the call began.
     first: usize,
     index: usize,
-    next: usize,
     answered: bool,
 }
 
@@ -22,7 +25,8 @@ impl<T> FailoverList<T> {
     /// `None` if there are no servers.
     pub fn new(servers: Vec<T>) -> Option<Self> {
         let lanes = (0..servers.len()).map(AtomicUsize::new).collect();
-        (!servers.is_empty()).then_some(Self { servers, lanes })
+        let failures = servers.iter().map(|_| AtomicUsize::new(0)).collect();
+        (!servers.is_empty()).then_some(Self { servers, lanes, failures })
     }
 
     pub fn all(&self) -> &[T] {
@@ -35,13 +39,25 @@ impl<T> FailoverList<T> {
 
     /// Each server once, beginning with the lane's current one. Any number names a lane.
     pub fn attempts(&self, lane: usize) -> impl Iterator<Item = Attempt<'_, T>> {
-        let count = self.servers.len();
-        let lane = &self.lanes[lane % count];
+        let lane = &self.lanes[lane % self.lanes.len()];
         let first = lane.load(Relaxed);
-        (first..first + count).map(move |index| {
-            let (index, next) = (index % count, (index + 1) % count);
-            Attempt { server: &self.servers[index], lane, first, index, next, answered: false }
-        })
+        let attempt = move |index| Attempt {
+            server: &self.servers[index],
+            list: self,
+            lane,
+            first,
+            index,
+            answered: false,
+        };
+        [first].into_iter().chain(self.others(first)).map(attempt)
+    }
+
+    /// The most hopeful first, and equals in their order from `index` on.
+    fn others(&self, index: usize) -> Vec<usize> {
+        let count = self.servers.len();
+        let mut others = Vec::from_iter((1..count).map(|step| (index + step) % count));
+        others.sort_by_cached_key(|&other| self.failures[other].load(Relaxed));
+        others
     }
 }
 
@@ -49,6 +65,7 @@ impl<T> Attempt<'_, T> {
     /// If this server outran earlier ones, the lane skips them all.
     pub fn answered(mut self) {
         let _ = self.lane.compare_exchange(self.first, self.index, Relaxed, Relaxed);
+        self.list.failures[self.index].store(0, Relaxed);
         self.answered = true;
     }
 }
@@ -58,8 +75,10 @@ impl<T> Attempt<'_, T> {
 impl<T> Drop for Attempt<'_, T> {
     fn drop(&mut self) {
         if !self.answered {
+            self.list.failures[self.index].fetch_add(1, Relaxed);
+            let next = self.list.others(self.index).first().copied().unwrap_or(self.index);
             // Of many calls that fail together, only the first moves the lane on.
-            let _ = self.lane.compare_exchange(self.index, self.next, Relaxed, Relaxed);
+            let _ = self.lane.compare_exchange(self.index, next, Relaxed, Relaxed);
         }
     }
 }
@@ -75,5 +94,17 @@ mod tests {
         attempt().answered();
         drop([attempt(), attempt(), attempt()]);
         assert_eq!(list.attempts(0).map(|attempt| *attempt.server).collect::<String>(), "bca");
+    }
+
+    #[test]
+    fn servers_that_are_slow_now_and_then_send_nobody_back_to_one_that_is_gone() {
+        let list = FailoverList::new(vec!['a', 'b', 'c']).unwrap();
+        let (attempt, mut asked) = (|| list.attempts(0).next().unwrap(), String::new());
+        drop([attempt(), attempt()]);
+        for _ in 0..4 {
+            attempt().answered();
+            asked.push(*attempt().server);
+        }
+        assert_eq!(asked, "bcbc");
     }
 }
