@@ -251,7 +251,7 @@ impl Ledger {
         };
         // Only a read can go from server to server, so one finds a server that works for the first write.
         if self.servers.all().len() > 1 && !self.continuity.lock().has_begun() {
-            self.get("").await?;
+            self.get("").await.ok();
         }
         // With no other server to turn to, giving up on a slow write would only leave it in doubt.
         let patience = if self.servers.all().len() == 1 { LONE_WRITE_TIMEOUT } else { Duration::ZERO };
