@@ -293,9 +293,9 @@ impl<'a> Asker<'a> {
         embedder: &Embedder,
         asked: Asked,
     ) -> Result<(Asked, wire::ChangesReply), Trouble> {
-        // A whole register may take many calls, so this is outside the timeout.
+        // A whole register may take many calls, so this is outside the call's timeout.
         self.exchanger.give(&embedder.client, &embedder.erasures, self.patience).await?;
-        let (asked, reply) = timeout(self.patience, self.call(embedder, asked)).await??;
+        let (asked, reply) = self.call(embedder, asked).await?;
         if reply.register != wire::bytes(self.exchanger.erasures.digest()) {
             self.exchanger.exchange(&embedder.client, &embedder.erasures, self.patience).await?;
         }
@@ -310,17 +310,26 @@ impl<'a> Asker<'a> {
         mut asked: Asked,
     ) -> Result<(Asked, wire::ChangesReply), Trouble> {
         let erasures = self.exchanger.erasures;
-        let (mut first, mut latest) =
-            (pin!(self.call_once(embedder, asked.clone())), pin!(Fuse::terminated()));
+        let call = |asked| timeout(self.patience, self.call_once(embedder, asked));
+        let (mut first, mut latest) = (pin!(call(asked.clone())), pin!(Fuse::terminated()));
         loop {
             tokio::select! {
                 biased;
-                answered = &mut latest => return answered,
-                answered = &mut first => return answered,
+                answered = &mut latest => return answered?,
+                answered = &mut first => {
+                    // Its wait for news can run out while the member is looking up new customers for the latest.
+                    // Dropping that call would make the member begin again.
+                    let (earlier, reply) = answered??;
+                    let is_idle = reply.versions.iter().all(|found| found.changes.is_none());
+                    let is_overtaken = asked.iter().zip(&earlier).any(|((now, _), (before, _))| {
+                        now.version == before.version && now.roster_changes > before.roster_changes
+                    });
+                    return if is_idle && is_overtaken { latest.await? } else { Ok((earlier, reply)) };
+                }
                 changed = self.questions_other_than(&asked) => asked = changed,
                 () = erasures.until_more_than(erasures.count()) => {}
             }
-            latest.set(self.call_once(embedder, asked.clone()).fuse());
+            latest.set(call(asked.clone()).fuse());
         }
     }
 
