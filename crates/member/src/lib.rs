@@ -36,6 +36,7 @@ pub fn tasks(kinds: Kinds) -> Kinds {
     trainer::ingest_tasks(kinds)
         .with::<trainer::seal_tasks::Sealing>()
         .with::<trainer::seal_tasks::Checking>()
+        .with::<trainer::embedding::Embedding>()
 }
 
 /// What a worker serves to its trainer beside those.

@@ -6,6 +6,7 @@ use charter::{Digest, RunId};
 use cluster::{blocking, folders, wire, work::Workshop};
 use data::{Preprocessing, Shard, Table};
 use futures::{StreamExt, TryStreamExt, stream};
+use model::{Layout, Towers};
 use serde::{Deserialize, Serialize};
 
 use crate::error::TrainerError;
@@ -31,7 +32,7 @@ impl TableRef {
         }
     }
 
-    /// Its rows are numbered from the first shard's. They lie on the disk, so see [`Table::is_intact`].
+    /// Its rows are numbered from the first shard's. They lie on the disk, so see [`vouch`].
     pub async fn load(&self, shop: &Workshop, on_shard: impl Fn()) -> Result<Table, TrainerError> {
         let preprocessing = preprocessing(shop, self.preprocessing).await?;
         let cache = shop.cache.for_shards(&preprocessing);
@@ -45,6 +46,20 @@ impl TableRef {
         let shards = stream::iter(self.shards.clone()).map(load).buffered(PARALLEL_SHARDS);
         Ok(Table::of(&preprocessing, shards.inspect(|_| on_shard()).try_collect().await?)?)
     }
+}
+
+/// A table is read from the disk. Nothing made from it may leave this node, or be stored, until this has passed.
+pub fn vouch<T>(table: &Table, made: T) -> Result<T, TrainerError> {
+    if table.is_intact() { Ok(made) } else { Err(TrainerError::DiskWentBad) }
+}
+
+pub async fn towers(shop: &Workshop, (run, digest): (RunId, Digest)) -> Result<Arc<Towers>, TrainerError> {
+    let load = async {
+        let (node, file) =
+            (&shop.node, shop.cache.store().load(&folders::sealed(run, "towers"), digest).await?);
+        Ok(Towers::from_bytes(&Layout::of(&node.charter), node.identity.peer().member, &file)?)
+    };
+    shop.keep(digest, load).await
 }
 
 pub async fn preprocessing(

@@ -166,9 +166,16 @@ impl Session {
         let preprocessing: Preprocessing = wire::document(&preprocessing)?;
         let rows = async |Part { roster, shards, records, profile }, folder: String| {
             let stored = TableRef { folder, preprocessing: (self.run, ingested.preprocessing), shards };
-            let table = match stored.load(self.home.crew.shop(), || self.home.note_headway()).await {
-                Err(TrainerError::Store(error)) if error.is_lost() => return Ok(None),
-                table => table?,
+            let table = if self.home.crew.workers().is_empty() {
+                match stored.load(self.home.crew.shop(), || self.home.note_headway()).await {
+                    Err(TrainerError::Store(error)) if error.is_lost() => return Ok(None),
+                    table => Some(Arc::new(table?)),
+                }
+            } else if order.pinned.is_some() && !self.discard_damaged_shards(&stored).await? {
+                // A worker that meets a damaged shard only ends the term. This is where the next one mends it.
+                return Ok(None);
+            } else {
+                None
             };
             let roster = self.roster(roster).await?;
             Ok::<_, TrainerError>(Some(Rows { roster, table, stored, records, profile }))

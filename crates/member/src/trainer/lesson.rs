@@ -6,7 +6,7 @@ use model::{Lesson, Retraining};
 use tonic::Status;
 
 use super::session::Session;
-use crate::error::TrainerError;
+use crate::{error::TrainerError, tables::vouch};
 
 impl Session {
     pub async fn retrain(
@@ -20,21 +20,22 @@ impl Session {
         let (material, nonce) = (self.material()?, wire::digest(&lesson.nonce)?);
         let rows = material.labelled.rows(&material.plan(self.charter())?.refit_positions());
         let labels = rows.len();
+        let table = self.training_table(rows.iter().max().map_or(0, |last| last.0 as usize + 1)).await?;
         let file = self.store().load(&folders::lesson(self.run), wire::digest(&lesson.digest)?).await?;
         let (home, layout, ended) = (self.home.clone(), self.layout.clone(), self.ended.clone());
         let towers = blocking(move || {
             let (lesson, training) = (Lesson::from_bytes(&layout, labels, &file)?, material.training());
-            let (customers, inputs) = (training.roster.stable_keys(&rows), training.table.inputs());
+            let (customers, inputs) = (training.roster.stable_keys(&rows), table.inputs());
             let mut retraining =
                 Retraining::new(&layout, lesson, customers, inputs, home.node.charter.seed, &home.secret);
             let rows_at = |positions: &[u32]| Vec::from_iter(positions.iter().map(|&at| rows[at as usize]));
-            while retraining.step(|positions, inputs| training.table.decode(&rows_at(positions), inputs)) {
+            while retraining.step(|positions, inputs| table.decode(&rows_at(positions), inputs)) {
                 if ended.is_cancelled() {
                     return Err(TrainerError::Superseded);
                 }
                 home.note_headway();
             }
-            material.vouch(retraining.towers())
+            vouch(&table, retraining.towers())
         });
         let towers = towers.await?;
         let unblinded = wire::bytes(Digest::of(&towers.to_bytes()));

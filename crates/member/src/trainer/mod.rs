@@ -4,6 +4,7 @@
 mod allowance;
 mod binning;
 mod check;
+pub(crate) mod embedding;
 mod grading;
 mod ingest;
 mod lesson;

@@ -14,7 +14,7 @@ use super::{
     seal_tasks::{Checking, Sealed, Sealing},
     session::{Material, Rows, Session},
 };
-use crate::{disclosure::View, error::TrainerError, signed, waiting};
+use crate::{disclosure::View, error::TrainerError, signed, tables::TableRef, waiting};
 
 /// For each worker, how many shards may be in hand or wait for an earlier one.
 const SHARDS_AHEAD: usize = 4;
@@ -54,8 +54,8 @@ impl Session {
             Ok((values, records, seal))
         };
         // Reading the table back mostly waits for the store, and embedding it needs only the processor.
-        let ((values, records, seal), ()) =
-            tokio::try_join!(sealing, self.discard_damaged_shards(&material))?;
+        let ((values, records, seal), _) =
+            tokio::try_join!(sealing, self.discard_damaged_shards(&material.current.stored))?;
         // The embedders need this charter to round the version's updates, whatever is amended later.
         self.store().save(&folders::sealed(self.run, "charter"), self.charter().to_toml().into()).await?;
         self.store().save(&seals(contents), statement(contents, &seal)).await?;
@@ -84,12 +84,14 @@ impl Session {
                 table: stored.part(Sealing::pieces(&rows)),
                 rows,
             };
-            if workers > 0 {
-                return crew.run(task).await;
+            match material.current.table.clone().filter(|_| workers == 0) {
+                // The table that is already loaded need not be checked against its digests again.
+                Some(table) => {
+                    let towers = towers.clone();
+                    blocking(move || task.with(&towers, &table, 0)).await
+                }
+                None => crew.run(task).await,
             }
-            // The table that is already loaded need not be checked against its digests again.
-            let (material, towers) = (material.clone(), towers.clone());
-            blocking(move || material.vouch(task.with(&towers, &material.current.table, 0)?)).await
         };
         let sealing = Vec::from_iter(shards.iter().cloned().map(seal));
         let mut outputs = stream::iter(sealing).buffered(2 + SHARDS_AHEAD * workers);
@@ -106,17 +108,19 @@ impl Session {
     }
 
     /// Reads the table's shards back from the store. One that is damaged is deleted, so that the next term misses it.
-    async fn discard_damaged_shards(&self, material: &Material) -> Result<(), TrainerError> {
-        let table = &material.current.stored;
+    /// Returns whether all were whole.
+    pub async fn discard_damaged_shards(&self, table: &TableRef) -> Result<bool, TrainerError> {
+        let mut is_whole = true;
         let checks = Vec::from_iter((0..table.shards.len()).map(|at| Checking(table.part(at..at + 1))));
         let mut checked = pin!(self.home.crew.run_all(checks));
         while let Some(lost) = checked.try_next().await? {
             self.home.note_headway();
             for shard in lost {
+                is_whole = false;
                 self.store().delete(&format!("{}/{shard}", table.folder)).await?;
             }
         }
-        Ok(())
+        Ok(is_whole)
     }
 
     /// Signs only a manifest that holds this member's own seal, and only one for each number.

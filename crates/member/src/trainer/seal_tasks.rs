@@ -5,12 +5,12 @@ use std::{ops::Range, sync::Arc};
 use bundle::{SealedShard, Sealer};
 use charter::{Digest, Row, RunId};
 use cluster::{
-    blocking, folders,
+    blocking,
     store::unless_lost,
     work::{Blob, Task, Workshop},
 };
 use data::{SHARD_ROWS, Table};
-use model::{Layout, Towers, alerts::Records};
+use model::{Towers, alerts::Records};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -49,9 +49,7 @@ impl Sealing {
         let rows = Vec::from_iter(self.rows.clone().map(|row| Row((row - first) as u32)));
         let embeddings = towers.embed(rows.len(), |range, inputs| table.decode(&rows[range], inputs));
         let records = Records::from_fn(rows.len(), |at| table.has_record(rows[at]));
-        if !table.is_intact() {
-            return Err(TrainerError::DiskWentBad);
-        }
+        tables::vouch(table, ())?;
         let (_, shard) =
             self.sealer.shard(self.rows.start, bytemuck::cast_slice(&self.customers.0), &embeddings);
         Ok(Sealed { embeddings: Blob(embeddings.into()), records: Blob(records.into_bytes().into()), shard })
@@ -64,16 +62,11 @@ impl Task for Sealing {
     type Error = TrainerError;
 
     async fn run(self, shop: Arc<Workshop>) -> Result<Sealed, TrainerError> {
-        let (node, (run, digest)) = (&shop.node, self.towers);
-        if node.charter.digest() != self.charter {
+        if shop.node.charter.digest() != self.charter {
             return Err(TrainerError::OtherContents);
         }
-        let load = async {
-            let file = shop.cache.store().load(&folders::sealed(run, "towers"), digest).await?;
-            let towers = Towers::from_bytes(&Layout::of(&node.charter), node.identity.peer().member, &file);
-            Ok::<_, TrainerError>(towers?)
-        };
-        let (towers, table) = tokio::try_join!(shop.keep(digest, load), self.table.load(&shop, || ()))?;
+        let (towers, table) =
+            tokio::try_join!(tables::towers(&shop, self.towers), self.table.load(&shop, || ()))?;
         blocking(move || self.with(&towers, &table, Self::pieces(&self.rows).start * SHARD_ROWS)).await
     }
 }

@@ -10,7 +10,7 @@ use cluster::{
     store::{Store, unless_lost},
 };
 use commit::Ingested;
-use data::{Labelled, Preprocessing, Profile, Roster, Table};
+use data::{Labelled, Preprocessing, Profile, Roster, SHARD_ROWS, Table};
 use model::{Layout, Plan, Schedule, TowerTraining, Towers};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -59,7 +59,8 @@ pub struct Material {
 /// One of the member's files, in the order of one of the bank's rosters.
 pub struct Rows {
     pub roster: Roster,
-    pub table: Table,
+    /// The trainer holds it only if it had no workers when the term began.
+    pub table: Option<Arc<Table>>,
     /// Where a task finds it.
     pub stored: TableRef,
     /// How many rows have a record.
@@ -73,23 +74,11 @@ impl Material {
         self.history.as_ref().unwrap_or(&self.current)
     }
 
-    /// The tables are read from the disk. Nothing made from them may leave this node, or be stored, until this has passed.
-    pub fn vouch<T>(&self, made: T) -> Result<T, TrainerError> {
-        let is_intact = self.current.table.is_intact() && self.training().table.is_intact();
-        if is_intact { Ok(made) } else { Err(TrainerError::DiskWentBad) }
-    }
-
     pub fn plan(&self, charter: &Charter) -> Result<Plan, TrainerError> {
         match self.labelled.count() {
             0 => Err(TrainerError::NoLabels),
             rows => Ok(Plan::new(charter, rows, self.epochs)),
         }
-    }
-}
-
-impl Rows {
-    pub fn embed(&self, towers: &Towers, rows: &[Row]) -> Vec<u8> {
-        towers.embed(rows.len(), |range, inputs| self.table.decode(&rows[range], inputs))
     }
 }
 
@@ -199,6 +188,16 @@ impl Session {
         Ok(learner)
     }
 
+    /// What training reads, as far as its first so many rows, for work that no worker does.
+    pub async fn training_table(&self, rows: usize) -> Result<Arc<Table>, TrainerError> {
+        let material = self.material()?;
+        if let Some(table) = &material.training().table {
+            return Ok(table.clone());
+        }
+        let stored = material.training().stored.part(0..rows.div_ceil(SHARD_ROWS));
+        Ok(stored.load(self.home.crew.shop(), || self.home.note_headway()).await?.into())
+    }
+
     pub async fn schedule(&self) -> Result<Schedule, TrainerError> {
         let (material, seed) = (self.material()?, self.charter().seed);
         let plan = material.plan(self.charter())?;
@@ -257,14 +256,9 @@ impl Session {
         epsilon: Epsilon,
     ) -> Result<(), TrainerError> {
         let material = self.material()?;
-        let sample = material.plan(self.charter())?.refit_positions();
-        let held = blocking(move || {
-            let (rows, table) = (material.labelled.rows(&sample), &material.training().table);
-            let held = rows.iter().filter(|&&row| table.has_record(row)).count();
-            material.vouch(labels as f64 * held as f64 / rows.len() as f64)
-        });
-        Ok(precision::keep(self.store(), towers, model::standard_error(held.await?, default_rate, epsilon))
-            .await?)
+        let sample = material.labelled.rows(&material.plan(self.charter())?.refit_positions());
+        let held = labels as f64 / sample.len() as f64 * self.embed(None, sample).await?.records as f64;
+        Ok(precision::keep(self.store(), towers, model::standard_error(held, default_rate, epsilon)).await?)
     }
 
     /// The frozen embedding of a customer of whom this member holds no record.
@@ -275,13 +269,13 @@ impl Session {
 
     /// The frozen embeddings of these rows of the history, or else of the refit's rows.
     pub async fn embeddings(&self, mut rows: Vec<Row>) -> Result<Bytes, TrainerError> {
-        let (material, (_, towers)) = (self.material()?, self.frozen()?);
+        let (material, towers) = (self.material()?, self.frozen()?);
         let history_rows = material.history.as_ref().map_or(0, |history| history.roster.len());
         if rows.is_empty() {
             rows = material.labelled.rows(&material.plan(self.charter())?.refit_positions());
         } else if !rows.is_sorted_by(|a, b| a < b) || rows.iter().any(|row| row.0 as usize >= history_rows) {
             return Err(Status::invalid_argument("the rows must be the history's, in rising order").into());
         }
-        blocking(move || material.vouch(material.training().embed(&towers, &rows).into())).await
+        Ok(self.embed(Some(towers), rows).await?.values.0)
     }
 }

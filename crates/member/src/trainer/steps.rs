@@ -6,6 +6,7 @@ use bytes::Bytes;
 use charter::{Digest, Step};
 use cluster::{on_own_thread, wire};
 use commit::training::{Course, Rows, TrainableTowers, Trainer, TrainerAction, UNCOMMITTED_GROUPS, Widths};
+use data::Table;
 use futures::{FutureExt, StreamExt, stream};
 use model::{Schedule, TowerTraining};
 use parking_lot::Mutex;
@@ -22,7 +23,7 @@ use super::{
     session::{Material, Session},
     shares::{LostWorker, Shares},
 };
-use crate::error::TrainerError;
+use crate::{error::TrainerError, tables::vouch};
 
 const REPEAT_AFTER: Duration = Duration::from_millis(500);
 
@@ -43,10 +44,15 @@ pub async fn train(
         session.in_turn(async { Ok((session.learner(from).await?, session.schedule().await?)) }).await?;
     session.in_turn(session.deal_rows()).await?;
     let (shares, failure) = (mem::take(&mut *session.shares.lock()), Failure::default());
+    let own_table = match shares.is_empty() {
+        true => Some(session.in_turn(session.training_table(material.training().roster.len())).await?),
+        false => None,
+    };
     let towers = MemberTowers {
         learner,
         schedule,
         batch_rows: plan.batch_rows,
+        own_table,
         shares,
         failure: failure.clone(),
         material,
@@ -73,11 +79,11 @@ async fn drive(
     mut inbox: Streaming<wire::ToTrainer>,
     outbox: mpsc::Sender<wire::FromTrainer>,
 ) -> Result<(), TrainerError> {
-    let (checkpoints, material) = (session.checkpoints(), session.material()?);
+    let checkpoints = session.checkpoints();
     let mut storing = JoinSet::new();
     loop {
         failure.check()?;
-        for action in material.vouch(actions)? {
+        for action in actions {
             match action {
                 // A full queue loses the message, as a network might. It will be repeated.
                 TrainerAction::Send(message) => drop(outbox.try_send(message.into())),
@@ -133,6 +139,8 @@ struct MemberTowers {
     learner: TowerTraining,
     schedule: Schedule,
     batch_rows: usize,
+    /// Only if no worker holds the rows.
+    own_table: Option<Arc<Table>>,
     shares: Shares,
     failure: Failure,
     material: Arc<Material>,
@@ -145,8 +153,11 @@ impl TrainableTowers for MemberTowers {
         let rows = self.material.labelled.rows(&self.schedule.positions(step));
         let training = self.material.training();
         let customers = training.roster.stable_keys(&rows);
-        let embeddings = if self.shares.is_empty() {
-            self.learner.forward(&customers, |range, inputs| training.table.decode(&rows[range], inputs))
+        let embeddings = if let Some(table) = &self.own_table {
+            let embeddings =
+                self.learner.forward(&customers, |range, inputs| table.decode(&rows[range], inputs));
+            *self.failure.0.lock() = vouch(table, ()).err();
+            embeddings
         } else {
             let width = self.session.layout.embedding_bytes(self.session.member());
             let gathered = self.shares.forward(&mut self.learner, (&rows, customers), width);
@@ -156,7 +167,7 @@ impl TrainableTowers for MemberTowers {
     }
 
     fn backward(&mut self, gradients: &[u8]) {
-        if self.shares.is_empty() {
+        if self.own_table.is_some() {
             self.learner.backward(gradients);
         } else {
             self.failure.wait(&self.session, self.shares.backward(&mut self.learner, gradients));

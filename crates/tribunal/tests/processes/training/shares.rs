@@ -8,7 +8,7 @@ use local::LocalNode;
 use rustix::process::Signal;
 use tokio::time::sleep;
 
-use super::{trap::Trap, trial::*};
+use super::{damage::corrupt, trap::Trap, trial::*};
 use crate::support::*;
 
 /// Three members with one trainer each, which has heard from all of its workers.
@@ -60,6 +60,8 @@ async fn eight_workers_become_three_then_one_and_come_back_on_empty_disks_with_m
     trial.crash(&["worker", "trainer", "coordinator"]).await;
     assert_eq!(newest(&trial, "telecom", "towers"), Some(60));
     trial.nodes("worker").iter().for_each(|worker| fs::remove_dir_all(&worker.data_dir).unwrap());
+    // With no copy left, the table has to be made from the file again.
+    corrupt(&trial.store("telecom").join("sealed/1/table"));
     trial.set(Trap::Embeddings(80));
     trial.revive(&["worker", "trainer"]).await;
     until_it_has(&trainer, 8).await;
