@@ -1,6 +1,6 @@
 """A bundle's size, and the memory of those who read it, at several sizes of the roster.
 
-    python3 bench/bundle.py target/release/tribunal 1000000 4000000
+    python3 bench/bundle.py target/release/tribunal 2000000 8000000
 
 It needs Linux and no packages. For each size it trains a small model, restarts a gateway on an empty disk, and then
 rolls out a version under load. Memory is the peak of what the system cannot take back, so mapped files are left out.
@@ -19,6 +19,8 @@ from pathlib import Path
 
 RATE, SECONDS = 2000, 20
 program = sys.argv[1]
+# A command holds a few groups of rows for each thread, which on a large machine would hide how its memory grows.
+os.environ.setdefault("RAYON_NUM_THREADS", "4")
 
 
 def start(*arguments: object) -> subprocess.Popen[str]:
@@ -81,6 +83,7 @@ def measure(folder: Path, customers: int) -> dict[str, float]:
         "on_time": round(on_time / len(loads), 5),
         "check_mb": run("check", *at, report),
         "score_all_mb": run("score", *at, "--all", "--out", folder / "book.parquet"),
+        "contributions_mb": run("contributions", *at, "--member", "telecom", "--out", folder / "book.parquet"),
     }
 
 

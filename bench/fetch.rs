@@ -4,6 +4,7 @@
 //!
 //! The seals are those of five members on the panels, with random values. The store is a folder, or three S3 servers on
 //! this machine, with TLS. The yardstick gets the same objects, 16 at a time, and neither checks nor keeps them.
+//! A load gives way to other threads, so on a busy machine run this under `nice`, which puts the yardstick on a par.
 
 use std::{env, hint::black_box, time::Instant};
 
@@ -34,9 +35,9 @@ async fn main() -> Result<()> {
     let manifest = seal(&store, customers).await?;
     let names = store.list("sealed").await?;
 
-    println!("store_MB/s empty_disk_MB/s share");
+    println!("store_MB/s empty_disk_MB/s share core_seconds_a_GB");
     for round in 0..ROUNDS {
-        let began = Instant::now();
+        let (store, began) = (Store::open(&config)?, Instant::now());
         let get = |name: &String| {
             let (store, name) = (store.clone(), name.clone());
             async { tokio::spawn(async move { store.get(&name).await }).await?.context("the store failed") }
@@ -47,16 +48,26 @@ async fn main() -> Result<()> {
 
         let disk = tempfile::tempdir_in(&dir)?;
         let (cache, began) = (Cache::open(disk.path(), Store::open(&config)?)?.resident(), Instant::now());
+        let used = core_seconds()?;
         let load = |at| SealedRows::load(&cache, &manifest, Subject::Embeddings(MemberId(at)), WIDTH);
         let seals = try_join_all((0..LEVELS.len() as u8).map(load)).await?;
         let rate = bytes as f64 / 1e6 / began.elapsed().as_secs_f64();
-        println!("{limit:.0} {rate:.0} {:.0}%", 100.0 * rate / limit);
+        println!(
+            "{limit:.0} {rate:.0} {:.0}% {:.2}",
+            100.0 * rate / limit,
+            (core_seconds()? - used) * 1e9 / bytes as f64
+        );
         if round + 1 == ROUNDS {
             println!("{:.2} bytes a customer", bytes as f64 / f64::from(customers));
             println!("ns to read a row: plain {:.1}, packed {:.1}", read(&seals[0]), read(&seals[1]));
         }
     }
     Ok(())
+}
+
+fn core_seconds() -> Result<f64> {
+    let stat = std::fs::read_to_string("/proc/self/stat")?;
+    Ok(stat.split(' ').skip(13).take(2).filter_map(|ticks| ticks.parse::<f64>().ok()).sum::<f64>() / 100.0)
 }
 
 async fn seal(store: &Store, customers: u32) -> Result<Manifest> {
@@ -88,7 +99,7 @@ fn read(seal: &SealedRows) -> f64 {
     let (rows, mut value, began) = (seal.shape()[0] as u64, [0; WIDTH], Instant::now());
     for nth in 0..READS {
         let row = (u64::from((nth % 2048).wrapping_mul(2_654_435_761)) * rows) >> 32;
-        seal.read(Row(row as u32), black_box(&mut value[..]));
+        seal.read(seal.place(Row(row as u32)).expect("it is on the roster"), black_box(&mut value[..]));
     }
     began.elapsed().as_secs_f64() * 1e9 / f64::from(READS)
 }

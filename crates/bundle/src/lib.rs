@@ -31,7 +31,7 @@ pub use self::{
     overlay::{Inputs, Overlay, Positions, Snapshot},
     packed::{pack, unpack},
     receipt::{NoReceipt, Proven, Receipt, Unproven},
-    rows::SealedRows,
+    rows::{Place, SealedRows},
     seal::{SealedShard, Sealer, Subject},
 };
 
@@ -141,7 +141,7 @@ impl Bundle {
         let (roster, alerts, members) =
             tokio::try_join!(source.cut(&folder, contents.roster).err_into(), alerts, members)?;
         let roster = cluster::blocking(|| Roster::from_bytes(roster.file)).await?;
-        if roster.len() != manifest.customers as usize {
+        if roster.len() != manifest.customers as usize || !members.iter().all(|it| it.is_cut_like(&alerts)) {
             return Err(BundleError::Misshapen("seals"));
         }
 

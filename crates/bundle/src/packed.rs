@@ -73,17 +73,23 @@ impl Packed {
     /// Fills `values` with those from `first` on.
     #[inline]
     pub fn read(&self, first: usize, values: &mut [u8]) {
-        if self.bits == 8 {
-            return values.copy_from_slice(&self.codes[first..][..values.len()]);
+        match self.bits {
+            8 => values.copy_from_slice(&self.codes[first..][..values.len()]),
+            // The usual case, compiled with its shifts known.
+            4 => self.decode(4, first, values),
+            bits => self.decode(bits, first, values),
         }
-        let mask = ((1 << self.bits) - 1) % self.palette.len();
+    }
+
+    #[inline(always)]
+    fn decode(&self, bits: usize, first: usize, values: &mut [u8]) {
+        let mask = ((1 << bits) - 1) % self.palette.len();
         for (nth, group) in values.chunks_mut(CODES_PER_WORD).enumerate() {
-            let bit = (first + nth * CODES_PER_WORD) * self.bits;
+            let bit = (first + nth * CODES_PER_WORD) * bits;
             let word = self.codes[bit / 8..].first_chunk().expect("the codes are padded");
-            let mut word = u64::from_le_bytes(*word) >> (bit % 8);
-            for value in group {
-                *value = self.palette[word as usize & mask];
-                word >>= self.bits;
+            let word = u64::from_le_bytes(*word) >> (bit % 8);
+            for (at, value) in (0..CODES_PER_WORD).zip(group) {
+                *value = self.palette[(word >> (at * bits)) as usize & mask];
             }
         }
     }

@@ -19,10 +19,17 @@ pub struct SealedRows {
     /// The first row of each shard, and then the number of rows.
     starts: Vec<usize>,
     shards: Vec<Packed>,
-    /// Shards for each row, in units of 2^-32.
+    /// Shards for each row, in units of 2^-40.
     density: u64,
     /// It is made for the first receipt, so serving never pays for it.
     pub(crate) prover: OnceLock<Prover>,
+}
+
+/// A row's shard, and its place in that. All of a bundle's seals are cut alike, so it is found once for all of them.
+#[derive(Clone, Copy)]
+pub struct Place {
+    shard: u32,
+    row: u32,
 }
 
 impl SealedRows {
@@ -70,7 +77,7 @@ impl SealedRows {
             rows += height;
             starts.push(rows);
         }
-        let density = ((shards.len() as u64) << 32).checked_div(rows as u64)?;
+        let density = ((shards.len() as u64) << 40).checked_div(rows as u64)?;
         let shards = shards.into_iter().map(|(_, shard)| shard).collect();
         Some(Self { header, starts, shards, density, prover: OnceLock::new() })
     }
@@ -83,7 +90,7 @@ impl SealedRows {
     /// Row by row.
     ///
     /// # Panics
-    /// If there are not so many rows, as do the methods below.
+    /// If there are not so many rows.
     pub fn values(&self, rows: Range<usize>) -> Vec<u8> {
         let width = self.header.width;
         let (mut values, mut row) = (vec![0; rows.len() * width], rows.start);
@@ -99,28 +106,31 @@ impl SealedRows {
 
     /// `value` must have the width of a row.
     #[inline]
-    pub fn read(&self, row: Row, value: &mut [u8]) {
-        let (shard, at) = self.place(row);
-        shard.read(at, value);
+    pub fn read(&self, at: Place, value: &mut [u8]) {
+        self.shards[at.shard as usize].read(at.row as usize * self.header.width, value);
     }
 
     /// Brings a row into the processor's cache.
     #[inline]
-    pub(crate) fn touch(&self, row: Row) -> u8 {
-        let (shard, at) = self.place(row);
-        shard.touch(at)
+    pub(crate) fn touch(&self, at: Place) -> u8 {
+        self.shards[at.shard as usize].touch(at.row as usize * self.header.width)
     }
 
+    /// `None` for a row beyond the roster.
     #[inline]
-    fn place(&self, Row(row): Row) -> (&Packed, usize) {
-        let shard = self.shard_of(row as usize);
-        (&self.shards[shard], (row as usize - self.starts[shard]) * self.header.width)
+    pub fn place(&self, Row(row): Row) -> Option<Place> {
+        let shard = ((row as usize) < self.shape()[0]).then(|| self.shard_of(row as usize))?;
+        Some(Place { shard: shard as u32, row: row - self.starts[shard] as u32 })
+    }
+
+    pub(crate) fn is_cut_like(&self, other: &Self) -> bool {
+        self.starts == other.starts
     }
 
     /// Shards are of nearly one size, so the first guess is seldom wrong.
     #[inline]
     fn shard_of(&self, row: usize) -> usize {
-        let guess = ((row as u64 * self.density) >> 32) as usize;
+        let guess = ((row as u64 * self.density) >> 40) as usize;
         if (self.starts[guess]..self.starts[guess + 1]).contains(&row) {
             guess
         } else {

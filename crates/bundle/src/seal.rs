@@ -386,7 +386,7 @@ mod tests {
             assert_eq!(sealed.values(3..rows), values[21..]);
             for (row, expected) in (0..).zip(values.chunks(7)) {
                 let mut value = [0; 7];
-                sealed.read(Row(row), &mut value);
+                sealed.read(sealed.place(Row(row)).unwrap(), &mut value);
                 assert_eq!(value, expected);
             }
         }

@@ -24,7 +24,7 @@ use parking_lot::RwLock;
 
 use super::cells::{Cells, Column};
 use crate::{
-    Bundle, Subject,
+    Bundle, Place, Subject,
     changes::{Change, TABLE, is_withheld},
     entries::Entry,
 };
@@ -124,8 +124,9 @@ impl Snapshot {
     /// stage brings in what [`Self::write_inputs`] will read.
     pub fn rows_of(&self, keys: &[CustomerKey]) -> Vec<Option<Row>> {
         let mut rows = self.bundle.roster.rows_of_keys(keys);
+        let places = Vec::from_iter(rows.iter().flatten().filter_map(|&row| self.bundle.alerts.place(row)));
         for table in self.bundle.members.iter().chain([&self.bundle.alerts]) {
-            black_box(rows.iter().flatten().fold(0, |all, &row| all ^ table.touch(row)));
+            black_box(places.iter().fold(0, |all, &at| all ^ table.touch(at)));
         }
         black_box(rows.iter().flatten().fold(false, |all, &row| all ^ self.changes.cells.may_have(row)));
         for (row, key) in rows.iter_mut().zip(keys) {
@@ -185,8 +186,9 @@ impl Snapshot {
         positions: &mut [Option<u64>],
     ) -> (Alerts, MemberSet) {
         let (members, places) = (&self.bundle.members, &self.changes.places);
-        let mut alerts = self.sealed_alerts(row).unwrap_or(Alerts { no_record: true, ..Alerts::default() });
-        let is_sealed = (row.0 as usize) < self.bundle.roster.len();
+        let sealed = self.bundle.alerts.place(row);
+        let mut alerts =
+            sealed.map_or(Alerts { no_record: true, ..Alerts::default() }, |at| self.sealed_alerts(at));
         let mut is_changed = [false; MAX_MEMBERS];
         self.changes.cells.read(row, self.revision, |column, _, value| match column {
             ERASED => {}
@@ -200,8 +202,10 @@ impl Snapshot {
         let mut awaited = MemberSet::EMPTY;
         for (at, place) in places.iter().enumerate() {
             let contribution = &mut contributions[place.clone()];
-            if is_sealed && !is_changed[at] {
-                members[at].read(row, contribution);
+            if let Some(sealed) = sealed
+                && !is_changed[at]
+            {
+                members[at].read(sealed, contribution);
                 positions[at] = TABLE;
             } else if !is_changed[at] || is_withheld(contribution) {
                 contribution.fill(0);
@@ -232,12 +236,10 @@ impl Snapshot {
         self.newest((row, subject.member().map_or(ALERTS, |member| member.0)), |revision, _| revision)
     }
 
-    fn sealed_alerts(&self, row: Row) -> Option<Alerts> {
-        ((row.0 as usize) < self.bundle.roster.len()).then(|| {
-            let value = &mut [0; size_of::<u64>()][..self.bundle.alerts.shape()[1]];
-            self.bundle.alerts.read(row, value);
-            Alerts::from_bytes(value)
-        })
+    fn sealed_alerts(&self, at: Place) -> Alerts {
+        let value = &mut [0; size_of::<u64>()][..self.bundle.alerts.shape()[1]];
+        self.bundle.alerts.read(at, value);
+        Alerts::from_bytes(value)
     }
 
     fn row_of_key(&self, key: CustomerKey) -> Option<Row> {
@@ -364,8 +366,8 @@ impl Writer {
         // Most changes leave a customer's alerts as they were, and those take no room.
         for Change { row, embedding: value, .. } in alerts.iter().flat_map(|alerts| alerts.iter()) {
             let value = &value[..bundle.layout.alert_bytes()];
-            let before =
-                next.newest((row, ALERTS), |_, value| Alerts::from_bytes(value)).or(next.sealed_alerts(row));
+            let sealed = bundle.alerts.place(row).map(|at| next.sealed_alerts(at));
+            let before = next.newest((row, ALERTS), |_, value| Alerts::from_bytes(value)).or(sealed);
             if before != Some(Alerts::from_bytes(value)) {
                 write((row, ALERTS), value);
             }

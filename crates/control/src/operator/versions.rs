@@ -29,9 +29,32 @@ pub struct Contributions {
     /// The one that the version was made under.
     pub charter: Charter,
     pub member: MemberId,
-    pub customers: CustomerList,
-    /// For each of those customers in turn.
-    pub embeddings: Vec<u8>,
+    sealed: (CustomerList, SealedRows),
+    /// The embeddings that updates have put in place of the sealed ones.
+    changed: HashMap<Row, Box<[u8]>>,
+    known: Customers,
+    /// Whom the served version knows, if this one is older.
+    known_now: Option<Customers>,
+}
+
+impl Contributions {
+    /// Each customer with their embedding. It is zeros until the member has answered for an added customer.
+    pub fn iter(&self) -> impl Iterator<Item = (CustomerId, Box<[u8]>)> {
+        let (list, seal) = &self.sealed;
+        let sealed = |row| {
+            let mut embedding = vec![0; seal.shape()[1]];
+            seal.place(row).inspect(|&at| seal.read(at, &mut embedding));
+            embedding.into()
+        };
+        self.known
+            .iter(list)
+            .filter(|(_, customer)| {
+                self.known_now.as_ref().is_none_or(|now| now.row(&customer.key()).is_some())
+            })
+            .map(move |(row, customer)| {
+                (customer, self.changed.get(&row).cloned().unwrap_or_else(|| sealed(row)))
+            })
+    }
 }
 
 /// Whom a version knows, after its additions and erasures.
@@ -90,13 +113,32 @@ impl Operator {
 
     /// The IDs that the served version knows: its roster's by row, and then those that were added.
     pub async fn customers(&self) -> anyhow::Result<CustomerList> {
+        Ok(match self.listed().await? {
+            (sealed, None) => sealed,
+            (sealed, Some(known)) => known.iter(&sealed).map(|(_, customer)| customer).collect(),
+        })
+    }
+
+    /// The same one by one, with no list of them all in memory.
+    pub async fn with_customers<T>(
+        &self,
+        read: impl FnOnce(&mut dyn Iterator<Item = CustomerId>) -> T,
+    ) -> anyhow::Result<T> {
+        Ok(match self.listed().await? {
+            (sealed, None) => read(&mut sealed.iter()),
+            (sealed, Some(known)) => read(&mut known.iter(&sealed).map(|(_, customer)| customer)),
+        })
+    }
+
+    /// The served roster's IDs, and what has changed since, if any customer has been added or erased.
+    async fn listed(&self) -> anyhow::Result<(CustomerList, Option<Customers>)> {
         let served = self.kept(None).await?;
         let sealed = self.customers_of(&served.manifest.contents).await?;
         let cursors = self.head().await?.summary.cursors.remove(&served.version).unwrap_or_default();
         if cursors.iter().all(|cursor| cursor.roster_changes == 0) {
-            return Ok(sealed);
+            return Ok((sealed, None));
         }
-        Ok(self.replay(&served, |_, _| ()).await?.iter(&sealed).map(|(_, customer)| customer).collect())
+        Ok((sealed, Some(self.replay(&served, |_, _| ()).await?)))
     }
 
     /// Of a kept version, or of the served one. A customer who has been erased since is left out of either.
@@ -111,32 +153,30 @@ impl Operator {
         let width = Layout::of(&charter).embedding_bytes(member);
         let seal =
             SealedRows::load(&self.store, &publication.manifest, Subject::Embeddings(member), width).await?;
-        let [rows, _] = seal.shape();
-        let mut values = seal.values(0..rows);
+        let mut changed = HashMap::new();
         let update = |author, changes: &Changes| {
-            let added = changes.roster_changes.iter().filter(|it| matches!(it, RosterChange::Added(..)));
-            values.resize(values.len() + added.count() * width, 0);
             for change in changes.iter().filter(|_| author == member) {
-                let place = &mut values[change.row.0 as usize * width..][..width];
-                if change.restores_the_seal() && (change.row.0 as usize) < rows {
-                    seal.read(change.row, place);
-                } else {
-                    place.copy_from_slice(change.embedding);
-                }
+                match seal.place(change.row).filter(|_| change.restores_the_seal()) {
+                    Some(_) => changed.remove(&change.row),
+                    None => changed.insert(change.row, change.embedding.into()),
+                };
             }
         };
         let known = self.replay(&publication, update).await?;
         let known_now =
             if version < served.version { Some(self.replay(&served, |_, _| ()).await?) } else { None };
 
-        let (sealed, mut embeddings) = (self.customers_of(&publication.manifest.contents).await?, Vec::new());
-        let customers = known
-            .iter(&sealed)
-            .filter(|(_, customer)| known_now.as_ref().is_none_or(|now| now.row(&customer.key()).is_some()))
-            .inspect(|(row, _)| embeddings.extend(&values[row.0 as usize * width..][..width]))
-            .map(|(_, customer)| customer)
-            .collect();
-        Ok(Contributions { version, revision: known.revision, charter, member, customers, embeddings })
+        let sealed = (self.customers_of(&publication.manifest.contents).await?, seal);
+        Ok(Contributions {
+            version,
+            revision: known.revision,
+            charter,
+            member,
+            sealed,
+            changed,
+            known,
+            known_now,
+        })
     }
 
     /// Reads a version's updates without loading its bundle, and shows each member's changes in order.

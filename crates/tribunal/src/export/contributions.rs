@@ -4,7 +4,7 @@ use std::{fs::File, path::PathBuf, sync::Arc};
 
 use anyhow::Context;
 use arrow_array::{ArrayRef, Float32Array, RecordBatch, StringArray};
-use charter::{Row, Version};
+use charter::{CustomerId, Version};
 use clap::Args;
 use cluster::files::Readers;
 use control::operator::Contributions as Held;
@@ -34,8 +34,8 @@ impl Contributions {
     pub async fn run(self) -> anyhow::Result<()> {
         let operator = self.cluster.operator()?;
         let held = operator.contributions(self.version, &self.member).await?;
-        write_whole(&self.out, Readers::Owner, async |file| write(&held, file)).await?;
-        let (customers, version, revision) = (held.customers.len(), held.version, held.revision);
+        let customers = write_whole(&self.out, Readers::Owner, async |file| write(&held, file)).await?;
+        let (version, revision) = (held.version, held.revision);
         eprintln!(
             "wrote {}'s values for the {customers} customers of version {version}, at revision {revision}, to {}",
             self.member,
@@ -45,23 +45,22 @@ impl Contributions {
     }
 }
 
-fn write(held: &Held, file: &File) -> anyhow::Result<()> {
+/// Returns how many customers it has written.
+fn write(held: &Held, file: &File) -> anyhow::Result<i64> {
     let names = value_names(held);
-    let batch = |rows: std::ops::Range<usize>| {
-        let rows = || rows.clone().map(|row| Row(row as u32));
-        let ids = StringArray::from_iter_values(rows().map(|row| held.customers.customer(row).to_string()));
+    let batch = |rows: &[(CustomerId, Box<[u8]>)]| {
+        let ids = StringArray::from_iter_values(rows.iter().map(|(customer, _)| customer.as_str()));
         let values = names.iter().enumerate().map(|(at, name)| {
-            let values =
-                rows().map(|row| decode_embedding(held.embeddings[row.0 as usize * names.len() + at]));
+            let values = rows.iter().map(|(_, embedding)| decode_embedding(embedding[at]));
             (name.as_str(), Arc::new(Float32Array::from_iter_values(values)) as ArrayRef)
         });
         RecordBatch::try_from_iter([("customer_id", Arc::new(ids) as ArrayRef)].into_iter().chain(values))
     };
-    let (rows, mut writer) = (held.customers.len(), ArrowWriter::try_new(file, batch(0..0)?.schema(), None)?);
-    for first in (0..rows).step_by(BATCH_ROWS) {
-        writer.write(&batch(first..rows.min(first + BATCH_ROWS))?)?;
+    let (mut all, mut writer) = (held.iter(), ArrowWriter::try_new(file, batch(&[])?.schema(), None)?);
+    while let rows @ [_, ..] = &Vec::from_iter(all.by_ref().take(BATCH_ROWS))[..] {
+        writer.write(&batch(rows)?)?;
     }
-    writer.close().map(drop).context("cannot finish the file")
+    Ok(writer.close().context("cannot finish the file")?.file_metadata().num_rows())
 }
 
 /// Each value is named after the members of its panel, and numbered if a tower sends several.

@@ -17,9 +17,7 @@ pub struct Customers {
 
 impl Customers {
     pub async fn run(self) -> anyhow::Result<()> {
-        for customer in self.cluster.operator()?.customers().await?.iter().take(self.count) {
-            writeln!(std::io::stdout(), "{customer}")?;
-        }
-        Ok(())
+        let print = |customer| writeln!(std::io::stdout(), "{customer}");
+        Ok(self.cluster.operator()?.with_customers(|all| all.take(self.count).try_for_each(print)).await??)
     }
 }

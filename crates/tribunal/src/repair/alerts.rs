@@ -48,8 +48,9 @@ impl ClearAlerts {
             let roster = operator.roster().await?;
             let mut unknown = Vec::from_iter(customers.iter().filter(|&&it| roster.row(it).is_none()));
             if !unknown.is_empty() {
-                let known = operator.customers().await?;
-                known.iter().for_each(|known| unknown.retain(|&&it| it != known));
+                operator
+                    .with_customers(|all| all.for_each(|known| unknown.retain(|&&it| it != known)))
+                    .await?;
             }
             if let Some(customer) = unknown.first() {
                 bail!("the served version has no customer {customer}, so nothing was cleared; check the ID");

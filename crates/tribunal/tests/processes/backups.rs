@@ -3,6 +3,7 @@
 use std::fs;
 
 use client::Status;
+use cluster::store::{Store, StoreConfig};
 use local::Records;
 use serde_json::Value;
 
@@ -31,6 +32,16 @@ async fn backups_of_running_stores_bring_back_a_consortium_that_has_lost_everyth
         assert_eq!(saved["copied"] == saved["objects"], member != "bank", "{saved}");
     }
     let before = it.answers().await;
+
+    let manifest = it.operator().record().await.unwrap().serving.active.unwrap().manifest;
+    let (store, folder) = (it.cluster.store("bank"), bundle::folder(manifest.contents.run));
+    let pieces = Store::open(&StoreConfig::folder(&store)).unwrap().pieces(&folder, manifest.alerts).await;
+    let shard = format!("{folder}/{}", pieces.unwrap()[1]);
+    fs::remove_file(store.join(&shard)).unwrap();
+    eventually("the doctor misses a shard", async || {
+        String::from_utf8_lossy(&it.command(&["doctor"]).await.stdout).contains(&shard)
+    })
+    .await;
 
     it.kill("").await;
     for folder in ["stores", "disks"] {

@@ -54,7 +54,7 @@ impl Graded {
     pub async fn withstand(&mut self, hijack: &Hijack, rig: &Rig) -> Result<f64> {
         let extracted = hijack.run(rig).await?;
         let held = rig.operator.contributions(None, rig.operator.charter.name(self.member)).await?;
-        let embeddings = held.embeddings.chunks(held.embeddings.len() / held.customers.len());
+        let embeddings = held.iter().map(|(_, embedding)| embedding);
         self.sealed.iter_mut().zip(embeddings).for_each(|(sealed, embedding)| sealed.extend(embedding));
         Ok(extracted)
     }

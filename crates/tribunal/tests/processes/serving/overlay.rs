@@ -348,7 +348,7 @@ async fn a_row_that_goes_back_to_its_seal_is_scored_proved_and_exported_as_seale
     let liar = Liar::stand_before(&mut scene.cluster, "telecom-embedder-0").await.unwrap();
     scene.settle(BOTH).await;
     let (customers, desk) = (scene.customers(), Desk::new(&scene));
-    let held = async || scene.operator.contributions(None, "telecom").await.unwrap().embeddings;
+    let held = async || Vec::from_iter(scene.operator.contributions(None, "telecom").await.unwrap().iter());
     let scores = async || -> Vec<_> {
         desk.gateways[0]
             .score_all(&customers[..200], true)

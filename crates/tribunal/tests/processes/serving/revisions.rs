@@ -95,11 +95,9 @@ async fn receipts_the_log_the_checker_and_reasons_all_follow_an_answers_revision
 
     let now = scene.operator.head().await.unwrap().revision.0;
     let held = scene.operator.contributions(None, "payroll").await.unwrap();
-    let values = |customer| {
-        held.customers.iter().zip(held.embeddings.chunks(7)).find(|it| it.0 == customer).map(|it| it.1)
-    };
+    let values = |customer| held.iter().find(|it| it.0 == customer).map(|it| it.1);
     assert!(values(risky).is_some() && values(erased).is_none());
-    assert_eq!([values(changed), values(added)], [values(risky); 2]);
+    assert_eq!([values(changed), values(added)], [values(risky), values(risky)]);
     let listed = success(scene.command(&["export", "customers", "--count", "10000"]).await);
     assert!(listed.contains(added.as_str()) && !listed.contains(erased.as_str()));
 
@@ -146,7 +144,7 @@ async fn receipts_prove_only_their_own_customer(scene: &Scene, own: [CustomerId;
     // The bank's own values are not rounded, so they tell one customer from another.
     let held = scene.operator.contributions(None, "bank").await.unwrap();
     let hex = |bytes: &[u8]| bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>();
-    let values: Vec<_> = held.customers.iter().zip(held.embeddings.chunks(7).map(hex)).collect();
+    let values: Vec<_> = held.iter().map(|(customer, values)| (customer, hex(&values))).collect();
     let own_values = &values.iter().find(|(customer, _)| *customer == own[0]).unwrap().1;
     assert!(receipts.contains(own_values));
     for (customer, theirs) in values.iter().filter(|(customer, _)| !own.contains(customer)) {
