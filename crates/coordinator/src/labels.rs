@@ -9,7 +9,7 @@ use cluster::{
     blocking,
     cache::Cache,
     folders,
-    shards::{Cut, Source},
+    shards::{Cut, Source, Spool},
     tables::watched,
 };
 use commit::{Draw, Inputs, Job, Record, Run};
@@ -113,9 +113,9 @@ pub async fn export(leader: &Arc<Leader>, run: &Run) -> Result<Digest, RunError>
     let file = blocking(move || {
         let (Pinned { labelled, labels, .. }, (_, customers)) = (&pinned, pinned.training());
         let positions = Vec::from_iter(0..labelled.count() as u32);
-        customers.to_labels_file(&labelled.rows(&positions), &labels.noisy(&positions))
+        Cut::anywhere(customers.to_labels_file(&labelled.rows(&positions), &labels.noisy(&positions)))
     });
-    Ok(leader.hub.store().save(&folders::exported_labels(run.id), file.await).await?)
+    Ok(file.await.save(leader.hub.store(), &folders::exported_labels(run.id)).await?)
 }
 
 async fn load(cache: &Cache, run: RunId, inputs: &Inputs) -> Result<Pinned, RunError> {
@@ -176,10 +176,16 @@ struct Book {
 }
 
 impl Book {
-    fn of(customers: CustomerList, bank_secret: &Secret) -> Result<Self, data::DataError> {
+    /// It blocks. Each file goes to the disk before the next is made, so that memory never holds two.
+    fn of(customers: CustomerList, bank_secret: &Secret, cache: &Cache) -> Result<Self, RunError> {
+        let spill = |file| Handle::current().block_on(Spool::spill(cache, file));
+        let file = spill(customers.to_bytes())?;
+        drop(customers);
+        let customers = CustomerList::from_bytes(file)?;
         let shards = customers.shards(Sharding::of(customers.len()));
         let list = Cut::new(customers.to_bytes(), &shards, |rows| customers.bytes_of(rows));
-        let roster = Roster::of_stored(&customers, list.digest, bank_secret)?;
+        let roster = Roster::of_stored(&customers, list.digest, bank_secret)?.to_bytes();
+        let roster = Roster::from_bytes(spill(roster)?)?;
         let files = [Cut::even(roster.to_bytes(), &shards, Fingerprint::BYTES), list];
         Ok(Self { roster, customers, files })
     }
@@ -212,22 +218,22 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
     let log = MembersLog::once_refilled(hub.store(), &bank, hub.node.own_key(), &served)
         .await
         .map_err(RunError::Erasures)?;
-    let runtime = Handle::current();
+    let (runtime, cache) = (Handle::current(), hub.cache.clone());
     let read = move || {
         let history = watched::history_in(&data)?;
         let table = watched::find(&data, &bank)?;
         let digest = table.digest()?;
         let contains = runtime.block_on(tables::expect(&log, table.stated_position()?, digest));
         let erased = contains.and_then(|contains| Ok(log.erased(&contains)?)).map_err(RunError::Erasures)?;
-        let current = history
-            .as_ref()
-            .map(|_| Book::of(table.customers()?.without(&erased.gone, &mut Vec::<()>::new()), &secret));
+        let current = history.as_ref().map(|_| {
+            Book::of(table.customers()?.without(&erased.gone, &mut Vec::<()>::new()), &secret, &cache)
+        });
         let current = current.transpose()?;
         let history = history.map(|folder| watched::find(&folder, &bank)).transpose()?;
         let sources = data::digest_of_both((&table, digest), history.as_ref())?;
         let source = history.unwrap_or(table);
         let (customers, mut outcomes) = source.labels()?;
-        let book = Book::of(customers.without(&erased.gone, &mut outcomes), &secret)?;
+        let book = Book::of(customers.without(&erased.gone, &mut outcomes), &secret, &cache)?;
         let loan_terms = LoanTerms::read(&source, &fields, &book.roster)?;
         let profiles = fields.into_iter().zip(loan_terms.profiles(&outcomes)).collect();
         let copies = source.label_copies(true, &book.roster, &outcomes)?;

@@ -58,24 +58,34 @@ impl CustomerList {
         Ok(Self::of(ends.len(), |row| id(row).unwrap_or_default()))
     }
 
-    /// Each text must be an ID. It may be two cache misses away, so all threads share the fetching.
+    /// Each text must be an ID.
     fn of<'a>(rows: usize, text: impl Fn(usize) -> &'a str + Sync) -> Self {
-        const STRETCH_ROWS: usize = 1 << 14;
-        let stretches =
-            Vec::from_iter((0..rows).step_by(STRETCH_ROWS).map(|at| at..rows.min(at + STRETCH_ROWS)));
-        let bytes = |rows: &Range<usize>| rows.clone().map(|row| 1 + text(row).len()).sum();
-        let sizes: Vec<usize> = stretches.par_iter().map(bytes).collect();
-        let (mut file, start) = IDS.zeros(&[sizes.iter().sum()]).expect("the shape is well formed");
+        let part = |start: usize| {
+            let rows = start..rows.min(start + SHARD_ROWS);
+            (rows.clone().map(|row| 1 + text(row).len()).sum(), rows)
+        };
+        let parts = (0..rows).into_par_iter().step_by(SHARD_ROWS).map(part).collect();
+        let write = |rows: Range<usize>, mut place: &mut [u8]| {
+            let write =
+                |id: &str| place.write_all(&[id.len() as u8]).and_then(|()| place.write_all(id.as_bytes()));
+            rows.map(&text).try_for_each(write)
+        };
+        Self::of_parts(parts, write).expect("each part's room was measured")
+    }
+
+    /// Has all threads `write` the parts, each into so many bytes, as IDs after their lengths. The first error stands.
+    pub(crate) fn of_parts<P: Send, E: Send>(
+        parts: Vec<(usize, P)>,
+        write: impl Fn(P, &mut [u8]) -> Result<(), E> + Sync,
+    ) -> Result<Self, E> {
+        let (mut file, start) =
+            IDS.zeros(&[parts.iter().map(|it| it.0).sum()]).expect("the shape is well formed");
         let mut rest = &mut file[start..];
-        let places = Vec::from_iter(sizes.iter().filter_map(|&size| rest.split_off_mut(..size)));
-        places.into_par_iter().zip(stretches).for_each(|(mut place, rows)| {
-            for id in rows.map(&text) {
-                let written =
-                    place.write_all(&[id.len() as u8]).and_then(|()| place.write_all(id.as_bytes()));
-                written.expect("its room was measured");
-            }
-        });
-        Self::from_bytes(file.into()).expect("it holds only IDs")
+        let parts = parts.into_iter().filter_map(|(bytes, part)| Some((part, rest.split_off_mut(..bytes)?)));
+        let written: Vec<_> =
+            Vec::from_iter(parts).into_par_iter().map(|(part, it)| write(part, it)).collect();
+        written.into_iter().collect::<Result<(), E>>()?;
+        Ok(Self::from_bytes(file.into()).expect("it holds only IDs"))
     }
 
     pub fn to_bytes(&self) -> Bytes {
@@ -196,26 +206,12 @@ pub struct CustomerListBuilder {
 
 impl CustomerListBuilder {
     pub fn push(&mut self, customer: &CustomerId) {
-        self.push_text(customer.as_str());
-    }
-
-    /// The text must be an ID.
-    pub(crate) fn push_text(&mut self, id: &str) {
-        self.text.push_str(id);
+        self.text.push_str(customer.as_str());
         self.ends.push((self.text.len() as u64).to_le_bytes());
     }
 
-    pub(crate) fn text(&self, position: usize) -> &str {
-        &self.text[place(&self.ends, position)]
-    }
-
-    /// The IDs at these positions.
-    pub(crate) fn into_reordered(self, positions: &[u32]) -> CustomerList {
-        CustomerList::of(positions.len(), |row| self.text(positions[row] as usize))
-    }
-
     pub fn finish(self) -> CustomerList {
-        CustomerList::of(self.ends.len(), |row| self.text(row))
+        CustomerList::of(self.ends.len(), |row| &self.text[place(&self.ends, row)])
     }
 }
 

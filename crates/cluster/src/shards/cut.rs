@@ -4,7 +4,7 @@ use bytes::Bytes;
 use charter::Digest;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{AT_ONCE, Index, Shard};
+use super::{AT_ONCE, Index, Shard, room::SMALL_BYTES};
 use crate::{
     cache::Cache,
     store::{Store, StoreError},
@@ -41,7 +41,20 @@ impl Cut {
         Self::new(file, shards, |rows| rows.len() * width)
     }
 
-    pub fn whole(file: Bytes) -> Self {
+    /// For a file whose rows cannot be told apart, such as Parquet. Each byte counts as a row.
+    pub fn anywhere(file: Bytes) -> Self {
+        let end = file.len();
+        if end <= SMALL_BYTES {
+            return Self::whole(file);
+        }
+        Self::even(
+            file,
+            &Vec::from_iter((0..end).step_by(SMALL_BYTES).map(|at| at..end.min(at + SMALL_BYTES))),
+            1,
+        )
+    }
+
+    fn whole(file: Bytes) -> Self {
         Self { digest: Digest::of(&file), file, index: None }
     }
 

@@ -20,6 +20,18 @@ impl Spool {
         Self { dir: cache.spill_dir(), ..Self::in_memory() }
     }
 
+    /// The same bytes, moved to the disk if they are many.
+    pub async fn spill(cache: &Cache, bytes: Bytes) -> Result<Bytes, StoreError> {
+        let mut spool = Self::new(cache);
+        if bytes.len() <= SMALL_BYTES || spool.dir.is_none() {
+            return Ok(bytes);
+        }
+        for piece in bytes.chunks(SMALL_BYTES + 1) {
+            spool.push(piece).await;
+        }
+        spool.finish().await
+    }
+
     pub fn in_memory() -> Self {
         Self { dir: None, file: None, written: 0, rest: Vec::new(), has_failed: false }
     }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use charter::{Digest, Epsilon, MemberSet, RunId, Version};
-use cluster::{folders, wire};
+use cluster::{folders, shards::Source, wire};
 use commit::{Approval, Clearance, Job, Order, Outcome, Run, Stage};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -93,7 +93,7 @@ impl Operator {
         ensure!(self.charter.privacy.label_epsilon != Epsilon::Off, LABELS_NOT_NOISY);
         let run = self.follow(Job::ExportLabels, &Waivers::default(), report).await?;
         let Some(Outcome::Exported(digest)) = run.outcome else { return Err(failure(&run)) };
-        Ok(self.store.load(&folders::exported_labels(run.id), digest).await?)
+        Ok(self.store.cut(&folders::exported_labels(run.id), digest).await?.file)
     }
 
     /// Returns the run as it ended.

@@ -1,6 +1,6 @@
 //! The column of IDs: reading it, and putting a whole file's IDs in a roster's order.
 
-use std::sync::Arc;
+use std::{io::Write, sync::Arc};
 
 use arrow_array::{Array, ArrayRef, BinaryArray, StringArray, builder::StringBuilder, cast::AsArray};
 use arrow_cast::cast;
@@ -12,7 +12,7 @@ use super::{
     Cells,
     id_form::{IdForm, has_lost_digits, is_name, says_total},
 };
-use crate::{CustomerList, CustomerListBuilder, Problem, Roster};
+use crate::{CustomerList, Problem, Roster};
 
 /// Fewer rows than this are not worth another thread's while.
 pub(crate) const ROWS_PER_TASK: usize = 1_024;
@@ -117,45 +117,69 @@ fn as_text(column: &str, cells: &Cells) -> Result<BinaryArray, Problem> {
 /// IDs from one file, gathered so that they can be sorted and checked for duplicates.
 #[derive(Default)]
 pub(crate) struct FileIds {
-    customers: CustomerListBuilder,
-    /// Each key's prefix, with the position of its ID in `customers`.
-    order: Vec<(u64, u32)>,
+    /// By the first byte of the key. Each is sorted by itself, and freed once it is in the list.
+    buckets: Vec<Bucket>,
+    rows: usize,
+}
+
+/// Some IDs in the order in which they were read.
+#[derive(Default)]
+struct Bucket {
+    /// Each after a byte that gives its length.
+    ids: Vec<u8>,
+    positions: Vec<u32>,
+}
+
+impl Bucket {
+    /// Sorts by key. If an ID comes twice, it stops, and returns it with where it came again.
+    fn sort_into(self, mut list: &mut [u8], positions: &mut [u32]) -> Result<(), (String, u32)> {
+        let mut rest = &self.ids[..];
+        let entry = |&position| {
+            let id = rest.split_off(..=usize::from(rest[0])).expect("each position has its ID");
+            (CustomerKey::of(str::from_utf8(&id[1..]).expect("an ID is text")), position, id)
+        };
+        let mut entries = Vec::from_iter(self.positions.iter().map(entry));
+        entries.sort_unstable_by_key(|(key, position, _)| (key.prefix(), *key, *position));
+        if let Some([_, (_, again, id)]) = entries.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+            return Err((String::from_utf8_lossy(&id[1..]).into(), *again));
+        }
+        for ((_, position, id), place) in entries.into_iter().zip(positions) {
+            list.write_all(id).expect("its room was measured");
+            *place = position;
+        }
+        Ok(())
+    }
 }
 
 impl FileIds {
     pub fn extend(&mut self, ids: &Ids) -> Result<(), Problem> {
-        if self.order.len() + ids.keys.len() > Roster::MAX_ROWS {
+        if self.rows + ids.keys.len() > Roster::MAX_ROWS {
             return Err(Problem::TooMany { what: "rows", limit: Roster::MAX_ROWS });
         }
+        self.buckets.resize_with(1 << u8::BITS, Bucket::default);
         for (at, key) in ids.keys.iter().enumerate() {
-            self.customers.push_text(ids.text.value(at));
-            self.order.push((key.prefix(), self.order.len() as u32));
+            let (bucket, id) = (&mut self.buckets[usize::from(key.0[0])], ids.text.value(at));
+            bucket.ids.push(id.len() as u8);
+            bucket.ids.extend_from_slice(id.as_bytes());
+            bucket.positions.push((self.rows + at) as u32);
         }
-        Ok(())
-    }
-
-    /// Sorts by key. If an ID comes twice, it stops, and returns where it came again.
-    fn sort(&mut self) -> Result<(), usize> {
-        let customer = |&(_, position): &(u64, u32)| self.customers.text(position as usize);
-        self.order.par_sort_unstable();
-        for tied in self.order.chunk_by_mut(|a, b| a.0 == b.0).filter(|tied| tied.len() > 1) {
-            tied.sort_by_cached_key(|entry| CustomerKey::of(customer(entry)));
-            if let Some([_, again]) = tied.windows(2).find(|pair| customer(&pair[0]) == customer(&pair[1])) {
-                return Err(again.1 as usize);
-            }
-        }
+        self.rows += ids.keys.len();
         Ok(())
     }
 
     /// For the IDs of every row of a file: the customers in a roster's order, and where each was read.
-    pub fn into_sorted(mut self, column: &str) -> Result<(CustomerList, Vec<u32>), Problem> {
-        self.sort().map_err(|again| Problem::DuplicateId {
+    pub fn into_sorted(self, column: &str) -> Result<(CustomerList, Vec<u32>), Problem> {
+        let mut positions = vec![0; self.rows];
+        let mut rest = &mut positions[..];
+        let part = |it: Bucket| Some((it.ids.len(), (rest.split_off_mut(..it.positions.len())?, it)));
+        let parts = self.buckets.into_iter().filter_map(part).collect();
+        let list =
+            CustomerList::of_parts(parts, |(positions, bucket), list| bucket.sort_into(list, positions));
+        let duplicate = |(customer, again): (String, u32)| Problem::DuplicateId {
             column: column.into(),
-            row: again as u64 + 1,
-            customer: self.customers.text(again).into(),
-        })?;
-        let positions: Vec<u32> = self.order.iter().map(|&(_, position)| position).collect();
-        drop(self.order);
-        Ok((self.customers.into_reordered(&positions), positions))
+            row: u64::from(again) + 1,
+            customer,
+        };
+        Ok((list.map_err(duplicate)?, positions))
     }
 }

@@ -283,12 +283,7 @@ impl trainer_server::Trainer for Trainer {
         }
         self.witness.vouch(&wire::document(&request.chain_json)?).await?;
         let session = self.open(RunId(request.run), Term(request.term))?;
-        let mut lacking = Vec::new();
-        for input in request.inputs {
-            if !session.in_turn(session.has_input(wire::digest(&input)?)).await? {
-                lacking.push(input);
-            }
-        }
+        let lacking = session.in_turn(session.lacking(request.inputs)).await?;
         let (signed, draw_note) =
             tokio::try_join!(signed::highest(session.store()), draw_notes::newest(session.store()))
                 .map_err(TrainerError::from)?;

@@ -167,9 +167,15 @@ impl Session {
         &self.home.cache
     }
 
-    pub async fn has_input(&self, digest: Digest) -> Result<bool, TrainerError> {
-        let folder = folders::scratch(self.run, "inputs");
-        Ok(unless_lost(self.cache_with_room().await.part(&folder, digest).await)?.is_some())
+    /// Those of the bank's inputs, or of their shards, that it has yet to supply.
+    pub async fn lacking(&self, inputs: Vec<Bytes>) -> Result<Vec<Bytes>, TrainerError> {
+        let (cache, folder) = (self.cache_with_room().await, folders::scratch(self.run, "inputs"));
+        let mut lacking = Vec::new();
+        for input in inputs {
+            let held = unless_lost(cache.part(&folder, cluster::wire::digest(&input)?).await)?;
+            lacking.extend(held.is_none().then_some(input));
+        }
+        Ok(lacking)
     }
 
     pub async fn keep_input(&self, input: Bytes) -> Result<(), TrainerError> {
