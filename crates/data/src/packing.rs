@@ -12,6 +12,8 @@ use crate::{DataError, MISSING, Preprocessing, table::SHARD, tensor::Tensor};
 /// A row of whole bytes for each of the shard's, with the first column in the lowest bits.
 const PACKED: Tensor = Tensor { name: "packed shard", dtype: Dtype::U8 };
 
+/// The default is for rows with no cells.
+#[derive(Default)]
 pub struct Packing {
     columns: Vec<Codes>,
     row_bytes: usize,

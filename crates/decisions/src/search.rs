@@ -7,8 +7,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use arrow_array::{ArrayRef, RecordBatch, cast::AsArray, types::UInt64Type};
+use arrow_array::{ArrayRef, BooleanArray, RecordBatch, cast::AsArray, types::UInt64Type};
 use arrow_json::{WriterBuilder, writer::LineDelimited};
+use arrow_select::filter::filter_record_batch;
 use charter::{CustomerId, Digest, Version};
 use chrono::NaiveDate;
 use cluster::{blocking, store::Store};
@@ -100,6 +101,22 @@ impl Search {
     /// Writes one JSON object a line.
     pub async fn print(&self, store: &Store, mut out: impl Write) -> Result<Coverage> {
         self.each(store, |file, _| json_lines(&columns::for_users(file)?), |lines| Ok(out.write_all(&lines)?))
+            .await
+    }
+
+    /// Gives `take` the same lines, some at a time, but only those that are chosen by their stream and sequence.
+    pub async fn print_chosen(
+        &self,
+        store: &Store,
+        is_chosen: impl Fn(&str, u64) -> bool,
+        mut take: impl FnMut(Vec<u8>) -> Result<()>,
+    ) -> Result<Coverage> {
+        let mut pick = |table: &RecordBatch| {
+            let answers = columns::read(table).context("a file of the log lacks a column")?;
+            let chosen = BooleanArray::from_iter(answers.map(|it| Some(is_chosen(it.stream, it.sequence))));
+            take(json_lines(&[filter_record_batch(table, &chosen)?])?)
+        };
+        self.each(store, |file, _| columns::for_users(file), |tables| tables.iter().try_for_each(&mut pick))
             .await
     }
 

@@ -280,6 +280,7 @@ impl<'a> Founding<'a> {
                         store_quota_gb,
                         max_roster_mb,
                         consent: Some(Consent::FULL),
+                        reason_codes: None,
                         enlist,
                     }),
                     learning,

@@ -2,6 +2,7 @@
 //! [`embedder`] stands by what the trainers have sealed, and embeds the rows that have changed since.
 
 mod archive;
+pub mod audit;
 mod described;
 pub mod disclosure;
 mod draw_notes;
@@ -9,6 +10,7 @@ pub mod embedder;
 mod enlist;
 mod error;
 mod listing;
+mod notes;
 mod nulls;
 mod precision;
 pub mod reasons;

@@ -13,10 +13,14 @@ use clap::{Args, Subcommand};
 use client::{Accepted, Intake, Served, Withheld};
 use serde_json::json;
 
-use crate::common::{print, read_input};
+use crate::{
+    common::{print, read_input},
+    runs::progress::spinning,
+};
 
 /// An update that is not served by then draws a word of explanation.
 const USUAL_WAIT: Duration = Duration::from_secs(10);
+const WAITING: &str = "waiting for the gateways";
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -104,7 +108,8 @@ impl Submitting {
             None => (random_id()?, intake.position().await?),
         };
         let intake = intake.made_after(made_after);
-        let Accepted { rows, position, unknown, warnings, .. } = send(&intake, &id).await?;
+        let Accepted { rows, position, unknown, warnings, .. } =
+            spinning("sending", send(&intake, &id)).await?;
         if rows == 0 {
             let nothing =
                 json!({ "revision": 0, "rows": 0, "position": position, "unknown": [], "unmatched": 0 });
@@ -120,14 +125,14 @@ impl Submitting {
         let accepted =
             format!("it is durable at position {position} of the member's log, and need not be sent again");
         let mut served = pin!(intake.served_as(&id, position));
-        let served = match tokio::time::timeout(USUAL_WAIT, &mut served).await {
+        let served = match spinning(WAITING, tokio::time::timeout(USUAL_WAIT, &mut served)).await {
             Ok(served) => served,
             Err(_) => {
                 eprintln!(
                     "{accepted}; waiting for a coordinator and the gateways to take it up. A change of the bank's \
                      also waits for two other members' embedders to record it, or for one if there are only two others"
                 );
-                served.await
+                spinning(WAITING, served).await
             }
         };
         let unknown_fate = || {

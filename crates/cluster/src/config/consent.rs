@@ -1,6 +1,6 @@
 //! What a member lets the bank's runs do with its table. It is the member's own choice, so it is in no charter.
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 use charter::Charter;
 use data::GRADE_COLUMN;
@@ -17,6 +17,20 @@ pub struct Consent {
     pub raw_columns: bool,
     /// How often towers may be trained on raw columns in 365 days. Each training shows an honest bank more of them.
     pub trainings_a_year: Trainings,
+}
+
+/// Consent for a trainer to release reason codes whenever the bank's operator asks.
+///
+/// With it, a day's notices take one command, and no exchange of files. It is off by default, since codes tell the bank
+/// more than embeddings or grades do, and each request tells the member who was declined. Turn it on once the member
+/// and the bank have agreed to both. See `journal/daily-notices.md`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReasonCodes {
+    /// The file that groups the member's columns under codes. It is read for each request.
+    pub codes: PathBuf,
+    /// How many releases all of the member's trainers together may make in a day, by UTC.
+    pub daily_limit: usize,
 }
 
 /// Written as a number, or `"unlimited"`.

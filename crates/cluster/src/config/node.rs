@@ -56,6 +56,8 @@ pub struct TrainerConfig {
     pub max_roster_mb: f64,
     /// Without it, only a graded table is taken. The bank's own trainer needs none.
     pub consent: Option<Consent>,
+    /// Without it, the member releases reason codes only by hand.
+    pub reason_codes: Option<super::ReasonCodes>,
     pub enlist: EnlistConfig,
 }
 

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use charter::CustomerKey;
-use cluster::store::Store;
+use cluster::{folders, store::Store};
 use data::Preprocessing;
 use tokio::sync::{Mutex, OnceCell};
 
@@ -20,11 +20,38 @@ pub struct Newcomers {
     preprocessing: Preprocessing,
     strangers: OnceCell<Strangers>,
     notebook: OnceCell<Mutex<Notebook>>,
+    additions: OnceCell<Mutex<Notebook>>,
 }
 
 impl Newcomers {
     pub fn new(store: Store, table: TableId, preprocessing: Preprocessing) -> Self {
-        Self { store, table, preprocessing, strangers: OnceCell::new(), notebook: OnceCell::new() }
+        Self {
+            store,
+            table,
+            preprocessing,
+            strangers: OnceCell::new(),
+            notebook: OnceCell::new(),
+            additions: OnceCell::new(),
+        }
+    }
+
+    /// Notes whom the bank has added, before it hears the member's answer for them.
+    pub async fn note_added(&self, customers: Vec<CustomerKey>) -> Result<()> {
+        let added = Found::from_iter(customers.into_iter().map(|customer| (customer, Vec::new())));
+        if !added.is_empty() {
+            // A note on the bare mount point would be lost.
+            let towers = self.store.list(&folders::sealed(self.table.run, "towers")).await?;
+            ensure!(!towers.is_empty(), LACKS_THE_VERSION);
+            let open = Notebook::of_additions(&self.store, self.table);
+            self.additions
+                .get_or_try_init(async || open.await.map(Mutex::new))
+                .await?
+                .lock()
+                .await
+                .note(&added)
+                .await?;
+        }
+        Ok(())
     }
 
     /// The same as [`Self::find`], for rows that the bank is to hear of.

@@ -3,21 +3,21 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, Result, ensure};
-use charter::{CustomerId, Version};
+use charter::{CustomerId, Slopes, Version};
 use data::reasons::{Effects, principal};
 use serde::{Deserialize, Serialize};
 
 use super::Cited;
 
 /// A member's own grouping of its columns, as it writes that in TOML.
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Codebook {
     #[serde(rename = "reason")]
     groups: Vec<Group>,
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Group {
     code: String,
@@ -50,9 +50,24 @@ pub struct Release {
 }
 
 impl Codebook {
-    /// The codes whose columns together counted most against a customer.
-    pub fn rank(&self, effects: &Effects) -> Result<Vec<Code>> {
-        self.rank_by(effects.columns(), |is_chosen| effects.together(is_chosen))
+    /// It has the codes whose columns together counted most against the customer.
+    pub fn release(
+        &self,
+        slopes: &Slopes,
+        customer_id: CustomerId,
+        row: Cited,
+        effects: &Effects,
+    ) -> Result<Release> {
+        let codes = self.rank_by(effects.columns(), |is_chosen| effects.together(is_chosen))?;
+        let no_record = codes.is_empty().then_some(effects.is_empty());
+        Ok(Release {
+            member: slopes.member.clone(),
+            customer_id,
+            version: slopes.version,
+            row,
+            no_record,
+            codes,
+        })
     }
 
     /// `together` gives the log-odds that the chosen columns add.

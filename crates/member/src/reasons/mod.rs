@@ -1,8 +1,10 @@
 //! Reasons for an adverse-action notice: which of a member's own columns counted most against a
-//! customer. This is a command on the member's machine, and no node serves it.
+//! customer. Only a command on the member's machine names a column or a value. A trainer may release codes for them.
 
 mod codes;
+mod released;
 mod rows;
+mod service;
 
 use std::sync::Arc;
 
@@ -18,12 +20,19 @@ use data::{
     reasons::{Effects, Peers, Reason},
 };
 use model::{Layout, Towers};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use self::rows::ScoredRow;
 pub use self::{
     codes::{Code, Codebook, Release},
+    released::note_by_hand,
     rows::Cited,
+    service::{Answered, Asked, MAX_ASKED},
+};
+pub(crate) use self::{
+    released::{RELEASES, Released},
+    service::Releaser,
 };
 use crate::{archive::Snapshot, precision};
 
@@ -51,12 +60,6 @@ pub struct Notice {
 /// `config` is one of the member's trainers', which need not be running.
 pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<CustomerId>) -> Result<Vec<Notice>> {
     let (trainer, snapshot) = open(config, &slopes).await?;
-    let signed = Charter::from_toml(&slopes.charter)?;
-    let towers = snapshot.towers(&signed).await?;
-    let (digest, columns) = (Digest::of(&towers.to_bytes()), snapshot.preprocessing.columns().len());
-    let precision = precision::of(&Store::open(&trainer.store)?, digest, columns).await?;
-    let values = Layout::of(&signed).embedding_bytes(snapshot.member);
-    ensure!([slopes.slopes.len(), slopes.typical.len()] == [values; 2], "the slopes do not fit the towers");
     let (rows, peers) = snapshot.rows(&customers, &slopes).await?;
     let (member, preprocessing, wanted) =
         (slopes.member.clone(), snapshot.preprocessing.clone(), customers.clone());
@@ -69,10 +72,8 @@ pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<Customer
         Ok((_, digest)) => snapshot.was_read_from(*digest).await?,
         Err(_) => false,
     };
+    let scales = Scales::new(snapshot, slopes, peers).await?;
     Ok(blocking(move || {
-        let mut scales =
-            Scales { snapshot, unrounded: towers.clone().unrounded(), towers, slopes, peers: <_>::default() };
-        scales.peers = Peers::new(peers, precision, |rows| scales.push(&scales.unrounded, rows));
         let notice = |(&customer, ScoredRow { cells, cited, update }): (&CustomerId, _)| {
             let notice = match (update, &file) {
                 (Some(record), _) => scales.notice(customer, &cells, Some(&record)),
@@ -89,7 +90,7 @@ pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<Customer
             };
             Notice { row: cited, ..notice }
         };
-        customers.iter().zip(rows).map(notice).collect()
+        customers.par_iter().zip(rows).map(notice).collect()
     })
     .await)
 }
@@ -138,6 +139,30 @@ struct Scales {
 }
 
 impl Scales {
+    async fn new(snapshot: Snapshot, slopes: Slopes, peers: Vec<Vec<u8>>) -> Result<Self> {
+        let signed = Charter::from_toml(&slopes.charter)?;
+        let towers = snapshot.towers(&signed).await?;
+        let (digest, columns) = (Digest::of(&towers.to_bytes()), snapshot.preprocessing.columns().len());
+        let precision = precision::of(&snapshot.store, digest, columns).await?;
+        let values = Layout::of(&signed).embedding_bytes(snapshot.member);
+        ensure!(
+            [slopes.slopes.len(), slopes.typical.len()] == [values; 2],
+            "the slopes do not fit the towers"
+        );
+        Ok(blocking(move || {
+            let mut scales = Self {
+                snapshot,
+                unrounded: towers.clone().unrounded(),
+                towers,
+                slopes,
+                peers: <_>::default(),
+            };
+            scales.peers = Peers::new(peers, precision, |rows| scales.push(&scales.unrounded, rows));
+            scales
+        })
+        .await)
+    }
+
     fn notice(&self, customer: CustomerId, cells: &[u8], record: Option<&Record>) -> Notice {
         let preprocessing = &self.snapshot.preprocessing;
         let effects =

@@ -15,6 +15,7 @@ use updates::{
     version_table::{Given, VersionTable},
 };
 
+use super::Asked;
 use crate::{
     archive::{Sample, Snapshot},
     nulls, signed,
@@ -96,6 +97,30 @@ impl Snapshot {
              decision's `--position`",
             self.version
         );
+        Ok((rows, finder.sample.peers()))
+    }
+
+    /// The same for the bank's own questions, each of which fails alone. It is told nothing of anyone who is neither on
+    /// the version's roster nor was added to it.
+    pub async fn rows_at(
+        &self,
+        asked: &[Asked],
+        slopes: &Slopes,
+    ) -> Result<(Vec<Result<ScoredRow>>, Vec<Vec<u8>>)> {
+        let lowest = asked.iter().filter_map(|&(_, position)| position.filter(|&it| it > 0)).min();
+        let slopes = Slopes { rows: ExplainedRows::At(lowest), ..slopes.clone() };
+        let customers = Vec::from_iter(asked.iter().map(|&(customer, _)| customer));
+        let finder = Finder::open(self, &customers, &slopes).await?;
+        let (added, mut rows) = (given::added(&self.store, Some(self.table)).await?, Vec::new());
+        for &(customer, position) in asked {
+            let row = async {
+                if finder.member != finder.bank && !added.contains(&customer.key()) {
+                    finder.sample.cells_of(customer)?;
+                }
+                finder.fetch(customer, finder.at(customer, position)?, None).await
+            };
+            rows.push(row.await);
+        }
         Ok((rows, finder.sample.peers()))
     }
 

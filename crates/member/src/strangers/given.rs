@@ -1,6 +1,8 @@
 //! Notes of what a table said of the strangers whom the bank has added. Each row is noted before the bank hears of it, so
 //! a member can give its reasons long after the other strangers' rows have gone.
 //!
+//! The keys of all whom the bank has added to a version are noted in the same way, as rows with no cells.
+//!
 //! A note is one page of rows, named `NOTE/ROWS-DIGEST`. Additions may come one at a time, so an embedder writes its
 //! open note again with each, and deletes the shorter edition.
 
@@ -18,6 +20,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::{Found, PARALLEL_READS, volume};
 use crate::archive::TableId;
 
+/// These notes hold only hashes, and outlive their runs.
+const ADDITIONS: &str = "sealed/added";
 const NOTE_ROWS: usize = 512;
 /// This bounds what the bank can make a member store. It is room for twice the additions that a version can have.
 const MAX_NOTES: usize = 16_384;
@@ -25,7 +29,7 @@ const MAX_NOTES: usize = 16_384;
 /// One embedder's writing of the notes for one table.
 pub struct Notebook {
     store: Store,
-    table: TableId,
+    folder: String,
     packing: Packing,
     noted: HashSet<CustomerKey>,
     /// Those of other embedders count too, as far as they were there at the start.
@@ -40,8 +44,16 @@ struct OpenNote {
 
 impl Notebook {
     pub async fn open(store: &Store, table: TableId, preprocessing: &Preprocessing) -> Result<Self> {
-        let (notes, packing) = (editions(store, table).await?.len(), Packing::of(preprocessing));
-        Ok(Self { store: store.clone(), table, packing, noted: HashSet::new(), notes, open: None })
+        Self::open_in(store, folder(table), Packing::of(preprocessing)).await
+    }
+
+    pub async fn of_additions(store: &Store, table: TableId) -> Result<Self> {
+        Self::open_in(store, additions(table), Packing::default()).await
+    }
+
+    async fn open_in(store: &Store, folder: String, packing: Packing) -> Result<Self> {
+        let notes = editions(store, &folder).await?.len();
+        Ok(Self { store: store.clone(), folder, packing, noted: HashSet::new(), notes, open: None })
     }
 
     /// When this returns, the rows are durable.
@@ -77,7 +89,7 @@ impl Notebook {
 
     fn name(&self, OpenNote { number, page }: &OpenNote) -> String {
         let rows = volume::rows(page, &self.packing).len();
-        format!("{}/{number:016x}/{rows:04}-{}", folder(self.table), Digest::of(page))
+        format!("{}/{number:016x}/{rows:04}-{}", self.folder, Digest::of(page))
     }
 }
 
@@ -88,15 +100,32 @@ pub async fn find(
     preprocessing: &Preprocessing,
     customers: &HashSet<CustomerKey>,
 ) -> Result<Found, StoreError> {
-    let (packing, mut found) = (Packing::of(preprocessing), Found::new());
+    read(store, &folder(table), Packing::of(preprocessing), |customer| customers.contains(customer)).await
+}
+
+/// Whom the bank has added to the versions that have this table, or to any. The bank itself notes none.
+pub async fn added(store: &Store, table: Option<TableId>) -> Result<HashSet<CustomerKey>, StoreError> {
+    Ok(read(store, &table.map_or(ADDITIONS.into(), additions), Packing::default(), |_| true)
+        .await?
+        .into_keys()
+        .collect())
+}
+
+async fn read(
+    store: &Store,
+    folder: &str,
+    packing: Packing,
+    is_wanted: impl Fn(&CustomerKey) -> bool,
+) -> Result<Found, StoreError> {
+    let mut found = Found::new();
     let read = |name: String| async move {
         let page = store.get(&name).await?;
         Ok::<_, StoreError>(page.filter(|it| name.ends_with(&Digest::of(it).to_string())).unwrap_or_default())
     };
-    let latest = editions(store, table).await?.into_iter().filter_map(|mut it| it.pop());
+    let latest = editions(store, folder).await?.into_iter().filter_map(|mut it| it.pop());
     let mut pages = stream::iter(latest).map(read).buffer_unordered(PARALLEL_READS);
     while let Some(page) = pages.try_next().await? {
-        let wanted = volume::rows(&page, &packing).filter(|(customer, _)| customers.contains(customer));
+        let wanted = volume::rows(&page, &packing).filter(|(customer, _)| is_wanted(customer));
         found.extend(wanted.map(|(customer, row)| (customer, packing.unpack_row(row).collect())));
     }
     Ok(found)
@@ -104,7 +133,9 @@ pub async fn find(
 
 /// Deletes the shorter editions that a crash or a backup has left.
 pub async fn tidy(store: &Store, table: TableId) -> Result<(), StoreError> {
-    for mut names in editions(store, table).await? {
+    for mut names in
+        [editions(store, &folder(table)).await?, editions(store, &additions(table)).await?].concat()
+    {
         names.pop();
         for name in names {
             store.delete(&name).await?;
@@ -114,12 +145,16 @@ pub async fn tidy(store: &Store, table: TableId) -> Result<(), StoreError> {
 }
 
 /// Of each note, with the longest last.
-async fn editions(store: &Store, table: TableId) -> Result<Vec<Vec<String>>, StoreError> {
+async fn editions(store: &Store, folder: &str) -> Result<Vec<Vec<String>>, StoreError> {
     let mut notes = BTreeMap::<_, Vec<_>>::new();
-    for name in store.list(&folder(table)).await? {
+    for name in store.list(folder).await? {
         notes.entry(name.rsplit_once('/').map(|(note, _)| note.to_owned())).or_default().push(name);
     }
     Ok(notes.into_values().collect())
+}
+
+fn additions(TableId { run, listing }: TableId) -> String {
+    format!("{ADDITIONS}/{run}-{listing}")
 }
 
 fn folder(TableId { run, listing }: TableId) -> String {

@@ -1,30 +1,27 @@
 //! Counting the trainings of a member's towers against the yearly limit in its consent.
 //!
-//! The count is in the member's store, so that all of its trainers share it, and on each trainer's disk, so that it
-//! outlives a restore of the store. It bounds only what an honest bank learns, since one
-//! that cheats can read a column in a single training.
+//! It bounds only what an honest bank learns, since one that cheats can read a column in a single training.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    path::Path,
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use charter::Digest;
 use cluster::{
     config::Trainings,
-    store::{Series, Store, StoreConfig, StoreError, unless_lost},
-    wire,
+    store::{Store, StoreError},
 };
 use serde::{Deserialize, Serialize};
 
 use super::{grading::is_raw, session::Session};
-use crate::error::TrainerError;
+use crate::{
+    error::TrainerError,
+    notes::{Notes, unix_time},
+};
 
-/// A series of [`Note`]s, numbered by the Unix time in seconds. Like the bank's knowledge, they outlive every run.
-const NOTES: &str = "sealed/trainings";
-/// How soon a standby's disk learns of a training, and a restored store gets its notes back.
-const LEVEL_EVERY: Duration = Duration::from_secs(10);
+/// [`Notes`], numbered by the Unix time in seconds. Like the bank's knowledge, they outlive every run.
+pub const TRAININGS: &str = "sealed/trainings";
 
 /// A training has one from before its first step, and one from after its last.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -37,16 +34,9 @@ struct Note {
     towers: Option<Digest>,
 }
 
-/// The member's [`Note`]s: all that either its store or this trainer's disk has.
-#[derive(Clone)]
-pub struct TrainingNotes {
-    shared: Series,
-    own: Series,
-}
-
 /// One training's claim on the limit.
 pub struct Allowance {
-    notes: TrainingNotes,
+    notes: Notes,
     limit: u32,
     now: Duration,
     /// Of all that the member knows the training to depend on.
@@ -69,7 +59,7 @@ impl Session {
         Ok(is_raw(&material.preprocessing).then(|| Allowance {
             notes: self.home.trainings.clone(),
             limit,
-            now: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+            now: unix_time(),
             inputs: Digest::of_json(&inputs),
             charter: charter.digest(),
             is_amended: !charter.amends.is_empty(),
@@ -77,62 +67,25 @@ impl Session {
     }
 }
 
-impl TrainingNotes {
-    pub fn open(store: &Store, data_dir: &Path) -> anyhow::Result<Self> {
-        let disk = Store::open(&StoreConfig::folder(&data_dir.join("consent")))?;
-        Ok(Self { shared: store.series(NOTES), own: disk.series(NOTES) })
-    }
+/// Each with its time. A damaged one stands for a training of its own.
+async fn all(notes: &Notes) -> Result<Vec<(Duration, Note)>, StoreError> {
+    notes.level().await?;
+    let timed = |(seconds, inputs, note): (_, _, Option<Note>)| {
+        (Duration::from_secs(seconds), note.unwrap_or(Note { inputs, ..Note::default() }))
+    };
+    Ok(notes.read(|_, _| true).await?.into_iter().map(timed).collect())
+}
 
-    pub async fn keep_level(&self) {
-        loop {
-            if let Err(error) = self.level().await {
-                tracing::debug!("cannot compare the count of trainings with the store's yet: {error}");
-            }
-            tokio::time::sleep(LEVEL_EVERY).await;
-        }
-    }
-
-    /// Gives each side what only the other has. The disk is only a second copy, so its faults stop no run.
-    async fn level(&self) -> Result<(), StoreError> {
-        let warn =
-            |error: &StoreError| tracing::warn!("this disk cannot keep the count of trainings: {error}");
-        let (shared, own) =
-            (self.shared.list().await?, self.own.list().await.inspect_err(warn).unwrap_or_default());
-        for &(seconds, digest) in own.iter().filter(|note| !shared.contains(note)) {
-            match self.own.load(seconds, digest).await {
-                Ok(json) => _ = self.shared.save(seconds, json).await?,
-                Err(_) => self.shared.note(seconds, digest).await?,
-            }
-        }
-        for &(seconds, digest) in shared.iter().filter(|note| !own.contains(note)) {
-            if let Some(json) = unless_lost(self.shared.load(seconds, digest).await)? {
-                _ = self.own.save(seconds, json).await.inspect_err(warn);
-            }
-        }
-        Ok(())
-    }
-
-    /// Each with its time. A damaged one stands for a training of its own.
-    async fn all(&self) -> Result<Vec<(Duration, Note)>, StoreError> {
-        self.level().await?;
-        let mut notes = Vec::new();
-        for (seconds, digest) in self.shared.list().await? {
-            let json = unless_lost(self.shared.load(seconds, digest).await)?;
-            let note = json.and_then(|json| wire::document(&json).ok());
-            notes.push((
-                Duration::from_secs(seconds),
-                note.unwrap_or(Note { inputs: digest, ..Note::default() }),
-            ));
-        }
-        Ok(notes)
-    }
+/// How many trainings count against the limit now.
+pub async fn spent(store: &Store) -> Result<usize, StoreError> {
+    Ok(Year::before(unix_time(), &all(&Notes::in_store(store, TRAININGS)).await?).spent())
 }
 
 impl Allowance {
     /// Counts a training that is about to begin or resume, or refuses it.
     pub async fn begin(&self) -> Result<(), TrainerError> {
-        let notes = self.notes.all().await?;
-        let year = self.year(&notes);
+        let notes = all(&self.notes).await?;
+        let year = Year::before(self.now, &notes);
         // Inputs that have led to different towers are no longer taken for a retry's.
         if year.results.get(&self.inputs).is_some_and(|towers| towers.len() <= 1) {
             return Ok(());
@@ -146,7 +99,7 @@ impl Allowance {
 
     /// Notes the towers that a training has ended with. A retry that ends with new ones then counts after all.
     pub async fn end(&self, towers: Digest) -> Result<(), StoreError> {
-        let year = self.year(&self.notes.all().await?);
+        let year = Year::before(self.now, &all(&self.notes).await?);
         if year.results.get(&self.inputs).is_some_and(|known| known.contains(&towers)) {
             return Ok(());
         }
@@ -158,18 +111,7 @@ impl Allowance {
     }
 
     async fn keep(&self, note: Note) -> Result<(), StoreError> {
-        self.notes.shared.save(self.now.as_secs(), wire::json(&note)).await?;
-        self.notes.level().await
-    }
-
-    /// A note from the future counts too, so that a clock which goes back frees nothing.
-    fn year(&self, notes: &[(Duration, Note)]) -> Year {
-        let mut year = Year::default();
-        for (_, note) in notes.iter().filter(|(time, _)| self.now.saturating_sub(*time) < Trainings::YEAR) {
-            year.results.entry(note.inputs).or_default().extend(note.towers);
-            year.free.extend(note.is_free.then_some(note.charter));
-        }
-        year
+        self.notes.keep(self.now.as_secs(), &note).await
     }
 }
 
@@ -183,6 +125,16 @@ struct Year {
 }
 
 impl Year {
+    /// A note from the future counts too, so that a clock which goes back frees nothing.
+    fn before(now: Duration, notes: &[(Duration, Note)]) -> Self {
+        let mut year = Self::default();
+        for (_, note) in notes.iter().filter(|(time, _)| now.saturating_sub(*time) < Trainings::YEAR) {
+            year.results.entry(note.inputs).or_default().extend(note.towers);
+            year.free.extend(note.is_free.then_some(note.charter));
+        }
+        year
+    }
+
     /// A training that never ended has sent embeddings too, so it counts.
     fn spent(&self) -> usize {
         self.results.values().map(|towers| towers.len().max(1)).sum::<usize>() - self.free.len()
@@ -193,29 +145,15 @@ impl Year {
 mod tests {
     use super::*;
 
-    fn notes_in(folder: &Path, store: &str, disk: &str) -> TrainingNotes {
-        let store = Store::open(&StoreConfig::folder(&folder.join(store))).unwrap();
-        TrainingNotes::open(&store, &folder.join(disk)).unwrap()
-    }
-
-    #[tokio::test]
-    async fn a_standbys_disk_alone_puts_the_count_back() {
-        let folder = tempfile::tempdir().unwrap();
-        let notes = |store, disk| notes_in(folder.path(), store, disk);
-        notes("store", "active").shared.save(1, wire::json(&Note::default())).await.unwrap();
-        notes("store", "standby").level().await.unwrap();
-        notes("restored", "standby").level().await.unwrap();
-        assert_eq!(notes("restored", "empty").all().await.unwrap().len(), 1);
-    }
-
     /// Whether each of these trainings is allowed, at two a year. Each has its day, the number of amendments so far,
     /// its data, and the towers that it ends with, if it ends.
     async fn allowed<const N: usize>(trainings: [(u32, u8, &str, Option<&str>); N]) -> [bool; N] {
         let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(&cluster::store::StoreConfig::folder(folder.path())).unwrap();
         let mut allowed = [false; N];
         for ((day, amendments, data, towers), is_allowed) in trainings.into_iter().zip(&mut allowed) {
             let allowance = Allowance {
-                notes: notes_in(folder.path(), "store", "disk"),
+                notes: Notes::in_store(&store, TRAININGS),
                 limit: 2,
                 now: Duration::from_hours(24) * day,
                 inputs: Digest::of_json(&(amendments, data)),

@@ -1,7 +1,7 @@
 //! Does one member's share of each run, as the coordinator asks. It remembers nothing between
 //! terms but what is in the member's store, so any of a member's trainers can take over.
 
-mod allowance;
+pub(crate) mod allowance;
 mod binning;
 mod check;
 pub(crate) mod embedding;
@@ -23,7 +23,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use charter::{Role, Row, RunId, Secret, Term, Version};
@@ -35,7 +35,7 @@ use cluster::{
     identity::Peer,
     net, on_own_thread,
     store::Store,
-    wire::{self, trainer_server},
+    wire::{self, reasons_server::ReasonsServer, trainer_server},
     work::{Crew, Kinds, Workshop},
 };
 use futures::{StreamExt, TryFutureExt, stream, stream::BoxStream};
@@ -51,7 +51,7 @@ use tonic::{
 };
 
 use self::{
-    allowance::TrainingNotes,
+    allowance::TRAININGS,
     ingest::Storing,
     reading::{Reader, Wanted},
     session::Session,
@@ -59,15 +59,20 @@ use self::{
 };
 use crate::{
     archive::{Archive, Kept},
+    audit::{self, Act, PARTS},
     draw_notes,
     enlist::Enlistment,
     error::TrainerError,
+    notes::Notes,
+    reasons::{RELEASES, Releaser},
     signed,
     witness::Witness,
 };
 
 /// How many large replies may be in memory: the current term's, and one that a paused coordinator has left unread.
 const MAX_LONG_REPLIES: usize = 2;
+/// How soon a standby's disk learns of a note, and a restored store gets back those that limit its trainings.
+const LEVEL_EVERY: Duration = Duration::from_secs(10);
 
 pub(crate) fn ingest_tasks(kinds: Kinds) -> Kinds {
     let kinds = kinds.with::<binning::Bin>().with::<binning::FindRepeats>().with::<binning::Sift>();
@@ -83,12 +88,16 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
     let quota_bytes = (config.store_quota_gb * 1e9) as u64;
     let store = Store::open(&config.store)?.with_quota(quota_bytes, bank);
     let cache = node.cache_of(store.clone())?;
+    let releases = Notes::open(&store, &node.data_dir, RELEASES)?;
+    let releaser = Releaser::new(node.identity.name(), config.reason_codes, store.clone(), releases.clone())?;
     let home = Home {
         crew: Crew::new(Workshop::new(node.clone(), cache.clone(), config.data.clone())),
         data: config.data,
         consent: Consent::in_force(config.consent, &node.charter, node.identity.name()),
         secret: config::read_secret(&config.secret)?,
-        trainings: TrainingNotes::open(&store, &node.data_dir)?,
+        trainings: Notes::open(&store, &node.data_dir, TRAININGS)?,
+        parts: Notes::open(&store, &node.data_dir, PARTS)?,
+        releases,
         cache,
         quota_bytes,
         max_input_mb: config.max_roster_mb,
@@ -122,16 +131,22 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
     let service =
         trainer_server::TrainerServer::new(trainer).max_decoding_message_size(wire::MAX_MESSAGE_BYTES);
 
-    let coordinator = node.bank(Role::Coordinator);
+    let reasons = ReasonsServer::new(releaser).max_decoding_message_size(wire::MAX_MESSAGE_BYTES);
+    let (coordinator, operator) = (node.bank(Role::Coordinator), node.bank(Role::Operator));
     // Workers may connect too, but only to offer themselves.
-    let only_coordinators = move |request: Request<()>| match Peer::of(&request)? == coordinator {
-        true => Ok(request),
-        false => Err(Status::permission_denied("only a coordinator may call a trainer")),
+    let only = |caller: Peer| {
+        move |request: Request<()>| match Peer::of(&request)? == caller {
+            true => Ok(request),
+            false => {
+                Err(Status::permission_denied(format!("only the bank's {} may make this call", caller.role)))
+            }
+        }
     };
-    let routes =
-        Routes::new(InterceptedService::new(service, only_coordinators)).add_service(home.crew.service());
+    let routes = Routes::new(InterceptedService::new(service, only(coordinator)))
+        .add_service(InterceptedService::new(reasons, only(operator)))
+        .add_service(home.crew.service());
     let crew = home.crew.clone();
-    let admit = move |peer| peer == coordinator || crew.admits(peer);
+    let admit = move |peer| [coordinator, operator].contains(&peer) || crew.admits(peer);
     let serve = net::serve(listener, &node.identity, admit, routes, node.stopping.clone());
     let enlist = async {
         node.stopping.run_until_cancelled(enlistment.keep(bytes::Bytes::new, |_| node.note_contact())).await;
@@ -143,9 +158,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         Ok(())
     };
     let count = async {
-        if matches!(home.consent.trainings_a_year, Trainings::AtMost(_)) {
-            node.stopping.run_until_cancelled(home.trainings.keep_level()).await;
-        }
+        node.stopping.run_until_cancelled(home.keep_copying_notes()).await;
         Ok(())
     };
     tokio::select! {
@@ -169,7 +182,10 @@ struct Home {
     node: Arc<Node>,
     data: PathBuf,
     consent: Consent,
-    trainings: TrainingNotes,
+    trainings: Notes,
+    /// Of the member's part in each run.
+    parts: Notes,
+    releases: Notes,
     secret: Secret,
     cache: Cache,
     crew: Crew,
@@ -191,6 +207,19 @@ impl Home {
         if bytes as f64 > max_mb * 1e6 { Err(TrainerError::RosterTooLong { max_mb }) } else { Ok(()) }
     }
 
+    async fn keep_copying_notes(&self) {
+        loop {
+            let is_limited = matches!(self.consent.trainings_a_year, Trainings::AtMost(_));
+            let trainings = async { if is_limited { self.trainings.level().await } else { Ok(()) } };
+            if let Err(error) =
+                tokio::try_join!(trainings, self.parts.copy_to_disk(), self.releases.copy_to_disk())
+            {
+                tracing::debug!("cannot compare this disk's notes with the store's yet: {error}");
+            }
+            tokio::time::sleep(LEVEL_EVERY).await;
+        }
+    }
+
     fn note_headway(&self) {
         self.headway.store(true, Relaxed);
     }
@@ -198,6 +227,13 @@ impl Home {
     /// Whether it is reading a file, or has made headway since it was last asked. Waiting for a store is neither.
     fn is_busy(&self) -> bool {
         self.headway.swap(false, Relaxed) || self.reader.is_reading()
+    }
+}
+
+impl Session {
+    /// Call this before the bank hears of the act.
+    async fn note(&self, act: Act) -> Result<(), TrainerError> {
+        Ok(audit::note(&self.home.parts, self.run, act).await?)
     }
 }
 
@@ -332,6 +368,8 @@ impl trainer_server::Trainer for Trainer {
         if order.preprocessing.is_none() {
             session.in_turn(session.deal_rows()).await?;
         }
+        tokio::try_join!(self.home.parts.level(), self.home.releases.level()).map_err(TrainerError::from)?;
+        session.note(Act::Read).await?;
         let material = session.material()?;
         Ok(Response::new(wire::IngestReply {
             ingested: Some(ingested.into()),
@@ -368,7 +406,10 @@ impl trainer_server::Trainer for Trainer {
             return Err(Status::invalid_argument("training must open by saying where to resume"));
         };
         let from = (step > 0).then(|| wire::Checkpoint { step, digest }.parse()).transpose()?;
-        Ok(Response::new(steps::train(self.session(term)?, from, inbox).await?))
+        let session = self.session(term)?;
+        let replies = steps::train(session.clone(), from, inbox).await?;
+        session.note(Act::Trained).await?;
+        Ok(Response::new(replies))
     }
 
     async fn freeze(&self, request: Request<wire::FreezeRequest>) -> Reply<wire::FreezeReply> {
@@ -403,6 +444,7 @@ impl trainer_server::Trainer for Trainer {
         let session = self.session(request.get_ref().term)?;
         let room = self.room_for_a_long_reply(&session).await?;
         let (embeddings, records, salt_key) = session.in_turn(session.seal(&contents)).await?;
+        session.note(Act::Sealed).await?;
         let blank = session.blank()?;
         let mut pieces = (wire::chunks(embeddings), wire::chunks(records));
         let replies = std::iter::from_fn(move || match (pieces.0.next(), pieces.1.next()) {
@@ -422,6 +464,8 @@ impl trainer_server::Trainer for Trainer {
         let session = self.session(term)?;
         self.witness.vouch(&wire::document(&chain_json)?).await?;
         let signature = session.sign(Version(version), &wire::document(&manifest_json)?).await?;
+        // A full store must block no rollback, and the manifest is a record too.
+        session.note(Act::Signed(Version(version))).await.ok();
         Ok(Response::new(wire::SignReply { signature: signature.0.to_vec().into() }))
     }
 
@@ -438,8 +482,8 @@ impl trainer_server::Trainer for Trainer {
         }
         let versions = request.kept_versions.into_iter().map(Version).collect();
         let through = Version(request.through_version);
-        let said = (request.unix_ms > 0)
-            .then(|| SystemTime::UNIX_EPOCH + std::time::Duration::from_millis(request.unix_ms));
+        let said =
+            (request.unix_ms > 0).then(|| SystemTime::UNIX_EPOCH + Duration::from_millis(request.unix_ms));
         self.kept.send_replace(Some(Kept { runs: retirement.clone(), through, versions, said }));
         retirement.apply(&self.home.cache).await.map_err(TrainerError::from)?;
         Ok(Response::new(wire::Empty {}))

@@ -21,7 +21,7 @@ use rayon::prelude::*;
 
 use crate::{
     common::{Target, write_whole},
-    runs::progress::progress_bar,
+    runs::progress::{progress_bar, spinning},
 };
 
 /// One thread scores and encodes so many customers at a time.
@@ -41,7 +41,7 @@ pub async fn score(
     out: &Path,
 ) -> Result<()> {
     let operator = cluster.operator()?;
-    let book = operator.book(choice).await?;
+    let book = spinning("loading the version", operator.book(choice)).await?;
     let (choice, revision, charter) = (book.choice, book.snapshot.revision, &book.snapshot.bundle.charter);
     for name in given.keys() {
         ensure!(charter.application.contains(name), "{choice} has no application field `{name}`");
@@ -54,7 +54,8 @@ pub async fn score(
         eprintln!("warning: without `--field {name}=NUMBER`, every action is `refer`");
     }
     let fields = FieldValues::new(charter, |name| given.get(name)?.as_f64());
-    let scoring = Scoring { names: operator.names_in(&book).await?, book, fields, cutoff };
+    let scoring =
+        Scoring { names: spinning("loading the IDs", operator.names_in(&book)).await?, book, fields, cutoff };
     let customers = write_whole(out, Readers::Owner, async |file| scoring.write(file)).await?;
     eprintln!("wrote the {customers} customers of {choice}, at revision {revision}, to {}", out.display());
     Ok(())

@@ -13,7 +13,10 @@ use model::offer::Action;
 use tokio::time::{sleep, timeout};
 
 use super::{logged, receipts};
-use crate::common::{Target, write_whole};
+use crate::{
+    common::{Target, write_whole},
+    runs::progress::spinning,
+};
 
 pub const NO_APPLICATIONS: &str = "the decision log has no application yet. \
     What was asked with the operator's token, as by `score` and `load`, does not count";
@@ -76,7 +79,8 @@ impl Decisions {
         let coverage = match out {
             Some(out) => {
                 let export = async |file: &File| Ok(search.export(&store, file).await?);
-                let (rows, coverage) = write_whole(&out, Readers::Owner, export).await?;
+                let (rows, coverage) =
+                    spinning("exporting the log", write_whole(&out, Readers::Owner, export)).await?;
                 eprintln!("wrote {rows} decisions to {}", out.display());
                 coverage
             }
@@ -84,7 +88,8 @@ impl Decisions {
                 search.check_live(&store, async || wait_for_the_store(&cluster, Duration::MAX).await).await?
             }
             None if receipt => {
-                let (records, coverage) = logged::find(&search, &store).await?;
+                let (records, coverage) =
+                    spinning("searching the log", logged::find(&search, &store)).await?;
                 to_prove = Some(records);
                 coverage
             }

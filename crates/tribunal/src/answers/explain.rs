@@ -33,7 +33,7 @@ impl Explain {
         let fields = self.terms.fields();
         let Some(customer) = self.customer else {
             anyhow::ensure!(fields.is_none(), "a logged decision has its own terms; leave out --field");
-            let (answer, ..) = self.logged.recompute(&self.target.cluster).await?;
+            let answer = self.logged.recompute(&self.target.cluster).await?.answer;
             return self.target.print(&answer, InWords(&answer));
         };
         let application = Application {

@@ -35,28 +35,97 @@ pub struct Logged {
     day: Option<Day>,
 }
 
+/// A logged decision that has been worked out again.
+pub struct Decision {
+    /// With its explanation.
+    pub answer: Answer,
+    pub customer: CustomerId,
+    pub version: Version,
+    pub application_id: Option<String>,
+    pub time: String,
+    /// The row that each member was scored on.
+    pub rows: BTreeMap<String, Cited>,
+    /// The members that are known to have held a record.
+    pub holders: BTreeSet<String>,
+}
+
+/// What it takes to work out one version's decisions.
+pub struct Reviewer {
+    charter: Charter,
+    auditor: Auditor,
+    blanks: Blanks,
+}
+
+impl Decision {
+    pub fn without_panels(self) -> Self {
+        Self { answer: Answer { panels: None, ..self.answer }, ..self }
+    }
+}
+
+impl Reviewer {
+    pub async fn of(store: &Store, version: Version) -> anyhow::Result<Self> {
+        let (charter, heads) = control::models::load(store, version).await?;
+        Ok(Self {
+            auditor: Auditor::new(charter.clone(), &heads)?,
+            charter,
+            blanks: Blanks::load(store, version).await?,
+        })
+    }
+
+    /// Fails unless the outcome is as logged.
+    pub fn review(&self, record: &Record) -> anyhow::Result<Decision> {
+        let (version, text) = (version_of(record), |field: &str| record.get(field).and_then(Value::as_str));
+        let answer = self.auditor.recompute_logged(version, record);
+        let answer: Answer =
+            serde_json::from_value(answer.context("the record is not what its version gives")?)?;
+        Ok(Decision {
+            customer: answer.customer_id.parse()?,
+            answer,
+            version,
+            application_id: text("application_id").map(String::from),
+            time: text("time").unwrap_or_default().into(),
+            rows: scored_rows(record, &self.charter)?,
+            holders: self
+                .blanks
+                .holders(&self.charter, &hex::decode(text("contributions").unwrap_or_default())?),
+        })
+    }
+}
+
+pub fn version_of(record: &Record) -> Version {
+    Version(record["version"].as_u64().unwrap_or_default())
+}
+
 impl Logged {
-    /// The answer, with its explanation, the row that each member was scored on, and the members that are known to have
-    /// held a record. It needs only the bank's store, and fails unless it is as logged. It first waits for what the
-    /// gateways have answered, and warns of each gap that could hide a later decision.
-    pub async fn recompute(
-        &self,
-        cluster: &Target,
-    ) -> anyhow::Result<(Answer, BTreeMap<String, Cited>, BTreeSet<String>)> {
-        let Self { decision, application_id, logged: customer, token, day } = self;
-        anyhow::ensure!(
-            decision.is_some() || application_id.is_some() || customer.is_some(),
-            "name a decision, with --decision, --application-id or --logged"
-        );
-        let search = Search {
-            day: *day,
-            decision: *decision,
-            customer: *customer,
-            application_id: application_id.clone(),
-            token: token.clone(),
+    fn names_a_decision(&self) -> bool {
+        self.decision.is_some() || self.application_id.is_some() || self.logged.is_some()
+    }
+
+    /// The day, if no one decision in it is named.
+    pub fn whole_day(&self) -> Option<Day> {
+        self.day.filter(|_| !self.names_a_decision())
+    }
+
+    /// It first waits for what the gateways have answered.
+    pub async fn search(&self, cluster: &Target) -> Search {
+        Search {
+            day: self.day,
+            decision: self.decision,
+            customer: self.logged,
+            application_id: self.application_id.clone(),
+            token: self.token.clone(),
             witnessed: witnessed_up_to_now(cluster).await,
             ..Search::default()
-        };
+        }
+    }
+
+    /// It needs only the bank's store, and warns of each gap that could hide a later decision.
+    pub async fn recompute(&self, cluster: &Target) -> anyhow::Result<Decision> {
+        anyhow::ensure!(
+            self.names_a_decision(),
+            "name a decision, with --decision, --application-id or --logged"
+        );
+        let search = self.search(cluster).await;
         let store = cluster.store()?;
         let (records, coverage) = find(&search, &store).await?;
         let (records, refusals): (Vec<_>, Vec<_>) =
@@ -85,14 +154,8 @@ impl Logged {
             "the log has no such decision, other than refusals. One takes a few seconds to arrive, and \
              `tribunal decisions --check` shows any gaps",
         )?;
-        if let Some(stream) = &stream
-            && !search.vouches_for(&store, stream).await?
-        {
-            eprintln!(
-                "warning: nothing outside the bank's store vouches for this decision, since its stream, {stream}, is \
-                 unsigned or unknown to the ledger; unless release 1.0 wrote it, or the ledger has been restored or is \
-                 away, it may be forged"
-            );
+        if let Some(stream) = &stream {
+            warn_unless_vouched(&search, &store, stream).await?;
         }
         if is_in_doubt {
             eprintln!(
@@ -104,18 +167,19 @@ impl Logged {
             eprintln!("warning: this is the latest decision, but a later request was refused");
         }
 
-        let version = Version(record["version"].as_u64().unwrap_or_default());
-        let (charter, heads) = control::models::load(&store, version).await?;
-        let rows = scored_rows(record, &charter)?;
-        let contributions = hex::decode(record["contributions"].as_str().unwrap_or_default())?;
-        let holders = Blanks::load(&store, version).await?.holders(&charter, &contributions);
-        let answer = Auditor::new(charter, &heads)?.recompute_logged(version, record);
-        Ok((
-            serde_json::from_value(answer.context("the record is not what its version gives")?)?,
-            rows,
-            holders,
-        ))
+        Reviewer::of(&store, version_of(record)).await?.review(record)
     }
+}
+
+pub async fn warn_unless_vouched(search: &Search, store: &Store, stream: &Stream) -> anyhow::Result<()> {
+    if !search.vouches_for(store, stream).await? {
+        eprintln!(
+            "warning: nothing outside the bank's store vouches for this decision, since its stream, {stream}, is \
+             unsigned or unknown to the ledger; unless release 1.0 wrote it, or the ledger has been restored or is \
+             away, it may be forged"
+        );
+    }
+    Ok(())
 }
 
 pub type Record = Map<String, Value>;

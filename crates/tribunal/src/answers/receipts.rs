@@ -1,6 +1,9 @@
 //! `tribunal decisions --receipt`: proof of a decision, made after the fact.
 
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use bundle::Overlay;
@@ -9,7 +12,7 @@ use gateway::auditor::Auditor;
 use serde::Deserialize;
 
 use super::logged::Record;
-use crate::common::Target;
+use crate::{common::Target, runs::progress::progress_bar};
 
 /// What it takes to prove the decisions of one version.
 struct Prover {
@@ -23,23 +26,30 @@ pub async fn print(cluster: &Target, mut records: Vec<Record>) -> Result<()> {
     records.retain(|record| record["risk"].is_number());
     ensure!(!records.is_empty(), "the log has no such decision, other than refusals, which get no receipt");
     records.sort_by_key(|record| record["version"].as_u64());
-    let mut lacking = records.len();
+    let (mut lacking, bar) = (records.len(), progress_bar().with_message("making receipts"));
+    bar.set_length(records.len() as u64);
+    bar.enable_steady_tick(Duration::from_secs(1));
     for records in records.chunk_by(|a, b| a["version"] == b["version"]) {
         let prover = match Prover::of(cluster, Version::deserialize(&records[0]["version"])?).await {
             Ok(prover) => prover,
             Err(error) => {
-                eprintln!("no receipt for {} decisions: {error:#}", records.len());
+                bar.suspend(|| eprintln!("no receipt for {} decisions: {error:#}", records.len()));
+                bar.inc(records.len() as u64);
                 continue;
             }
         };
         for record in records {
             match prover.prove(record).await {
                 Ok(answer) => {
-                    writeln!(io::stdout(), "{}", serde_json::to_string(&answer)?)?;
+                    let line = serde_json::to_string(&answer)?;
+                    bar.suspend(|| writeln!(io::stdout(), "{line}"))?;
                     lacking -= 1;
                 }
-                Err(error) => eprintln!("no receipt for the decision of {}: {error:#}", record["time"]),
+                Err(error) => {
+                    bar.suspend(|| eprintln!("no receipt for the decision of {}: {error:#}", record["time"]))
+                }
             }
+            bar.inc(1);
         }
     }
     ensure!(lacking == 0, "{lacking} of {} decisions got no receipt", records.len());

@@ -4,6 +4,7 @@ mod disclosure;
 mod fairness;
 mod members;
 mod monitor;
+pub mod own;
 mod report;
 mod verify;
 
@@ -17,6 +18,8 @@ pub enum Command {
     Monitor(monitor::Monitor),
     /// Show a member how far its sealed values expose each of its columns, and whether it should grade
     Disclosure(disclosure::Disclosure),
+    /// At a member: list what it has given, from its own store alone
+    Audit(own::Own),
     /// Review the answers that were given, and the members' conduct
     #[command(subcommand)]
     Review(Review),
@@ -37,6 +40,7 @@ impl Command {
         match self {
             Self::Report(report) => report.run().await,
             Self::Monitor(monitor) => monitor.run().await,
+            Self::Audit(own) => own.run().await,
             Self::Disclosure(disclosure) => disclosure.run().await,
             Self::Review(Review::Fairness(fairness)) => fairness.run().await,
             Self::Review(Review::Members(members)) => members.run().await,

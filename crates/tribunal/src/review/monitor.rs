@@ -17,6 +17,7 @@ use report::{Challenges, Served, Tallies};
 use crate::{
     answers::decisions::{NO_APPLICATIONS, action_named, witnessed_up_to_now},
     common::{Reporting, keep_inputs},
+    runs::progress::{spinner, spinning},
 };
 
 const USUAL_PAGE: &str = "monitor.html";
@@ -51,13 +52,19 @@ impl Monitor {
         let store = self.target.cluster.store()?;
         let baselines = self.target.cluster.operator()?.reports().baselines().await?;
         let book = match self.challenger {
-            Some(choice) => Some(self.target.cluster.operator()?.book(Some(choice)).await?),
+            Some(choice) => Some(
+                spinning("loading the challenger", self.target.cluster.operator()?.book(Some(choice)))
+                    .await?,
+            ),
             None => None,
         };
         let mut challenges = self.challenger.map(|_| Challenges::new(defaulted.clone().unwrap_or_default()));
         let mut tallies = Tallies::new(baselines, defaulted.unwrap_or_default());
         let hasher = RandomState::new();
+        let witnessed = witnessed_up_to_now(&self.target.cluster).await;
+        let reading = spinner("reading the log");
         let add = |logged: Logged<'_>| {
+            reading.inc(1);
             let Logged { unix_us, version, action, risk, application_id, token, customer_id, .. } = logged;
             let row = || applications.as_ref()?.row(application_id?.parse().ok()?);
             let outcome = row().map(|row| (row.0 as usize, hasher.hash_one((token, customer_id))));
@@ -69,7 +76,6 @@ impl Monitor {
             }
             Ok(())
         };
-        let witnessed = witnessed_up_to_now(&self.target.cluster).await;
         let search = Search {
             since: self.since,
             token: self.token,
@@ -78,6 +84,7 @@ impl Monitor {
             ..Search::default()
         };
         let coverage = search.for_each_application(&store, add).await?;
+        drop(reading);
 
         let mut monitoring = tallies.finish(coverage.gaps.iter().map(ToString::to_string).collect());
         monitoring.challenge =

@@ -2,7 +2,7 @@
 
 pub mod progress;
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, path::PathBuf, time::Duration};
 
 use anyhow::Context;
 use charter::{Charter, MemberSet, RunId, Version};
@@ -14,7 +14,10 @@ use indicatif::HumanDuration;
 use tokio::time::sleep;
 
 use self::progress::{Progress, describe, follow, summary};
-use crate::common::{Reporting, Target};
+use crate::{
+    common::{Reporting, Target},
+    review::own,
+};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -70,8 +73,18 @@ pub enum Command {
         #[arg(long, value_name = "N")]
         run: Option<RunId>,
     },
-    /// Show the served version, and what training is doing
-    Status(Reporting),
+    /// Show the served version and what training is doing, or a member's own part
+    Status {
+        /// The folder that `up` made, or the one that holds the operator's operator.toml or a member's trainer.toml
+        #[arg(long, required_unless_present = "config")]
+        dir: Option<PathBuf>,
+        /// At a member: the configuration of one of its trainers
+        #[arg(long, value_name = "FILE", conflicts_with = "dir")]
+        config: Option<PathBuf>,
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+    },
 }
 
 #[derive(Args, Default)]
@@ -102,7 +115,10 @@ impl Command {
             Self::Rollback { target, to } => roll_back(&target, to).await,
             Self::Approve { target, run, by, accepted } => approve(&target, run, by, accepted).await,
             Self::Cancel { target, run } => cancel(&target, run).await,
-            Self::Status(target) => status(&target).await,
+            Self::Status { dir, config, json } => match config.or_else(|| own::trainer_in(dir.as_ref()?)) {
+                Some(trainer) => own::status(&trainer, json).await,
+                None => status(&Reporting { cluster: Target { dir: dir.unwrap_or_default() }, json }).await,
+            },
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::{
     cell::{Cell, RefCell},
     collections::BTreeSet,
+    fmt::Write,
     time::{Duration, Instant},
 };
 
@@ -12,7 +13,7 @@ use control::{
     ledger::keys::ReadError,
     operator::{Operator, Published, State, Training, Waivers},
 };
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressState, ProgressStyle};
 
 /// A pause that outlasts this is more than a standby taking over.
 const ADVISE_AFTER: Duration = Duration::from_secs(5);
@@ -98,6 +99,26 @@ pub fn progress_bar() -> ProgressBar {
     let style = ProgressStyle::with_template("{elapsed:>4} [{bar:30}] {percent:>3}% {wide_msg}");
     let style = style.expect("the template is valid").progress_chars("=> ");
     ProgressBar::new(1).with_style(style).with_finish(ProgressFinish::AndClear)
+}
+
+/// For work whose length is not known. It shows how far it has been advanced, if at all.
+pub fn spinner(message: &'static str) -> ProgressBar {
+    let count = |state: &ProgressState, out: &mut dyn Write| {
+        Some(state.pos())
+            .filter(|&it| it > 0)
+            .into_iter()
+            .for_each(|it| _ = write!(out, ": {}", HumanCount(it)))
+    };
+    let style =
+        ProgressStyle::with_template("{elapsed:>4} {spinner} {msg}{count}").expect("the template is valid");
+    let bar = ProgressBar::no_length().with_style(style.with_key("count", count)).with_message(message);
+    bar.enable_steady_tick(Duration::from_millis(100));
+    bar.with_finish(ProgressFinish::AndClear)
+}
+
+pub async fn spinning<T>(message: &'static str, work: impl Future<Output = T>) -> T {
+    let _spinner = spinner(message);
+    work.await
 }
 
 pub fn describe(training: &Training) -> String {

@@ -1,14 +1,25 @@
-//! What a lender does after deciding: scoring the whole book, trying a challenger, and proving a decision.
+//! What a lender does after deciding: scoring the whole book, trying a challenger, writing notices, and proving a decision.
 
-use std::{collections::BTreeMap, fs, time::SystemTime};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    time::SystemTime,
+};
 
 use arrow_array::{cast::AsArray, types::Float64Type};
-use charter::{CustomerId, RunId, Version};
-use client::{Answer, Application};
+use charter::{CustomerId, Digest, Role, RunId, Version};
+use client::{Action, Answer, Application};
+use cluster::{
+    config::{ReasonCodes, RoleConfig},
+    identity::Peer,
+    net,
+    wire::{self, reasons_client::ReasonsClient, trainer_client::TrainerClient},
+};
 use commit::Record;
 use control::operator::Published;
 use data::synth;
 use local::Records;
+use member::reasons::Answered;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use report::{Monitoring, Report};
 use serde_json::{Value, json};
@@ -166,6 +177,130 @@ async fn nights_refresh_the_served_model_while_a_candidate_waits_and_its_approva
     let is_gone =
         async || lab::campaign::disk::files(&bundle).is_ok_and(|it| it.is_empty()) || !bundle.exists();
     eventually("its bundle is deleted", is_gone).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_days_notices_take_one_command_within_each_members_consent_and_its_audit_lists_them() {
+    const LIMIT: usize = 5;
+    let world = synth::Settings { customers: 3000, features: 18, members: 3, ..Default::default() };
+    let mut consortium = Consortium::under(world, &["privacy.label_epsilon = 'off'", "cutoff = 0.05"]).await;
+    let [codes, slopes, release] =
+        ["codes.toml", "slopes", "release"].map(|it| consortium.cluster.dir.join(it));
+    fs::write(&codes, "reason = [{ code = 'T9', text = 'Your account', columns = ['*'] }]").unwrap();
+    let (bank, telecom) =
+        (consortium.nodes("bank-trainer").remove(0), consortium.nodes("telecom-trainer").remove(0));
+    for (node, daily_limit) in [(&bank, 10_000), (&telecom, LIMIT)] {
+        edit_config(node, |config| {
+            let RoleConfig::Trainer(trainer) = &mut config.role else { panic!("it is no trainer") };
+            trainer.reason_codes = Some(ReasonCodes { codes: codes.clone(), daily_limit });
+        });
+        consortium.kill(&node.name).await;
+        consortium.start(&node.name);
+    }
+    // The others' tables have two people whom the bank's lacks.
+    let customers = consortium.customers();
+    let (added, stranger, erased, applicants) =
+        (customers[0], customers[1], customers[2], &customers[3..300]);
+    let table = Records::read(&consortium.file("bank")).unwrap();
+    table
+        .borrowed(customers[2..].iter().map(|&it| (it, it)))
+        .unwrap()
+        .write(&consortium.file("bank"))
+        .unwrap();
+    consortium.train().await;
+    send_blank_row(&consortium, "bank", added.as_str()).await;
+    success(consortium.command(&["erase", erased.as_str()]).await);
+    let audit = async |member: &str, more: &[&str]| {
+        let config = &consortium.cluster.node(&format!("{member}-trainer-0")).unwrap().config;
+        let printed =
+            success(tribunal(&[&["audit", "--json", "--config", text(config)], more].concat()).await);
+        serde_json::from_str::<Value>(&printed).unwrap()
+    };
+    let has_answered = async || audit("telecom", &["--customer", added.as_str()]).await["added"] == true;
+    eventually("the telecom has answered for the new customer", has_answered).await;
+
+    // All that follows must fall on one day.
+    let seconds_left = || 86_400 - SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() % 86_400;
+    eventually("midnight is not near", async || seconds_left() > 300).await;
+    decide(&consortium, applicants, "A").await;
+    let answers = decide(&consortium, applicants, "A").await;
+    let is_adverse = |it: &&Answer| matches!(it.action, Action::Decline | Action::ApproveLimited);
+    let adverse = BTreeSet::from_iter(answers.iter().filter(is_adverse).map(|it| it.customer_id.as_str()));
+    let day = report::day_of(control::clock::unix_ms()).to_string();
+    let write = async |more: &[&str]| {
+        consortium.json::<Value>(&[&["notice", "write", "--day", &day], more].concat()).await
+    };
+    let lacking = |written: &Value, member: &str| written["lacking"][member].to_string();
+
+    let withheld = write(&["--withhold-from", "telecom"]).await;
+    assert!(lacking(&withheld, "telecom").contains("you chose"), "{withheld}");
+    assert_eq!(audit("telecom", &[]).await["releases"], json!([]));
+    let written = write(&[]).await;
+    let notices = written["notices"].as_array().unwrap();
+    assert_eq!(notices.len(), adverse.len(), "a repeated application gets one notice");
+    assert!(notices.iter().all(|it| adverse.contains(it["customer_id"].as_str().unwrap())));
+    assert!(lacking(&written, "telecom").contains("daily limit"), "{written}");
+    assert!(lacking(&written, "insurer").contains("not consented") && written["lacking"]["bank"].is_null());
+    assert_eq!(write(&[]).await, written, "asking again is free, and gains nothing");
+
+    // The record is the member's own, and by hand it would have released the same.
+    let given = audit("telecom", &[]).await;
+    let releases = given["releases"].as_array().unwrap();
+    assert_eq!((releases.len(), &audit("insurer", &[]).await["releases"]), (LIMIT, &json!([])));
+    assert_eq!(given["runs"][0]["acts"], json!(["read", "trained", "sealed", {"signed": 1}]));
+    let hashes = [added, erased].map(|it| json!([Digest(it.key().0)]));
+    assert_eq!(
+        [&given["added"], &given["erased"], &given["versions"][0]["customers"]],
+        [&hashes[0], &hashes[1], &json!(2998)]
+    );
+    success(consortium.command(&["export", "slopes", "--member", "telecom", "--out", text(&slopes)]).await);
+    let files = ["--config", text(&telecom.config), "--slopes", text(&slopes), "--codes", text(&codes)];
+    let by_hand = success(
+        tribunal(&[&["notice", "release"], &files[..], &Vec::from_iter(adverse.clone())].concat()).await,
+    );
+    for line in by_hand.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()) {
+        assert!(
+            releases
+                .iter()
+                .all(|it| it["customer_id"] != line["customer_id"] || it["codes"] == line["codes"])
+        );
+    }
+    fs::write(&release, by_hand).unwrap();
+    let filled = write(&[text(&release)]).await;
+    assert!(
+        filled["lacking"]["telecom"].is_null() && filled.to_string().contains("Your account"),
+        "{filled}"
+    );
+    assert_eq!(audit("telecom", &[]).await["releases"].as_array().unwrap().len(), LIMIT + adverse.len());
+
+    // A store that has lost the record gets it back, and the limit holds.
+    fs::remove_dir_all(consortium.cluster.store("telecom").join("sealed/releases")).unwrap();
+    assert_eq!(write(&[]).await, written);
+    let status = success(tribunal(&["status", "--config", text(&telecom.config)]).await);
+    assert!(
+        status.contains("signed version 1") && status.contains(&format!("{LIMIT} times today")),
+        "{status}"
+    );
+
+    // The bank is told nothing of someone whom it has not added, although the member's table has them.
+    edit_config(&telecom, |config| {
+        let RoleConfig::Trainer(trainer) = &mut config.role else { panic!("it is no trainer") };
+        trainer.reason_codes.as_mut().unwrap().daily_limit = 100;
+    });
+    consortium.kill(&telecom.name).await;
+    consortium.start(&telecom.name);
+    consortium.ready(&telecom.name).await;
+    let (charter, identity) = consortium.cluster.operator_config().unwrap().identity.load().unwrap();
+    let peer = Peer { member: charter.member("telecom").unwrap(), role: Role::Trainer };
+    let channel = net::channel(&identity, &config_of(&telecom).listen.to_string(), peer).unwrap();
+    let asked_json = wire::json(&[(added, 0), (stranger, 0)]);
+    let request = wire::ReleaseRequest { slopes_json: fs::read(&slopes).unwrap().into(), asked_json };
+    let mut replies = ReasonsClient::new(channel.clone()).release(request).await.unwrap().into_inner();
+    let answered: Vec<Answered> =
+        wire::document(&replies.message().await.unwrap().unwrap().answers_json).unwrap();
+    assert!(answered[0].is_ok() && answered[1].is_err(), "{answered:?}");
+    let refused = TrainerClient::new(channel).retire(wire::RetireRequest::default()).await.unwrap_err();
+    assert_eq!(refused.code(), tonic::Code::PermissionDenied);
 }
 
 async fn decide(consortium: &Consortium, customers: &[CustomerId], prefix: &str) -> Vec<Answer> {

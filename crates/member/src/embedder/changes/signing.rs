@@ -27,7 +27,12 @@ struct Line {
 impl Draft<'_> {
     /// Gives nothing if the cursor has not moved.
     pub async fn sign(&mut self, reach: &Reach, decisions: Vec<Decision>) -> Result<Option<wire::Changes>> {
-        let decisions = self.look_up_strangers(decisions).await?;
+        let added = self
+            .followed
+            .roster_changes
+            .additions(self.followed.since.roster_changes as usize..reach.answered);
+        let noted = self.sealed.newcomers.note_added(added.map(|it| it.key).collect());
+        let (decisions, ()) = tokio::try_join!(self.look_up_strangers(decisions), noted)?;
         let found = self.fetch(&decisions).await?;
         let held = self.followed.roster_changes.len();
         let signed = self.apply(decisions, found).and_then(|(made, lines)| self.embed(reach, made, &lines));

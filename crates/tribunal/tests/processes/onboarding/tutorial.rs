@@ -12,6 +12,8 @@ use client::{Answer, Status};
 use cluster::{config::NodeConfig, net::metrics_page};
 use data::synth::World;
 use doctor::{Check, Report, Severity};
+use local::Records;
+use serde_json::Value;
 use tokio::process::{Child, Command};
 
 use crate::support::*;
@@ -99,7 +101,7 @@ impl Machine {
 }
 
 #[tokio::test]
-async fn five_organisations_follow_the_tutorial_to_a_first_answer() {
+async fn five_organisations_follow_the_tutorial_to_answers_updates_and_erasures() {
     let (_turn, folder) = (turn().await, tempfile::tempdir().unwrap());
     let (post, [a, b]) = (folder.path().join("post"), local::random().unwrap());
     fs::create_dir(&post).unwrap();
@@ -117,10 +119,11 @@ async fn five_organisations_follow_the_tutorial_to_a_first_answer() {
             other => panic!("{other:?} does not say who takes the step"),
         };
         for machine in machines.iter_mut().filter(|it| takers.contains(&it.member)) {
-            printed = machine.run(block, &bank, &post).await;
+            printed += &machine.run(block, &bank, &post).await;
         }
     }
-    let answer: Answer = serde_json::from_str(printed.lines().last().unwrap()).unwrap();
+    let answer: Answer =
+        serde_json::from_str(printed.lines().rfind(|line| line.starts_with('{')).unwrap()).unwrap();
     assert!(answer.version == Some(1) && answer.status != Status::Refused, "{answer:?}");
 
     let posted: String =
@@ -136,6 +139,28 @@ async fn five_organisations_follow_the_tutorial_to_a_first_answer() {
     for command in [&["status"][..], &["review", "members", "--json"]] {
         success(operator(command).await);
     }
+    assert_eq!(printed.matches("read its table, trained, sealed, signed version 1").count(), 10, "{printed}");
+    // A real customer's row and erasure reach the gateway too.
+    let (telecom, id) =
+        (machines.iter().find(|it| it.member == "telecom").unwrap(), answer.customer_id.as_str());
+    let (its_dir, row) = (telecom.root.join("etc/tribunal"), telecom.root.join("row.parquet"));
+    let table = Records::read(&telecom.root.join("srv/tribunal/telecom.parquet")).unwrap();
+    table
+        .borrowed([(id.parse().unwrap(), table.customers().unwrap()[0])].into_iter())
+        .unwrap()
+        .write(&row)
+        .unwrap();
+    let update = ["update", "--dir", text(&its_dir), "--member", "telecom", "--json", text(&row)];
+    let updated: Value = serde_json::from_str(&success(tribunal(&update).await)).unwrap();
+    let later: Answer = serde_json::from_str(&success(operator(&["score", id]).await)).unwrap();
+    assert!(later.revision >= updated["revision"].as_u64() && later.revision > answer.revision, "{later:?}");
+    success(operator(&["erase", id]).await);
+    assert!(String::from_utf8(operator(&["score", id]).await.stdout).unwrap().contains("unknown customer"));
+    assert!(
+        success(tribunal(&["status", "--dir", text(&its_dir)]).await)
+            .contains("telecom last signed version 1")
+    );
+
     machines[1].nodes[0].kill().await.unwrap();
     success(operator(&["repair", "forget", &format!("{}:7001", machines[1].host)]).await);
     machines[2].nodes[1].kill().await.unwrap();

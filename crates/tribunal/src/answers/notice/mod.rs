@@ -1,5 +1,8 @@
 //! `tribunal notice`: each member releases its reason codes, and the bank ranks them in one list.
 
+mod asking;
+mod day;
+
 use std::{
     collections::BTreeSet,
     fmt,
@@ -11,16 +14,18 @@ use anyhow::{Context, ensure};
 use charter::CustomerId;
 use clap::{Args, Subcommand};
 use client::{Action, Answer};
+use cluster::store::Store;
 use member::reasons::{self, Code, Codebook, Release};
 use serde::Serialize;
 
 use super::{
-    logged::Logged,
+    logged::{Decision, Logged},
     reasons::{Position, read_slopes},
 };
 use crate::{
     common::{Reporting, enter_node, read_input},
     grading::read_grader,
+    runs::progress::spinner,
 };
 
 /// A member's words go into a letter, and it may be hostile.
@@ -30,8 +35,9 @@ const MAX_WORDS_CHARS: usize = 200;
 pub enum Command {
     /// At a member: print its reason codes for some customers, with no values, to hand to the bank
     Release(Releasing),
-    /// At the bank: rank the reasons for a logged decision, from the codes that members have released
-    Write(Writing),
+    /// At the bank: rank the reasons for a logged decision, from the codes that members have released. With --day alone,
+    /// do so for all of that day's adverse decisions, and ask the members that have consented for their codes
+    Write(Box<Writing>),
 }
 
 #[derive(Args)]
@@ -64,6 +70,15 @@ pub struct Writing {
     /// How many reasons to give at most
     #[arg(long, value_name = "N", default_value_t = 4)]
     most: usize,
+    /// For a whole day: the actions that get a notice
+    #[arg(long, value_delimiter = ',', default_value = "decline,approve_limited", value_parser = ["decline", "approve_limited", "refer"])]
+    actions: Vec<String>,
+    /// For a whole day: do not ask this member, even if it has consented, since asking tells it who was declined
+    #[arg(long, value_name = "MEMBER", requires = "day", conflicts_with_all = ["decision", "application_id", "logged"])]
+    withhold_from: Vec<String>,
+    /// For a whole day: write the notices to this file, as one JSON object a line
+    #[arg(long, value_name = "FILE", requires = "day", conflicts_with_all = ["decision", "application_id", "logged"])]
+    out: Option<PathBuf>,
     /// What members printed with `tribunal notice release`. A file may cover many customers
     #[arg(value_name = "RELEASE")]
     releases: Vec<PathBuf>,
@@ -82,26 +97,28 @@ impl Releasing {
     async fn run(self) -> anyhow::Result<()> {
         let (codebook, slopes) =
             (cluster::config::read::<Codebook>(&self.codes)?, read_slopes(&self.slopes)?);
-        let (member, version) = (slopes.member.clone(), slopes.version);
-        let effects: Vec<_> = if let Some((grader, table)) = self.grader.as_ref().zip(self.table.as_ref()) {
-            let notices = read_grader(grader)?.notices(&cluster::tables::at(table)?, &self.customers)?;
+        let graded = match self.grader.as_ref().zip(self.table.as_ref()) {
+            Some((grader, table)) => {
+                Some(read_grader(grader)?.notices(&cluster::tables::at(table)?, &self.customers)?)
+            }
+            None => None,
+        };
+        let (config, _spinner) = (enter_node(&self.config)?, spinner("weighing the member's columns"));
+        let store = Store::open(config.role.store().context("that node has no store; name a trainer")?)?;
+        let effects: Vec<_> = if let Some(notices) = graded {
             let grades = self.customers.iter().copied().zip(notices.iter().map(|notice| notice.grade));
-            let rows = reasons::confirm_grades(enter_node(&self.config)?, &slopes, grades.collect()).await?;
+            let rows = reasons::confirm_grades(config, &slopes, grades.collect()).await?;
             notices.into_iter().map(|notice| notice.effects).zip(rows).collect()
         } else {
-            let notices = reasons::notices(enter_node(&self.config)?, slopes, self.customers.clone()).await?;
+            let notices = reasons::notices(config, slopes.clone(), self.customers.clone()).await?;
             notices.into_iter().map(|notice| (notice.effects, notice.row)).collect()
         };
-        for (customer_id, (effects, row)) in self.customers.into_iter().zip(effects) {
-            let codes = codebook.rank(&effects)?;
-            let release = Release {
-                member: member.clone(),
-                customer_id,
-                version,
-                row,
-                no_record: codes.is_empty().then_some(effects.is_empty()),
-                codes,
-            };
+        let release = |(customer, (effects, row))| codebook.release(&slopes, customer, row, &effects);
+        let releases = self.customers.into_iter().zip(effects).map(release).collect::<Result<Vec<_>, _>>()?;
+        reasons::note_by_hand(&store, &releases)
+            .await
+            .context("cannot keep the member's record of this release")?;
+        for release in releases {
             writeln!(io::stdout(), "{}", serde_json::to_string(&release)?)?;
         }
         Ok(())
@@ -111,12 +128,37 @@ impl Releasing {
 #[derive(Serialize)]
 struct Notice {
     customer_id: String,
+    application_id: Option<String>,
+    decision_id: Option<String>,
+    /// When it was decided.
+    time: String,
     version: Option<u64>,
     /// If the request named one.
     #[serde(skip_serializing_if = "Option::is_none")]
     cutoff: Option<f64>,
     action: Action,
     reasons: Vec<Reason>,
+    /// The members among the reasons that have released nothing.
+    lacks: Vec<String>,
+}
+
+impl Notice {
+    fn of(decision: &Decision, releases: &[Release], most: usize) -> Self {
+        let Decision { answer, application_id, time, holders, .. } = decision;
+        let reasons = Vec::from_iter(rank(answer, releases, holders).into_iter().take(most));
+        let lacks = reasons.iter().filter_map(|reason| reason.member.clone());
+        Self {
+            customer_id: answer.customer_id.clone(),
+            application_id: application_id.clone(),
+            decision_id: answer.decision_id.clone(),
+            time: time.clone(),
+            version: answer.version,
+            cutoff: answer.cutoff,
+            action: answer.action,
+            lacks: lacks.filter(|member| releases.iter().all(|it| it.member != *member)).collect(),
+            reasons,
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -133,10 +175,14 @@ struct Reason {
 
 impl Writing {
     async fn run(self) -> anyhow::Result<()> {
-        let (answer, rows, holders) = self.logged.recompute(&self.target.cluster).await?;
+        if let Some(day) = self.logged.whole_day() {
+            return self.write_day(day).await;
+        }
+        let decision = self.logged.recompute(&self.target.cluster).await?;
+        let Decision { answer, rows, .. } = &decision;
         let mut releases = Vec::<Release>::new();
         for file in &self.releases {
-            let release = release_for(&answer, file)?;
+            let release = release_for(answer, file)?;
             let member = cluster::quote(release.member.clone());
             let scored = rows.get(&release.member);
             let scored =
@@ -155,18 +201,19 @@ impl Writing {
             );
             releases.push(release);
         }
-        let reasons = rank(&answer, &releases, &holders).into_iter().take(self.most).collect();
-        let Answer { customer_id, version, cutoff, action, .. } = answer;
-        let notice = Notice { customer_id, version, cutoff, action, reasons };
+        let notice = Notice::of(&decision, &releases, self.most);
         self.target.print(&notice, &notice)
     }
 }
 
-fn release_for(answer: &Answer, file: &Path) -> anyhow::Result<Release> {
+fn read_releases(file: &Path) -> anyhow::Result<Vec<Release>> {
     let json = read_input(file)?;
     let releases: Result<Vec<Release>, _> = serde_json::Deserializer::from_slice(&json).into_iter().collect();
-    let releases = releases
-        .with_context(|| format!("{} is not what `tribunal notice release` prints", file.display()))?;
+    releases.with_context(|| format!("{} is not what `tribunal notice release` prints", file.display()))
+}
+
+fn release_for(answer: &Answer, file: &Path) -> anyhow::Result<Release> {
+    let releases = read_releases(file)?;
     let (customer, version) = (&answer.customer_id, answer.version.unwrap_or_default());
     let release =
         releases.into_iter().find(|it| it.customer_id.as_str() == customer && it.version.0 == version);
@@ -218,12 +265,13 @@ fn words(text: &str) -> String {
 
 impl fmt::Display for Notice {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (customer, version) = (words(&self.customer_id), self.version.unwrap_or_default());
+        let application = self.application_id.as_ref().map(|id| format!(" (application {})", words(id)));
         writeln!(
             f,
-            "customer {}, version {}: {}",
-            self.customer_id,
-            self.version.unwrap_or_default(),
-            self.action
+            "customer {customer}, version {version}: {}{}",
+            self.action,
+            application.unwrap_or_default()
         )?;
         for (nth, reason) in (1..).zip(&self.reasons) {
             match (&reason.member, &reason.code) {

@@ -1,0 +1,144 @@
+//! What a member has given, from its own store alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use charter::{CustomerKey, Digest, LogCursor, RunId, Version};
+use cluster::store::{Store, StoreError};
+use serde::{Deserialize, Serialize};
+use updates::LogView;
+
+use crate::{
+    notes::{Notes, unix_time},
+    reasons::{RELEASES, Release, Released},
+    signed,
+    strangers::given,
+    trainer::allowance,
+};
+
+/// [`Notes`], numbered by the run. Each is a [`Part`].
+pub(crate) const PARTS: &str = "sealed/runs";
+
+/// What a member can do in a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Act {
+    /// It read its table, and said how many of the roster's customers that has.
+    Read,
+    /// It sent embeddings for gradients.
+    Trained,
+    /// It sent every customer's embedding.
+    Sealed,
+    Signed(Version),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Part {
+    act: Act,
+    unix_seconds: u64,
+}
+
+#[derive(Serialize)]
+pub struct Audit {
+    pub runs: Vec<Run>,
+    /// The trainings on raw columns in the last 365 days that count against the limit.
+    pub trainings: usize,
+    pub versions: Vec<Signed>,
+    /// The hashes of the IDs that the bank has added between versions.
+    pub added: BTreeSet<Digest>,
+    /// The hashes of all the IDs that it has ever erased.
+    pub erased: BTreeSet<Digest>,
+    pub releases: Vec<Given>,
+    /// How far the member's log of updates has come.
+    pub position: u64,
+    /// The positions of updates that the store has lost, and that await repair.
+    pub lost_updates: Option<String>,
+    /// How many notes of runs or releases are damaged, and so left out.
+    pub damaged_notes: usize,
+}
+
+#[derive(Default, Serialize)]
+pub struct Run {
+    pub run: RunId,
+    /// Unknown for a run from before release 5.0.0.
+    pub unix_seconds: Option<u64>,
+    pub acts: BTreeSet<Act>,
+}
+
+#[derive(Default, Serialize)]
+pub struct Signed {
+    pub version: Version,
+    /// The run that sealed it. This and the rest are known while the store has its manifest.
+    pub run: Option<RunId>,
+    pub customers: Option<u32>,
+    pub towers: Option<Digest>,
+}
+
+#[derive(Serialize)]
+pub struct Given {
+    pub unix_seconds: u64,
+    pub by_hand: bool,
+    #[serde(flatten)]
+    pub release: Release,
+}
+
+/// Notes an act once, however many terms repeat it.
+pub(crate) async fn note(parts: &Notes, run: RunId, act: Act) -> Result<(), StoreError> {
+    let noted = parts.read::<Part>(|number, _| number == run.0).await?;
+    if noted.iter().all(|(.., part)| part.as_ref().is_none_or(|it| it.act != act)) {
+        parts.keep(run.0, &Part { act, unix_seconds: unix_time().as_secs() }).await?;
+    }
+    Ok(())
+}
+
+/// It lists the releases from this Unix time on.
+pub async fn audit(store: &Store, member: &str, releases_since: u64) -> Result<Audit> {
+    let (mut runs, mut versions) = (BTreeMap::<RunId, Run>::new(), BTreeMap::<Version, Signed>::new());
+    let mut damaged_notes = 0;
+    for (number, _, part) in Notes::in_store(store, PARTS).read::<Part>(|_, _| true).await? {
+        damaged_notes += usize::from(part.is_none());
+        let run = runs.entry(RunId(number)).or_default();
+        if let Some(Part { act, unix_seconds }) = part {
+            run.unix_seconds = run.unix_seconds.into_iter().chain([unix_seconds]).min();
+            run.acts.insert(act);
+            if let Act::Signed(version) = act {
+                versions.entry(version).or_default();
+            }
+        }
+    }
+    for (version, manifest) in signed::numbered_manifests(store).await? {
+        let contents = &manifest.contents;
+        let run = runs.entry(contents.run).or_default();
+        run.acts.extend([Act::Read, Act::Sealed]);
+        run.acts.extend((!versions.contains_key(&version)).then_some(Act::Signed(version)));
+        let towers = contents.place(member).and_then(|it| contents.towers.get(it.index()).copied());
+        versions.insert(
+            version,
+            Signed { version, run: Some(contents.run), customers: Some(manifest.customers), towers },
+        );
+    }
+    let added = given::added(store, None).await?;
+    let mut releases = Vec::new();
+    let notes = Notes::in_store(store, RELEASES);
+    for (unix_seconds, _, note) in notes.read::<Vec<Released>>(|seconds, _| seconds >= releases_since).await?
+    {
+        damaged_notes += usize::from(note.is_none());
+        let given =
+            |Released { release, question }| Given { unix_seconds, by_hand: question.is_none(), release };
+        releases.extend(note.into_iter().flatten().map(given));
+    }
+    let trainings = allowance::spent(store).await?;
+    let log = LogView::read(store, &LogCursor::EMPTY).await?;
+    let (index, hash) = (log.index(), |key: &CustomerKey| Digest(key.0));
+    Ok(Audit {
+        runs: runs.into_iter().map(|(run, rest)| Run { run, ..rest }).collect(),
+        trainings,
+        versions: versions.into_iter().map(|(version, rest)| Signed { version, ..rest }).collect(),
+        added: added.iter().map(hash).collect(),
+        erased: index.register().customers().map(hash).collect(),
+        releases,
+        position: index.cursor().position(),
+        lost_updates: index.gap().map(|loss| loss.to_string()),
+        damaged_notes,
+    })
+}

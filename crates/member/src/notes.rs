@@ -1,0 +1,111 @@
+//! A member's lasting notes of what it has given. They are in its store, so that all of its trainers share them, and on
+//! each trainer's disk, so that they outlive a restore of the store.
+
+use std::{
+    path::Path,
+    time::{Duration, SystemTime},
+};
+
+use charter::Digest;
+use cluster::{
+    store::{Series, Store, StoreConfig, StoreError, unless_lost},
+    wire,
+};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Serialize, de::DeserializeOwned};
+
+const PARALLEL_READS: usize = 16;
+
+#[derive(Clone)]
+pub struct Notes {
+    shared: Series,
+    own: Option<Series>,
+}
+
+pub fn unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+impl Notes {
+    /// For a trainer.
+    pub fn open(store: &Store, data_dir: &Path, folder: &str) -> anyhow::Result<Self> {
+        let disk = Store::open(&StoreConfig::folder(&data_dir.join("consent")))?;
+        Ok(Self { own: Some(disk.series(folder)), ..Self::in_store(store, folder) })
+    }
+
+    /// For a command, which leaves the nodes' disks alone.
+    pub fn in_store(store: &Store, folder: &str) -> Self {
+        Self { shared: store.series(folder), own: None }
+    }
+
+    /// Gives each side what only the other has. The disk is only a second copy, so its faults stop no run.
+    pub async fn level(&self) -> Result<(), StoreError> {
+        let Some(disk) = &self.own else { return Ok(()) };
+        for (number, digest) in self.copy_to_disk().await? {
+            match disk.load(number, digest).await {
+                Ok(json) => _ = self.shared.save(number, json).await?,
+                Err(_) => self.shared.note(number, digest).await?,
+            }
+        }
+        Ok(())
+    }
+
+    /// This is how a standby's disk learns of a note. Returns those that only the disk has.
+    pub async fn copy_to_disk(&self) -> Result<Vec<(u64, Digest)>, StoreError> {
+        let Some(disk) = &self.own else { return Ok(Vec::new()) };
+        let (shared, mut own) =
+            (self.shared.list().await?, disk.list().await.inspect_err(warn).unwrap_or_default());
+        for &(number, digest) in shared.iter().filter(|note| own.binary_search(note).is_err()) {
+            if let Some(json) = unless_lost(self.shared.load(number, digest).await)? {
+                _ = disk.save(number, json).await.inspect_err(warn);
+            }
+        }
+        own.retain(|note| shared.binary_search(note).is_err());
+        Ok(own)
+    }
+
+    pub async fn keep(&self, number: u64, note: &impl Serialize) -> Result<(), StoreError> {
+        let json = wire::json(note);
+        self.shared.save(number, json.clone()).await?;
+        if let Some(disk) = &self.own {
+            _ = disk.save(number, json).await.inspect_err(warn);
+        }
+        Ok(())
+    }
+
+    /// The wanted ones among the store's, lowest number first. A damaged one is `None`.
+    pub async fn read<T: DeserializeOwned>(
+        &self,
+        is_wanted: impl Fn(u64, Digest) -> bool,
+    ) -> Result<Vec<(u64, Digest, Option<T>)>, StoreError> {
+        let mut listed = self.shared.list().await?;
+        listed.retain(|&(number, digest)| is_wanted(number, digest));
+        let read = |(number, digest)| async move {
+            let json = unless_lost(self.shared.load(number, digest).await)?;
+            Ok((number, digest, json.and_then(|json| wire::document(&json).ok())))
+        };
+        stream::iter(listed).map(read).buffered(PARALLEL_READS).try_collect().await
+    }
+}
+
+fn warn(error: &StoreError) {
+    tracing::warn!("this disk cannot keep its copy of the member's notes: {error}");
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_standbys_disk_alone_puts_a_note_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let notes = |store, disk| {
+            let store = Store::open(&StoreConfig::folder(&folder.path().join(store))).unwrap();
+            Notes::open(&store, &folder.path().join(disk), "notes").unwrap()
+        };
+        notes("store", "active").keep(1, &7).await.unwrap();
+        notes("store", "standby").level().await.unwrap();
+        notes("restored", "standby").level().await.unwrap();
+        assert_eq!(notes("restored", "empty").read::<u8>(|_, _| true).await.unwrap()[0].2, Some(7));
+    }
+}
