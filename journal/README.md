@@ -114,6 +114,8 @@ early model in PyTorch, whose figures are marked as such.
 - [Application fields](application-fields.md): the loan's terms enter at the refit, and how much of their worth that keeps.
 - [History](history.md): training on the past, and scoring the present.
 - [Held-out customers](held-out-customers.md): what they cost, and how the report values a member.
+- [Waiting candidates](waiting-candidates.md): what an approval serves once the nights have gone on.
+- [A day's notices](daily-notices.md): who asks whom for reason codes, and what each side gives away.
 - [Gates](gates.md): why a candidate is judged after sealing and before signing, what honest nights measure, and how one waits for approval.
 - [Rollbacks](rollbacks.md): why one member cannot block one.
 - [The console](console.md): seeing every node without asking any, and a report behind a token.

@@ -1,0 +1,35 @@
+# A day's notices, and a member's own audit
+
+## The problem
+
+One notice took eleven commands, and files passed among five organisations. A member also had no way to see what it had given: it had signed manifests for 90 days, a count of trainings, and no record of additions or releases.
+
+## Who asks whom
+
+| option | verdict |
+|---|---|
+| Members seal their codes for everyone, each night. | It names no applicant. But the bank would get every customer's codes, which is far beyond a grader's bound, and each takes 256 passes of the towers for every column. |
+| The coordinator relays the questions. | It needs a queue in the ledger and a place for the answers, and hides nothing from the bank. |
+| The embedders answer. | They must answer pings within milliseconds, and the consent is in the trainer's configuration. |
+| **The operator's command calls the trainers.** | Chosen. It is one more service on a port that the bank already reaches, and the operator may call nothing else there. |
+
+None of the first three was built.
+
+## What each side gives away
+
+A question tells a member who was turned down. So the first call asks only whether it consents, and a member is asked only if its driver is among those on the notice. The bank can also withhold. Customers beyond a member's limit are still named, since only the member knows which questions it has answered before.
+
+An answer tells the bank about the member's columns, under slopes that the member cannot check. So the limit counts questions and not customers: the same customer under other slopes costs again. A repeat is answered from the record, so running the command again tomorrow spends the limit on the rest.
+
+Reusing `notice release` as it stood would have been a leak. It finds the table's row for anyone, also for people whom the bank has never added, and a person at the member used to stand between. Embedders now note each addition before they answer for it, and a trainer refuses anyone else. The audit lists the same notes.
+
+Two trainers share the limit by writing before they look. The first design then replayed a note that had lost that race, which would have passed the limit by up to 256. A day that is over its limit is no longer replayed.
+
+## What failed
+
+- The notes of additions first lay under their run. Writing one to a store that was unmounted made a stray folder on the mount point, which an existing test caught. They are now written only while the version's towers are there.
+- For the same reason, trainers put notes of runs and releases back only when a run or a request needs the store, and not on a timer.
+
+## Figures
+
+`bench/daily.py` times all of this work.
