@@ -3,6 +3,8 @@
 Four of the ten panels do not seat the bank. When the other members hold only some of its customers, those four know next to nothing. With members that hold 15% to 70%, release 4.0.0 referred 45% of applicants,
 and ranked them at .738, where the bank alone gets .749. The panels also bound only one liar: two took 40% of the profit.
 
+[Thin files](thin-files.md) later changed the pairs' heads and the bank's towers. Every figure here is from before that.
+
 ## What we chose
 The bank's own log-odds, plus a capped term for each other member. [The manual](../docs/top-layers.md#the-anchored-rule) has the rule. It is not the default, since it puts no bound on the bank's columns.
 

@@ -39,3 +39,14 @@ We have not measured S3, where a look-up adds two reads in a row, a put and a de
 ## What it costs
 - The bank can get any kept version's embedding of anyone whose ID it knows, by adding them. It could already by putting them on a roster, but that took a run.
 - A store that is put back loses the notes since its backup. Once that version has gone, `reasons` refuses for those customers.
+
+## A wait that was not work
+The coordinator keeps one call open at each member, which ends after a second with no news. New customers go in a second call. If the first ended meanwhile, the coordinator dropped the second, and the member began its look-ups again.
+`rows_sent_total` showed it, by counting more rows than the bank had added. It now waits for the second call.
+
+| 80 submissions of 1,000, among 300,000 strangers | median | longest | rows that were signed twice |
+|---|---|---|---|
+| before | 277 ms | 587 ms | 3,000 |
+| after | 268 ms | 438 ms | 0 |
+
+Those two ran side by side, on test builds at a load of 50 to 100. The rest is mostly processor time: each node on the way spent 60 to 130 ms for a submission, its idle work included. A member's three notes take 24 syncs in a row, which came to 12 ms in one trace.
