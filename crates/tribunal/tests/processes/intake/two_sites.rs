@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, path::Path, process::Command};
 
-use local::{Lifetime, LocalServer};
+use local::{Lifetime, LocalServer, ServerKind};
 use rustix::process::Signal;
 
 use super::*;
@@ -106,6 +106,14 @@ impl Told {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn each_site_is_lost_in_turn_and_returns_with_old_or_empty_disks_and_nothing_is_lost() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.two_sites = true).await;
+    // No power is cut here. Garage syncs each write by itself, and falls behind on a disk that other tests keep busy.
+    consortium.cluster.down().unwrap();
+    for server in consortium.cluster.servers.iter().filter(|it| it.kind == ServerKind::S3) {
+        let file = server.data_dir.with_extension("toml");
+        fs::write(&file, fs::read_to_string(&file).unwrap().replace("fsync = true", "fsync = false"))
+            .unwrap();
+    }
+    consortium.cluster.start_all("127.0.0.1", Lifetime::Tethered).await.unwrap();
     let mut told = Told { version: consortium.train().await.version.0, ..Told::default() };
     let diagnosis = async |consortium: &Consortium, words: &str| {
         let says =
