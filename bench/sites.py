@@ -286,6 +286,9 @@ def main() -> None:
     try:
         trial.must("train")
         trial.spread()
+        # After a restart of everything, this returns once the leases from before it have run out.
+        trial.must("erase", trial.customers.pop())
+        trial.must("refresh")
         record = Record(trial)
         outcomes = [strike(trial, record, fault, options.rate, options.hold) for fault in options.faults]
     finally:

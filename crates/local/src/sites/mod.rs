@@ -180,10 +180,14 @@ async fn find_or_fetch(name: &str, folder: &Path) -> Result<PathBuf> {
     let lacking = || {
         format!("two sites need `{name}` on PATH, or `micromamba` to fetch it with; see docs/two-sites.md")
     };
-    let mut fetch = Command::new(find("micromamba").with_context(lacking)?);
+    let (micromamba, mut fetch) = (find("micromamba").with_context(lacking)?, Command::new("flock"));
+    // Two at once spoil each other's cache, so the program is its own lock.
+    fetch.args([&micromamba, &micromamba]);
     eprintln!("Fetching {name} from conda-forge, into {}.", prefix.display());
     fetch.args(["create", "--quiet", "--yes", "--channel", "conda-forge", "--prefix"]).arg(&prefix);
-    run(fetch.arg(if name == "garage" { "garage=2" } else { name }), PATIENCE).await.with_context(lacking)?;
+    run(fetch.arg(if name == "garage" { "garage=2" } else { name }), PATIENCE)
+        .await
+        .with_context(|| format!("cannot fetch `{name}`; put it on PATH"))?;
     find(name).with_context(lacking)
 }
 
