@@ -30,6 +30,7 @@ const having = (nodes, role) =>
 
 export function showHealth(overview) {
   const members = overview.members.map((name) => memberOf(name, overview));
+  const hasWorkers = members.some((member) => member.workers);
   const share = (title, meaning) => [
     title,
     { class: "number wide", title: `The share of recent answers ${meaning}` },
@@ -40,6 +41,7 @@ export function showHealth(overview) {
     ["Data", { title: "How fresh its data is at this gateway, and how many rows it has changed since it was sealed" }],
     "Embedders",
     "Trainers",
+    ...(hasWorkers ? ["Workers"] : []),
     share("Silent", "that it did not contribute to"),
     share("Alerts", "with an alert that names this member"),
     share("Dissent", "that were flagged, and on which the panels without it agreed"),
@@ -49,7 +51,7 @@ export function showHealth(overview) {
   show(
     "health",
     heading("Members and nodes", `${overview.label_holder} holds the labels and runs the hub`),
-    table("members", columns, members.map(memberRow)),
+    table("members", columns, members.map((member) => memberRow(member, hasWorkers))),
     table("hub", [], Object.entries(HUB_ROLES).map(hubRow)),
   );
   const slow = Object.entries(Object.groupBy(overview.status?.slow ?? [], (it) => it.node));
@@ -57,7 +59,7 @@ export function showHealth(overview) {
   show("summary", summary(overview, members), slow.map(slowNotice));
 }
 
-function memberOf(name, { nodes, served }) {
+function memberOf(name, { nodes, served, status }) {
   const own = nodes.filter((node) => node.member === name);
   const [embedders, trainers] = [having(own, "embedder"), having(own, "trainer")];
   const lacks = (some) => !some.some(isUp) && !some.some(isUnknown);
@@ -77,10 +79,11 @@ function memberOf(name, { nodes, served }) {
     return ["warn", "Weakened"];
   };
   const [tone, state] = standing();
-  return { name, embedders, trainers, absent, lapse, tone, state, freshness: served?.freshness[name] };
+  const workers = status?.workers[name];
+  return { name, embedders, trainers, workers, absent, lapse, tone, state, freshness: served?.freshness[name] };
 }
 
-function memberRow({ name, embedders, trainers, tone, state, freshness }) {
+function memberRow({ name, embedders, trainers, workers, tone, state, freshness }, hasWorkers) {
   const share = (marks, alarm) => {
     const most = Math.max(...marks.map((mark) => markShare(name, mark)));
     return html("td", { class: `number wide ${most >= NOTABLE ? alarm : "muted"}` }, percent(most));
@@ -97,10 +100,17 @@ function memberRow({ name, embedders, trainers, tone, state, freshness }) {
     freshnessCell(freshness),
     nodesCell(embedders, numbered),
     nodesCell(trainers, numbered),
+    ...(hasWorkers ? [workersCell(workers)] : []),
     share(["silent"], "bad"),
     share(ALERTS, "bad"),
     share(["dissent"], ""),
   );
+}
+
+function workersCell(workers) {
+  if (!workers) return html("td", { class: "muted" }, NOTHING);
+  const { up, silent } = workers;
+  return html("td", { class: silent ? "warn" : "muted" }, silent ? `${up} up, ${silent} silent` : `${up} up`);
 }
 
 function freshnessCell(freshness) {

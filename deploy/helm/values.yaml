@@ -105,6 +105,15 @@ trainer:
   # For those Services: `type`, `annotations` and `loadBalancerSourceRanges`.
   service: {type: ClusterIP}
 
+# Workers share the trainers' work, and at the bank the coordinators'. They mount `data` and the store too.
+# There are none by default, since one trainer does a million customers in seconds. Add some if the night is too long.
+# journal/workers.md has the figures.
+worker:
+  replicas: 0
+  certificate: tribunal-worker
+  threads: 4
+  resources: {requests: {cpu: 4, memory: 4Gi, ephemeral-storage: 10Gi}, limits: {memory: 8Gi}}
+
 embedder:
   replicas: 2
   certificate: tribunal-embedder

@@ -17,5 +17,7 @@ scrape_configs:
         targets: [coordinator-0.bank.example:9703, coordinator-1.bank.example:9703]
       - labels: {role: trainer}
         targets: [trainer-0.bank.example:9701, trainer-1.bank.example:9701]
+      # - labels: {role: worker}
+      #   targets: [worker-0.bank.example:9707]
       - labels: {role: embedder}
         targets: [embedder-0.bank.example:9702, embedder-1.bank.example:9702]

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use charter::{Charter, Role, RunId};
+use charter::{Charter, MemberId, Role, RunId};
 use cluster::{
     Node, RememberedStays, StoredStays,
     identity::Peer,
@@ -20,6 +20,7 @@ use cluster::{
     quota::{Account, Exceeded, MAX_ADDRESSES, Resource},
     store::Store,
     wire::{self, EnlistReply, EnlistRequest, directory_server},
+    work::{Headcount, MAX_WORKERS},
 };
 use commit::presence::{Stays, tag_of};
 use control::ledger::{
@@ -27,6 +28,7 @@ use control::ledger::{
     heartbeat::Attendance,
 };
 use futures::future::select_all;
+use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot, watch},
     time::{sleep, timeout},
@@ -74,6 +76,14 @@ pub struct Registry {
     opened: Instant,
     hearsay: Arc<Hearsay>,
     writers: BTreeMap<Peer, WriterHandle>,
+    /// By member, from whichever of its trainers has lately counted the most.
+    workers: Mutex<BTreeMap<MemberId, Counted>>,
+}
+
+struct Counted {
+    workers: Headcount,
+    by: String,
+    at: Instant,
 }
 
 struct WriterHandle {
@@ -105,6 +115,7 @@ impl Registry {
             charter: node.charter.clone(),
             opened: Instant::now(),
             hearsay,
+            workers: Mutex::default(),
             writers: directory.peers().map(start).collect(),
         }
     }
@@ -127,13 +138,18 @@ impl Registry {
     }
 
     pub fn attendance(&self) -> Attendance {
+        let counts = self.workers.lock();
+        let recent =
+            counts.iter().filter(|(_, it)| it.at.elapsed() < ABSENCE && it.workers != Headcount::default());
+        let workers =
+            recent.map(|(&member, it)| (self.charter.name(member).to_owned(), it.workers)).collect();
         let mut trainers = Vec::new();
         for (peer, writer) in self.writers.iter().filter(|(peer, _)| peer.role == Role::Trainer) {
             let (member, heard) = (self.charter.name(peer.member), writer.heard.borrow());
             let alive = heard.iter().filter(|(_, last)| last.elapsed() < ABSENCE);
             trainers.extend(alive.map(|(address, _)| (member.to_owned(), address.clone())));
         }
-        Attendance { trainers, complete: self.opened.elapsed() > ABSENCE }
+        Attendance { trainers, workers, complete: self.opened.elapsed() > ABSENCE }
     }
 }
 
@@ -175,6 +191,15 @@ impl directory_server::Directory for Registry {
 
         if peer.role == Role::Trainer {
             self.hearsay.note(peer.member, RunId(request.last_run), request.unix_ms);
+            let [up, silent] = [request.workers, request.silent_workers].map(|it| it.min(MAX_WORKERS as u32));
+            let (mut counts, by) = (self.workers.lock(), request.address.clone());
+            let stands = |it: &Counted| it.by != by && it.at.elapsed() < ABSENCE && it.workers.up >= up;
+            if !counts.get(&peer.member).is_some_and(stands) {
+                counts.insert(
+                    peer.member,
+                    Counted { workers: Headcount { up, silent }, by, at: Instant::now() },
+                );
+            }
         }
         let writer = self.writers.get(&peer);
         let writer = writer.ok_or_else(|| Status::permission_denied("only trainers and embedders enlist"))?;

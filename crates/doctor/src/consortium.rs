@@ -12,6 +12,7 @@ use cluster::{
     config::OperatorConfig,
     identity::{Identity, Peer},
     store::StoreConfig,
+    work::Headcount,
 };
 use control::operator::Operator;
 use futures::future::join_all;
@@ -115,6 +116,14 @@ impl View {
             finding
         };
         let mut findings = join_all(enlisted.iter().map(probe)).await;
+        for (member, Headcount { up, silent }) in operator.workers().await.unwrap_or_default() {
+            let subject = Check::Reachability.of(format!("{member}'s workers"));
+            let fix = "runs go on without them. That member runs `tribunal doctor --config` on each";
+            findings.push(match silent {
+                0 => subject.ok(format!("its trainer hears from {up}")),
+                _ => subject.warning(format!("{silent} of {} have fallen silent", up + silent), fix),
+            });
+        }
         for member in charter.everyone().iter() {
             let posts = [Role::Trainer, Role::Embedder].map(|role| Peer { member, role });
             for vacant in posts.into_iter().filter(|post| enlisted.iter().all(|(peer, _)| peer != post)) {

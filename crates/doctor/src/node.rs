@@ -19,16 +19,16 @@ pub async fn node(file: &Path) -> Report {
     let Some((config, identity)) = on_disk(file, &mut findings) else { return Report::new(findings) };
     let (charter, role) = (identity.charter(), &config.role);
     let member = charter.name(identity.peer().member);
-    let (consent, data, store, version, ledger, coordinators, itself) = tokio::join!(
+    let (consent, data, store, version, ledger, superiors, itself) = tokio::join!(
         consent::check(role, &identity),
         data_files::check(charter, role.data().map(|folder| (member.to_owned(), folder.to_owned()))),
         OptionFuture::from(role.store().map(|store| stores::works(member, store))),
         served_version(role, &identity),
         OptionFuture::from(role.ledger().map(|config| ledger::servers(config, &identity))),
-        coordinators(role, &identity),
+        superiors(role, &identity),
         itself(&config, &identity),
     );
-    findings.extend([data, ledger.unwrap_or_default(), coordinators, itself].concat());
+    findings.extend([data, ledger.unwrap_or_default(), superiors, itself].concat());
     findings.extend(store.into_iter().chain(version).chain(consent));
     Report::new(findings)
 }
@@ -68,16 +68,25 @@ async fn served_version(role: &RoleConfig, identity: &Identity) -> Option<Findin
     Some(stores::holds(charter, charter.bank(), role.store()?, &served).await)
 }
 
-/// One coordinator is enough for a trainer or an embedder.
-async fn coordinators(role: &RoleConfig, identity: &Identity) -> Vec<Finding> {
-    let Some(enlist) = role.enlist() else { return Vec::new() };
-    if enlist.coordinators.is_empty() {
-        return vec![Check::Configuration.of("enlist.coordinators").failed("it is empty", "list the bank's")];
-    }
-    let peer = Peer { member: identity.charter().bank(), role: Role::Coordinator };
-    let probe =
-        async |at: &String| reach::probe(identity, &format!("the coordinator at {at}"), at, peer).await;
-    let mut findings = join_all(enlist.coordinators.iter().map(probe)).await;
+/// Those that it makes itself known to: a worker's employers, or else the coordinators. One is enough.
+async fn superiors(role: &RoleConfig, identity: &Identity) -> Vec<Finding> {
+    let (member, all) = match (role, role.enlist()) {
+        (RoleConfig::Worker(worker), _) => (identity.peer().member, Vec::from_iter(worker.employers())),
+        (_, None) => return Vec::new(),
+        (_, Some(enlist)) if enlist.coordinators.is_empty() => {
+            return vec![
+                Check::Configuration.of("enlist.coordinators").failed("it is empty", "list the bank's"),
+            ];
+        }
+        (_, Some(enlist)) => (
+            identity.charter().bank(),
+            enlist.coordinators.iter().map(|at| (Role::Coordinator, &at[..])).collect(),
+        ),
+    };
+    let probe = async |&(role, at): &(Role, &str)| {
+        reach::probe(identity, &format!("the {role} at {at}"), at, Peer { member, role }).await
+    };
+    let mut findings = join_all(all.iter().map(probe)).await;
     if findings.iter().any(|finding| finding.severity != Severity::Failed) {
         findings.iter_mut().for_each(|finding| finding.severity = finding.severity.min(Severity::Warning));
     }
@@ -98,9 +107,9 @@ async fn itself(config: &NodeConfig, identity: &Identity) -> Vec<Finding> {
         }
     }
     let node = WatchedNode { name, role: identity.peer().role, metrics };
-    let advertised = config.role.enlist().map(|enlist| async {
+    let advertised = config.role.advertised().map(|address| async {
         let name = format!("{} at its advertised address", node.name);
-        reach::probe(identity, &name, &enlist.advertise, identity.peer()).await
+        reach::probe(identity, &name, address, identity.peer()).await
     });
     let (watched, advertised) =
         tokio::join!(reach::watched(&node, identity.charter()), OptionFuture::from(advertised));

@@ -9,6 +9,7 @@ use cluster::{
     config::EnlistConfig,
     net::{self, Channel},
     wire::{EnlistReply, EnlistRequest, directory_client::DirectoryClient},
+    work::Crew,
 };
 use futures::future::select_ok;
 use tokio::time::{sleep, timeout};
@@ -23,7 +24,7 @@ pub struct Enlistment {
     name: String,
     address: String,
     coordinators: Vec<DirectoryClient<Channel>>,
-    last_run: Option<Arc<LastRun>>,
+    trainer: Option<(Arc<LastRun>, Crew)>,
 }
 
 impl Enlistment {
@@ -39,13 +40,13 @@ impl Enlistment {
             name: node.name.clone(),
             address: config.advertise.clone(),
             coordinators: coordinators.collect::<Result<_, _>>()?,
-            last_run: None,
+            trainer: None,
         })
     }
 
-    /// A trainer also says which run it began last.
-    pub fn telling(self, last_run: Arc<LastRun>) -> Self {
-        Self { last_run: Some(last_run), ..self }
+    /// A trainer also says which run it began last, and how many workers it has.
+    pub fn telling(self, last_run: Arc<LastRun>, crew: Crew) -> Self {
+        Self { trainer: Some((last_run, crew)), ..self }
     }
 
     /// Keeps this node in the directory. An embedder sends its copy of the stays each time.
@@ -79,13 +80,16 @@ impl Enlistment {
     }
 
     async fn tell(&self, leaving: bool, stays_json: Bytes) -> Result<EnlistReply, String> {
+        let workers = self.trainer.as_ref().map(|(_, crew)| crew.headcount()).unwrap_or_default();
         let calls = self.coordinators.iter().cloned().map(|mut coordinator| {
             let request = EnlistRequest {
                 address: self.address.clone(),
                 leaving,
                 stays_json: stays_json.clone(),
                 name: self.name.clone(),
-                last_run: self.last_run.as_ref().map_or(0, |it| it.get().0),
+                last_run: self.trainer.as_ref().map_or(0, |(last_run, _)| last_run.get().0),
+                workers: workers.up,
+                silent_workers: workers.silent,
                 unix_ms: clock::unix_ms(),
             };
             Box::pin(async move { coordinator.enlist(request).await })

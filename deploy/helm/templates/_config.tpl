@@ -18,7 +18,7 @@ file = "/var/lib/tribunal/ledger.redb"
 {{- else }}
 store = {{ include "tribunal.store" $values.store }}
 {{- end }}
-{{- if has .role (list "trainer" "coordinator") }}
+{{- if has .role (list "trainer" "coordinator" "worker") }}
 data = "/srv/tribunal/data"
 {{- end }}
 {{- if and (eq .role "trainer") $values.consent }}
@@ -31,6 +31,13 @@ secret = "/etc/tribunal/member/secret.toml"
 {{- $coordinators := $values.coordinators }}
 {{- with .roles.coordinator }}{{ if not $values.sites.own }}{{ $coordinators = list }}{{ end }}{{ range .pods }}{{ $coordinators = append $coordinators .address }}{{ end }}{{ end }}
 enlist = { advertise = {{ quote .pod.advertises }}, coordinators = {{ toJson $coordinators }} }
+{{- end }}
+{{- if eq .role "worker" }}
+advertise = {{ quote .pod.address }}
+{{- range $role, $employer := pick .roles "trainer" "coordinator" }}
+{{- $addresses := list }}{{ range .pods }}{{ $addresses = append $addresses .address }}{{ end }}
+{{ $role }}s = {{ toJson $addresses }}
+{{- end }}
 {{- end }}
 {{- if and (eq .role "embedder") $values.updates.secret }}
 intake.listen = "0.0.0.0:7006"

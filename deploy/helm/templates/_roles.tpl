@@ -16,6 +16,7 @@ The roles that this member runs, as YAML. Each has its own values, and also:
 {{- if gt (len .Release.Name) 38 }}{{ fail "the release's name may have 38 characters at most, since the pods' names begin with it" }}{{ end }}
 
 {{- $ports := dict "trainer" 7001 "embedder" 7002 }}
+{{- if .Values.worker.replicas }}{{ $_ := set $ports "worker" 7007 }}{{ end }}
 {{- if .Values.labelHolder }}
   {{- $_ := merge $ports (dict "coordinator" 7003 "gateway" 7004) }}
   {{- if not .Values.etcd.urls }}{{ $_ := set $ports "ledger" 7005 }}{{ end }}
@@ -50,7 +51,7 @@ The roles that this member runs, as YAML. Each has its own values, and also:
 - {name: disk, path: /var/lib/tribunal, writable: true {{- if not .it.disk }}, volume: {emptyDir: {}}{{ end }}}
 {{- if has .role (list "trainer" "embedder" "coordinator") }}{{ $_ := set $secrets "member" .Values.secrets.member }}{{ end }}
 {{- if and (eq .role "embedder") .Values.updates.secret }}{{ $_ := set $secrets "updates" .Values.updates.secret }}{{ end }}
-{{- if or (has .role (list "trainer" "coordinator")) (hasKey $secrets "updates") }}
+{{- if or (has .role (list "trainer" "coordinator" "worker")) (hasKey $secrets "updates") }}
 - {name: data, path: /srv/tribunal/data, volume: {{ toJson .Values.data }}}
 {{- end }}
 {{- if ne .role "ledger" }}

@@ -251,6 +251,14 @@ impl RoleConfig {
         }
     }
 
+    /// Where the nodes that it tells can reach it.
+    pub fn advertised(&self) -> Option<&str> {
+        match self {
+            Self::Worker(worker) => Some(&worker.advertise),
+            _ => self.enlist().map(|enlist| enlist.advertise.as_str()),
+        }
+    }
+
     pub fn https(&self) -> Option<&HttpsConfig> {
         match self {
             Self::Gateway(gateway) => gateway.tls.as_ref(),

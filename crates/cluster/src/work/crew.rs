@@ -14,6 +14,7 @@ use charter::{Role, RunId};
 use futures::{Stream, StreamExt, stream, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, family::Family};
+use serde::{Deserialize, Serialize};
 use tokio::{
     sync::Notify,
     time::{sleep, timeout},
@@ -86,6 +87,14 @@ pub struct Worker {
     pub channel: Channel,
 }
 
+/// An employer's workers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Headcount {
+    pub up: u32,
+    /// They have lately gone without taking their leave.
+    pub silent: u32,
+}
+
 /// A node that does tasks.
 struct Hand {
     /// `None` for the employer.
@@ -136,7 +145,7 @@ impl Crew {
             Arc::new(Shared { shop, own, workers, queue, room, usual, ended_run, repeated, delegated });
         let counted = Arc::downgrade(&shared);
         let count = move || {
-            counted.upgrade().map_or(0, |shared| Self { shared, is_alone: false }.headcount().0) as f64
+            counted.upgrade().map_or(0, |shared| Self { shared, is_alone: false }.headcount().up) as f64
         };
         node.register("workers", "The workers that this node hears from", Reading::new(count));
         Self { shared, is_alone: false }
@@ -174,12 +183,11 @@ impl Crew {
         workers
     }
 
-    /// How many workers it hears from, and how many have fallen silent without taking their leave.
-    pub fn headcount(&self) -> (usize, usize) {
+    pub fn headcount(&self) -> Headcount {
         let mut all = self.shared.workers.lock();
         all.retain(|_, it| it.heard.lock().elapsed() < MISSED_FOR);
         let heard = all.values().filter(|it| it.is_heard()).count();
-        (heard, all.len() - heard)
+        Headcount { up: heard as u32, silent: (all.len() - heard) as u32 }
     }
 
     /// Has every workshop drop what it keeps of the runs up to this one.

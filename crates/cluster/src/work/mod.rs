@@ -17,7 +17,7 @@ use tokio::sync::OnceCell;
 use tonic::Status;
 
 pub use self::{
-    crew::{Crew, MAX_WORKERS, Worker},
+    crew::{Crew, Headcount, MAX_WORKERS, Worker},
     worker::{Kinds, run},
 };
 use crate::{Node, cache::Cache, wire::worker::Piece};

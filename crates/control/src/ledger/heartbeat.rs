@@ -1,7 +1,7 @@
 //! How coordinators and gateways show the console that they are alive, and what they have seen.
 //! No promise rests on it.
 
-use std::{convert::Infallible, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
 use charter::Role;
 use cluster::{
@@ -10,6 +10,7 @@ use cluster::{
     ledger::{Entry, Ledger, LedgerError},
     quota::Breach,
     wire,
+    work::Headcount,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::{MissedTickBehavior, interval};
@@ -53,6 +54,9 @@ pub struct Attendance {
     pub trainers: Vec<(String, String)>,
     /// It has listened for long enough to have heard every trainer that is alive.
     pub complete: bool,
+    /// By member, if it has any, as its trainers say.
+    #[serde(default)]
+    pub workers: BTreeMap<String, Headcount>,
 }
 
 impl Heartbeat {

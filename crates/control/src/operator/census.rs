@@ -1,14 +1,15 @@
 //! What the ledger knows of who is at work.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use charter::MemberSet;
-use cluster::{identity::Peer, ledger::LedgerError};
+use cluster::{identity::Peer, ledger::LedgerError, work::Headcount};
 use tokio::time::sleep;
 
 use super::Operator;
 use crate::ledger::{
     directory::Directory,
+    heartbeat::{Heartbeat, News},
     keys::{self, PULSE},
 };
 
@@ -31,6 +32,17 @@ impl Operator {
             self.directory().update(peer, |nodes| nodes.remove(address)).await?;
         }
         Ok(!listed.is_empty())
+    }
+
+    /// By member, if it has any, as the coordinator whose heartbeat is newest has heard.
+    pub async fn workers(&self) -> Result<BTreeMap<String, Headcount>, LedgerError> {
+        let mut beats = self.ledger.list(keys::HEARTBEATS).await?;
+        beats.sort_by_key(|entry| entry.revision);
+        let mut heard = beats.iter().rev().filter_map(Heartbeat::of).filter_map(|beat| match beat.news {
+            News::Coordinator(attendance) => Some(attendance.workers),
+            _ => None,
+        });
+        Ok(heard.next().unwrap_or_default())
     }
 
     pub async fn is_led(&self) -> Result<bool, LedgerError> {

@@ -6,6 +6,7 @@ use charter::{Digest, LabelPrivacy, MemberId, MemberSet, Night, RunId, Step, Ver
 use cluster::{
     ledger::{Entry, Revision},
     quota::Breach,
+    work::Headcount,
 };
 use commit::{Floor, Job, Order, Outcome, Record, Rejection, Run, Serving, Stage, overlay::Origin};
 use serde::{Deserialize, Serialize};
@@ -69,6 +70,9 @@ pub struct Status {
     pub training: Training,
     /// The quotas that members have lately exceeded at the bank's coordinators and gateways.
     pub quota_breaches: Vec<QuotaBreach>,
+    /// By member, if it has any.
+    #[serde(default)]
+    pub workers: BTreeMap<String, Headcount>,
     #[serde(default)]
     pub slow: Vec<SlowNode>,
 }
@@ -150,6 +154,7 @@ impl Operator {
                 reason.or_insert_with(|| "has yet to catch up with the served version".into());
             }
         }
+        status.workers = self.workers().await?;
         Ok(Status { quota_breaches, slow, revision: head.revision, ..status })
     }
 
@@ -264,6 +269,7 @@ impl Operator {
             next_night: self.charter.schedule.as_ref().map(|it| it.after(it.night(clock::unix_ms()))),
             training: self.training(&seen, pulse, copied),
             quota_breaches: Vec::new(),
+            workers: BTreeMap::new(),
             slow: Vec::new(),
         };
         Ok((status, seen))

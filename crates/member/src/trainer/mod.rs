@@ -81,7 +81,7 @@ pub(crate) fn ingest_tasks(kinds: Kinds) -> Kinds {
 
 pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) -> anyhow::Result<()> {
     let last_run = Arc::new(LastRun::of(&node));
-    let enlistment = Enlistment::new(&node, &config.enlist)?.telling(last_run.clone());
+    let enlistment = Enlistment::new(&node, &config.enlist)?;
     anyhow::ensure!(config.store_quota_gb > 0.0, "the trainer's `store_quota_gb` must be above 0");
     anyhow::ensure!(config.max_roster_mb > 0.0, "the trainer's `max_roster_mb` must be above 0");
     let bank = node.identity.accounts().of(node.charter.bank()).clone();
@@ -108,6 +108,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         headway: AtomicBool::default(),
         node: node.clone(),
     };
+    let enlistment = enlistment.telling(last_run.clone(), home.crew.clone());
     let witness = Witness::new(home.cache.store().clone());
     let (store, member) = (home.cache.store().clone(), node.identity.name().to_owned());
     let (archive, (kept, told)) =

@@ -248,6 +248,13 @@ async fn status(target: &Reporting) -> anyhow::Result<()> {
         let candidates = if count == 1 { "candidate" } else { "candidates" };
         format!("Gates on the AUC have judged {count} {candidates}. Each verdict can show a held-out label by up to ε.")
     }));
+    let workers = status.workers.iter().map(|(member, count)| match count.silent {
+        0 => format!("{member} {}", count.up),
+        silent => format!("{member} {} (and {silent} silent)", count.up),
+    });
+    lines.extend(
+        (!status.workers.is_empty()).then(|| format!("Workers: {}.", Vec::from_iter(workers).join(", "))),
+    );
     lines.extend(status.next_night.map(|night| format!("The next scheduled run is due at {night}.")));
     lines.extend(status.quota_breaches.iter().map(|QuotaBreach { node, breach }| {
         let Breach { spender, resource, count, seconds_ago } = breach;

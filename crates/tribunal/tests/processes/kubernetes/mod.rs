@@ -140,6 +140,7 @@ async fn the_chart_runs_a_consortium_on_s3_and_etcd() {
     runs_a_consortium(|kubernetes, member, values| {
         values["trainer"]["hosts"] = json!([format!("trainer.{member}.example")]);
         values["trainer"]["service"] = json!({"type": "LoadBalancer"});
+        values["worker"] = json!({"replicas": u8::from(["bank", "telecom"].contains(&member)), "threads": 1});
         if member == "bank" {
             let tls = ledger.tls.as_ref().unwrap();
             for (file, object, key) in [

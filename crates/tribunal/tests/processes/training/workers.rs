@@ -3,6 +3,7 @@
 use std::fs;
 
 use charter::Digest;
+use cluster::work::Headcount;
 use data::synth;
 use local::LocalNode;
 use rustix::process::Signal;
@@ -88,6 +89,9 @@ async fn the_model_and_the_answers_are_the_same_with_any_workers_whatever_befall
     assert!(outcome(&consortium, published.model_digest).await == expected, "with 3");
 
     await_workers(&consortium, 1).await;
+    let is_shown =
+        async || consortium.status().await.workers.get("telecom") == Some(&Headcount { up: 1, silent: 2 });
+    eventually("`status` shows the workers", is_shown).await;
     let published = consortium.train().await;
     assert!(outcome(&consortium, published.model_digest).await == expected, "with 1");
     for kind in KINDS {
