@@ -43,8 +43,8 @@ pub use record::Record;
 pub use roster::Roster;
 pub use rows::{LoneRow, Rows};
 pub use source::{
-    Comparison, Description, Entry, MAX_COLUMNS, Overlap, S3Access, Source, Storage, Stretch, Survey,
-    digest_of_both, history_in, members_in,
+    Comparison, Description, Entry, Helpers, MAX_COLUMNS, Overlap, Question, S3Access, Source, Storage,
+    Stretch, Survey, digest_of_both, history_in, members_in,
 };
 pub use spill::{KeyRange, Shelf, Spill};
 pub use table::{Shard, Table};

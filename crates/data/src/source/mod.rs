@@ -9,6 +9,7 @@ mod deletions;
 mod description;
 mod feed;
 mod header;
+mod helpers;
 mod hybrid;
 pub(crate) mod id_form;
 mod ids;
@@ -47,6 +48,7 @@ pub(crate) use self::{
 pub use self::{
     comparison::Comparison,
     description::{Description, S3Access, members_in},
+    helpers::{Helpers, Question},
     storage::{Entry, Storage},
     stretch::Stretch,
     survey::{Overlap, Survey},
@@ -62,8 +64,6 @@ pub const MAX_COLUMNS: usize = 4_096;
 const BATCH_ROWS: usize = 16_384;
 /// How many files have their headers read at once.
 const PARALLEL_HEADERS: usize = 16;
-/// A table is hashed in pieces of this size, several at once.
-const HASHED_BYTES: u64 = 8 << 20;
 
 /// The [`HISTORY`] of a folder of data, if it has one. One that cannot be looked at counts, so that
 /// reading it fails, and nobody trains on today's rows by accident.
@@ -91,6 +91,7 @@ pub struct Source {
     ignored: BTreeSet<String>,
     /// Whether its files give their IDs different types.
     mixes_ids: bool,
+    helpers: Option<Arc<dyn Helpers>>,
 }
 
 trait Reader: Send {
@@ -170,6 +171,7 @@ impl Source {
             columns,
             ignored,
             mixes_ids: false,
+            helpers: None,
         };
         let schema = source.unless_changed(source.schema())?;
         source.groups = schema.groups.into();
@@ -239,14 +241,7 @@ impl Source {
 
     /// A digest of its files' bytes, and of their names within its folder, which a copy shares.
     pub fn digest(&self) -> Result<Digest, DataError> {
-        let pieces = self.files.iter().flat_map(|file| {
-            let starts = (0..file.len).step_by(HASHED_BYTES as usize);
-            starts.map(move |start| (file, start..file.len.min(start + HASHED_BYTES)))
-        });
-        let hashed: Result<Vec<_>, Problem> = Vec::from_iter(pieces)
-            .into_par_iter()
-            .map(|(file, range)| Ok((&file.name, Digest::of(&self.storage.read(file, range)?))))
-            .collect();
+        let hashed = self.hash_pieces();
         self.unless_changed(hashed.map(|it| Digest::of_json(&it)).map_err(|problem| self.error(problem)))
     }
 

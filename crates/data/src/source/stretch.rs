@@ -37,7 +37,7 @@ pub struct Stretch {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Piece {
+pub(super) struct Piece {
     file: usize,
     groups: Range<usize>,
     /// Counted from 1, through the whole table.
@@ -207,34 +207,49 @@ impl Source {
                 Ok(())
             });
         }
-        let pick = |piece: &Piece| {
-            let part = self.part(piece.file)?;
-            piece
-                .pick(&part, &in_files, rows)
-                .map_err(|problem| self.error_in(piece.file, part.file.blame(problem)))
-        };
-        self.unless_changed(self.waves(names.len()).iter().try_for_each(|wave| {
-            for (columns, count) in
-                first_error(wave.par_iter().flat_map(|stretch| &stretch.pieces).map(pick))?
-            {
+        let waves = self.waves(names.len());
+        let mut answers = self.ask_to_pick(waves.iter().flatten().flat_map(|it| &it.pieces), &in_files, rows);
+        self.unless_changed(waves.iter().try_for_each(|wave| {
+            let pieces = Vec::from_iter(wave.iter().flat_map(|stretch| &stretch.pieces).zip(&mut answers));
+            let pick = |(piece, answer): (&Piece, Option<_>)| {
+                let columns = answer.map_or_else(|| self.pick_in(piece, &in_files, rows), Ok)?;
+                Ok((columns, piece.own_among(rows).len()))
+            };
+            for (columns, count) in first_error::<_, DataError>(pieces.into_par_iter().map(pick))? {
                 visit(&columns, &Vec::from_iter(0..count));
             }
             Ok(())
         }))
     }
+
+    /// `names` are the files' own.
+    pub(super) fn pick_in(
+        &self,
+        piece: &Piece,
+        names: &[&str],
+        rows: &[u64],
+    ) -> Result<Vec<Cells>, DataError> {
+        let part = self.part(piece.file)?;
+        piece.pick(&part, names, rows).map_err(|problem| self.error_in(piece.file, part.file.blame(problem)))
+    }
 }
 
 impl Piece {
-    /// The cells of those of the table's `rows` that it has, and how many they are.
-    fn pick(&self, part: &Part, names: &[&str], rows: &[u64]) -> Result<(Vec<Cells>, usize), Problem> {
+    /// Those that it has of some of the table's rows, which rise and are counted from 0.
+    pub fn own_among<'a>(&self, rows: &'a [u64]) -> &'a [u64] {
+        let [start, end] =
+            [self.rows.start, self.rows.end].map(|bound| rows.partition_point(|&row| row + 1 < bound));
+        &rows[start..end]
+    }
+
+    fn pick(&self, part: &Part, names: &[&str], rows: &[u64]) -> Result<Vec<Cells>, Problem> {
         let (first, stored) = (self.rows.start - 1, part.stored(names));
-        let mut rows = &rows[rows.partition_point(|&row| row < first)..];
-        let within = take_within(&mut rows, first, (self.rows.end - self.rows.start) as usize);
+        let within = Vec::from_iter(self.own_among(rows).iter().map(|row| (row - first) as usize));
         let picked = match within[..] {
             // A partition's value is text, so it too can show that a column does not hold numbers.
             [] => stored.iter().map(|_| Cells::Typed(new_null_array(&DataType::Null, 1))).collect(),
             _ => part.footer()?.pick(&part.file, &stored, &self.groups, &within)?,
         };
-        Ok((part.complete(names, picked, within.len().max(1))?, within.len()))
+        part.complete(names, picked, within.len().max(1))
     }
 }

@@ -1,12 +1,13 @@
 //! A table that is read in pieces, and by its pages' codes, gives what reading it row after row does.
 
-use std::{collections::HashMap, fmt::Write};
+use std::{collections::HashMap, fmt::Write, sync::Arc};
 
 use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use arrow_cast::cast;
 use arrow_schema::{DataType, TimeUnit};
+use bytes::Bytes;
 use charter::CustomerId;
-use data::{DataError, Doubt, Preprocessing, SortedFile, Table};
+use data::{DataError, Doubt, Helpers, Preprocessing, Question, SortedFile, Source, Table};
 use parquet::{
     arrow::ArrowWriter,
     basic::Compression,
@@ -192,4 +193,20 @@ fn csv_may_be_cut_within_quotes_and_its_rows_keep_their_numbers() {
             &["row 6001", phrase],
         );
     }
+}
+
+#[test]
+fn a_sample_and_a_digest_from_another_machine_are_the_same() {
+    struct Machine(Source);
+    impl Helpers for Machine {
+        fn ask(&self, questions: Vec<Question>) -> Box<dyn Iterator<Item = Option<Bytes>>> {
+            let answers = questions.iter().map(|question| Some(self.0.answer(question).unwrap()));
+            Box::new(Vec::from_iter(answers).into_iter())
+        }
+    }
+    let export = Export::of("bank.parquet", every_kind(3000, WriterProperties::builder()));
+    let source = export.source().unwrap();
+    let helped = source.clone().helped_by(Arc::new(Machine(source.clone())));
+    assert_eq!(Preprocessing::fit(&helped, true).unwrap(), export.fit().unwrap());
+    assert_eq!(helped.digest().unwrap(), source.digest().unwrap());
 }

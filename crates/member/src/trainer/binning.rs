@@ -1,39 +1,26 @@
 //! The tasks that turn one of the member's files into a [`SortedFile`]. None of them needs a roster.
 
-use std::{path::Path, sync::Arc};
+use std::sync::Arc;
 
 use charter::{Digest, RunId};
 use cluster::{
-    Node, blocking, in_background,
-    tables::watched,
+    blocking, in_background,
     work::{Crew, Task, Workshop},
 };
 use data::{
-    BinStretch, Binning, DataError, HISTORY, KeyRange, MAX_RANGES_AT_ONCE, RowBinner, Search, Sifted,
-    SortedFile, Source, Spill,
+    BinStretch, Binning, KeyRange, MAX_RANGES_AT_ONCE, RowBinner, Search, Sifted, SortedFile, Source, Spill,
 };
-use futures::{StreamExt, TryStreamExt, stream::FuturesOrdered};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream::FuturesOrdered};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OnceCell, OwnedMutexGuard};
 
-use super::{Home, reading::CancelOnDrop, shelf::StoreShelf};
+use super::{Home, reading::CancelOnDrop, shelf::StoreShelf, table::Sought};
 use crate::{error::TrainerError, tables};
-
-/// One of the member's tables, as its towers see it.
-pub fn open(node: &Node, data: &Path, is_history: bool) -> Result<Source, DataError> {
-    let (charter, name) = (&node.charter, node.identity.name());
-    // The bank's application fields are a past loan's, and requests bring their own.
-    let is_left_out =
-        |column: &str| (name == charter.label_holder && charter.has_field(column)) || charter.bans(column);
-    let folder = if is_history { &data.join(HISTORY) } else { data };
-    Ok(watched::find(folder, name)?.without(is_left_out))
-}
 
 /// A table that the trainer is reading.
 pub struct Reading {
     pub source: Source,
-    pub run: RunId,
-    pub is_history: bool,
+    pub sought: Sought,
     pub bins: Arc<RowBinner>,
     /// The digest under which the store has those bins, if workers are to help.
     pub stored_bins: Option<Digest>,
@@ -51,13 +38,8 @@ impl Reading {
 
     pub async fn sort(self: &Arc<Self>, crew: &Crew) -> Result<SortedFile, TrainerError> {
         let (stretches, width) = (self.source.stretches(), self.bins.preprocessing.columns().len());
-        let table = self.stored_bins.filter(|_| !stretches[0].is_uncut()).map(|bins| Sought {
-            run: self.run,
-            is_history: self.is_history,
-            bins,
-            outline: self.source.outline(),
-            stamp: self.source.stamp(),
-        });
+        let table =
+            self.stored_bins.filter(|_| !stretches[0].is_uncut()).map(|bins| (self.sought.clone(), bins));
         let (alone, mut all) = (crew.alone(), Binning::new(&self.bins.preprocessing));
         let binners = if table.is_some() { crew } else { &alone };
         let task = |task| Bin { task, width, table: table.clone(), own: Some(self.clone()) };
@@ -83,7 +65,7 @@ impl Reading {
         }
         let reading = self.clone();
         let file = blocking(move || all.finish(&reading.source, &reading.bins, &reading.spill)).await?;
-        let (run, ranges) = (self.run, file.ranges());
+        let (run, ranges) = (self.sought.run, file.ranges());
         let repeats =
             crew_for(crew, &ranges[0]).run_all(ranges.into_iter().map(move |keys| FindRepeats { run, keys }));
         Ok(file.check(&self.source, repeats.try_collect().await?)?)
@@ -133,48 +115,16 @@ pub fn ranges_at_once(threads: usize) -> usize {
 pub struct Bin {
     task: BinStretch,
     width: usize,
-    table: Option<Sought>,
+    /// With the digest of its bins.
+    table: Option<(Sought, Digest)>,
     /// The trainer goes on with the file that it has opened, even if another has been renamed over it.
     #[serde(skip)]
     own: Option<Arc<Reading>>,
 }
 
-/// How a worker finds the table that its trainer is reading.
-#[derive(Clone, Serialize, Deserialize)]
-struct Sought {
-    run: RunId,
-    is_history: bool,
-    bins: Digest,
-    outline: Digest,
-    stamp: Digest,
-}
-
-/// That table at a worker.
-struct Found {
-    source: Source,
-    bins: RowBinner,
-    /// The digest of its bytes, unless these are the trainer's very files.
-    copy: Option<Digest>,
-}
-
-impl Sought {
-    async fn find(self, shop: Arc<Workshop>) -> Result<Found, TrainerError> {
-        let bins = RowBinner::new((*tables::preprocessing(&shop, (self.run, self.bins)).await?).clone());
-        blocking(move || {
-            let source = open(&shop.node, &shop.data, self.is_history)?;
-            if source.outline() != self.outline {
-                return Err(TrainerError::OtherTable);
-            }
-            let copy = (source.stamp() != self.stamp).then(|| source.digest()).transpose()?;
-            Ok(Found { source, bins, copy })
-        })
-        .await
-    }
-}
-
 impl Task for Bin {
     const KIND: &str = "bin";
-    /// With [`Found::copy`].
+    /// With the digest of the worker's table, if that is a copy.
     type Output = (Option<Binning>, Option<Digest>);
     type Error = TrainerError;
 
@@ -190,13 +140,16 @@ impl Task for Bin {
             let bin = move || task.run((&it.source, &it.bins, &it.spill), &cancelled);
             return Ok((in_background(bin).await?, None));
         }
-        let table = table.ok_or(TrainerError::OtherTable)?;
+        let (table, bins) = table.ok_or(TrainerError::OtherTable)?;
         let spill = Spill::on_shelf(StoreShelf::of(shop.cache.store(), table.run));
-        let found = shop.keep(Digest::of_json(&table), table.find(shop.clone())).await?;
+        let preprocessing = tables::preprocessing(&shop, (table.run, bins));
+        let bins = shop.keep(bins, preprocessing.map_ok(|it| RowBinner::new((*it).clone()))).await?;
+        let found = table.find(&shop).await?;
         in_background(move || {
-            let binned = task.run((&found.source, &found.bins, &spill), &cancelled)?;
+            let copy = found.digest_if_copy()?;
+            let binned = task.run((&found.source, &bins, &spill), &cancelled)?;
             found.source.require_unchanged()?;
-            Ok((binned, found.copy))
+            Ok((binned, copy))
         })
         .await
     }

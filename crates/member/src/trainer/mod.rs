@@ -16,6 +16,7 @@ mod session;
 mod shares;
 mod shelf;
 mod steps;
+mod table;
 
 use std::{
     path::PathBuf,
@@ -76,7 +77,7 @@ const LEVEL_EVERY: Duration = Duration::from_secs(10);
 
 pub(crate) fn ingest_tasks(kinds: Kinds) -> Kinds {
     let kinds = kinds.with::<binning::Bin>().with::<binning::FindRepeats>().with::<binning::Sift>();
-    kinds.with::<merging::StoreStrangers>().with::<merging::StoreShards>()
+    kinds.with::<table::Ask>().with::<merging::StoreStrangers>().with::<merging::StoreShards>()
 }
 
 pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) -> anyhow::Result<()> {

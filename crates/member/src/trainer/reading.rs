@@ -15,11 +15,7 @@ use updates::{
     tables::{self, Found, MembersLog, Table},
 };
 
-use super::{
-    Home,
-    binning::{self, Reading},
-    shelf::StoreShelf,
-};
+use super::{Home, binning::Reading, shelf::StoreShelf, table};
 use crate::{described, error::TrainerError, signed, waiting};
 
 /// What a run wants read.
@@ -107,12 +103,13 @@ impl Home {
         let is_label_holder = self.node.identity.name() == self.node.charter.label_holder;
         let home = self.clone();
         let fit = move || {
-            let current = binning::open(&home.node, &home.data, false)?;
-            current.stated_position()?;
-            let history = wanted.history.then(|| binning::open(&home.node, &home.data, true)).transpose()?;
+            let current = table::open_with(&home.crew, wanted.run, false)?;
+            current.0.stated_position()?;
+            let history =
+                wanted.history.then(|| table::open_with(&home.crew, wanted.run, true)).transpose()?;
             let preprocessing = match earlier {
                 Some(earlier) => earlier,
-                None => Preprocessing::fit(history.as_ref().unwrap_or(&current), is_label_holder)?
+                None => Preprocessing::fit(&history.as_ref().unwrap_or(&current).0, is_label_holder)?
                     .salted(&home.secret),
             };
             Ok::<_, TrainerError>((turn, current, history, Arc::new(RowBinner::new(preprocessing))))
@@ -127,7 +124,7 @@ impl Home {
                 Some(store.save(&folder, wire::json(&bins.preprocessing)).await?)
             }
         };
-        let begin = async |source, is_history| {
+        let begin = async |(source, sought)| {
             let (scratch, run) = (self.node.data_dir.clone(), wanted.run);
             let spill = match stored_bins {
                 Some(_) => Spill::on_shelf(StoreShelf::of(&store, run)),
@@ -136,8 +133,7 @@ impl Home {
             let (bins, digest, _turn) = (bins.clone(), Default::default(), turn.clone());
             Ok::<_, TrainerError>(Arc::new(Reading {
                 source,
-                run,
-                is_history,
+                sought,
                 bins,
                 stored_bins,
                 spill,
@@ -145,10 +141,10 @@ impl Home {
                 _turn,
             }))
         };
-        let reading = begin(current.clone(), false).await?;
+        let reading = begin(current.clone()).await?;
         let (sorted, digest) = tokio::try_join!(reading.sort(&self.crew), reading.digest())?;
         let table = Arc::new(Table {
-            source: current,
+            source: current.0,
             digest,
             preprocessing: bins.preprocessing.clone(),
             is_label_holder,
@@ -158,12 +154,12 @@ impl Home {
         let sources = blocking(move || {
             let (table, history, _turn) = both;
             is_label_holder
-                .then(|| data::digest_of_both((&table.source, digest), history.as_ref()))
+                .then(|| data::digest_of_both((&table.source, digest), history.as_ref().map(|it| &it.0)))
                 .transpose()
         });
         let sources = sources.await?;
         let history = match history {
-            Some(source) => Some(begin(source, true).await?.sort(&self.crew).await?),
+            Some(source) => Some(begin(source).await?.sort(&self.crew).await?),
             None => None,
         };
         if table.source.needs_description() {

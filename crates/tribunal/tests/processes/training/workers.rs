@@ -3,7 +3,7 @@
 use std::fs;
 
 use charter::Digest;
-use cluster::work::Headcount;
+use cluster::{config::RoleConfig, work::Headcount};
 use data::synth;
 use local::LocalNode;
 use rustix::process::Signal;
@@ -11,7 +11,7 @@ use rustix::process::Signal;
 use crate::support::*;
 
 /// A task that fails at the workers is done by their employer, so only a count can show that they have worked.
-const KINDS: [&str; 4] = ["bin", "find repeats", "store strangers", "store shards"];
+const KINDS: [&str; 5] = ["read table", "bin", "find repeats", "store strangers", "store shards"];
 
 /// Each member's table is a few stretches and shards. Few of the customers have labels, so training is short.
 async fn up(workers: usize) -> Consortium {
@@ -73,7 +73,7 @@ async fn the_model_and_the_answers_are_the_same_with_any_workers_whatever_befall
     let published = training.await.unwrap();
     assert!(outcome(&consortium, published.model_digest).await == expected, "with 8");
 
-    // These go once the weights are being trained, and the paused ones wake with tasks that nobody wants.
+    // The paused ones wake with tasks that nobody wants. Two more die once the weights are being trained.
     consortium.signal("worker-0", Signal::CONT);
     for gone in 3..8 {
         consortium.stop(&format!("worker-{gone}")).await;
@@ -92,8 +92,37 @@ async fn the_model_and_the_answers_are_the_same_with_any_workers_whatever_befall
     let is_shown =
         async || consortium.status().await.workers.get("telecom") == Some(&Headcount { up: 1, silent: 2 });
     eventually("`status` shows the workers", is_shown).await;
+
+    // The insurer's worker reads a true copy of its table, and the telecom's one that is as long, but differs.
+    for (member, change) in [("insurer", 0), ("telecom", 1)] {
+        let (name, mut table) = (format!("{member}-worker-0"), fs::read(consortium.file(member)).unwrap());
+        let (folder, middle) = (consortium.cluster.dir.join(&name), table.len() / 2);
+        table[middle..][..64].iter_mut().for_each(|byte| *byte ^= change);
+        fs::create_dir(&folder).unwrap();
+        fs::write(folder.join(format!("{member}.parquet")), table).unwrap();
+        consortium.stop(&name).await;
+        edit_config(&consortium.nodes(&name)[0], |config| match &mut config.role {
+            RoleConfig::Worker(worker) => worker.data = folder,
+            _ => unreachable!(),
+        });
+        consortium.start(&name);
+    }
+    await_workers(&consortium, 1).await;
     let published = consortium.train().await;
     assert!(outcome(&consortium, published.model_digest).await == expected, "with 1");
+
+    // Rows that have changed are sought under other customers' IDs.
+    let table = fs::read(consortium.file("bank")).unwrap();
+    eventually("a worker has sifted", async || {
+        consortium.refresh_with_a_replay().await;
+        let has_sifted = delegated(&trainers, "sift").await > 0.0;
+        if !has_sifted {
+            fs::write(consortium.file("bank"), &table).unwrap();
+            success(consortium.command(&["refresh"]).await);
+        }
+        has_sifted
+    })
+    .await;
     for kind in KINDS {
         assert!(delegated(&trainers, kind).await > 0.0, "no worker has done a task of the kind `{kind}`");
     }
