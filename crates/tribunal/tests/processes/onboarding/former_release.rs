@@ -14,7 +14,7 @@ use cluster::{
     store::{Store, StoreConfig},
 };
 use lab::campaign::disk::{self, Damage};
-use local::{Lifetime, LocalCluster, Ports};
+use local::{Lifetime, LocalCluster, LocalNode, Ports};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use rustix::process::Signal;
 use serde::Deserialize;
@@ -95,11 +95,18 @@ async fn upgrade_from(release: &str, codes_within_noise: usize) {
             fs::write(upgraded.cluster.dir.join(format!("../data/{member}.toml")), description).unwrap();
         }
     }
+    let _worker = upgraded.add_worker().await;
     // The stored noisy labels serve for new towers, so no more privacy is spent.
     success(upgraded.command(&["train"]).await);
     let status: Value =
         serde_json::from_str(&success(upgraded.command(&["status", "--json"]).await)).unwrap();
     assert_eq!(status["label_privacy"]["draws"], 1);
+    let mut has_delegated = false;
+    for trainer in upgraded.telecoms_trainers() {
+        let page = trainer.fetch("/metrics").await.unwrap();
+        has_delegated |= page.contains("tribunal_delegated_tasks_total{");
+    }
+    assert!(has_delegated, "the worker has done nothing");
 }
 
 impl Upgraded {
@@ -160,6 +167,45 @@ impl Upgraded {
             answer.is_ok_and(|it| it.status.is_full())
         })
         .await;
+    }
+
+    fn telecoms_trainers(&self) -> Vec<&LocalNode> {
+        self.cluster.nodes.iter().filter(|node| node.name.starts_with("telecom-trainer")).collect()
+    }
+
+    /// From the sample, and under the authority that the former release made. No other node restarts.
+    async fn add_worker(&self) -> (tokio::process::Child, Ports) {
+        let (dir, mut ports) = (&self.cluster.dir, Ports::claim(2, None).unwrap());
+        let [keys, out, file] = ["keys/telecom", "worker", "worker.toml"].map(|name| dir.join(name));
+        success(
+            tribunal(&["keys", "issue", "--keys", text(&keys), "--role", "worker", "--out", text(&out)])
+                .await,
+        );
+        let (listen, trainers) = (ports.take().to_string(), self.telecoms_trainers());
+        let blanks = [
+            ("0.0.0.0:7007", listen.clone()),
+            ("worker-0.telecom.example:7007", listen),
+            ("127.0.0.1:9707", ports.take().to_string()),
+            (
+                "telecom.example:7001",
+                Vec::from_iter(trainers.iter().map(|it| &it.address[..])).join("\", \""),
+            ),
+            ("/var/cache/tribunal", text(dir).into()),
+            ("/srv/tribunal", text(&dir.join("../data")).into()),
+            ("/var/lib/tribunal/store", text(&self.cluster.store("telecom")).into()),
+        ];
+        let sample = include_str!("../../../../../deploy/worker.toml").to_owned();
+        fs::write(&file, blanks.iter().fold(sample, |form, (blank, value)| form.replace(blank, value)))
+            .unwrap();
+        let mut worker = tokio::process::Command::new(PROGRAM);
+        worker.args(["node", "--tethered", "--config", text(&file)]).env("RUST_LOG", "error");
+        let worker = worker.stdin(std::process::Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+        let doctor = async || tribunal(&["doctor", "--config", text(&file)]).await.status.success();
+        eventually("the doctor is content with the worker", doctor).await;
+        for trainer in trainers {
+            eventually("it has joined", async || trainer.metric("tribunal_workers").await == Some(1.0)).await;
+        }
+        (worker, ports)
     }
 
     /// Today's program ships the decisions that a crash left on the disks. They are then joined with their stream's
