@@ -54,6 +54,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Broken data](broken-data.md): comparing each file with the last, accepting a change once, and keeping the roster out of it.
 - [Reading exports](reading-exports.md): what has one meaning, and what is refused.
 - [Ingest in stretches](ingest-in-stretches.md): by row group, and merged by ranges of keys.
+- [Workers](workers.md): one scheduler, and an ingest whose sorted runs pass through the store.
 
 ## Training, the ledger and the stores
 - [One round trip a step](one-round-trip-a-step.md): the trainer asks, and the coordinator only answers.
