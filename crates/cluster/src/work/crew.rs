@@ -5,13 +5,13 @@ use std::{
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
 
 use charter::{Role, RunId};
-use futures::{Stream, StreamExt, stream, stream::FuturesUnordered};
+use futures::{FutureExt, Stream, StreamExt, stream, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, family::Family};
 use serde::{Deserialize, Serialize};
@@ -75,7 +75,8 @@ struct Shared {
     queue: tokio::sync::Mutex<()>,
     room: Notify,
     usual: Mutex<HashMap<&'static str, Duration>>,
-    ended_run: AtomicU64,
+    /// What a worker is told of the runs that have ended.
+    retired: Mutex<OfferReply>,
     repeated: Counter,
     delegated: Family<[(&'static str, &'static str); 1], Counter>,
 }
@@ -101,12 +102,17 @@ struct Hand {
     worker: Option<Worker>,
     running: AtomicUsize,
     heard: Mutex<Instant>,
-    failed: Mutex<Option<Instant>>,
+    rests_until: Mutex<Instant>,
 }
 
 impl Hand {
     fn new(worker: Option<Worker>) -> Arc<Self> {
-        Arc::new(Self { worker, running: 0.into(), heard: Instant::now().into(), failed: None.into() })
+        Arc::new(Self {
+            worker,
+            running: 0.into(),
+            heard: Instant::now().into(),
+            rests_until: Instant::now().into(),
+        })
     }
 
     fn is_heard(&self) -> bool {
@@ -117,8 +123,12 @@ impl Hand {
         task.at_once(self.worker.as_ref().map_or(rayon::current_num_threads(), |it| it.threads)).max(1)
     }
 
+    fn rest(&self, time: Duration) {
+        *self.rests_until.lock() = Instant::now() + time;
+    }
+
     fn takes_tasks(&self) -> bool {
-        self.is_heard() && self.failed.lock().is_none_or(|at| at.elapsed() > REST)
+        self.is_heard() && *self.rests_until.lock() <= Instant::now()
     }
 }
 
@@ -139,10 +149,10 @@ impl Crew {
         let repeated = node.register("tasks_repeated", help, Counter::default());
         let delegated =
             node.register("delegated_tasks", "Tasks that its workers have done", Family::default());
-        let (workers, queue, room, usual, ended_run) = Default::default();
+        let (workers, queue, room, usual, retired) = Default::default();
         let own = Hand::new(None);
         let shared =
-            Arc::new(Shared { shop, own, workers, queue, room, usual, ended_run, repeated, delegated });
+            Arc::new(Shared { shop, own, workers, queue, room, usual, retired, repeated, delegated });
         let counted = Arc::downgrade(&shared);
         let count = move || {
             counted.upgrade().map_or(0, |shared| Self { shared, is_alone: false }.headcount().up) as f64
@@ -192,7 +202,8 @@ impl Crew {
 
     /// Has every workshop drop what it keeps of the runs up to this one.
     pub fn retire(&self, through: RunId) {
-        self.shared.ended_run.store(through.0, Relaxed);
+        let mut retired = self.shared.retired.lock();
+        *retired = OfferReply { ended_run: through.0, retirements: retired.retirements + 1 };
         self.shared.shop.kept.lock().clear();
     }
 
@@ -226,21 +237,29 @@ impl Crew {
     }
 
     async fn see_through<T: Task>(self, task: T) -> Result<T::Output, T::Error> {
-        let (mut attempts, mut tried) = (FuturesUnordered::new(), Vec::new());
+        let (mut attempts, mut unfinished) = (FuturesUnordered::new(), Vec::<usize>::new());
+        let mut tried = Vec::<(Arc<Hand>, Instant)>::new();
         loop {
             let slot = match tried.last().filter(|_| !attempts.is_empty()) {
                 None => self.wait_for_slot(&task, &tried).await,
                 Some(latest) => tokio::select! {
-                    Some(ended) = attempts.next() => match ended {
-                        Some(result) => return result,
-                        None => continue,
-                    },
+                    Some((at, ended)) = attempts.next() => {
+                        unfinished.retain(|&other| other != at);
+                        let Some(result) = ended else { continue };
+                        // One that hangs would otherwise be free again, and hold up the next task just as long.
+                        for (hand, began) in unfinished.iter().filter(|&&it| it < at).map(|&it| &tried[it]) {
+                            hand.rest(began.elapsed());
+                        }
+                        return result;
+                    }
                     slot = self.spare_slot(&task, latest, &tried) => slot,
                 },
             };
             self.shared.repeated.inc_by((!tried.is_empty()).into());
+            let at = tried.len();
             tried.push((slot.1.clone(), Instant::now()));
-            attempts.push(self.attempt(task.clone(), slot));
+            unfinished.push(at);
+            attempts.push(self.attempt(task.clone(), slot).map(move |ended| (at, ended)));
         }
     }
 
@@ -315,7 +334,7 @@ impl Crew {
                     "a task has failed: {}",
                     explain(&error)
                 );
-                *slot.1.failed.lock() = Some(Instant::now());
+                slot.1.rest(REST);
                 None
             }
         }
@@ -337,7 +356,7 @@ impl Employer for Crew {
         }
         let OfferRequest { name, address, threads, release, charter, leaving } = request.into_inner();
         let (node, name, threads) = (&self.shared.shop.node, crate::quote(name), threads as usize);
-        let reply = Response::new(OfferReply { ended_run: self.shared.ended_run.load(Relaxed) });
+        let reply = Response::new(*self.shared.retired.lock());
         let is_alike = release == release::number() && wire::digest(&charter)? == node.charter.digest();
         let mut all = self.shared.workers.lock();
         let is_same = |worker: &Worker| (&worker.name, worker.threads) == (&name, threads);

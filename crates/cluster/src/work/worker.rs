@@ -109,15 +109,15 @@ async fn keep_offering(
     offer: &OfferRequest,
     ended_run: &watch::Sender<RunId>,
 ) -> Infallible {
-    let (mut failure, mut ended) = (None, 0);
+    let (mut failure, mut ended) = (None, OfferReply::default());
     loop {
         match tell(employer, offer).await {
             Ok(reply) => {
                 failure = None;
                 node.note_contact();
                 // A standby has heard of no later run than before, so only a change is news.
-                if std::mem::replace(&mut ended, reply.ended_run) != reply.ended_run && ended > 0 {
-                    ended_run.send_replace(RunId(ended));
+                if std::mem::replace(&mut ended, reply) != reply && reply.retirements > 0 {
+                    ended_run.send_replace(RunId(reply.ended_run));
                 }
             }
             Err(error) if failure.replace(error.code()) != Some(error.code()) => {
