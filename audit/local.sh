@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The whole audit on one machine: audit/local.sh [SEED [RATE [ROUNDS]]]
 # It takes the steps that a person takes on several machines, and has the lab cause the faults.
-# TOP_LAYER is the charter's. WORKERS is for `up`, and the twins have none.
+# TOP_LAYER is the charter's. WORKERS and SITES are for `up`, and the twins have neither.
 set -euo pipefail
 seed=${1:-1} rate=${2:-1000} rounds=${3:-1} layer=${TOP_LAYER:-panels}
 PATH=$(realpath "${BIN:-target/release}"):$PATH
@@ -43,6 +43,23 @@ lose_ledger() {
   sleep 1 && rm trial/stores/ledger.redb && wait $!
   sleep 5 && tribunal repair restore-ledger --dir trial
 }
+servers() { jq -r ".servers[] | select($1) | .$2" trial/cluster.json; }
+signal_servers() { for server in $(servers "$2" name); do kill "-$1" "$(cat "trial/servers/$server.pid")"; done; }
+stop_ledger() {
+  [ -n "${SITES:-}" ] || { strike kill "$1" ledger coordinator; return; }
+  signal_servers STOP '.kind == "etcd"'
+  tribunal-lab strike --dir trial kill "$1" coordinator | jq -c '.silenced += ["bank-ledger"]' >>faults.jsonl
+  signal_servers CONT '.kind == "etcd"'
+}
+# Every node and server of one site loses its disk. The other site has the copies, so no lost decision is excused.
+lose_site() {
+  local there=".site == \"$1\"" struck
+  mapfile -t struck < <(jq -r ".nodes[] | select($there) | .name" trial/cluster.json)
+  signal_servers KILL "$there"
+  tribunal-lab strike --dir trial wipe 100 "${struck[@]}" | jq -c '.kind = "lost site" | .lost_mirrors = false' >>faults.jsonl
+  servers "$there" data_dir | xargs rm -r
+  tribunal start --dir trial --host "$(servers "$there and .kind == \"etcd\"" address | cut -d: -f1)"
+}
 put_back_store() {
   local store=trial/stores/$1
   cp -a "$store" backup || true # A file may go while it is copied.
@@ -66,14 +83,17 @@ loosen_clocks() {
 # These jumps are not in the fault log, so they excuse nothing.
 move_clocks() {
   local offsets=(+0 +45 -45 +2h -2h +2d -2d +40d -40d +300d -300d)
+  local moved=("${nodes[@]}")
+  # An S3 server refuses a request whose date is far off.
+  [ -z "${SITES:-}" ] || mapfile -t moved < <(printf '%s\n' "${nodes[@]}" | grep -v ^bank-)
   RANDOM=$seed
   while sleep 1; do
-    echo "${offsets[RANDOM % 11]}" >clocks/next && mv clocks/next "clocks/${nodes[RANDOM % ${#nodes[@]}]}"
+    echo "${offsets[RANDOM % 11]}" >clocks/next && mv clocks/next "clocks/${moved[RANDOM % ${#moved[@]}]}"
   done
 }
 
 night 0
-tribunal up --dir trial --data data --detach --tls "${charter[@]}" ${WORKERS:+--workers "$WORKERS"}
+tribunal up --dir trial --data data --detach --tls "${charter[@]}" ${WORKERS:+--workers "$WORKERS"} ${SITES:+--sites "$SITES"}
 token=a-client-that-never-backs-off
 printf '\n[[tokens]]\nname = "flood"\ntoken = "%s"\nquota_factor = 0.001\n' $token >>trial/tokens.toml
 trap 'tribunal down --dir trial' EXIT
@@ -98,16 +118,17 @@ done
 # A whole round of orders, since the faults to come let few through.
 within_patience more_orders_than 14
 rest
-strike kill 45.5 ledger coordinator
+stop_ledger 45.5
 sleep 5
 # Longer than an update may wait.
 strike kill 70 coordinator
-logged 'old ledger' lose_ledger
+[ -n "${SITES:-}" ] || logged 'old ledger' lose_ledger
 logged flood audit flood --dir trial --token $token --seconds 10
 night 2
 next_order
 next_order
 for owner in "${members[seed % 4 + 1]}" bank; do
+  [ "$owner" != bank ] || [ -z "${SITES:-}" ] || continue
   rest
   logged 'old store' put_back_store "$owner"
   night 0
@@ -116,6 +137,8 @@ for owner in "${members[seed % 4 + 1]}" bank; do
 done
 # Until gateways and mirrors have sent the store its lost decisions again, their disks have the only copies.
 sleep 70
+sites=(north south)
+[ -z "${SITES:-}" ] || lose_site "${sites[seed % 2]}"
 
 RANDOM=$seed
 everything=(kill wipe old-disk) kinds=(kill terminate pause wipe old-disk corrupt)
@@ -123,6 +146,9 @@ for ((round = 0; round < rounds; round++)); do
   rest
   night $(((round + 1) % 2))
   strike random 60 --seed $((seed * 100 + round))
+  for slow in gateway-$((round % 2)) bank-embedder-$((seed % 2)) "$member-embedder" coordinator trainer-0 ${WORKERS:+worker-0}; do
+    strike slow 4 "$slow"
+  done
   # Short faults without a break, so that they land in each other's recovery.
   for _ in {1..10}; do
     strike "${kinds[RANDOM % 6]}" 0.1 "${nodes[RANDOM % ${#nodes[@]}]}" "${nodes[RANDOM % ${#nodes[@]}]}" "${nodes[RANDOM % ${#nodes[@]}]}"

@@ -10,6 +10,7 @@ use crate::files;
 /// The kinds of fault that the checks know by name.
 pub const FLOOD: &str = "flood";
 pub const EXPULSION: &str = "expulsion";
+pub const LOST_SITE: &str = "lost site";
 
 /// One line of the log. The fault was surely in force between the two times.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

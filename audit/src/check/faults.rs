@@ -7,8 +7,8 @@ use super::availability::ON_TIME_US;
 use super::{Evidence, Findings, Promise::*};
 use crate::answer::{DEGRADED, FLAGGED, REFUSED};
 use crate::cast;
-use crate::faults::Fault;
-use crate::record::{NOT_LOAD, Poll, Reply, SECOND_US};
+use crate::faults::{Fault, LOST_SITE};
+use crate::record::{NOT_LOAD, Ordered, Poll, Reply, SECOND_US};
 use crate::world::MEMBERS;
 
 /// A commit that was under way may land, and `status` calls a run paused only after 4 s.
@@ -51,6 +51,9 @@ pub fn check(evidence: &Evidence, findings: &mut Findings) {
         }
         if fault.silences("bank", "ledger") {
             without_ledger(evidence, fault, findings);
+        }
+        if fault.kind == LOST_SITE {
+            without_site(evidence, fault, findings);
         }
     }
     on_time_without_embedders(evidence, findings);
@@ -96,6 +99,23 @@ fn without_ledger(evidence: &Evidence, fault: &Fault, findings: &mut Findings) {
             findings.hold(ScoringOutlivesTheLedger, scored, (fault, reply));
         }
     }
+}
+
+/// The other site gives full answers to 99 in 100 requests, and carries out an order from beginning to end.
+fn without_site(evidence: &Evidence, fault: &Fault, findings: &mut Findings) {
+    let replies = evidence.replies_within(fault.from_us, fault.to_us);
+    let (asked, full) = count_full(replies.filter(|reply| !fault.gateways.contains(&reply.gateway)));
+    findings.hold(WorkOutlivesASite, full > 0 && full * 100 >= asked * 99, (fault, asked, full));
+    let is_within = |order: &Ordered| fault.from_us < order.sent_us && order.received_us < fault.to_us;
+    let published = evidence.record.orders.iter().any(|order| is_within(order) && order.outcome.is_ok());
+    findings.hold(WorkOutlivesASite, published, (fault, "no order was carried out"));
+}
+
+/// How many of these replies could have been full answers, and how many were.
+fn count_full<'a>(replies: impl Iterator<Item = &'a Reply>) -> (u64, u64) {
+    replies.filter(|reply| !comes_or_goes(reply)).fold((0, 0), |(asked, full), reply| {
+        (asked + u64::from(reply.http != 404), full + u64::from(reply.answer.status >= FLAGGED))
+    })
 }
 
 /// Waiting for a silent member would also keep it out of every answer. So over all the silences that met
@@ -151,14 +171,8 @@ fn afterwards(evidence: &Evidence, findings: &mut Findings) {
     let calm_us = evidence.calm_us();
     let replies = &evidence.record.replies;
     for gateway in 0..=replies.iter().map(|reply| reply.gateway).max().unwrap_or(0) {
-        let (mut asked, mut full) = (0u64, 0u64);
-        for reply in replies
-            .iter()
-            .filter(|reply| reply.gateway == gateway && reply.sent_us > calm_us && !comes_or_goes(reply))
-        {
-            asked += u64::from(reply.http != 404);
-            full += u64::from(reply.answer.status >= FLAGGED);
-        }
+        let (asked, full) =
+            count_full(replies.iter().filter(|it| it.gateway == gateway && it.sent_us > calm_us));
         findings.hold(AllRecovers, full > 0 && full * 100 >= asked * 99, ("gateway", gateway, asked, full));
     }
     let published = evidence.record.orders.iter().any(|o| o.received_us > calm_us && o.outcome.is_ok());

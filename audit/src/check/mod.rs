@@ -79,6 +79,8 @@ enum Promise {
     NothingElseIsLogged,
     GapsAreStatedTruly,
     AllRecovers,
+    /// Only a bank on two sites can put this to the test.
+    WorkOutlivesASite,
 }
 
 #[derive(Default)]
@@ -116,7 +118,7 @@ impl Findings {
     }
 
     fn tested_everything(&self) -> bool {
-        self.promises.len() > Promise::AllRecovers as usize
+        self.promises.range(..=Promise::AllRecovers).count() > Promise::AllRecovers as usize
     }
 
     fn count(&mut self, what: &'static str, happened: bool) {

@@ -8,7 +8,7 @@ use crate::answer::{
 };
 use crate::cast::{self, FIRST_NEWCOMER, LEAVERS, REGULARS, Rows};
 use crate::decisions::{Gap, Log};
-use crate::faults::{EXPULSION, FLOOD};
+use crate::faults::{EXPULSION, FLOOD, LOST_SITE};
 use crate::operator::{Breach, Order, Published, Status, Training};
 use crate::record::{NOT_LOAD, Ordered, Poll, Record, Reply, SECOND_US, Update};
 use crate::twin::{Known, Twin};
@@ -172,6 +172,7 @@ fn faithful() -> Evidence {
         fault(100, 146, &["bank-ledger"]),
         Fault { kind: FLOOD.into(), ..fault(3, 5, &[]) },
         Fault { kind: EXPULSION.into(), ..fault(192, 195, &[]) },
+        Fault { kind: LOST_SITE.into(), gateways: vec![1], ..fault(179, 191, &[]) },
     ];
     // The log lacks what the gateway answered just before its disk and a mirror's were wiped, and says so.
     let decisions = replies.iter().filter(|reply| reply.answer.version != 2).map(decision).collect();
@@ -333,6 +334,8 @@ const PLANTS: &[(Promise, Plant)] = &[
     (EveryAnswerIsLogged, |e| e.record.replies.push(e.record.replies[SAFE])),
     (NothingElseIsLogged, |e| e.log.decisions.push(e.log.decisions[DOUBTFUL])),
     (AllRecovers, |e| e.record.replies.push(reply(241, 0, 5, truth(4, 0).full().without(INSURER)))),
+    (WorkOutlivesASite, |e| *answer(e, ROLLED_BACK) = Answer::bare(REFUSED)),
+    (WorkOutlivesASite, |e| e.record.orders[4].received_us += 2 * SECOND_US),
     (AllRecovers, |e| drop(e.record.orders.pop())),
 ];
 

@@ -5,7 +5,7 @@ use std::{
     fs,
     path::Path,
     sync::{Mutex, MutexGuard, PoisonError},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Result, ensure};
@@ -96,6 +96,16 @@ impl Ground {
                 span = last().await;
                 nodes.iter().for_each(|node| node.signal(Signal::CONT));
             }
+            Fault::Slow => {
+                let crawl = async {
+                    for (signal, millis) in [(Signal::STOP, 90), (Signal::CONT, 10)].into_iter().cycle() {
+                        nodes.iter().for_each(|node| node.signal(signal));
+                        sleep(Duration::from_millis(millis)).await;
+                    }
+                };
+                span = tokio::select! { span = last() => span, () = crawl => unreachable!("a cycle has no end") };
+                nodes.iter().for_each(|node| node.signal(Signal::CONT));
+            }
             Fault::Network { hears, says } => {
                 let wired = || wirings.iter().filter_map(|wiring| wiring.as_ref());
                 wired().for_each(|wiring| wiring.set(hears, says));
@@ -120,6 +130,11 @@ impl Ground {
             ensure!(!node.log().contains("panicked"), "{} panicked; see its log", node.name);
         }
         Ok(())
+    }
+
+    /// Only a store that is a folder can suffer an outage.
+    pub fn has_folder(&self, member: &str) -> bool {
+        self.cluster().store(member).is_dir()
     }
 
     fn cluster(&self) -> MutexGuard<'_, LocalCluster> {

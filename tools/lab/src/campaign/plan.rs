@@ -26,6 +26,8 @@ pub enum Fault {
     Kill(Option<Damage>),
     Terminate,
     Pause,
+    /// The node runs for a tenth of the time, in spells too short for it to count as gone.
+    Slow,
     Network {
         hears: Flow,
         says: Flow,
@@ -84,7 +86,8 @@ fn span(rng: &mut impl Rng) -> Duration {
 }
 
 fn victims(rng: &mut impl Rng, nodes: &[LocalNode], fault: Fault) -> Vec<LocalNode> {
-    let role = ROLES[rng.random_range(..ROLES.len())];
+    let strikes_a_worker = nodes.iter().any(|node| node.role == Role::Worker) && rng.random_ratio(1, 3);
+    let role = if strikes_a_worker { Role::Worker } else { ROLES[rng.random_range(..ROLES.len())] };
     let of_role: Vec<_> = nodes.iter().filter(|node| node.role == role).collect();
     let Some(&first) = of_role.choose(rng) else { return Vec::new() };
     let every_replica = rng.random_ratio(1, 5);

@@ -37,6 +37,8 @@ pub struct Strike {
 #[derive(Clone, Copy, ValueEnum)]
 enum Kind {
     Pause,
+    /// Let it run for 10 ms in every 100
+    Slow,
     Terminate,
     Kill,
     /// Kill, and start again on an empty disk
@@ -45,7 +47,7 @@ enum Kind {
     OldDisk,
     /// Kill, and start again with a bit flipped in every file
     Corrupt,
-    /// About one fault a second, of these kinds and outages of a store
+    /// About one fault a second, of these kinds but `slow`, and outages of a store
     Random,
 }
 
@@ -61,7 +63,7 @@ impl Strike {
         disks
             .try_for_each(|it| if it.with_extension("old").exists() { Ok(()) } else { disk::snapshot(it) })?;
 
-        try_join_all(self.plan(nodes)?.iter().map(async |strike| {
+        try_join_all(self.plan(&ground, nodes)?.iter().map(async |strike| {
             tokio::time::sleep(strike.at).await;
             eprintln!("{strike}");
             let span = ground.suffer(strike).await?;
@@ -72,10 +74,11 @@ impl Strike {
         .map(drop)
     }
 
-    fn plan(&self, nodes: Vec<LocalNode>) -> Result<Vec<campaign::Strike>> {
+    fn plan(&self, ground: &Ground, nodes: Vec<LocalNode>) -> Result<Vec<campaign::Strike>> {
         let lasts = Duration::try_from_secs_f64(self.seconds)?;
         let fault = match self.kind {
             Kind::Pause => Fault::Pause,
+            Kind::Slow => Fault::Slow,
             Kind::Terminate => Fault::Terminate,
             Kind::Kill => Fault::Kill(None),
             Kind::Wipe => Fault::Kill(Some(Damage::Wiped)),
@@ -83,8 +86,9 @@ impl Strike {
             Kind::Corrupt => Fault::Kill(Some(Damage::Corrupt)),
             Kind::Random => {
                 let mut strikes = campaign::draw(&mut ChaCha8Rng::seed_from_u64(self.seed), &nodes, lasts);
-                strikes.retain(|strike| {
-                    !strike.nodes.is_empty() && !matches!(strike.fault, Fault::Network { .. })
+                strikes.retain(|strike| match (strike.fault, strike.nodes.first()) {
+                    (_, None) | (Fault::Network { .. }, _) => false,
+                    (fault, Some(node)) => fault != Fault::StoreOutage || ground.has_folder(&node.member),
                 });
                 return Ok(strikes);
             }
@@ -98,8 +102,8 @@ fn log_line(strike: &campaign::Strike, span: &Span, all: &[LocalNode]) -> Value 
         |time: SystemTime| time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
     let is_struck = |node: &LocalNode| strike.nodes.iter().any(|struck| struck.name == node.name);
     let role = |node: &LocalNode| format!("{}-{}", node.member, node.role);
-    // A node whose store is away still answers.
-    let spared = all.iter().filter(|node| strike.fault == Fault::StoreOutage || !is_struck(node));
+    let still_answers = matches!(strike.fault, Fault::StoreOutage | Fault::Slow);
+    let spared = all.iter().filter(|node| still_answers || !is_struck(node));
     let silenced = &all.iter().map(role).collect::<BTreeSet<_>>() - &spared.map(role).collect();
     let gateways = all.iter().filter(|node| node.role == Role::Gateway).enumerate();
     let loses_disks = matches!(strike.fault, Fault::Kill(Some(_)));
