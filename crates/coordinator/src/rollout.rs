@@ -36,6 +36,8 @@ const WATCH_EVERY: Duration = Duration::from_millis(500);
 const DECIDE_EVERY: Duration = Duration::from_millis(25);
 const DECLARE_EVERY: Duration = Duration::from_millis(40);
 const GAP_AWAITED_FOR: Duration = Duration::from_millis(400);
+/// A switch keeps the gap between entries that it began in for this long. With a slow store it would not find another.
+const GAP_KEPT_FOR: Duration = Duration::from_secs(3);
 const GAP_POLL: Duration = Duration::from_millis(2);
 /// A roll-out that waits longer, for anything but loading, is reported as paused.
 const USUAL: Duration = Duration::from_secs(3);
@@ -277,6 +279,8 @@ async fn heed_updates(leader: &Leader, version: Version, decision: Decision) -> 
         sleep(GAP_POLL).await;
         allowed = overlay::allow_switch(leader, version);
     }
+    let is_beginning = allowed.is_ok() && phase == Phase::Switching;
+    overlay::hold_entries(leader, if is_beginning { GAP_KEPT_FOR } else { Duration::ZERO });
     match (allowed, phase) {
         (Ok(()), _) => decision,
         (Err(late), Phase::Switching) => Decision::Wait(Delay::Updates(late)),

@@ -92,6 +92,8 @@ struct State {
     may_write: bool,
     /// When the pace allows the next entry.
     next_entry: Instant,
+    /// See [`hold_entries`].
+    held_until: Instant,
     lagging: BTreeMap<String, String>,
     /// The members whose embedders have all been failing for some time.
     unanswering: BTreeSet<String>,
@@ -171,6 +173,13 @@ pub fn allow_switch(leader: &Leader, version: Version) -> Result<(), Vec<String>
         }
     }
     stint.consult(|sequencer| sequencer.allow_switch(version, clock::now()))
+}
+
+/// No entry is begun for this long, which replaces any earlier hold.
+pub fn hold_entries(leader: &Leader, time: Duration) {
+    if let Some(stint) = leader.hub.overlay.stint() {
+        stint.state.send_modify(|state| state.held_until = Instant::now() + time);
+    }
 }
 
 /// See [`Sequencer::allows_another_version`].
@@ -295,6 +304,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
             tracks: Vec::new(),
             may_write: has_recalled,
             next_entry: Instant::now(),
+            held_until: Instant::now(),
             lagging: BTreeMap::new(),
             unanswering: BTreeSet::new(),
             barred: BTreeMap::new(),
@@ -413,7 +423,7 @@ impl Stint {
 
     async fn write_entry(&self, replica: &mut Replica, pace: &mut TokenBucket) -> Result<(), Setback> {
         let hub = &self.leader.hub;
-        if !self.state.borrow().may_write {
+        if !self.state.borrow().may_write || Instant::now() < self.state.borrow().held_until {
             return Ok(());
         }
         let has_late_peaks = self.find_late_peaks(replica).await;
