@@ -285,7 +285,7 @@ up to five times. It looks only at the run's stage, and not at whether the promi
 These ran on one machine, on a release build of `b74f6df2`, beside other tests.
 
 **The audit, seed 5401, broke one of its 37 checks.** Of 2,407,947 full answers, 20 differed from the twin's. The three that it printed had the twin's risk, and a `replay` alert that the twin lacked, so they were referred where it certified.
-They came from version 86, which was a refresh after the expulsion, and from a rollback to it. Two nodes had been put back to old disks in the five seconds before that refresh. We have not found the cause, nor whether 4.0.0 does the same.
+They came from version 86, which was a refresh after the expulsion, and from a rollback to it. Two nodes had been put back to old disks in the five seconds before that refresh. That was [N52](bugs/N52-a-rollback-leaked-sealed-replays.md).
 
 **The witness** was clean on nine families: expel 540012, ledger-and-store 540013, bank-store 540015, no-coordinator 540016, plain 540017, gateway-disk 540018, log-disks 540019, gateway-cut 540020 and ledger 540021.
 
@@ -294,3 +294,19 @@ An independent reader checked both records again without that one entry, and fou
 That copy also excuses such a file if it was really sent by `update`, so it is a little looser than it need be.
 
 Four earlier runs on a test build never got past their set-up, at a load of 350: 540001 to 540004.
+
+### The audit, extended
+
+It now recomputes the anchored layer, names a cut-off in half its requests, follows each `decision_id` into the log, and leaves a third of the new customers to the members' files. It also slows nodes down, strikes workers, and can lose a site.
+That makes 40 checks, and one more on two sites. These runs used test builds, on a machine whose load was between 40 and 570.
+
+| seed | what ran | result |
+|---|---|---|
+| 5401 | `6a0b5f81`, the earlier audit | Ended early: another program took the port of a coordinator that was down. Later runs had a network namespace each. |
+| 5401 | the same | **Broken:** 10 of 1,618,001 full answers had N52's stray `replay`. |
+| 5401 | the same, cut down to the expulsion and 200 s of faults of trainers and embedders | **Broken:** 111 of 640,776 full answers, and 2 degraded ones. |
+| 5401 | that short run, with N52's fix | None of 603,963, and nothing else broke. It leaves six checks untested. |
+| 5402 | `6a0b5f81`, anchored | All 40 held, over 2.1 million replies. |
+| 5403 | `3d76dc0c`, anchored, two sites, one worker a member | Stopped by hand after four orders, which showed [U140](bugs/U140-a-slow-store-starved-a-switch.md). |
+| 5404 | `3d76dc0c`, panels, two workers a member, slow nodes | All 40 held, over 2.1 million replies, with only 30 orders. The twins had no workers. |
+| 5405, 5406 | as 5403, with U140's fix | No first version, at a load of about 500. In the first, writes to Garage ran out of time, and the second was stopped by hand. |
