@@ -129,7 +129,7 @@ coordinator:
   replicas: 2
   certificate: tribunal-coordinator
   threads: 4
-  resources: {requests: {cpu: 4, memory: 4Gi, ephemeral-storage: 10Gi}, limits: {memory: 12Gi}}
+  resources: {requests: {cpu: 4, memory: 4Gi, ephemeral-storage: 16Gi}, limits: {memory: 12Gi}}
   hosts: []
   service: {type: ClusterIP}
 
