@@ -69,6 +69,7 @@ early model in PyTorch, whose figures are marked as such.
 
 ## Serving
 - [The bundle](the-bundle.md): scoring from memory, and how a gateway verifies 200 million embeddings.
+- [The bundle in shards](the-bundle-in-shards.md): 37 bytes a customer, seals that any machine can make a part of, and fetching them in parallel.
 - [The overlay in memory](the-overlay-in-memory.md): a day of updates in about 500 MB, readable at any revision, and when a gateway may answer.
 - [Lookup against bundle](lookup-against-bundle.md): the two serving paths side by side, on separate machines.
 - [Presence](presence.md): a ping that names no customer, and a lease that is a term of the charter.

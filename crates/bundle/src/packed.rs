@@ -73,16 +73,10 @@ impl Packed {
     /// Fills `values` with those from `first` on.
     #[inline]
     pub fn read(&self, first: usize, values: &mut [u8]) {
-        match self.bits {
-            8 => values.copy_from_slice(&self.codes[first..][..values.len()]),
-            // The usual case, compiled with its shifts known.
-            4 => self.decode(4, first, values),
-            bits => self.decode(bits, first, values),
+        let bits = self.bits;
+        if bits == 8 {
+            return values.copy_from_slice(&self.codes[first..][..values.len()]);
         }
-    }
-
-    #[inline(always)]
-    fn decode(&self, bits: usize, first: usize, values: &mut [u8]) {
         let mask = ((1 << bits) - 1) % self.palette.len();
         for (nth, group) in values.chunks_mut(CODES_PER_WORD).enumerate() {
             let bit = (first + nth * CODES_PER_WORD) * bits;

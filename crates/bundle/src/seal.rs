@@ -13,7 +13,7 @@
 use std::{io, ops::Range, sync::OnceLock};
 
 use bytes::{Buf, Bytes};
-use charter::{Contents, Digest, Fingerprint, Manifest, MemberId, Row, Seal, Secret, Sharding};
+use charter::{Contents, Digest, Fingerprint, Manifest, MemberId, Row, Seal, Secret};
 use cluster::shards::{Index, Shard};
 use data::Roster;
 use rayon::prelude::*;
@@ -168,23 +168,6 @@ impl Sealer {
         let seal = Seal { embeddings: index.digest(), root: Digest::of(&cap) };
         (index, seal)
     }
-
-    /// Seals a whole roster at once. Returns the files to save, of which the index is the last.
-    pub fn all(&self, roster: &Roster, values: &[u8]) -> (Vec<Bytes>, Seal) {
-        let customers = roster.fingerprints();
-        let shard = |rows: Range<usize>| {
-            self.shard(
-                rows.start,
-                &customers[rows.clone()],
-                &values[rows.start * self.width..rows.end * self.width],
-            )
-        };
-        let shards = Sharding::of(roster.len()).rows(customers, Fingerprint::stable);
-        let (mut files, sealed): (Vec<_>, Vec<_>) = shards.into_par_iter().map(shard).unzip();
-        let (index, seal) = self.finish(sealed);
-        files.push(index.to_bytes());
-        (files, seal)
-    }
 }
 
 impl Header {
@@ -331,15 +314,21 @@ mod tests {
         Sealer::new(&Contents::default(), MEMBER, &Secret::new([7; 32]), 7)
     }
 
+    fn cut_at(roster: &Roster, cuts: &[usize]) -> (SealedRows, Seal) {
+        let shard = |it: &[usize]| {
+            sealer().shard(it[0], &roster.fingerprints()[it[0]..it[1]], &values()[it[0] * 7..it[1] * 7])
+        };
+        let (files, shards): (Vec<_>, Vec<_>) = cuts.windows(2).map(shard).unzip();
+        let (index, seal) = sealer().finish(shards);
+        (SealedRows::of_shards(&index, &files.concat().into()).unwrap(), seal)
+    }
+
     fn sealed() -> (Roster, SealedRows, Manifest) {
         let roster =
             Roster::for_inspection(&CustomerList::sorted((0..u64::from(ROWS)).map(CustomerId::from)))
                 .unwrap();
         let contents = Contents::default();
-        let (mut files, seal) = sealer().all(&roster, &values());
-        let index = Index::from_bytes(&files.pop().unwrap()).unwrap();
-        let (sealed, alerts) =
-            (SealedRows::of_shards(&index, &files.concat().into()).unwrap(), Digest::default());
+        let ((sealed, seal), alerts) = (cut_at(&roster, &[0, 2500, ROWS as usize]), Digest::default());
         let manifest =
             Manifest { contents, customers: ROWS, seals: vec![seal; 3], alerts, alerts_root: seal.root };
         (roster, sealed, manifest)
@@ -376,13 +365,8 @@ mod tests {
     fn the_root_and_the_rows_are_the_same_however_the_roster_is_cut() {
         let ((roster, _, manifest), values, rows) = (sealed(), values(), ROWS as usize);
         for cuts in [&[0, rows][..], &[0, 0, 5, 9, 1024, 1024, 1030, 4096, 5130, rows, rows]] {
-            let shard = |it: &[usize]| {
-                sealer().shard(it[0], &roster.fingerprints()[it[0]..it[1]], &values[it[0] * 7..it[1] * 7])
-            };
-            let (files, shards): (Vec<_>, Vec<_>) = cuts.windows(2).map(shard).unzip();
-            let (index, seal) = sealer().finish(shards);
+            let (sealed, seal) = cut_at(&roster, cuts);
             assert_eq!(seal.root, manifest.alerts_root);
-            let sealed = SealedRows::of_shards(&index, &files.concat().into()).unwrap();
             assert_eq!(sealed.values(3..rows), values[21..]);
             for (row, expected) in (0..).zip(values.chunks(7)) {
                 let mut value = [0; 7];

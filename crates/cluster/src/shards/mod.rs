@@ -10,8 +10,6 @@ mod join;
 mod room;
 mod spool;
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use charter::Digest;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -25,7 +23,7 @@ pub use self::{
 };
 use crate::{
     cache::Cache,
-    store::{Store, StoreError, name_by_digest, unless_lost},
+    store::{Store, StoreError},
 };
 
 /// How many of one object's shards are on their way at once.
@@ -118,17 +116,6 @@ impl Store {
         self.save(folder, index.to_bytes()).await
     }
 
-    /// Saves a few shards at a time, each with its number of rows, and then their index.
-    pub async fn save_sharded(
-        &self,
-        folder: &str,
-        header: Bytes,
-        shards: impl Stream<Item = (Bytes, usize)> + Send,
-    ) -> Result<Digest, StoreError> {
-        let saved = shards.map(|(bytes, rows)| self.save_shard(folder, bytes, rows)).buffered(AT_ONCE);
-        self.save_index(folder, &Index { header, shards: saved.try_collect().await? }).await
-    }
-
     /// Reads the object and all its shards, and keeps none of it.
     pub async fn verify(&self, folder: &str, digest: Digest) -> Result<(), StoreError> {
         match self.stored(folder, digest).await? {
@@ -145,26 +132,6 @@ impl Store {
         };
         Ok(shards.iter().map(|shard| shard.digest).chain([digest]).collect())
     }
-
-    /// Deletes an object, but for the shards that it shares with the `kept` ones in its folder. The index goes last,
-    /// so a call that was cut short can be repeated.
-    pub async fn delete_sharded(
-        &self,
-        folder: &str,
-        digest: Digest,
-        kept: &[Digest],
-    ) -> Result<(), StoreError> {
-        let mut shared = BTreeSet::new();
-        for &other in kept {
-            shared.extend(unless_lost(self.pieces(folder, other).await)?.unwrap_or_default());
-        }
-        for piece in unless_lost(self.pieces(folder, digest).await)?.unwrap_or(vec![digest]) {
-            if !shared.contains(&piece) {
-                self.delete(&name_by_digest(folder, piece)?).await?;
-            }
-        }
-        Ok(())
-    }
 }
 
 #[cfg(test)]
@@ -173,8 +140,10 @@ mod tests {
     use crate::store::StoreConfig;
 
     async fn save(store: &Store, shards: &[Bytes]) -> (Digest, Index) {
-        let shards = stream::iter(shards.to_vec()).map(|it| (it, 1));
-        let digest = store.save_sharded("f", "header".into(), shards).await.unwrap();
+        let saved =
+            futures::future::try_join_all(shards.iter().map(|it| store.save_shard("f", it.clone(), 1))).await;
+        let index = Index { header: "header".into(), shards: saved.unwrap() };
+        let digest = store.save_index("f", &index).await.unwrap();
         let Ok(Stored::Sharded(index)) = store.stored("f", digest).await else { panic!("it has no index") };
         (digest, index)
     }
@@ -199,16 +168,5 @@ mod tests {
         assert!(store.verify("f", digest).await.unwrap_err().is_lost());
         assert!(store.join("f", &index).await.unwrap_err().is_lost());
         assert!(cache.join("f", &index).await.unwrap() == shards.concat());
-    }
-
-    #[tokio::test]
-    async fn deleting_an_object_spares_the_shards_of_a_kept_one() {
-        let dir = tempfile::tempdir().unwrap();
-        let store = Store::open(&StoreConfig::folder(dir.path())).unwrap();
-        let (old, _) = save(&store, &["a".into(), "b".into()]).await;
-        let (new, _) = save(&store, &["a".into(), "c".into()]).await;
-        store.delete_sharded("f", old, &[new]).await.unwrap();
-        store.verify("f", new).await.unwrap();
-        assert_eq!(store.list("f").await.unwrap().len(), 3);
     }
 }
