@@ -1,1 +1,36 @@
 # Workers
+
+## The problem
+
+One trainer did all of a member's work, so a night could not be shortened by adding a machine. The aim is a refit 6 times as fast from 1 worker to 8, and a training 4.5 times, with the same bits whatever befalls the workers.
+
+## The design
+
+**A worker offers itself to its own trainers**, twice a second. Two other ways were considered and not built. A list in the trainer's configuration needs a restart for each new machine.
+The bank's directory would let the bank tell a trainer which addresses to dial inside its member's network. The bank is told only two counts, for `status`.
+
+**Only the employer's own failure counts.** A task that fails at two workers is run by the trainer, so no error crosses the network, and a worker with a wrong mount cannot halt a run in its member's name.
+The price is that a broken kind of task would only be slow. So the test counts, by kind, the tasks that workers have finished.
+
+**A straggler's task is copied only into room that nobody wants**, once it has taken three times what is usual for its kind, or its worker has been silent for 3 s. The loser then rests for as long as it lagged.
+The first draft had no such rest. Reading it again showed that a worker whose disk hangs would be free at once, and be the first choice for the next task.
+
+**Sorted runs pass through the store.** Fetching them from each other's disks would save a write, but a lost worker would then take finished work with it, and workers would have to accept each other's calls.
+With no workers they stay on the trainer's own disk, as before, and the same tasks read them there. That choice is made once for each file, so a worker that joins during a lone ingest helps only from the next stage.
+A task reads twice from every run, so on the store it takes up to 128 MB of rows. By arithmetic, 40 million by 400 then needs about 93,000 reads to merge, against 370,000 with a task for each shard.
+
+**A worker must prove that it reads the trainer's table.** The same inodes or ETags settle it at no cost. A worker with a copy hashes it once, and the trainer compares that with its own digest before it takes any rows.
+Putting the digest in the task would be simpler, but no worker could then begin until the whole file had been hashed. A copy is not asked to hash the table or to pick its sample.
+
+**The quota travels with each task**, so `store_quota_gb` stays one setting. Each writer measures the whole store again after a hundredth of it, so W workers can overshoot by about W hundredths.
+
+## What stays at the trainer
+
+- Hashing every ID to choose the bins' sample, in a `train` only, and scanning any column of strings that looks like numbers.
+- Binning a CSV table, which is one stretch. Workers still merge it.
+- At the bank, comparing the roster with the table once that contains updates.
+- Picking the rows of customers whose updates are waiting.
+
+## Figures
+
+`bench/workers.py` gives each worker of one wide member two cores of its own, and its trainer two more.
