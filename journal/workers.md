@@ -33,4 +33,15 @@ Putting the digest in the task would be simpler, but no worker could then begin 
 
 ## Figures
 
+These are for a member of 600,000 by 200, from the start of a `train` until its table is stored. They are from a development build on a machine at a load of 230, so they are seconds of processor time, and noisy.
+
+| | runs | trainer | workers | trainer's peak memory |
+|---|---|---|---|---|
+| before tasks | 9 | 3.6 (3.1 to 4.5) | | 1.1 GB |
+| tasks, no workers | 9 | 4.1 (3.0 to 5.0) | | 1.2 GB |
+| 3 workers | 2 | 1.5 and 1.7 | 5.9 and 6.7 | 0.4 GB |
+
+The first two ranges overlap, but the median is an eighth higher, so it is not shown that a lone ingest is no slower. One untested guess is that each task has a new thread, whose memory is fresh.
+Passing through the store and between processes about doubles the work at this size.
+
 `bench/workers.py` gives each worker of one wide member two cores of its own, and its trainer two more.
