@@ -41,7 +41,19 @@ These are for a member of 600,000 by 200, from the start of a `train` until its 
 | tasks, no workers | 9 | 4.1 (3.0 to 5.0) | | 1.2 GB |
 | 3 workers | 2 | 1.5 and 1.7 | 5.9 and 6.7 | 0.4 GB |
 
-The first two ranges overlap, but the median is an eighth higher, so it is not shown that a lone ingest is no slower. One untested guess is that each task has a new thread, whose memory is fresh.
+**A lone ingest has become slower.** On a quiet machine, the whole stage for 2 million by 200 went from 2.0 to 2.3 s to 2.7 to 3.1 s, in three runs each. The roster's shards came in the same commits, and the two were not timed apart.
+Above, the ranges overlap, but the median is an eighth higher. One untested guess is that each task has a new thread, whose memory is fresh.
 Passing through the store and between processes about doubles the work at this size.
 
-`bench/workers.py` gives each worker of one wide member two cores of its own, and its trainer two more.
+`bench/workers.py` gives each worker of one wide member two cores of its own, and its trainer two more. These are single runs on a quiet machine, for 4 million by 400, in steps of 32,768 rows and two epochs. **Both aims are missed.**
+
+| seconds | 1 worker | 8 workers | times | aim |
+|---|---|---|---|---|
+| a training | 38.9 | 22.0 | 1.8 | 4.5 |
+| its ingest | 18.0 | 9.4 | 1.9 | |
+| a refit | 25.4 | 11.1 | 2.3 | 6 |
+| its ingest | 15.7 | 5.3 | 3.0 | |
+| its sealing | 8.2 | 4.7 | 1.7 | |
+
+The trainer then still hashed the file and picked the sample itself, on its two cores. Both are now tasks, and their gain has not been timed.
+The workers' processor time for a refit also rose from 39 to 66 s, which is unexplained. The narrow members and the hub had no workers, so their part of each stage did not shrink.
