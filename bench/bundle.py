@@ -62,8 +62,11 @@ def measure(folder: Path, customers: int) -> dict[str, float]:
     gateway = subprocess.Popen(node["command"], stderr=subprocess.DEVNULL)
     while not is_ready(cluster["gateways"][0]):
         time.sleep(0.1)
-    time.sleep(5)
-    loaded = sum(it.stat().st_size for it in Path(node["data_dir"]).glob("cache/sealed/1/bundle/*"))
+    # The gateway goes on copying the bundle to its disk.
+    loaded, before = 0, -1
+    while loaded != before:
+        time.sleep(5)
+        loaded, before = sum(it.stat().st_size for it in Path(node["data_dir"]).glob("cache/sealed/1/bundle/*")), loaded
     figures = {
         "customers": customers,
         "bytes_a_customer": round(loaded / customers, 2),
@@ -78,6 +81,7 @@ def measure(folder: Path, customers: int) -> dict[str, float]:
         loads += [json.loads(line) for line in report.open()]
     assert refresh.returncode == 0
     on_time = sum(it.get("http_status") == 200 and it["received"] - it["due"] <= 0.15 for it in loads)
+    run("load", *at, "--rate", RATE, "--seconds", 1, "--history", report)
     return figures | {
         "roll_out_mb": peak,
         "on_time": round(on_time / len(loads), 5),

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, LazyLock, Weak},
 };
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use charter::Digest;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::{sync::Semaphore, time::timeout};
@@ -25,8 +25,6 @@ use crate::{
 const FETCHES: usize = 16;
 /// Of a small object's shards, so many are synced to the disk at once.
 const SMALL_COPIES: usize = 4;
-/// A piece is hashed while it is still in the processor's cache.
-const PIECE_BYTES: usize = 256 << 10;
 
 /// What a cache's loads share.
 pub(crate) struct Turns {
@@ -106,8 +104,8 @@ impl Joining {
         let sizes =
             [self.header.len()].into_iter().chain(self.index.shards.iter().map(|it| it.bytes as usize));
         let (mut slots, contents) = room.map_err(|error| self.no_room(&error))?.divide(sizes);
-        let (mut first, header) = (slots.remove(0), self.header.clone());
-        let written = blocking(move || first.fill(|place| (&header[..]).read_exact(place)));
+        let (mut first, mut header) = (slots.remove(0), self.header.clone().reader());
+        let written = blocking(move || first.fill(|piece| header.read_exact(piece)));
         written.await.map_err(|error| self.no_room(&error))?;
 
         let fetches = Vec::from_iter(slots.into_iter().enumerate().map(|(at, slot)| self.fetch(at, slot)));
@@ -141,7 +139,7 @@ impl Joining {
         digest: Digest,
     ) -> Result<Option<(Slot, Option<io::Error>)>, StoreError> {
         let _turn = self.turns.cores.acquire().await;
-        let placed = blocking(move || (slot.fill(|place| read_checked(source, place, digest)), slot));
+        let placed = blocking(move || (read_checked(source, &mut slot, digest), slot));
         match timeout(DISK_TIMEOUT, placed).await.map_err(|late| self.no_room(&late.into()))? {
             (Ok(()), _) => Ok(None),
             (Err(Unplaced::Damaged), slot) => Ok(Some((slot, None))),
@@ -174,16 +172,17 @@ impl Joining {
     }
 }
 
-/// What is hashed is the copy in `place`, so nothing can change between the check and the use.
-fn read_checked(mut source: impl Read, place: &mut [u8], digest: Digest) -> Result<(), Unplaced> {
+/// What is hashed is the slot's own copy, so nothing can change between the check and the use.
+fn read_checked(mut source: impl Read, slot: &mut Slot, digest: Digest) -> Result<(), Unplaced> {
     let mut hasher = blake3::Hasher::new();
-    for piece in place.chunks_mut(PIECE_BYTES) {
+    slot.fill(|piece| {
         source.read_exact(piece).map_err(|error| match error.kind() {
             ErrorKind::UnexpectedEof => Unplaced::Damaged,
             _ => Unplaced::Unreadable(error),
         })?;
         hasher.update(piece);
-    }
+        Ok::<_, Unplaced>(())
+    })?;
     let has_ended = source.read(&mut [0]).map_err(Unplaced::Unreadable)? == 0;
     if has_ended && Digest::from(hasher.finalize()) == digest { Ok(()) } else { Err(Unplaced::Damaged) }
 }

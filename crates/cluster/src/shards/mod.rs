@@ -153,7 +153,8 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let store = Store::open(&StoreConfig::folder(&dir.path().join("store"))).unwrap();
         let cache = Cache::open(&dir.path().join("cache"), store.clone()).unwrap();
-        let shards = [vec![1; SMALL_BYTES], vec![], vec![2; 5]].map(Bytes::from);
+        let shards = [Vec::from_iter((0..SMALL_BYTES + 9).map(|at| (at % 251) as u8)), vec![], vec![2; 5]]
+            .map(Bytes::from);
         let (digest, index) = save(&store, &shards).await;
         assert_eq!((index.digest(), index.rows(), &index.header[..]), (digest, 3, &b"header"[..]));
         let (mapped, resident) = (cache.join("f", &index).await, cache.resident().join("f", &index).await);

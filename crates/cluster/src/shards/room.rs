@@ -7,6 +7,8 @@ use memmap2::{Mmap, MmapMut, MmapRaw};
 
 /// An object up to this size is not worth a file, and is freed at once.
 pub(super) const SMALL_BYTES: usize = 16 << 20;
+/// A piece is hashed while it is still in the processor's cache.
+const PIECE_BYTES: usize = 256 << 10;
 
 /// It is filled through its [`Slot`]s, by many threads at once.
 pub(super) struct Room(Arc<Backing>);
@@ -54,11 +56,11 @@ impl Room {
 }
 
 impl Slot {
-    /// Has `fill` write the slot's bytes. It may be called again after a failure.
+    /// Has `fill` write the slot's bytes, a piece at a time and in order. It may be called again after a failure.
     #[expect(unsafe_code, reason = "shards are read straight into their places")]
     pub fn fill<E: From<io::Error>>(
         &mut self,
-        fill: impl FnOnce(&mut [u8]) -> Result<(), E>,
+        mut fill: impl FnMut(&mut [u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         let Self(backing, range) = self;
         match &**backing {
@@ -69,14 +71,18 @@ impl Slot {
                     .ok_or_else(|| io::Error::from(io::ErrorKind::InvalidInput))?;
                 // SAFETY: the range is within the map, no other slot overlaps it, and nothing reads the room
                 // while a slot is left.
-                fill(unsafe {
+                let place = unsafe {
                     std::slice::from_raw_parts_mut(pages.as_mut_ptr().add(range.start), range.len())
-                })
+                };
+                place.chunks_mut(PIECE_BYTES).try_for_each(fill)
             }
             Backing::File(file) => {
-                let mut bytes = vec![0; range.len()];
-                fill(&mut bytes)?;
-                Ok(file.write_all_at(&bytes, range.start as u64)?)
+                let mut buffer = vec![0; range.len().min(PIECE_BYTES)];
+                range.clone().step_by(PIECE_BYTES).try_for_each(|start| {
+                    let piece = &mut buffer[..PIECE_BYTES.min(range.end - start)];
+                    fill(piece)?;
+                    Ok(file.write_all_at(piece, start as u64)?)
+                })
             }
         }
     }
