@@ -103,6 +103,11 @@ impl Operator {
             let (status, seen) = self.look_patiently(&report).await?;
             let number_of = |run| seen.record.number_of(run);
             (ordered, following) = (ordered.map(number_of), following.map(number_of));
+            // A night's run, or another order, may have taken the number after this order was seen to wait for it.
+            let is_another_job = |run: &Run| {
+                run.job != job && !matches!((job, run.job), (Job::Train { .. }, Job::Train { .. }))
+            };
+            following.take_if(|id| seen.record.runs.iter().any(|run| run.id == *id && is_another_job(run)));
             let ours = |&(run, its): &(RunId, Job)| Some(run) == ordered && its == job;
             let set_aside = seen.record.set_aside.as_ref();
             let attaches = set_aside

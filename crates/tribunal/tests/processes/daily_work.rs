@@ -15,15 +15,15 @@ use cluster::{
     net,
     wire::{self, reasons_client::ReasonsClient, trainer_client::TrainerClient},
 };
-use commit::Record;
-use control::operator::Published;
+use commit::{Job, Order, Record};
+use control::{ledger::keys, operator::Published};
 use data::synth;
 use local::Records;
 use member::reasons::Answered;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use report::{Monitoring, Report};
 use serde_json::{Value, json};
-use tokio::task::JoinSet;
+use tokio::{sync::watch, task::JoinSet};
 
 use crate::support::*;
 
@@ -177,6 +177,21 @@ async fn nights_refresh_the_served_model_while_a_candidate_waits_and_its_approva
     let is_gone =
         async || lab::campaign::disk::files(&bundle).is_ok_and(|it| it.is_empty()) || !bundle.exists();
     eventually("its bundle is deleted", is_gone).await;
+
+    // Another run takes the number that a rollback waits for, as a night's may. The rollback must still be done.
+    consortium.kill("coordinator").await;
+    let (ledger, (waits, mut waiting)) = (consortium.ledger(), watch::channel(false));
+    let rollback = operator.run(Job::Rollback { to: Version(6) }, |_| _ = waits.send_replace(true));
+    let overtake = async {
+        let read = async || keys::read::<Order>(&ledger, keys::ORDER).await.unwrap();
+        eventually("it is ordered", async || read().await.0.is_some_and(|it| it.run == RunId(9))).await;
+        waits.send_replace(false);
+        waiting.wait_for(|&waits| waits).await.unwrap();
+        let (other, unchanged) = (Order::new(RunId(9), Job::ExportLabels), [(keys::ORDER, read().await.1)]);
+        ledger.put(keys::ORDER, wire::json(&other), &unchanged).await.unwrap().unwrap();
+        consortium.start("coordinator");
+    };
+    assert_eq!(tokio::join!(rollback, overtake).0.unwrap().version, Version(7));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
