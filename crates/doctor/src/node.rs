@@ -49,6 +49,9 @@ pub(crate) fn on_disk(file: &Path, findings: &mut Vec<Finding>) -> Option<(NodeC
         if let RoleConfig::Ledger { file } = &config.role {
             stores::can_write(&file.with_file_name("."))?;
         }
+        if let RoleConfig::Trainer(config::TrainerConfig { reason_codes: Some(consent), .. }) = &config.role {
+            config::read::<member::reasons::Codebook>(&consent.codes)?;
+        }
         stores::can_write(&config.data_dir)
     };
     findings

@@ -1,5 +1,5 @@
-//! A member's lasting notes of what it has given. They are in its store, so that all of its trainers share them, and on
-//! each trainer's disk, so that they outlive a restore of the store.
+//! A member's lasting notes of what it has given. They are in its store, so that all of its trainers share them. Those that
+//! count against a limit are on each trainer's disk too, so that they outlive a restore of the store.
 
 use std::{
     path::Path,
@@ -33,7 +33,7 @@ impl Notes {
         Ok(Self { own: Some(disk.series(folder)), ..Self::in_store(store, folder) })
     }
 
-    /// For a command, which leaves the nodes' disks alone.
+    /// For a command, and for notes that count against no limit.
     pub fn in_store(store: &Store, folder: &str) -> Self {
         Self { shared: store.series(folder), own: None }
     }

@@ -97,7 +97,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         consent: Consent::in_force(config.consent, &node.charter, node.identity.name()),
         secret: config::read_secret(&config.secret)?,
         trainings: Notes::open(&store, &node.data_dir, TRAININGS)?,
-        parts: Notes::open(&store, &node.data_dir, PARTS)?,
+        parts: Notes::in_store(&store, PARTS),
         releases,
         cache,
         quota_bytes,
@@ -213,9 +213,7 @@ impl Home {
         loop {
             let is_limited = matches!(self.consent.trainings_a_year, Trainings::AtMost(_));
             let trainings = async { if is_limited { self.trainings.level().await } else { Ok(()) } };
-            if let Err(error) =
-                tokio::try_join!(trainings, self.parts.copy_to_disk(), self.releases.copy_to_disk())
-            {
+            if let Err(error) = tokio::try_join!(trainings, self.releases.copy_to_disk()) {
                 tracing::debug!("cannot compare this disk's notes with the store's yet: {error}");
             }
             tokio::time::sleep(LEVEL_EVERY).await;
@@ -370,7 +368,7 @@ impl trainer_server::Trainer for Trainer {
         if order.preprocessing.is_none() {
             session.in_turn(session.deal_rows()).await?;
         }
-        tokio::try_join!(self.home.parts.level(), self.home.releases.level()).map_err(TrainerError::from)?;
+        self.home.releases.level().await.map_err(TrainerError::from)?;
         session.note(Act::Read).await?;
         let material = session.material()?;
         Ok(Response::new(wire::IngestReply {
