@@ -29,6 +29,7 @@ pub enum Act {
     Trained,
     /// It sent every customer's embedding.
     Sealed,
+    /// It signed what this run sealed. The manifest is the only note of that.
     Signed(Version),
 }
 
@@ -43,6 +44,7 @@ pub struct Audit {
     pub runs: Vec<Run>,
     /// The trainings on raw columns in the last 365 days that count against the limit.
     pub trainings: usize,
+    /// Those that the member can still give reasons for.
     pub versions: Vec<Signed>,
     /// The hashes of the IDs that the bank has added between versions.
     pub added: BTreeSet<Digest>,
@@ -65,12 +67,12 @@ pub struct Run {
     pub acts: BTreeSet<Act>,
 }
 
-#[derive(Default, Serialize)]
+#[derive(Serialize)]
 pub struct Signed {
     pub version: Version,
-    /// The run that sealed it. This and the rest are known while the store has its manifest.
-    pub run: Option<RunId>,
-    pub customers: Option<u32>,
+    /// The run that sealed it.
+    pub run: RunId,
+    pub customers: u32,
     pub towers: Option<Digest>,
 }
 
@@ -93,7 +95,7 @@ pub(crate) async fn note(parts: &Notes, run: RunId, act: Act) -> Result<(), Stor
 
 /// It lists the releases from this Unix time on.
 pub async fn audit(store: &Store, member: &str, releases_since: u64) -> Result<Audit> {
-    let (mut runs, mut versions) = (BTreeMap::<RunId, Run>::new(), BTreeMap::<Version, Signed>::new());
+    let (mut runs, mut versions) = (BTreeMap::<RunId, Run>::new(), Vec::new());
     let mut damaged_notes = 0;
     for (number, _, part) in Notes::in_store(store, PARTS).read::<Part>(|_, _| true).await? {
         damaged_notes += usize::from(part.is_none());
@@ -101,21 +103,14 @@ pub async fn audit(store: &Store, member: &str, releases_since: u64) -> Result<A
         if let Some(Part { act, unix_seconds }) = part {
             run.unix_seconds = run.unix_seconds.into_iter().chain([unix_seconds]).min();
             run.acts.insert(act);
-            if let Act::Signed(version) = act {
-                versions.entry(version).or_default();
-            }
         }
     }
     for (version, manifest) in signed::numbered_manifests(store).await? {
         let contents = &manifest.contents;
         let run = runs.entry(contents.run).or_default();
-        run.acts.extend([Act::Read, Act::Sealed]);
-        run.acts.extend((!versions.contains_key(&version)).then_some(Act::Signed(version)));
+        run.acts.extend([Act::Read, Act::Sealed, Act::Signed(version)]);
         let towers = contents.place(member).and_then(|it| contents.towers.get(it.index()).copied());
-        versions.insert(
-            version,
-            Signed { version, run: Some(contents.run), customers: Some(manifest.customers), towers },
-        );
+        versions.push(Signed { version, run: contents.run, customers: manifest.customers, towers });
     }
     let added = given::added(store, None).await?;
     let mut releases = Vec::new();
@@ -133,7 +128,7 @@ pub async fn audit(store: &Store, member: &str, releases_since: u64) -> Result<A
     Ok(Audit {
         runs: runs.into_iter().map(|(run, rest)| Run { run, ..rest }).collect(),
         trainings,
-        versions: versions.into_iter().map(|(version, rest)| Signed { version, ..rest }).collect(),
+        versions,
         added: added.iter().map(hash).collect(),
         erased: index.register().customers().map(hash).collect(),
         releases,

@@ -464,8 +464,6 @@ impl trainer_server::Trainer for Trainer {
         let session = self.session(term)?;
         self.witness.vouch(&wire::document(&chain_json)?).await?;
         let signature = session.sign(Version(version), &wire::document(&manifest_json)?).await?;
-        // A full store must block no rollback, and the manifest is a record too.
-        session.note(Act::Signed(Version(version))).await.ok();
         Ok(Response::new(wire::SignReply { signature: signature.0.to_vec().into() }))
     }
 

@@ -16,7 +16,7 @@ use cluster::{
     store::Store,
 };
 use decisions::Day;
-use member::audit::{Act, Audit, Given, Run, audit};
+use member::audit::{Act, Audit, Given, Run, Signed, audit};
 use serde::Serialize;
 use serde_json::json;
 
@@ -148,13 +148,13 @@ impl Account {
         runs.iter().try_for_each(|run| writeln!(words, "  {}", describe_run(run)))?;
         let trained = runs.iter().filter(|run| run.acts.contains(&Act::Trained)).count();
         writeln!(words, "\nIts towers were trained in {trained} of those. {}", self.trainings())?;
-        writeln!(words, "\nVersions that it has signed: {}.", versions.len())?;
-        for signed in versions {
-            let known = signed.run.zip(signed.customers).zip(signed.towers);
-            let rest = known.map(|((run, rows), towers)| {
-                format!(": {rows} customers, sealed in run {run} by towers {towers:.12}")
-            });
-            writeln!(words, "  version {}{}", signed.version, rest.unwrap_or_default())?;
+        writeln!(words, "\nVersions that it has signed, and can still explain: {}.", versions.len())?;
+        for Signed { version, run, customers, towers } in versions {
+            let towers = towers.unwrap_or_default();
+            writeln!(
+                words,
+                "  version {version}: {customers} customers, sealed in run {run} by towers {towers:.12}"
+            )?;
         }
         match self.is_label_holder {
             true => writeln!(
