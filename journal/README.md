@@ -23,6 +23,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Integer towers](integer-towers.md): the first layer straight from a table's bytes, and why cores stood idle.
 - [The anchored layer](anchored-layer.md): capped terms on the bank's own score, and what we tried for partial overlap.
 - [Thin files](thin-files.md): terms that know who holds a record, and where the rest of the pooled gain goes.
+- [Exact sums](exact-sums.md): one digest however the rows are dealt, training across workers, and the slow lesson.
 - [True labels](true-labels.md): training the bank's towers again, without showing it.
 - [The matrix unit](the-matrix-unit.md): the first layer on AMX, with the same bits.
 
