@@ -310,3 +310,7 @@ That makes 40 checks, and one more on two sites. These runs used test builds, on
 | 5403 | `3d76dc0c`, anchored, two sites, one worker a member | Stopped by hand after four orders, which showed [U140](bugs/U140-a-slow-store-starved-a-switch.md). |
 | 5404 | `3d76dc0c`, panels, two workers a member, slow nodes | All 40 held, over 2.1 million replies, with only 30 orders. The twins had no workers. |
 | 5405, 5406 | as 5403, with U140's fix | No first version, at a load of about 500. In the first, writes to Garage ran out of time, and the second was stopped by hand. |
+| 5407 | the same, cut down to an outage of etcd and the loss of south with all its disks | Nothing was lost or wrong in 920,329 replies, and north scored and trained throughout. One check failed for want of any silent member to judge, and eight more were not put to the test. |
+| 5408 | the same, whole | Ended before most of its faults: at a load of 220, the first 15 orders took longer than the script waits. |
+
+So **no whole run on two sites has finished**, and random faults have not met them. Only 5405 to 5408 had the examination by shards.
