@@ -28,7 +28,7 @@ Two trainers share the limit by writing before they look. The first design then 
 ## What failed
 
 - The notes of additions first lay under their run. Writing one to a store that was unmounted made a stray folder on the mount point, which an existing test caught. They are now written only while the version's towers are there.
-- For the same reason, trainers put notes of releases back only when a run or a request needs the store, and not on a timer.
+- For the same reason, trainers put notes of releases back only into a store that has a signed version.
 - Notes of runs first had copies on the trainers' disks, which a test requires to be bare after a run. They limit nothing, so they are now only in the store, and a restore loses the latest.
 
 ## Figures

@@ -47,6 +47,16 @@ pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallib
         } else if let Some(departed) = &record.serving.departed {
             leader.with_store(|| last_served::file(leader, departed)).await;
             leader.update(|record| record.serving.departed = None).await;
+        } else if record
+            .set_aside
+            .as_ref()
+            .is_some_and(|it| leader.hub.charter().amends.contains(&it.charter))
+        {
+            tracing::warn!(
+                "the charter has been amended, so the candidate that was set aside is turned down"
+            );
+            leader.update(Record::turn_down).await;
+            retired = RunId(0);
         } else if retired < record.last_run() {
             retired = record.last_run();
             tokio::spawn(retire(leader.hub.clone(), record));

@@ -51,7 +51,7 @@ impl Notes {
     }
 
     /// This is how a standby's disk learns of a note. Returns those that only the disk has.
-    pub async fn copy_to_disk(&self) -> Result<Vec<(u64, Digest)>, StoreError> {
+    async fn copy_to_disk(&self) -> Result<Vec<(u64, Digest)>, StoreError> {
         let Some(disk) = &self.own else { return Ok(Vec::new()) };
         let (shared, mut own) =
             (self.shared.list().await?, disk.list().await.inspect_err(warn).unwrap_or_default());

@@ -72,7 +72,7 @@ use crate::{
 
 /// How many large replies may be in memory: the current term's, and one that a paused coordinator has left unread.
 const MAX_LONG_REPLIES: usize = 2;
-/// How soon a standby's disk learns of a note, and a restored store gets back those that limit its trainings.
+/// How soon a standby's disk learns of a note, and a restored store gets back those that count against a limit.
 const LEVEL_EVERY: Duration = Duration::from_secs(10);
 
 pub(crate) fn ingest_tasks(kinds: Kinds) -> Kinds {
@@ -213,7 +213,15 @@ impl Home {
         loop {
             let is_limited = matches!(self.consent.trainings_a_year, Trainings::AtMost(_));
             let trainings = async { if is_limited { self.trainings.level().await } else { Ok(()) } };
-            if let Err(error) = tokio::try_join!(trainings, self.releases.copy_to_disk()) {
+            // A store that has signed nothing may be a bare mount point.
+            let releases = async {
+                if signed::highest(self.cache.store()).await?.0 > 0 {
+                    self.releases.level().await
+                } else {
+                    Ok(())
+                }
+            };
+            if let Err(error) = tokio::try_join!(trainings, releases) {
                 tracing::debug!("cannot compare this disk's notes with the store's yet: {error}");
             }
             tokio::time::sleep(LEVEL_EVERY).await;
@@ -368,7 +376,6 @@ impl trainer_server::Trainer for Trainer {
         if order.preprocessing.is_none() {
             session.in_turn(session.deal_rows()).await?;
         }
-        self.home.releases.level().await.map_err(TrainerError::from)?;
         session.note(Act::Read).await?;
         let material = session.material()?;
         Ok(Response::new(wire::IngestReply {
