@@ -51,3 +51,21 @@ the rest is fetched again. We also tried not to sync small shards, and the test 
 They lay the shards in a file with no name, and map it. Mapping the cache's own files would save that copy, but a file that is damaged in place would then be believed. Nothing can open a nameless one.
 A disk that returns other bytes than it was given is still believed, as swap would be, which is why gateways do not do this. Objects up to 16 MB stay in memory, and so does any if the disk is full.
 Fetching only the shards that a command touches would make one receipt quicker, but every read of a row could then fail or wait.
+
+## Memory
+
+`bench/bundle.py` gives the peak of anonymous memory, in MB. Each figure is one run.
+
+| | 1 million, before | 4 million, before | 2 million | 8 million |
+|---|---|---|---|---|
+| a gateway with one version | 106 | 268 | 227 | 394 |
+| through a roll-out | 249 | 713 | 392 | 804 |
+| `contributions` | | | 241 | 201 |
+| `check`, of one second's answers | | | 169 | 453 |
+| `score --all`, on four threads | | | 427 | 899 |
+
+A roll-out grew by 155 bytes a customer, and now by 69, which is two bundles. That makes about 18.5 GB at 250 million, which we have not run.
+At 2,000 applications a second, every answer was on time through both roll-outs. In three of four earlier runs, beside 200 to 500 busy threads, only 68% to 86% were. We had no control for those.
+
+The last two rows look as if they grew with the roster, so we mapped the five seals alone, as a command does. At 8, 32 and 64 million customers that took 410, 645 and 600 MB, where the seals have 170, 680 and 1,350.
+It seems to go by threads, of which the loads started 280 to 510, and not by rows. Sharing one bound among a command's loads, as a cache does, might remove most of it.
