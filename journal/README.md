@@ -106,12 +106,14 @@ early model in PyTorch, whose figures are marked as such.
 
 ## Operation
 - [Two of three](two-of-three.md): the decision log on any two disks, and how a stream is closed.
+- [Two sites](two-sites.md): a store that outlasts either, and what losing and cutting them found.
 - [A decision's record](the-decision-record.md), its ID and its Parquet.
 - [Look-ups in the log](look-ups-in-the-log.md): one decision among 100 million.
 - [True records](true-records.md) and [true reasons](true-reasons.md): notices, repeated applications, and reasons that are not noise.
 - [Backups](backups.md) of a store that keeps tidying itself.
 - [The decision log](decision-log.md): syncing every answer before it leaves, stating gaps, and what that costs.
 - [Explaining a decision](explanations.md): members from the panels, columns from one set of slopes, and one ranked notice.
+- [Naming a slow node](slow-nodes.md): what each node times, and why the shortest wait counts.
 - [Metrics, readiness and logs](observability.md): one format, and what timing each request costs.
 - [A member's log of updates](update-log.md): ordering two embedders with no ledger, and what compaction may drop.
 - [Once a night](once-a-night.md), through failovers and jumps of the clock.
