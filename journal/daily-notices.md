@@ -33,4 +33,17 @@ Two trainers share the limit by writing before they look. The first design then 
 
 ## Figures
 
-`bench/daily.py` times all of this work.
+From `bench/daily.py --customers 20000 400000 --features 100`, once, with a development build on 32 cores at a load of about 130. So they show the order of size, and no more. There is one application for every twenty customers.
+
+| | 20,000 customers | 400,000 |
+|---|---|---|
+| `score --all` | 0.25 s | 0.47 s, and 1.84 processor-seconds |
+| `monitor --challenger` | 0.18 s | 0.28 s |
+| `approve`, before any night | 0.49 s | 0.58 s |
+| `update`, as NDJSON | 1,000 rows in 0.26 s | 20,000 in 0.64 s |
+| `notice write --day` | 66 notices in 0.83 s | 1,284 in 3.78 s |
+| the same, from the members' records | 0.25 s | 0.35 s |
+| `audit` | 0.03 s | 0.04 s |
+| 100 of `decisions --receipt` | 0.38 s | 0.34 s |
+
+Nine tenths of the larger day's time goes on the members' weighing their columns, since a repeat skips only that. It grows with the columns, and was not measured at 400 a member.

@@ -33,6 +33,11 @@ A night's refresh needs no approval while a candidate waits. It is not started u
 
 The test on real processes found one mistake. `score --all --version candidate` left out the erased by reading the later versions' updates, and a candidate can outlast those. Someone who was erased and added again then came back with their old row. It now compares each customer's life with the served version's, on its roster and among its additions.
 
+Trials by hand found two more:
+
+- A candidate that was set aside outlived an amendment. It could then never be approved, and held up every night and every `train`. The leader now turns it down.
+- A `rollback` that was ordered just as a night began lost its number to that run, and reported the night's success as its own. That race was older than this work. A command now checks that the run which it follows has its job.
+
 ## Who approved
 
 The bank's operators share one certificate, so it names nobody. The record has the name that the approver gives and the account that ran the command. Neither is proved.
