@@ -272,8 +272,9 @@ async fn a_new_gateway_does_not_trust_an_embedder_that_has_seen_less_than_one_th
     let mut consortium = Consortium::up_with(world(), |_| ()).await;
     consortium.train().await;
     let [changed, other] = consortium.customers().as_chunks().0[0];
+    let old = consortium.ask_each(changed).await.remove(0).panels.unwrap();
     let retired = consortium.nodes("payroll-embedder-0").remove(0);
-    // This one never learns of the update.
+    // This one never reads the update.
     consortium.signal("payroll-embedder-1", Signal::STOP);
     let rows = consortium.lent("payroll", &[(changed, other)]);
     let intake = consortium.intake("payroll");
@@ -292,10 +293,11 @@ async fn a_new_gateway_does_not_trust_an_embedder_that_has_seen_less_than_one_th
     })
     .await;
     tokio::time::sleep(2 * PRESENCE).await;
-    assert!(
-        !consortium.lacks(changed, &[], true).await,
-        "payroll is present on the word of one that saw less"
-    );
+    // On a busy machine the coordinator may have collected the update before its embedder left.
+    for answer in consortium.ask_each(changed).await {
+        let is_stale = answer.missing.is_empty() && answer.panels.as_ref() == Some(&old);
+        assert!(!is_stale, "payroll is present on the word of one that saw less");
+    }
     outage.end().unwrap();
     eventually("payroll is back", async || consortium.lacks(changed, &[], true).await).await;
 }
