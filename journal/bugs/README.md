@@ -7,6 +7,8 @@ what an independent attempt to break the fix found, and what the fix cost. A *ca
 
 These leads were read from the code, or seen only in passing, and nobody has followed them:
 
+- `doctor` does not look for the noisy labels, so a lost shard of `draws/` shows only at the next training.
+- `what_release_1_stored_gives_the_same_answers` failed once at a load of 700, and its message was not kept.
 - A word for null that is shaped like a date may count as one (D58).
 - After an upgrade, `reasons` may say that an unchanged file has changed.
 - A put of a run's list that failed may land after a run that wrote none (S7).
@@ -30,7 +32,6 @@ These have no test, or have not been tried:
 
 - The intake's 503 while a restore fills an empty store.
 - Withholding a stranger's row under a version that lacks a loss which was repaired with `--in-table`.
-- The swap set and the alerts at a request's own cut-off, from end to end.
 - Two sites under load, a trainer whose disk hangs, and a rolling restart of etcd.
 - The fence and seniority in the simulator.
 

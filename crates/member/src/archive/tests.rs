@@ -228,6 +228,18 @@ async fn a_damaged_patch_is_reported_and_costs_no_later_version_nor_any_room() {
 }
 
 #[tokio::test]
+async fn a_lost_roster_is_reported() {
+    let nights = Nights::of(1).await;
+    let store = &nights.archive.store;
+    check_patches(store, "bank").await.unwrap();
+    for name in store.list("sealed/1/roster").await.unwrap() {
+        store.delete(&name).await.unwrap();
+    }
+    let lost = check_patches(store, "bank").await.unwrap_err();
+    assert!(format!("{lost:#}").contains("sealed/1/roster"), "{lost:#}");
+}
+
+#[tokio::test]
 async fn a_plain_copy_that_the_tidying_overtakes_is_found_to_be_torn() {
     let mut nights = Nights::of(2).await;
     nights.tidy(&[2], 0).await;

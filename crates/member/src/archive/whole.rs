@@ -32,13 +32,16 @@ impl TableId {
         format!("{}/{}", folders::sealed(self.run, "source"), self.listing)
     }
 
-    /// Fails unless the store has this table's listing, and every shard that it names. The shards are not read.
+    /// Fails unless the store has this table's listing, and every shard of its rows and its roster. The shards are not read.
     pub async fn require_whole(self, store: &Store) -> Result<()> {
         let listing: Listing = wire::document(&self.load(store, "listing", self.listing).await?)?;
-        let folder = folders::sealed(self.run, "table");
-        let names = store.list(&folder).await?;
-        for name in listing.current.shards.iter().map(|shard| format!("{folder}/{shard}")) {
-            ensure!(names.binary_search(&name).is_ok(), "the store has lost {name}");
+        let roster = store.pieces(&folders::sealed(self.run, "roster"), listing.current.roster).await?;
+        for (kind, shards) in [("table", listing.current.shards), ("roster", roster)] {
+            let folder = folders::sealed(self.run, kind);
+            let names = store.list(&folder).await?;
+            for name in shards.iter().map(|shard| format!("{folder}/{shard}")) {
+                ensure!(names.binary_search(&name).is_ok(), "the store has lost {name}");
+            }
         }
         Ok(())
     }
