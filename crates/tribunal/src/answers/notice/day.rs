@@ -69,7 +69,7 @@ impl Writing {
                     .cloned(),
             )
         };
-        // A member is asked only if its codes would be on the notice, since each question names an applicant.
+        // A member is asked for codes only if the notice would name it without them, since each question names an applicant.
         let mut questions = BTreeMap::<String, Questions>::new();
         for decision in &decisions {
             for member in Notice::of(decision, &handed_in(decision), self.most).lacks {

@@ -272,7 +272,9 @@ async fn a_new_gateway_does_not_trust_an_embedder_that_has_seen_less_than_one_th
     let mut consortium = Consortium::up_with(world(), |_| ()).await;
     consortium.train().await;
     let [changed, other] = consortium.customers().as_chunks().0[0];
-    let old = consortium.ask_each(changed).await.remove(0).panels.unwrap();
+    eventually("all are present", async || consortium.lacks(changed, &[], true).await).await;
+    let old = consortium.ask_each(changed).await.remove(0);
+    assert!(old.missing.is_empty() && old.panels.is_some(), "{old:?}");
     let retired = consortium.nodes("payroll-embedder-0").remove(0);
     // This one never reads the update.
     consortium.signal("payroll-embedder-1", Signal::STOP);
@@ -295,11 +297,15 @@ async fn a_new_gateway_does_not_trust_an_embedder_that_has_seen_less_than_one_th
     tokio::time::sleep(2 * PRESENCE).await;
     // On a busy machine the coordinator may have collected the update before its embedder left.
     for answer in consortium.ask_each(changed).await {
-        let is_stale = answer.missing.is_empty() && answer.panels.as_ref() == Some(&old);
+        let is_stale = answer.missing.is_empty() && answer.panels == old.panels;
         assert!(!is_stale, "payroll is present on the word of one that saw less");
     }
     outage.end().unwrap();
-    eventually("payroll is back", async || consortium.lacks(changed, &[], true).await).await;
+    eventually("payroll is back with the new row", async || {
+        let is_new = |it: &Answer| it.missing.is_empty() && it.panels.is_some() && it.panels != old.panels;
+        consortium.ask_each(changed).await.iter().all(is_new)
+    })
+    .await;
 }
 
 #[tokio::test]
