@@ -157,10 +157,15 @@ impl Reader {
         }
         let mut summarised = BatchSet::default();
         for name in names {
-            let bytes = self.store.get(name).await?.ok_or_else(|| gone.note(name)).unwrap_or_default();
-            if gone.calls_for_another_listing() {
-                return Ok(None);
-            }
+            let Some(bytes) = self.store.get(name).await? else {
+                gone.note(name);
+                if gone.calls_for_another_listing() {
+                    return Ok(None);
+                }
+                // The packs are then read in its place. Some servers list a deleted name for a moment, so it is no alarm.
+                self.stock.lock().damaged.insert(name.clone());
+                continue;
+            };
             match decode(&bytes) {
                 Ok(batches) => {
                     summarised.add(&batches);
