@@ -314,3 +314,18 @@ That makes 40 checks, and one more on two sites. These runs used test builds, on
 | 5408 | the same, whole | Ended before most of its faults: at a load of 220, the first 15 orders took longer than the script waits. |
 
 So **no whole run on two sites has finished**, and random faults have not met them. Only 5405 to 5408 had the examination by shards.
+
+### With shards, workers and two sites
+
+The witness ran on a release build of `235281f7`, which lacks the fix of [U141](bugs/U141-a-restarted-gateway-forgot-unserved-updates.md) and two smaller ones.
+
+| machine | clean | broken |
+|---|---|---|
+| a load of 280 to 330, beside the whole suite | bank-store 550003 | P8 on member-store 550001, all-stores 550002, ledger-and-store 550004, plain 550005 and no-coordinator 550006 |
+| a load of 60 to 90 | expel 550007, gateway-disk 550008, log-disks 550009, gateway-cut 550010, ledger 550011 | |
+| with little else | member-store 550021, all-stores 550022, ledger-and-store 550023, plain 550024, no-coordinator 550025 | |
+
+Each break of P8 was a training that outlasted the witness's patience, or an order that was refused while such a training went on. In the two whose logs we read, the runs kept committing steps and ended by themselves. 550004 also showed P5's documented exception.
+
+An independent recorder struck nine clusters on real etcd and Garage, with every member's store on S3: seeds 4601 to 4609, with 857,000 answers, 29,500 updates and 910 erasures.
+Seed 4608 found U141. Seed 4606 ended with one `unclosed` stream after a site was wiped, and lacked no answer. The others were clean. A tenth hung, probably in the recorder.

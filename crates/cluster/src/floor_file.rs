@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Context;
 use charter::{Charter, Digest};
-use commit::Floor;
+use commit::{Floor, view::Heard};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{blocking, files, wire};
@@ -33,6 +33,12 @@ struct Contents {
 impl FloorFile {
     pub fn new(data_dir: &Path, charter: &Charter) -> Self {
         Self::at(data_dir.join("floor.json"), charter)
+    }
+}
+
+impl FloorFile<Heard> {
+    pub fn of_heard(data_dir: &Path, charter: &Charter) -> Self {
+        Self::at(data_dir.join("heard.json"), charter)
     }
 }
 

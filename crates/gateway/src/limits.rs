@@ -122,6 +122,8 @@ pub const FLOOR_RETRY: Duration = Duration::from_millis(200);
 
 // Pings. How often they are sent follows from the charter, in `commit::presence`.
 
+/// Between writes of how far the members' logs have come, while that changes.
+pub const HEARD_WRITTEN_EVERY: Duration = Duration::from_millis(500);
 /// Between reads of the embedders' stays in the bank's store.
 pub const STORED_STAYS_REFRESH: Duration = Duration::from_secs(3);
 /// However many embedders a member lists, together they get the pings of this many, and one dial in

@@ -2,7 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use charter::{CursorSet, LogCursor, MemberId, PublicKey, Revision, SignedCursor, SignedVersion, Version};
+use charter::{
+    CursorSet, Digest, LogCursor, MemberId, PublicKey, Revision, SignedCursor, SignedVersion, Version,
+};
+use serde::{Deserialize, Serialize};
 
 use super::{LoadId, Loaded, Viewer};
 use crate::{
@@ -30,6 +33,16 @@ pub(super) struct Member {
     pub lost: CursorSet,
     /// The highest revision whose declaration one of them has had on its disk.
     kept: u64,
+}
+
+/// How far each member has said that its log has come. The floor has only what was served, so this is all that can show
+/// the loss of a later update, if the member's store and disks go together.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Heard {
+    /// Under another charter, a member may have a new key or a new log.
+    charter: Digest,
+    /// By member.
+    pub cursors: Vec<CursorSet>,
 }
 
 /// What a ping says, besides the shared floor and the member's stays.
@@ -84,6 +97,23 @@ impl Member {
 }
 
 impl<S: Loaded> Viewer<S> {
+    pub fn heard(&self) -> Heard {
+        Heard {
+            charter: self.charter.digest(),
+            cursors: self.members.iter().map(|it| it.heard.clone()).collect(),
+        }
+    }
+
+    /// Takes in what the gateway had heard before it restarted.
+    pub fn recall(&mut self, heard: Heard) {
+        if heard.charter == self.charter.digest() {
+            self.members
+                .iter_mut()
+                .zip(&heard.cursors)
+                .for_each(|(member, cursors)| member.heard.merge(cursors));
+        }
+    }
+
     /// The addresses at which this member's embedders must be pinged.
     pub fn pinged(&self, member: MemberId) -> &[String] {
         &self.members[member.index()].pinged

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     ledger::{Need, Read},
-    members::{HeldBacklog, Ping, Told},
+    members::{Heard, HeldBacklog, Ping, Told},
     outlook::{Hold, Outlook, Partly, View},
     versions::{LoadId, Loaded, Progress},
 };

@@ -86,7 +86,8 @@ impl Views {
     ) -> anyhow::Result<Self> {
         let (timers, now) = (Timers::new(&node.charter.serving), clock::now());
         let floor_file = FloorFile::new(&node.data_dir, &node.charter);
-        let viewer = Viewer::new(node.charter.clone(), timers, floor_file.read(), now);
+        let mut viewer = Viewer::new(node.charter.clone(), timers, floor_file.read(), now);
+        viewer.recall(FloorFile::of_heard(&node.data_dir, &node.charter).read());
         Ok(Self {
             ledger: ledger.patient(limits::LEDGER_TIMEOUT),
             store,
@@ -142,7 +143,8 @@ impl Views {
         self.node.register("lease_remaining_seconds", "How long it could serve without the ledger", lease);
         // A task of its own, so that no tick has the rest polled.
         let ticking = AbortOnDropHandle::new(tokio::spawn(cluster::vital(self.clone().tick())));
-        tokio::join!(self.follow_the_ledger(), self.follow_the_members(), self.keep_the_floor(), ticking).0
+        let disk = async { tokio::join!(self.keep_the_floor(), self.keep_what_was_heard()) };
+        tokio::join!(self.follow_the_ledger(), self.follow_the_members(), disk, ticking).0
     }
 
     /// Tells the viewer something, and publishes what follows from it.
@@ -198,6 +200,19 @@ impl Views {
                 return Err(refusal);
             }
             timeout(deadline.since(now), outlooks.changed()).await.ok();
+        }
+    }
+
+    /// No answer waits for this. A disk that refuses it is reported when it refuses the floor or the decisions.
+    async fn keep_what_was_heard(&self) -> Infallible {
+        let file = FloorFile::of_heard(&self.node.data_dir, &self.node.charter);
+        let mut written = self.viewer.lock().heard();
+        loop {
+            sleep(limits::HEARD_WRITTEN_EVERY).await;
+            let heard = self.viewer.lock().heard();
+            if heard != written && file.write(&heard).await.is_ok() {
+                written = heard;
+            }
         }
     }
 

@@ -674,6 +674,32 @@ async fn a_changed_table_halts_a_run_after_the_loss_of_a_row_that_was_never_serv
     assert_fails_naming(consortium.command(&["refresh"]).await, &["payroll: cannot tell", "has lost"]);
 }
 
+/// U141.
+#[tokio::test]
+async fn a_gateway_that_has_restarted_still_shows_the_loss_of_a_row_that_was_never_served() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [customer, other] = consortium.customers().as_chunks().0[0];
+    consortium.update_with("payroll", other, other).await;
+    consortium.kill("coordinator").await;
+    disk::snapshot(&consortium.cluster.store("payroll").join("updates")).unwrap();
+    let row = consortium.lent("payroll", &[(customer, other)]);
+    let position = consortium.intake("payroll").update("lost", row).await.unwrap().position;
+    let disk = consortium.nodes("gateway").remove(0).data_dir;
+    let file = cluster::FloorFile::of_heard(&disk, &consortium.operator().charter);
+    eventually("it is on a gateway's disk", async || {
+        file.read().cursors.iter().any(|it| it.position() >= position)
+    })
+    .await;
+
+    consortium.kill("payroll-embedder").await;
+    consortium.kill("gateway").await;
+    consortium.start("gateway");
+    consortium.put_back("payroll", false).await;
+    assert!(consortium.noticed_loss("payroll").await.last >= position);
+    eventually("payroll is missing", async || consortium.lacks(customer, &["payroll"], true).await).await;
+}
+
 #[tokio::test]
 async fn a_repair_keeps_the_erasure_of_a_customer_who_was_added_again() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
