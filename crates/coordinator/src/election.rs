@@ -15,11 +15,7 @@ use control::{
 use tokio::time::sleep;
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
-use super::{
-    Hub, draws,
-    leader::{BEAT, Leader},
-    overlay, rollout, runs,
-};
+use crate::{hub::Hub, leader::Leader, rollout, runs, sequencer, timers::BEAT};
 
 const TAKE_OVER_AFTER: Duration = Duration::from_secs(3);
 /// The longest that a standby waits before it unseats a live leader. The wait doubles each time, and resets after a
@@ -122,7 +118,7 @@ async fn lead(hub: &Arc<Hub>, seat: Revision) {
         .inspect_err(|error| tracing::warn!(%error, "cannot read the record"));
     let Ok(written) = written else { return sleep(BEAT).await };
     let coin_key =
-        draws::random_coin_key().inspect_err(|error| tracing::error!(%error, "cannot get random numbers"));
+        runs::random_coin_key().inspect_err(|error| tracing::error!(%error, "cannot get random numbers"));
     let Ok(coin_key) = coin_key else { return sleep(BEAT).await };
     let leader = Arc::new(Leader::new(hub.clone(), seat, written, coin_key));
     let _stop_writes = leader.deposed.clone().drop_guard();
@@ -138,7 +134,7 @@ async fn lead(hub: &Arc<Hub>, seat: Revision) {
             leader.update(|_| ()).await;
         }
         let gateways = rollout::Gateways::new(hub.charter());
-        let _updates = spawn_duty(&leader.deposed, overlay::lead(leader.clone()));
+        let _updates = spawn_duty(&leader.deposed, sequencer::lead(leader.clone()));
         tokio::join!(
             runs::serve_orders(&leader, &gateways),
             gateways.watch(&leader),

@@ -3,20 +3,28 @@
 use std::{ops::Range, sync::Arc};
 
 use bundle::Bundle;
-use charter::{Manifest, MemberId, Row};
+use charter::{Manifest, MemberId, Row, RunId};
 use cluster::{
     blocking,
     cache::Cache,
+    folders,
     shards::{Index, Spool},
     store::{Store, StoreError, unless_lost},
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use model::alerts::{History, Watch, WatchBuilder};
 
-use super::{alert_history, attachments};
+use crate::attachments;
 
+/// The kind of attachment that holds the index of a version's history.
+pub const KIND: &str = "alert-history";
 /// How many shards are on their way while one is worked on.
 const SHARDS_AHEAD: usize = 3;
+
+/// Where a version's history has its shards.
+pub fn shards(run: RunId) -> String {
+    format!("{}/shards", folders::sealed(run, KIND))
+}
 
 pub struct KeptHistory {
     store: Store,
@@ -34,7 +42,7 @@ enum Files {
 impl KeptHistory {
     /// `None` if it is lost.
     pub async fn open(store: &Store, manifest: &Manifest) -> Result<Option<Self>, StoreError> {
-        let Some(file) = attachments::load(store, alert_history::KIND, manifest).await? else {
+        let Some(file) = attachments::load(store, KIND, manifest).await? else {
             return Ok(None);
         };
         let (members, rows) = (manifest.contents.members.len(), manifest.customers as usize);
@@ -46,7 +54,7 @@ impl KeptHistory {
                 .map(Arc::new)
                 .map(Files::Whole),
         };
-        let folder = alert_history::shards(manifest.contents.run);
+        let folder = shards(manifest.contents.run);
         Ok(files.map(|files| Self { store: store.clone(), folder, members, files }))
     }
 

@@ -4,44 +4,21 @@
 
 use std::{convert::Infallible, fs::File, pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use bytes::Bytes;
-use charter::{MemberId, MemberSet, Role, RunId};
-use cluster::{
-    delays::{Cause, Timer},
-    store::StoreError,
-    wire,
-};
-use commit::{Chain, Job, Record};
+use charter::{MemberSet, Role};
+use cluster::delays::{Cause, Timer};
+use commit::{Job, Record};
 use control::ledger::keys::{self, PULSE, Pulse, Reach};
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
-use super::{Hub, overlay, trainers};
+use crate::hub::{
+    Hub,
+    probes::{self, PATIENCE, PROBE},
+};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(500);
 const LOOK_AT_STORE_EVERY: Duration = Duration::from_secs(2);
-const PATIENCE: Duration = Duration::from_millis(1500);
 const LOOK_AT_DISK_EVERY: Duration = Duration::from_secs(1);
 const DISK_HUNG_AFTER: Duration = Duration::from_secs(3);
-const PROBE: &str = "probe";
-static PROBE_BYTES: [u8; 64 << 10] = [0; _];
-/// After this long, a coordinator whose table has failed counts as fit to try again.
-const TABLE_FAILURE_COUNTS: Duration = Duration::from_mins(5);
-
-/// When this coordinator's table last failed to answer, and in which run. No probe could tell, since any part may hang.
-#[derive(Default)]
-pub struct TableHealth(Mutex<Option<(RunId, Instant)>>);
-
-impl TableHealth {
-    pub fn note(&self, run: RunId, has_failed: bool) {
-        *self.0.lock() = has_failed.then(|| (run, Instant::now()));
-    }
-
-    pub fn is_failing(&self, run: RunId) -> bool {
-        self.0.lock().is_some_and(|(failed_in, at)| failed_in == run && at.elapsed() < TABLE_FAILURE_COUNTS)
-    }
-}
 
 /// Keeps `hub.reach` up to date while the leader is held up, and empty otherwise.
 pub async fn keep(hub: &Hub) -> Infallible {
@@ -95,7 +72,7 @@ async fn lacks_served(hub: &Hub, record: &Record) -> bool {
 async fn measure(hub: &Hub, pulse: &Pulse) -> Option<Reach> {
     let addresses = |role| hub.directory.addresses(role);
     let (trainers, embedders) = tokio::try_join!(addresses(Role::Trainer), addresses(Role::Embedder)).ok()?;
-    let takes_writes = async || matches!(timeout(PATIENCE, probe(hub)).await, Ok(Ok(())));
+    let takes_writes = async || matches!(timeout(PATIENCE, probes::store(hub)).await, Ok(Ok(())));
     // A member may be down for days, so between pauses the store is written to only if that may decide who leads.
     let is_in_doubt =
         pulse.pause.is_some() || hub.overlay.is_stalled() || pulse.reach.is_some_and(|it| !it.store);
@@ -103,8 +80,8 @@ async fn measure(hub: &Hub, pulse: &Pulse) -> Option<Reach> {
     let (lacks_served, store, trainers, embedders) = tokio::join!(
         lacks_served(hub, &record),
         async { !is_in_doubt || takes_writes().await },
-        answering(hub, trainers),
-        embedders_answering(hub, embedders)
+        probes::trainers_answering(hub, trainers),
+        probes::embedders_answering(hub, embedders)
     );
     // A rollback can do without one member, so that member must not be able to unseat its leader.
     let is_rollback = record.active_run().is_some_and(|run| matches!(run.job, Job::Rollback { .. }));
@@ -126,38 +103,6 @@ async fn measure(hub: &Hub, pulse: &Pulse) -> Option<Reach> {
 /// Between runs every trainer can be done without, so that the embedders alone decide who leads.
 fn trainers_that_count(answering: usize, members: usize, needs_trainers: bool) -> usize {
     if needs_trainers { answering } else { members }
-}
-
-/// The members that have an embedder which answers, given each one's addresses.
-async fn embedders_answering(hub: &Hub, addresses: Vec<Vec<String>>) -> MemberSet {
-    let answers = async |(member, addresses): (MemberId, Vec<String>)| {
-        let calls =
-            FuturesUnordered::from_iter(addresses.iter().map(|it| overlay::recall::ask(hub, member, it)));
-        let answered = timeout(PATIENCE, calls.any(async |floor| floor.is_some())).await;
-        answered.unwrap_or(false).then_some(member)
-    };
-    join_all((0..).map(MemberId).zip(addresses).map(answers)).await.into_iter().flatten().collect()
-}
-
-/// A small write to the bank's store.
-pub async fn probe(hub: &Hub) -> Result<(), StoreError> {
-    hub.store().put(PROBE, Bytes::from_static(&PROBE_BYTES)).await?;
-    hub.store().delete(PROBE).await
-}
-
-/// The members that have a trainer which answers, given each one's addresses.
-pub async fn answering(hub: &Hub, addresses: Vec<Vec<String>>) -> MemberSet {
-    let answers = async |(member, addresses): (MemberId, Vec<String>)| {
-        let clients = addresses.iter().filter_map(|address| trainers::connect(hub, member, address).ok());
-        let ping = async |mut client: trainers::Client| {
-            let reply = client.ping(wire::PingRequest { chain_json: wire::json(&Chain::default()) }).await;
-            reply.map(|reply| hub.hearsay.note_run(member, RunId(reply.get_ref().last_run)))
-        };
-        let pings: FuturesUnordered<_> = clients.map(ping).collect();
-        let answered = timeout(PATIENCE, pings.any(async |answer| answer.is_ok())).await;
-        answered.unwrap_or(false).then_some(member)
-    };
-    join_all((0..).map(MemberId).zip(addresses).map(answers)).await.into_iter().flatten().collect()
 }
 
 #[cfg(test)]

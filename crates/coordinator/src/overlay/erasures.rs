@@ -18,7 +18,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::asker::Trouble;
+use super::trouble::Trouble;
 
 /// How long the bank's new erasures wait for the members to store them.
 const SPREAD_PATIENCE: Duration = Duration::from_secs(2);
@@ -118,7 +118,7 @@ fn bank_key(charter: &Charter) -> &PublicKey {
 }
 
 /// One member's share of the exchange. Whatever the member sends, only its own updates wait for it.
-pub(super) struct Exchanger<'a> {
+pub struct Exchanger<'a> {
     pub erasures: &'a Arc<Erasures>,
     pub member: MemberId,
     pub account: &'a Account,
@@ -127,7 +127,7 @@ pub(super) struct Exchanger<'a> {
 
 /// How many of the [`Held::arrivals`] one embedder is known to have. The lock is held during a pass.
 #[derive(Default)]
-pub(super) struct Given(Mutex<Option<usize>>);
+pub struct Given(Mutex<Option<usize>>);
 
 impl Exchanger<'_> {
     /// Returns once the embedder has every erasure that the coordinator has now.

@@ -4,23 +4,19 @@
 //! puts its file there when it starts and after any loss, and keeps the others' beside its own. Only records from before
 //! a version's first entry are ever recalled, so a copy that was not needed changes nothing.
 
-use std::{collections::BTreeSet, convert::Infallible, path::PathBuf, time::Duration};
+use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::Result;
 use charter::{Digest, Publication, Revision, Secret};
 use cluster::{Node, store::Store};
 use commit::Record;
-use control::ledger::keys;
 use parking_lot::Mutex;
-use tokio::time::sleep;
 
 use super::{peaks, replaced};
-use crate::{Hub, leader::BEAT};
 
 /// Each object is named `VERSION-MANIFEST.FILE-LENGTH`, and begins with a seal. Without that, whoever can write to the
 /// store could force referrals.
 const FOLDER: &str = "handed-peaks";
-const EVERY: Duration = Duration::from_secs(2);
 
 pub struct Handover {
     store: Store,
@@ -35,30 +31,10 @@ pub struct Handover {
 type Given = (Occasion, Option<String>);
 
 #[derive(PartialEq)]
-struct Occasion {
+pub struct Occasion {
     file: String,
     first_entry: Option<Revision>,
     owed_bytes: usize,
-}
-
-pub async fn keep(hub: &Hub) -> Infallible {
-    let (handover, mut given) = (&hub.overlay.handover, None);
-    loop {
-        let Ok(((record, _), (head, _))) =
-            tokio::try_join!(keys::record(&hub.ledger), keys::overlay(&hub.ledger))
-        else {
-            sleep(BEAT / 4).await;
-            continue;
-        };
-        if let Some(active) = &record.serving.active {
-            let first_entry = head.summary.firsts.get(&active.version).copied();
-            let gave = handover.give(&record, active, first_entry, &mut given).await;
-            if let Err(error) = gave.and(handover.take(active).await) {
-                tracing::debug!("cannot share the alerts' peaks yet: {error:#}");
-            }
-        }
-        sleep(EVERY).await;
-    }
 }
 
 impl Handover {
@@ -72,7 +48,7 @@ impl Handover {
         self.known.lock().1
     }
 
-    async fn give(
+    pub async fn give(
         &self,
         record: &Record,
         active: &Publication,

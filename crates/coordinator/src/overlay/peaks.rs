@@ -32,7 +32,7 @@ use model::alerts::Steps;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::Erasures;
+use super::erasures::Erasures;
 
 /// How many entries' peaks may wait for the disk.
 const QUEUE: usize = 4096;

@@ -16,8 +16,8 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    Track,
     peaks::{self, Peaks, PeaksFor},
+    track::Track,
 };
 use crate::error::RunError;
 

@@ -26,9 +26,10 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    Erasures, Track,
+    erasures::Erasures,
     peaks::{self, PeakFile},
     replaced::{self, Replaced},
+    track::Track,
 };
 
 const LOAD_RETRY: Duration = Duration::from_secs(2);

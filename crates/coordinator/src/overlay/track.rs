@@ -22,10 +22,11 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::{
-    Erasures,
+    erasures::Erasures,
     peaks::{self, LifeTag, Owner, Peaks, PeaksFor, Rise},
+    sealed_lives::SealedLives,
 };
-use crate::{alert_history::SealedLives, error::RunError, kept_history};
+use crate::{error::RunError, kept_history};
 
 /// The alerts' own threads. In the common pool, an update would wait behind whole stages of a run.
 static EXAMINERS: LazyLock<ThreadPool> =

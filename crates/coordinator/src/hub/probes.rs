@@ -1,0 +1,69 @@
+//! Small calls that show whether the bank's store and the members' nodes answer this coordinator.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use charter::{MemberId, MemberSet, Role, RunId};
+use cluster::{
+    identity::Peer,
+    net::{self, Channel},
+    store::StoreError,
+    wire::{self, embedder_client::EmbedderClient, trainer_client::TrainerClient},
+};
+use commit::{Chain, Floor};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use tokio::time::timeout;
+use tonic::Code;
+
+use super::Hub;
+
+pub const PATIENCE: Duration = Duration::from_millis(1500);
+pub const PROBE: &str = "probe";
+static PROBE_BYTES: [u8; 64 << 10] = [0; _];
+const SHORT_REPLY_BYTES: usize = 1 << 10;
+
+/// A client that takes only short replies, since every address in the directory may be called at once.
+pub fn trainer(hub: &Hub, member: MemberId, address: &str) -> Result<TrainerClient<Channel>, net::NetError> {
+    let channel = net::channel(&hub.node.identity, address, Peer { member, role: Role::Trainer })?;
+    Ok(TrainerClient::new(channel).max_decoding_message_size(SHORT_REPLY_BYTES))
+}
+
+/// What the embedder at this address remembers, if it answers. One of an earlier build has nothing to tell.
+pub async fn recall(hub: &Hub, member: MemberId, address: &str) -> Option<Floor> {
+    let channel = net::channel(&hub.node.identity, address, Peer { member, role: Role::Embedder }).ok()?;
+    match EmbedderClient::new(channel).recall(wire::Empty {}).await {
+        Ok(floor) => Some(floor.into_inner().parse(hub.charter())),
+        Err(status) => (status.code() == Code::Unimplemented).then(Floor::default),
+    }
+}
+
+/// The members that have an embedder which answers, given each one's addresses.
+pub async fn embedders_answering(hub: &Hub, addresses: Vec<Vec<String>>) -> MemberSet {
+    let answers = async |(member, addresses): (MemberId, Vec<String>)| {
+        let calls = FuturesUnordered::from_iter(addresses.iter().map(|it| recall(hub, member, it)));
+        let answered = timeout(PATIENCE, calls.any(async |floor| floor.is_some())).await;
+        answered.unwrap_or(false).then_some(member)
+    };
+    join_all((0..).map(MemberId).zip(addresses).map(answers)).await.into_iter().flatten().collect()
+}
+
+/// A small write to the bank's store.
+pub async fn store(hub: &Hub) -> Result<(), StoreError> {
+    hub.store().put(PROBE, Bytes::from_static(&PROBE_BYTES)).await?;
+    hub.store().delete(PROBE).await
+}
+
+/// The members that have a trainer which answers, given each one's addresses.
+pub async fn trainers_answering(hub: &Hub, addresses: Vec<Vec<String>>) -> MemberSet {
+    let answers = async |(member, addresses): (MemberId, Vec<String>)| {
+        let clients = addresses.iter().filter_map(|address| trainer(hub, member, address).ok());
+        let ping = async |mut client: TrainerClient<Channel>| {
+            let reply = client.ping(wire::PingRequest { chain_json: wire::json(&Chain::default()) }).await;
+            reply.map(|reply| hub.trainer_reports.note_run(member, RunId(reply.get_ref().last_run)))
+        };
+        let pings: FuturesUnordered<_> = clients.map(ping).collect();
+        let answered = timeout(PATIENCE, pings.any(async |answer| answer.is_ok())).await;
+        answered.unwrap_or(false).then_some(member)
+    };
+    join_all((0..).map(MemberId).zip(addresses).map(answers)).await.into_iter().flatten().collect()
+}

@@ -1,0 +1,281 @@
+//! Drives the roll-out state machine against the ledger, and declares updates served once the gateways have them.
+
+mod fence;
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use charter::{Charter, MemberSet, Version};
+use cluster::{
+    ledger::{Entry, LedgerError, Revision},
+    wire,
+};
+use commit::{
+    Declaration, Floor, Moment, Outcome, Phase, Record, Stage,
+    overlay::{Head, Origin},
+    rollout::{Decision, Delay, Rollout, Sighting},
+};
+use control::{
+    clock,
+    ledger::keys::{self, GATEWAYS, GatewayStatus, ReadError, SERVED, Served, lacking_everywhere},
+};
+use futures::future::OptionFuture;
+use tokio::{
+    sync::{Mutex, MutexGuard},
+    time::sleep,
+};
+
+use crate::{hub::Hub, leader::Leader, sequencer, timers::BEAT};
+
+const WATCH_EVERY: Duration = Duration::from_millis(500);
+const DECIDE_EVERY: Duration = Duration::from_millis(25);
+const DECLARE_EVERY: Duration = Duration::from_millis(40);
+const GAP_AWAITED_FOR: Duration = Duration::from_millis(400);
+/// A switch keeps the gap between entries that it began in for this long. With a slow store it would not find another.
+const GAP_KEPT_FOR: Duration = Duration::from_secs(3);
+const GAP_POLL: Duration = Duration::from_millis(2);
+/// A roll-out that waits longer, for anything but loading, is reported as paused.
+const USUAL: Duration = Duration::from_secs(3);
+
+type Listing = Vec<(String, GatewayStatus)>;
+
+/// A head that is yet to be declared served. It is kept until then, since the gateways might never reach the very
+/// newest of a steady stream.
+struct Awaited {
+    head: Head,
+    read_at: Moment,
+    /// The head that has the members' answers for its added customers. The gateways must reach this one too.
+    answered: Option<Head>,
+}
+
+pub struct Gateways(Mutex<Rollout>);
+
+impl Gateways {
+    pub fn new(charter: &Charter) -> Self {
+        Self(Mutex::new(Rollout::new(charter.serving.lease())))
+    }
+
+    /// Times the gateways' silences all along, so that one long dead delays no roll-out.
+    pub async fn watch(&self, leader: &Leader) -> Infallible {
+        loop {
+            self.look(leader).await.ok();
+            sleep(WATCH_EVERY).await;
+        }
+    }
+
+    /// Declares each head of updates served, by the rule in [`commit::rollout::Attendance`].
+    pub async fn keep_declaring(&self, leader: &Leader) -> Infallible {
+        let ledger = &leader.hub.ledger;
+        let mut heads = ledger.changes(&[keys::OVERLAY, keys::RECORD]);
+        let mut registrations = ledger.changes(&[GATEWAYS]);
+        let mut awaited = None;
+        loop {
+            let had_one = awaited.is_some();
+            match self.declare(leader, &mut awaited).await {
+                // The ledger is also read now and then with no news, since it may have been restored.
+                Ok(false) => heads.wait(WATCH_EVERY).await,
+                // The gateways may have reached a later head already.
+                Ok(true) if had_one && awaited.is_none() => {}
+                declared => registrations.wait_or_retry(declared.is_ok(), DECLARE_EVERY).await,
+            }
+        }
+    }
+
+    /// Returns whether there was a head to declare.
+    async fn declare(&self, leader: &Leader, awaited: &mut Option<Awaited>) -> Result<bool, ReadError> {
+        let (ledger, began) = (&leader.hub.ledger, clock::now());
+        let (Served { head: served, declaration }, revision) = keys::served(ledger).await?;
+        let Awaited { head, read_at, mut answered } = match awaited.take() {
+            Some(awaited) => awaited,
+            None => Awaited { head: keys::overlay(ledger).await?.0, read_at: began, answered: None },
+        };
+        if head.revision <= served.revision {
+            // A declaration holds for one version, and under one key.
+            let (version, charter) = (leader.record().serving.version(), leader.hub.charter());
+            let is_old = |it: Declaration| Some(it.version) < version || !it.is_by_the_bank(charter);
+            // A head that was declared while no version was active has none, and the bank's reports wait for one.
+            let is_lacking = version.is_some() && served.revision.0 > 0;
+            if head == served && declaration.map_or(is_lacking, is_old) {
+                leader.put(SERVED, declared(leader, served), revision).await?;
+            }
+            return Ok(false);
+        }
+        if answered.is_none() {
+            let newest = if read_at == began { head.clone() } else { keys::overlay(ledger).await?.0 };
+            let wait = leader.record().serving.active.as_ref().map(|active| {
+                let origin = Origin::of(active, &leader.hub.charter().label_holder);
+                head.summary.wait_for_answers(&origin, &served.summary, &newest.summary)
+            });
+            answered = (began.since(read_at) >= wait.unwrap_or_default()).then_some(newest);
+        }
+        let (rollout, gateways) = self.look(leader).await?;
+        let is_reached = |head| gateways.iter().all(|(_, gateway)| gateway.floor.has_reached(head));
+        let is_served = is_reached(&head) && answered.as_ref().is_some_and(is_reached);
+        let has_every_lease = rollout.lists_every_lease(&leader.record(), began);
+        drop(rollout);
+        // After a restore, this head may have a revision that was used before. The overlay begins again once a
+        // gateway's floor shows that, so the head is read afresh until all gateways are listed and none is beyond it.
+        let announced = leader.sequencing.announced();
+        if !has_every_lease || gateways.iter().any(|(_, gateway)| Some(gateway.floor.revision) > announced) {
+            return Ok(true);
+        }
+        // A gateway that returns must find this head in the ledger, and a restored one may lack it.
+        if ledger.unbroken_since() <= read_at {
+            match is_served {
+                true => _ = leader.put(SERVED, declared(leader, head), revision).await?,
+                false => *awaited = Some(Awaited { head, read_at, answered }),
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns once the announced version is active, or with why it never may be.
+    pub async fn roll_out(&self, leader: &Arc<Leader>) -> Result<(), Outcome> {
+        let charter = leader.hub.charter();
+        let (keep_versions, lease) = (charter.keep_versions, charter.serving.lease());
+        let (mut progressed, mut hold) = (clock::now(), None);
+        while let record = leader.record()
+            && let Some(next) = &record.serving.next
+        {
+            let version = next.publication.version;
+            if self.0.lock().await.wants_a_fence(&record, clock::now()) {
+                match fence::raise(&leader.hub, &record.serving).await {
+                    Some(presence) => self.0.lock().await.on_fenced(version, presence, clock::now()),
+                    None => sleep(BEAT).await,
+                }
+            }
+            let (decision, is_loading) = match self.look(leader).await {
+                Ok((mut rollout, gateways)) => {
+                    let floors = gateways.iter().map(|(_, gateway)| &gateway.floor);
+                    let above = Floor::forbidding(floors, &next.publication);
+                    let decision = match (above, next.phase) {
+                        (Some(served), Phase::Announced) => return Err(below_the_floor(version, served)),
+                        // No run ends in the middle of a switch.
+                        (Some(_), Phase::Switching) => Some(Decision::Enter(Phase::Announced)),
+                        _ => rollout.decide(&record, clock::now()),
+                    };
+                    (decision, gateways.iter().any(|(key, it)| it.loading && !rollout.is_silent(key)))
+                }
+                Err(_) => (None, false),
+            };
+            match OptionFuture::from(decision.map(|it| heed_updates(leader, version, it))).await {
+                Some(Decision::Enter(phase)) => {
+                    if phase == Phase::Announced {
+                        tracing::warn!(
+                            version = version.0,
+                            "a lease that may be held, or an update, postpones the switch"
+                        );
+                    }
+                    let written = leader.update(move |record| record.enter(phase)).await;
+                    let unbroken_since = *leader.wrote_over.lock();
+                    self.0.lock().await.on_written(&written, unbroken_since);
+                    continue;
+                }
+                Some(Decision::Activate) => {
+                    let activate = move |record: &mut Record| {
+                        record.run_mut().reach(Stage::Ended, clock::unix_ms());
+                        record.activate(keep_versions, lease);
+                    };
+                    leader.update(activate).await;
+                    tracing::info!(version = version.0, "serving");
+                }
+                Some(Decision::Wait(_)) if is_loading => (progressed, hold) = (clock::now(), None),
+                Some(Decision::Wait(delay)) if clock::now().since(progressed) > USUAL => {
+                    let (members, cause) = blame(&leader.hub, delay).await;
+                    let reason = format!("version {version} waits for {cause}");
+                    leader.progress.keep_holding(&mut hold, members, reason);
+                }
+                Some(Decision::Wait(_)) | None => {}
+            }
+            sleep(DECIDE_EVERY).await;
+        }
+        Ok(())
+    }
+
+    /// Lists the gateways, each with its key.
+    async fn look(&self, leader: &Leader) -> Result<(MutexGuard<'_, Rollout>, Listing), LedgerError> {
+        let (ledger, mut rollout) = (&leader.hub.ledger, self.0.lock().await);
+        let sighting = |entry: &Entry| Sighting {
+            registration: keys::gateway_status(entry).registration,
+            gateway: entry.key.clone(),
+            revision: entry.revision.0,
+        };
+        let entries = ledger.list(GATEWAYS).await?;
+        let unbroken_since = ledger.unbroken_since();
+        let known = leader.hub.seniority.over(unbroken_since);
+        rollout.founded = known.is_since_founding.then_some(unbroken_since);
+        rollout.vouched_since = Some(known.since);
+        rollout.write_time = *leader.write_time.lock();
+        let sightings = entries.iter().map(sighting).collect();
+        for expired in rollout.observe(sightings, unbroken_since, clock::now()) {
+            let is_it =
+                |entry: &&Entry| entry.key == expired.gateway && entry.revision == Revision(expired.revision);
+            if let Some(entry) = entries.iter().find(is_it) {
+                ledger.delete_exactly(entry).await?;
+            }
+        }
+        let gateways =
+            Vec::from_iter(entries.iter().map(|entry| (entry.key.clone(), keys::gateway_status(entry))));
+        for (_, gateway) in &gateways {
+            leader.hub.highest_floor.raise_to(gateway.floor.version);
+        }
+        Ok((rollout, gateways))
+    }
+}
+
+fn declared(leader: &Leader, head: Head) -> Bytes {
+    let sign = |active| Declaration::sign(&head, active, leader.hub.charter(), &leader.hub.secret);
+    let record = leader.record();
+    let declaration = record.serving.active.as_ref().map(sign);
+    wire::json(&Served { head, declaration })
+}
+
+fn below_the_floor(version: Version, served: Version) -> Outcome {
+    let reason = format!(
+        "version {version} may not be served, since the gateways remember a version {served} that the ledger has \
+         forgotten; run `tribunal train` again, which takes a higher number"
+    );
+    Outcome::Halted { reason }
+}
+
+/// Holds a switch back until the next version has the members' updates. That is asked again at the last step,
+/// in case another leader's entry has come between.
+async fn heed_updates(leader: &Leader, version: Version, decision: Decision) -> Decision {
+    let Decision::Enter(phase @ (Phase::Switching | Phase::Decided)) = decision else { return decision };
+    // A busy member is late for as long as each entry takes to write and announce, so this looks for a moment between two.
+    let began = clock::now();
+    let mut allowed = sequencer::allow_switch(leader, version);
+    while allowed.is_err() && clock::now().since(began) < GAP_AWAITED_FOR {
+        sleep(GAP_POLL).await;
+        allowed = sequencer::allow_switch(leader, version);
+    }
+    let is_beginning = allowed.is_ok() && phase == Phase::Switching;
+    sequencer::hold_entries(leader, if is_beginning { GAP_KEPT_FOR } else { Duration::ZERO });
+    match (allowed, phase) {
+        (Ok(()), _) => decision,
+        (Err(late), Phase::Switching) => Decision::Wait(Delay::Updates(late)),
+        (Err(_), _) => Decision::Enter(Phase::Announced),
+    }
+}
+
+/// Whom a roll-out is paused for, and what it waits for.
+async fn blame(hub: &Hub, delay: Delay) -> (MemberSet, String) {
+    const LOADING: &str =
+        "gateways to load it and hear from every member, or for the leases of silent ones to run out";
+    let cause = match (lacking_everywhere(&hub.ledger, hub.charter()).await, delay) {
+        (_, Delay::Updates(late)) if !late.is_empty() => {
+            let members = late.iter().filter_map(|name| hub.charter().member(name)).collect();
+            return (members, "their updates to catch up with it".into());
+        }
+        (_, Delay::Updates(_)) => "the coordinator to read the updates in the bank's store".into(),
+        (Some(members), _) => return (members, "one of their embedders to stand by it".into()),
+        (None, Delay::Gateways(gateways)) if gateways.is_empty() => format!("{LOADING}: none is running"),
+        (None, Delay::Gateways(gateways)) => format!("{LOADING}: {}", gateways.join(", ")),
+        (None, Delay::ForgottenLeases(remaining)) => format!(
+            "another {} s, since this coordinator has only just connected to the ledger, and a ledger that \
+             was restored from a backup may have forgotten a gateway's lease",
+            remaining.as_secs() + 1
+        ),
+    };
+    (MemberSet::only(hub.charter().bank()), cause)
+}

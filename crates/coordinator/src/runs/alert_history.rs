@@ -1,0 +1,278 @@
+//! Keeping the alerts' history in the bank's store, beside the version that it belongs to.
+//!
+//! A run starts from the history of the served version. So a rollback takes the history back too, and a
+//! candidate that is never published leaves no mark on it. The run then adds what updates have said since.
+//! It carries nothing over from one of a customer's lives to another.
+
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
+
+use charter::{
+    CustomerId, CustomerKey, Digest, Manifest, MemberId, MemberSet, Publication, Revision, Row, RunId,
+};
+use cluster::{blocking, folders, shards::Source, store::unless_lost};
+use commit::{
+    Clearance, Record,
+    overlay::{Head, Origin},
+};
+use data::Roster;
+use futures::{StreamExt, TryStreamExt, stream};
+use model::alerts::{History, Steps, Trace};
+use rayon::prelude::*;
+
+use super::{attempt::Attempt, labels::Pinned};
+use crate::{
+    error::RunError,
+    kept_history::{KIND, KeptHistory},
+    overlay::{
+        SealedLives, Track,
+        peaks::{self, LifeTag, Peaks},
+        replaced,
+    },
+};
+
+/// How many shards are carried over at once.
+const PARALLEL_SHARDS: usize = 4;
+/// A warning lies in the ledger's record, which must stay small.
+const NAMED_CUSTOMERS: usize = 5;
+
+/// Where a run has the history that it starts from, in the shards of its own roster.
+pub fn carried(run: RunId) -> String {
+    folders::scratch(run, KIND)
+}
+
+impl Attempt<'_> {
+    /// Tells whether something from one of a customer's lives is from the life that they have on this run's roster.
+    fn is_present_life(&self, pinned: &Pinned) -> impl Fn(CustomerKey, LifeTag) -> bool + use<> {
+        let (lives, erasures) = (pinned.lives.clone(), self.leader.hub.overlay.erasures.clone());
+        move |customer, then| {
+            let now = lives.of(&customer);
+            now.is_empty() || then.stands_for((customer, now), &erasures)
+        }
+    }
+
+    /// Stores the history to compare this run's seals with in [`carried`], and returns a digest for each shard of this
+    /// run's roster. Its loss must not stop every later version, so an older one is used, or none, and the operator is warned.
+    pub async fn alert_history(&self, pinned: &Pinned) -> Result<Vec<Digest>, RunError> {
+        let serving = self.leader.record().serving.clone();
+        let said = match &serving.active {
+            Some(served) => self.updates(served, pinned).await?,
+            None => Vec::new(),
+        };
+        let clearance = self.pinned(|run| run.cleared.clone());
+        let chosen = clearance.iter().flat_map(|it| &it.customers).filter_map(|&id| pinned.roster.row(id));
+        let since = Arc::new(Since { said, chosen: chosen.collect(), clearance });
+        let mut found = None;
+        for kept in serving.past.iter().chain(&serving.active).rev() {
+            if let Some(earlier) = self.earlier(&kept.manifest, pinned).await? {
+                found =
+                    self.carry(Some(&earlier), pinned, &since).await?.map(|shards| (kept.version, shards));
+            }
+            if found.is_some() {
+                break;
+            }
+        }
+        let version = found.as_ref().map(|&(version, _)| version);
+        if version != serving.version() {
+            let outcome = match version {
+                Some(older) => format!("replays are sought against version {older}"),
+                None => "earlier replays lose their alerts, and this run cannot find new ones".into(),
+            };
+            let warning = format!("its store has lost the served version's alert history, so {outcome}");
+            tracing::warn!(warning, "the alert history is lost");
+            self.warn(self.charter().bank(), warning).await;
+        }
+        let shards = match found {
+            Some((_, shards)) => shards,
+            None => self.carry(None, pinned, &since).await?.expect("an empty history cannot be lost"),
+        };
+        let (digests, cleared): (_, Vec<_>) = shards.into_iter().unzip();
+        if let Some(clearance) = &since.clearance {
+            self.warn_of_uncleared(clearance, &cleared.concat(), &pinned.roster).await;
+        }
+        Ok(digests)
+    }
+
+    /// Returns each shard's digest, and its rows that were cleared. `None` if some of the `earlier` history is lost.
+    async fn carry(
+        &self,
+        earlier: Option<&Earlier>,
+        pinned: &Pinned,
+        since: &Arc<Since>,
+    ) -> Result<Option<Vec<(Digest, Vec<Row>)>>, RunError> {
+        let (cache, folder) = (&self.leader.hub.cache, carried(self.run));
+        let shard = async |rows: Range<usize>| {
+            let mut history = History::empty_shard(self.layout.members().len(), rows.clone());
+            if let Some(Earlier { kept, places, row_of }) = earlier {
+                let (row_of, later) = (row_of.clone(), rows.start as u32..rows.end as u32);
+                let find = move || later.into_par_iter().map(|row| row_of(Row(row))).collect();
+                let Some(found) = kept.gather(rows, blocking(find).await).await? else { return Ok(None) };
+                history = found.reseated(places);
+            }
+            let since = since.clone();
+            let (cleared, file) = blocking(move || (since.apply(&mut history), history.into_bytes())).await;
+            Ok::<_, RunError>(Some((cache.save(&folder, file.into()).await?, cleared)))
+        };
+        let shards = stream::iter(Vec::from_iter(pinned.roster.shards().into_iter().map(shard)));
+        Ok(shards.buffered(PARALLEL_SHARDS).try_collect::<Vec<_>>().await?.into_iter().collect())
+    }
+
+    /// The served version's updates, up to a revision that is pinned so that every term raises the same alerts.
+    /// Later ones are not in this run's tables, so the new version is sent them, and takes their alerts over then.
+    async fn updates(
+        &self,
+        served: &Publication,
+        pinned: &Pinned,
+    ) -> Result<Vec<(Row, MemberId, Said)>, RunError> {
+        let hub = &self.leader.hub;
+        let head = hub.announced().await;
+        let revision = self.pinned(|run| run.examined_through).unwrap_or(head.revision);
+        if self.pinned(|run| run.examined_through.is_none()) {
+            self.leader
+                .update(move |record: &mut Record| record.run_mut().examined_through = Some(revision))
+                .await;
+        }
+        let mut track = None;
+        if head.summary.firsts.get(&served.version).is_some_and(|&first| first <= revision) {
+            track = Track::at(&hub.overlay.cache, self.charter(), served, (revision, &head)).await?;
+            if track.is_none() {
+                let warning = "its store has lost the served version or its updates, so the alerts that those raised may end";
+                self.warn(self.charter().bank(), warning).await;
+            }
+        }
+        let unsent = self.unsent_peaks(served, track.as_deref(), (revision, &head)).await?;
+        let (charter, roster, customers) =
+            (hub.node.charter.clone(), pinned.roster.clone(), pinned.customers.clone());
+        let (contents, is_present_life) = (served.manifest.contents.clone(), self.is_present_life(pinned));
+        Ok(blocking(move || {
+            let find = |stable, life| {
+                let namesakes = roster.rows_with(stable).map(|row| (customers.key(row), row));
+                Vec::from_iter(namesakes.filter(|&(customer, _)| is_present_life(customer, life)))
+            };
+            let mut said = Vec::new();
+            for member in charter.everyone().iter() {
+                let traces = track.iter().flat_map(|it| it.traces(charter.name(member), find));
+                said.extend(traces.map(|(row, trace)| (row, member, Said::Trace(trace))));
+                let place = contents.place(charter.name(member));
+                for (owner, &peak) in unsent.iter().filter(|(owner, _)| Some(owner.member) == place) {
+                    let rows = find(owner.stable, owner.life).into_iter();
+                    said.extend(rows.map(|(_, row)| (row, member, Said::Peak(peak))));
+                }
+            }
+            said.sort_by_key(|&(row, ..)| row);
+            said
+        })
+        .await)
+    }
+
+    /// The peaks that the served version has yet to take over, since a member has not sent it those rows after a loss or
+    /// a rollback. The next version is never sent them if its table contains them.
+    async fn unsent_peaks(
+        &self,
+        served: &Publication,
+        track: Option<&Track>,
+        (revision, head): (Revision, &Head),
+    ) -> Result<Peaks, RunError> {
+        let (hub, record) = (&self.leader.hub, self.leader.record());
+        let (folder, origin) = (peaks::folder(&hub.node), Origin::of(served, &self.charter().label_holder));
+        let first = head.summary.firsts.get(&served.version).copied().filter(|_| track.is_some());
+        let mut unsent = peaks::read(&folder, served, first.unwrap_or(revision.next())).await;
+        let behind: Option<MemberSet> = track.and_then(|it| it.tally().behind);
+        let behind = behind.unwrap_or_else(|| head.summary.below_floors(&origin, &origin.cursors));
+        if !behind.is_empty() {
+            for earlier in replaced::by_rollbacks(&record) {
+                let found =
+                    replaced::peaks_of((&hub.overlay.cache, self.charter(), &folder), (earlier, head), None);
+                peaks::merge(
+                    &mut unsent,
+                    found.await?.into_iter().filter(|(owner, _)| behind.contains(owner.member)),
+                );
+            }
+        }
+        Ok(unsent)
+    }
+
+    async fn warn_of_uncleared(&self, clearance: &Clearance, cleared: &[Row], roster: &Roster) {
+        let Clearance { member, customers, .. } = clearance;
+        let is_left =
+            |id: &&CustomerId| roster.row(**id).is_none_or(|row| cleared.binary_search(&row).is_err());
+        let left = Vec::from_iter(customers.iter().filter(is_left).map(CustomerId::as_str));
+        let whom = match left.len() {
+            0 if cleared.is_empty() => "anyone".into(),
+            0 => return,
+            1..=NAMED_CUSTOMERS => left.join(", "),
+            count => format!("{} and {} more", left[..NAMED_CUSTOMERS].join(", "), count - NAMED_CUSTOMERS),
+        };
+        let why = "since no such alert names it for them, or the bank's table lacks them";
+        self.warn(*member, format!("nothing was cleared for {whom}, {why}")).await;
+    }
+
+    /// `None` if the history is lost, or the roster that says whose it is.
+    async fn earlier(&self, manifest: &Manifest, pinned: &Pinned) -> Result<Option<Earlier>, RunError> {
+        let (store, contents) = (self.store(), &manifest.contents);
+        let Some(kept) = KeptHistory::open(store, manifest).await? else { return Ok(None) };
+        let places = self.charter().members.iter().map(|member| contents.place(&member.name)).collect();
+        let has_the_same_lives = pinned.lives.is_empty() || contents.lives == Some(pinned.lives.digest());
+        if contents.roster == pinned.inputs.roster && has_the_same_lives {
+            return Ok(Some(Earlier { kept, places, row_of: Arc::new(Some) }));
+        }
+        let roster = self.leader.hub.overlay.cache.cut(&bundle::folder(contents.run), contents.roster).await;
+        let Some(roster) = unless_lost(roster)? else { return Ok(None) };
+        let (earlier, customers) =
+            (blocking(|| Roster::from_bytes(roster.file)).await?, pinned.customers.clone());
+        let lives = SealedLives::load(store, contents, self.charter()).await?;
+        let is_present_life = self.is_present_life(pinned);
+        let row_of = move |row| {
+            let customer = customers.key(row);
+            earlier
+                .row_of_key(&customer)
+                .filter(|&it| is_present_life(customer, lives.of(earlier.fingerprint(it))))
+        };
+        Ok(Some(Earlier { kept, places, row_of: Arc::new(row_of) }))
+    }
+}
+
+/// A kept version's history, and how it is carried over to this run.
+struct Earlier {
+    kept: KeptHistory,
+    /// Each present member's place in it.
+    places: Vec<Option<MemberId>>,
+    /// Given a row of this run's roster, the same customer's in the same life.
+    row_of: Arc<dyn Fn(Row) -> Option<Row> + Send + Sync>,
+}
+
+/// What has happened since the served version's history was made.
+struct Since {
+    /// In the order of the rows.
+    said: Vec<(Row, MemberId, Said)>,
+    clearance: Option<Clearance>,
+    /// The rows of the customers whom it names.
+    chosen: BTreeSet<Row>,
+}
+
+#[derive(Clone, Copy)]
+enum Said {
+    Trace(Trace),
+    Peak(Steps),
+}
+
+impl Since {
+    /// Brings one shard up to date, and returns the roster's rows that were cleared in it.
+    fn apply(&self, history: &mut History) -> Vec<Row> {
+        let [first, end] = [history.rows().start, history.rows().end].map(|row| row as u32);
+        let [from, to] = [first, end].map(|row| self.said.partition_point(|it| it.0.0 < row));
+        for &(Row(row), member, said) in &self.said[from..to] {
+            match said {
+                Said::Trace(trace) => history.take_in(member, Row(row - first), trace),
+                Said::Peak(peak) => history.raise(member, Row(row - first), peak),
+            }
+        }
+        let Some(Clearance { member, customers, withdrawals }) = &self.clearance else { return Vec::new() };
+        let on_roster = |Row(row)| Row(first + row);
+        let is_chosen = |row| customers.is_empty() || self.chosen.contains(&on_roster(row));
+        let cleared = match withdrawals {
+            true => history.clear_withdrawals(*member, is_chosen),
+            false => history.clear_alerts(*member, is_chosen),
+        };
+        cleared.into_iter().map(on_roster).collect()
+    }
+}

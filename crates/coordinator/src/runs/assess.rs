@@ -1,0 +1,247 @@
+//! Measuring a candidate on the held-out customers, beside the served version and against the gates.
+//!
+//! With a history, the held-out customers are the history's, and so are the figures. But it is today's rows
+//! that are served, so drift and certified answers are watched on a sample of those.
+
+use std::iter;
+
+use bytes::Bytes;
+use charter::{Candidate, Charter, CustomerKey, Digest, Manifest, Row, Version};
+use cluster::blocking;
+use commit::{Job, Record, Reply};
+use control::clock;
+use data::Tensor;
+use model::{Heads, alerts::Alerts};
+use report::{Answer, Comparison, Evidence, Gate, Holding, Report};
+use safetensors::Dtype;
+
+use super::{
+    attempt::Attempt,
+    held_out::{HoldOutHash, Sample},
+    labels::Pinned,
+};
+use crate::{attachments, error::RunError};
+
+/// A row for each held-out customer: 32 bytes of key, four of risk, and whether it is certified.
+const ANSWERS: Tensor = Tensor { name: "answers", dtype: Dtype::U8 };
+/// Answers from a history are kept apart. Today's rows give a far higher AUC, which no honest candidate could match.
+const HISTORY_ANSWERS: &str = "history-answers";
+
+/// What the assessment needs of all that was examined.
+pub struct SampledEmbeddings {
+    /// Each member's embeddings of the held-out customers.
+    pub held_out: Vec<Vec<u8>>,
+    pub alerts: Vec<Alerts>,
+    /// For each of [`Assessment::measured`].
+    pub holders: Vec<Option<Holding>>,
+}
+
+/// Whom a candidate is measured on, and against what.
+pub struct Assessment {
+    pub held_out: Sample,
+    /// Today's row of each customer whom the figures are for. Some of a history's have left.
+    pub measured: Vec<Option<Row>>,
+    customers: Vec<CustomerKey>,
+    applications: Vec<f64>,
+    bank_alone: Vec<f32>,
+    served: Option<(Version, Vec<Answer>)>,
+    history: Option<Box<(Self, SampledEmbeddings)>>,
+}
+
+impl Assessment {
+    fn evidence<'a>(
+        &'a self,
+        charter: &'a Charter,
+        heads: &'a Heads,
+        sampled: &'a SampledEmbeddings,
+    ) -> Evidence<'a> {
+        Evidence {
+            charter,
+            heads,
+            customers: self.customers.clone(),
+            defaulted: &self.held_out.labels,
+            alerts: &sampled.alerts,
+            holders: &sampled.holders,
+            embeddings: &sampled.held_out,
+            applications: self.applications.clone(),
+            bank_alone: &self.bank_alone,
+        }
+    }
+
+    fn compare(&self, answers: &[Answer]) -> Option<Comparison> {
+        let (version, served) = self.served.as_ref()?;
+        Comparison::new((*version, served), answers, &self.held_out.labels)
+    }
+}
+
+impl Attempt<'_> {
+    /// Chooses whom the candidate is measured on. The samples are rows of today's roster, to be picked from the seals.
+    pub async fn assessment(&self, pinned: &Pinned) -> Result<Assessment, RunError> {
+        let (hub, (_, customers)) = (&self.leader.hub, pinned.training());
+        let (today, past) =
+            (self.served_answers(ANSWERS.name).await?, self.served_answers(HISTORY_ANSWERS).await?);
+        if today.is_none() && self.leader.record().serving.active.is_some() {
+            tracing::warn!(
+                "the served version's held-out answers are lost, so the gates that compare are waived"
+            );
+        }
+        let mut adopted = None;
+        if let Some(Candidate { manifest, .. }) =
+            self.leader.record().adopted().and_then(|it| it.candidate.as_ref())
+        {
+            adopted = self
+                .answers(HISTORY_ANSWERS, manifest)
+                .await?
+                .or(self.answers(ANSWERS.name, manifest).await?);
+        }
+        let held_out = match adopted.as_ref().or(past.as_ref().or(today.as_ref()).map(|(_, answers)| answers))
+        {
+            // The towers are old, and may have been trained when fewer customers were held out.
+            Some(answers) if matches!(self.pinned(|run| run.job), Job::Refit | Job::Refresh) => {
+                let hash = HoldOutHash::new(&hub.secret);
+                let highest = answers.iter().map(|answer| hash.of(answer.customer)).max();
+                pinned.held_out.filter(|row| Some(hash.of(customers.key(row))) <= highest)
+            }
+            _ => pinned.held_out.clone(),
+        };
+        let bank_alone = hub.bank_alone().await;
+        let labelled = Assessment {
+            customers: held_out.rows.iter().map(|&row| customers.key(row)).collect(),
+            applications: pinned.loan_terms.pick(&held_out.rows),
+            bank_alone: held_out.rows.iter().filter_map(|row| bank_alone.get(row).copied()).collect(),
+            measured: held_out
+                .rows
+                .iter()
+                .map(|&row| pinned.roster.row_of_key(&customers.key(row)))
+                .collect(),
+            held_out,
+            served: past,
+            history: None,
+        };
+        if pinned.history.is_none() {
+            return Ok(Assessment { served: today, ..labelled });
+        }
+
+        let embeddings = self.embed_history(&labelled.held_out.rows).await?;
+        let (secret, everyone) = (hub.secret.clone(), pinned.customers.clone());
+        let watched = blocking(move || Sample::for_drift(&secret, &everyone)).await;
+        Ok(Assessment {
+            customers: watched.rows.iter().map(|&row| pinned.customers.key(row)).collect(),
+            applications: vec![f64::NAN; watched.rows.len() * hub.charter().application.len()],
+            bank_alone: Vec::new(),
+            held_out: watched,
+            measured: labelled.measured.clone(),
+            // Skip the comparison if the served version learned from today's rows, and this one from a history.
+            served: today.filter(|_| labelled.served.is_some()),
+            history: Some(Box::new((labelled, embeddings))),
+        })
+    }
+
+    /// Nothing is sealed from a history, so the members are asked for the rows that are needed.
+    async fn embed_history(&self, rows: &[Row]) -> Result<SampledEmbeddings, RunError> {
+        let held_out = match rows.len() {
+            0 => vec![Vec::new(); self.charter().members.len()],
+            count => self.embeddings(Reply::HeldOutEmbeddings, rows, count).await?,
+        };
+        Ok(SampledEmbeddings { held_out, alerts: Vec::new(), holders: Vec::new() })
+    }
+
+    /// The served version's held-out answers. If they are lost this is `None`, so that later versions can go on.
+    async fn served_answers(&self, kind: &str) -> Result<Option<(Version, Vec<Answer>)>, RunError> {
+        let Some(active) = &self.leader.record().serving.active else { return Ok(None) };
+        Ok(self.answers(kind, &active.manifest).await?.map(|answers| (active.version, answers)))
+    }
+
+    async fn answers(&self, kind: &str, manifest: &Manifest) -> Result<Option<Vec<Answer>>, RunError> {
+        attachments::load(self.store(), kind, manifest).await?.map(|file| read(&file)).transpose()
+    }
+
+    /// Also stores the candidate's answers, for its successors to be compared with.
+    pub async fn assess(
+        &self,
+        (candidate, heads): (&Candidate, Heads),
+        assessment: Assessment,
+        sampled: SampledEmbeddings,
+    ) -> Result<Report, RunError> {
+        let (hub, charter) = (&self.leader.hub, self.leader.hub.node.charter.clone());
+        let history = assessment.history.is_some();
+        let (answers, figures, comparison) = blocking(move || {
+            let today = assessment.evidence(&charter, &heads, &sampled);
+            let answers = today.answers();
+            let comparison = assessment.compare(&answers);
+            let Some((past, embeddings)) = assessment.history.as_deref() else {
+                return (vec![(ANSWERS.name, answers)], today.figures(), comparison);
+            };
+            // A history has no alerts, so each of its customers takes those of one of today's. Both are in the order of a hash.
+            let alerts = sampled.alerts.iter().copied().cycle().chain(iter::repeat(Alerts::default()));
+            let alerts = Vec::from_iter(alerts.take(past.customers.len()));
+            let evidence = Evidence {
+                alerts: &alerts,
+                holders: &sampled.holders,
+                ..past.evidence(&charter, &heads, embeddings)
+            };
+            let past_answers = evidence.answers();
+            let (auc, outcomes) =
+                past.compare(&past_answers).map(|it| (it.auc, it.outcomes)).unwrap_or_default();
+            (
+                vec![(ANSWERS.name, answers), (HISTORY_ANSWERS, past_answers)],
+                evidence.figures().map(|figures| today.with_own_alerts(figures)),
+                comparison.map(|comparison| Comparison { auc, outcomes, ..comparison }),
+            )
+        })
+        .await;
+        for (kind, answers) in answers {
+            attachments::save(hub.store(), kind, &candidate.manifest, write(&answers)?).await?;
+        }
+        let swap_set = self.swap_set(candidate).await?;
+        let gates = hub.charter().gates.clone().unwrap_or_default();
+        // If a member of the served version was expelled, skip the gates that compare, or they could keep it served.
+        let is_kept = |name: &String| hub.charter().member(name).is_some();
+        let served = self.leader.record().serving.active.clone();
+        let is_standard = served.is_some_and(|it| it.manifest.contents.members.iter().all(is_kept));
+        // The nonce makes it new in each run, and the same in each term. Receipts show the nonce, so the secret is needed too.
+        let draw = candidate.heads.nonce.then(Digest::of_json(&candidate.manifest.seals));
+        let coins = hub.secret.derive(&format!("noise on the AUC of {draw}"));
+        let noise = model::laplace(&coins, hub.charter().privacy.label_epsilon);
+        let checks = match is_standard {
+            true => report::check(&gates, figures.as_ref(), comparison.as_ref(), swap_set.as_ref(), noise),
+            false => report::check(&gates, figures.as_ref(), None, None, noise),
+        };
+        if checks.iter().any(|it| matches!(it.gate, Gate::MinAuc | Gate::MaxAucDrop) && it.measured.is_some())
+        {
+            self.leader.update(Record::count_auc_verdict).await;
+        }
+        Ok(Report {
+            run: self.run,
+            version: None,
+            approval: None,
+            job: self.pinned(|run| run.job),
+            assessed_unix_ms: clock::unix_ms(),
+            model_digest: candidate.model_digest(),
+            label_privacy: self.leader.record().label_privacy(),
+            columns: self.columns.lock().await.clone(),
+            matched: self.pinned(|run| run.matched()),
+            checks,
+            history,
+            figures,
+            comparison,
+            swap_set,
+        })
+    }
+}
+
+fn write(answers: &[Answer]) -> Result<Bytes, RunError> {
+    let entry = |answer: &Answer| {
+        answer.customer.0.into_iter().chain(answer.risk.to_le_bytes()).chain([answer.certified.into()])
+    };
+    Ok(ANSWERS.write(&[answers.len(), 37], &answers.iter().flat_map(entry).collect::<Vec<_>>())?)
+}
+
+fn read(file: &Bytes) -> Result<Vec<Answer>, RunError> {
+    let answer = |&[key @ .., a, b, c, d, certified]: &[u8; 37]| Answer {
+        customer: CustomerKey(key),
+        risk: f32::from_le_bytes([a, b, c, d]),
+        certified: certified == 1,
+    };
+    Ok(ANSWERS.read::<2>(file)?.1.as_chunks().0.iter().map(answer).collect())
+}

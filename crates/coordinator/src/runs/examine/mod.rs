@@ -1,0 +1,233 @@
+//! Collecting what the members seal into the version's bundle, and examining it for alerts.
+
+mod tasks;
+
+use std::{ops::Range, pin::pin};
+
+use bundle::{Sealer, Subject};
+use bytes::Bytes;
+use charter::{Contents, Digest, Manifest, MemberId, Publication, Row, Secret};
+use cluster::{
+    blocking,
+    shards::{Index, Spool},
+    store::StoreError,
+    wire,
+    work::{Blob, Task},
+};
+use commit::Reply;
+use control::blanks::Blanks;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use model::{
+    Heads,
+    alerts::{Alerts, Boundary, Records, Rules, Survey, Tally, Terms},
+};
+use report::Holding;
+
+pub use self::tasks::tasks;
+use self::tasks::{Bundling, Evidence, Raising, Surveying};
+use super::{
+    assess::{Assessment, SampledEmbeddings},
+    attempt::{Attempt, collect},
+    labels::Pinned,
+    member_checks,
+    trainers::Client,
+};
+use crate::{attachments, error::RunError, kept_history};
+
+/// The kind of attachment that holds a candidate's [`Blanks`].
+const BLANKS: &str = "blanks";
+
+/// What one member has sealed.
+struct Sent {
+    /// Row by row, and mapped from the disk if they are many.
+    embeddings: Bytes,
+    width: usize,
+    records: Records,
+    sealer: Sealer,
+    boundary: Boundary,
+    blank: Bytes,
+}
+
+impl Attempt<'_> {
+    /// Stores every member's sealed embeddings, the alerts and their history. Returns the manifest of it all, and what was
+    /// picked out on the way. The bundle's folder must have the charter and the heads.
+    pub async fn examine(
+        &self,
+        contents: &Contents,
+        pinned: &Pinned,
+        (heads, heads_digest): (&Heads, Digest),
+        assessment: &Assessment,
+    ) -> Result<(Manifest, SampledEmbeddings), RunError> {
+        let (roster, store, folder) = (&pinned.roster, self.store(), bundle::folder(self.run));
+        let (shards, customers) = (roster.shards(), |rows| Blob(roster.fingerprint_bytes(rows)));
+        let bundle = async {
+            let receive =
+                async |member, trainer| self.receive(member, trainer, contents, pinned, heads).await;
+            let sent = Result::<Vec<_>, _>::from_iter(self.trainers.each_at_length(receive).await?)?;
+            let bundling = |rows: &Range<usize>| {
+                let values =
+                    |it: &Sent| Blob(it.embeddings.slice(rows.start * it.width..rows.end * it.width));
+                let members = sent.iter().map(|it| (it.sealer.clone(), values(it))).collect();
+                Bundling { run: self.run, first: rows.start, customers: customers(rows.clone()), members }
+            };
+            let sealed: Vec<_> = self.spread(shards.iter().map(bundling).collect()).try_collect().await?;
+            Ok((sent, sealed))
+        };
+        let ((sent, sealed), histories) = tokio::try_join!(bundle, self.alert_history(pinned))?;
+        let mut seals = Vec::new();
+        for (at, member) in sent.iter().enumerate() {
+            let (index, seal) = member.sealer.finish(sealed.iter().map(|shard| shard[at].clone()));
+            store.save_index(&folder, &index).await?;
+            seals.push(seal);
+        }
+
+        let evidence = |((rows, sealed), history): ((&Range<usize>, Vec<bundle::SealedShard>), _)| Evidence {
+            run: self.run,
+            charter: contents.charter,
+            heads: heads_digest,
+            rows: rows.clone(),
+            embeddings: sealed.iter().map(|it| it.shard.digest).collect(),
+            records: sent.iter().map(|it| Blob(it.records.among(rows.clone()).into_bytes().into())).collect(),
+            boundaries: sent.iter().map(|it| it.boundary.clone()).collect(),
+            history,
+        };
+        let evidence = Vec::from_iter(shards.iter().zip(sealed).zip(histories).map(evidence));
+        let rules = self.learn_rules(&evidence, roster.len()).await?;
+
+        // The alerts pass through the heads. These salts hide them from members, and are new in every run.
+        let salt_key =
+            self.leader.hub.secret.derive(&format!("salts of the alerts on {}", contents.digest()));
+        let sealer = Sealer::new(contents, Subject::Alerts, &salt_key, self.layout.alert_bytes());
+        let raising = |evidence: Evidence| Raising {
+            customers: customers(evidence.rows.clone()),
+            evidence,
+            rules: rules.clone(),
+            sealer: sealer.clone(),
+        };
+        let mut raised = pin!(self.spread(evidence.into_iter().map(raising).collect()));
+        let (mut alerts, mut sealed) = (Spool::new(&self.leader.hub.cache), Vec::new());
+        let (mut history, mut tally) = (Index::default(), Tally::default());
+        while let Some(shard) = raised.try_next().await? {
+            alerts.push(&shard.alerts.0).await;
+            sealed.push(shard.sealed);
+            history.shards.push(shard.history);
+            tally.add(shard.tally);
+        }
+        for (member, warning) in rules.warnings(&tally) {
+            self.warn(member, warning).await;
+        }
+        let (index, seal) = sealer.finish(sealed);
+        let (contents, customers) = (contents.clone(), roster.len() as u32);
+        let manifest =
+            Manifest { contents, customers, seals, alerts: seal.embeddings, alerts_root: seal.root };
+        let blanks = Blanks(sent.iter().map(|it| it.blank.to_vec()).collect());
+        tokio::try_join!(
+            store.save_index(&folder, &index),
+            attachments::save(store, kept_history::KIND, &manifest, history.to_bytes()),
+            attachments::save(store, BLANKS, &manifest, wire::json(&blanks)),
+        )?;
+        let (alerts, width) = (alerts.finish().await?, self.layout.alert_bytes());
+        let (held_out, measured) = (assessment.held_out.clone(), assessment.measured.clone());
+        let sample = move || {
+            let of = |Row(row): Row| Alerts::from_bytes(&alerts[row as usize * width..][..width]);
+            let holding = |row: Row| Holding {
+                holders: sent.iter().filter(|it| it.records.holds(row.0 as usize)).count() as u8,
+                is_alerted: !of(row).is_empty(),
+            };
+            SampledEmbeddings {
+                held_out: sent.iter().map(|it| held_out.pick(&it.embeddings, it.width)).collect(),
+                alerts: held_out.rows.iter().copied().map(of).collect(),
+                holders: measured.iter().map(|row| row.map(holding)).collect(),
+            }
+        };
+        Ok((manifest, blocking(sample).await))
+    }
+
+    /// The outer error is the member's. The inner one is the bank's own trouble, which must not be put down to it.
+    async fn receive(
+        &self,
+        member: MemberId,
+        mut trainer: Client,
+        contents: &Contents,
+        pinned: &Pinned,
+        heads: &Heads,
+    ) -> Result<Result<Sent, StoreError>, RunError> {
+        let (rows, width) = (pinned.roster.len(), self.layout.embedding_bytes(member));
+        let request = wire::SealRequest { term: self.term.0, contents_json: wire::json(contents) };
+        let replies = trainer.seal(request).await?.into_inner();
+        let (mut salt_key, mut records, mut blank) = (Bytes::new(), Vec::new(), Bytes::new());
+        let piece = |reply: wire::SealReply| {
+            (salt_key, blank) = (reply.salt_key, reply.blank);
+            if records.len() <= Records::bytes(rows) {
+                records.extend_from_slice(&reply.records);
+            }
+            self.refund(member, reply.embeddings)
+        };
+        let spool = collect(replies, piece, rows * width, Spool::new(&self.leader.hub.cache)).await?;
+        let (salt_key, records_digest) = (wire::digest(&salt_key)?, Digest::of(&records));
+        let records = Records::from_bytes(records, rows).filter(|_| blank.len() == width);
+        let records = records.ok_or(RunError::MalformedRecords)?;
+        let embeddings = match spool.finish().await {
+            Ok(embeddings) => embeddings,
+            Err(error) => return Ok(Err(error)),
+        };
+        let (heads, secret, customers) =
+            (heads.clone(), self.leader.hub.secret.clone(), pinned.customers.clone());
+        let sealer = Sealer::new(contents, Subject::Embeddings(member), &Secret::new(salt_key.0), width);
+        let (sent, digest, warnings) = blocking(move || {
+            let digest = Digest::of(&embeddings);
+            // This seeds the sample that outliers are measured against. It is secret, and follows from the seal.
+            let sample = secret.derive(&format!("alerts on {digest}"));
+            let seed = u64::from_le_bytes(std::array::from_fn(|at| sample.expose()[at]));
+            let boundary =
+                heads.boundary(member, rows, |row| embeddings[row * width..][..width].into(), seed);
+            let sameness = member_checks::sameness(&embeddings, width, &records).map(String::from);
+            let warnings = [sameness, member_checks::unmatched_kind(&customers, &records)];
+            (Sent { embeddings, width, records, sealer, boundary, blank }, digest, warnings)
+        })
+        .await;
+        for warning in warnings.into_iter().flatten() {
+            self.warn(member, warning).await;
+        }
+        self.pin(member, Reply::Seal, digest.then(salt_key).then(records_digest)).await?;
+        Ok(Ok(sent))
+    }
+
+    async fn learn_rules(&self, shards: &[Evidence], rows: usize) -> Result<Rules, RunError> {
+        let new_towers = self.leader.record().brings_new_towers();
+        let mut rules = Rules::new(Terms::new(self.charter(), new_towers), rows);
+        while let Some(end) = rules.rows_to_survey() {
+            let shards = shards.iter().filter(|shard| shard.rows.start < end);
+            let mut surveys =
+                pin!(self.spread(shards.map(|it| Surveying(it.clone(), rules.clone())).collect()));
+            let mut sum = Survey::default();
+            while let Some(survey) = surveys.try_next().await? {
+                (rules, sum) = blocking(move || {
+                    rules.add(&mut sum, survey);
+                    (rules, sum)
+                })
+                .await;
+            }
+            rules = blocking(move || {
+                rules.learn(sum);
+                rules
+            })
+            .await;
+        }
+        Ok(rules)
+    }
+
+    /// The outputs in order. Each may take megabytes, so only a few wait for an earlier one.
+    fn spread<T: Task>(&self, tasks: Vec<T>) -> impl Stream<Item = Result<T::Output, T::Error>> + use<T> {
+        let crew = self.leader.hub.crew.clone();
+        let ahead = 4 * (crew.workers().len() + 1);
+        stream::iter(tasks).map(move |task| crew.run(task)).buffered(ahead)
+    }
+
+    /// Files a candidate's blanks under the number that it is published as. Notices do without any that are lost.
+    pub async fn keep_blanks(&self, publication: &Publication) -> Result<(), StoreError> {
+        let json = attachments::load(self.store(), BLANKS, &publication.manifest).await?;
+        let blanks: Blanks = json.and_then(|json| wire::document(&json).ok()).unwrap_or_default();
+        blanks.keep(self.store(), publication.version).await
+    }
+}

@@ -1,0 +1,158 @@
+//! What is done to each shard of a version, at the bank's workers or in the coordinator.
+
+use std::{ops::Range, sync::Arc};
+
+use bundle::{BundleError, SealedShard, Sealer};
+use charter::{Charter, Digest, MemberId, RunId};
+use cluster::{
+    blocking,
+    shards::{Shard, Source},
+    work::{Blob, Kinds, Task, Workshop},
+};
+use futures::future::try_join_all;
+use model::{
+    Heads, Layout,
+    alerts::{Boundary, Examined, History, Records, Rules, Survey, Tally},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{error::RunError, kept_history, runs::alert_history};
+
+pub fn tasks(kinds: Kinds) -> Kinds {
+    kinds.with::<Bundling>().with::<Surveying>().with::<Raising>()
+}
+
+/// Seals each member's embeddings of one shard, and stores them in the bundle.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Bundling {
+    pub run: RunId,
+    pub first: usize,
+    pub customers: Blob,
+    pub members: Vec<(Sealer, Blob)>,
+}
+
+impl Task for Bundling {
+    const KIND: &str = "bundle";
+    type Output = Vec<SealedShard>;
+    type Error = RunError;
+
+    async fn run(self, shop: Arc<Workshop>) -> Result<Self::Output, RunError> {
+        let (first, Blob(customers)) = (self.first, self.customers);
+        let seal = move || {
+            let seal = |(sealer, values): &(Sealer, Blob)| {
+                sealer.shard(first, bytemuck::cast_slice(&customers), &values.0)
+            };
+            self.members.iter().map(seal).unzip()
+        };
+        let ((files, sealed), folder): ((Vec<_>, _), _) = (blocking(seal).await, bundle::folder(self.run));
+        try_join_all(files.into_iter().map(|file| shop.cache.save(&folder, file))).await?;
+        Ok(sealed)
+    }
+}
+
+/// What the tests read of one shard. Each list is by member.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Evidence {
+    pub run: RunId,
+    pub charter: Digest,
+    pub heads: Digest,
+    pub rows: Range<usize>,
+    pub embeddings: Vec<Digest>,
+    pub records: Vec<Blob>,
+    pub boundaries: Vec<Boundary>,
+    /// In [`alert_history::carried`].
+    pub history: Digest,
+}
+
+impl Evidence {
+    /// Hands `test` each member's examination, and the served version's history.
+    async fn examine<T: Send + 'static>(
+        self,
+        shop: &Workshop,
+        with_outliers: bool,
+        test: impl FnOnce(&Layout, &[Examined], History) -> T + Send + 'static,
+    ) -> Result<T, RunError> {
+        let (folder, carried) = (bundle::folder(self.run), alert_history::carried(self.run));
+        let load_heads = async {
+            let charter = shop.cache.part(&folder, self.charter).await?;
+            let charter =
+                Charter::from_toml(&String::from_utf8_lossy(&charter)).map_err(BundleError::from)?;
+            let heads = shop.cache.part(&folder, self.heads).await?;
+            Ok::<_, RunError>(Heads::from_bytes(&Layout::of(&charter), &heads)?)
+        };
+        let heads = shop.keep(self.charter.then(self.heads), load_heads).await?;
+        let files = try_join_all(self.embeddings.iter().map(|&digest| shop.cache.part(&folder, digest)));
+        let (files, history) = tokio::try_join!(files, shop.cache.part(&carried, self.history))?;
+        blocking(move || {
+            let (layout, rows) = (heads.layout(), self.rows.len());
+            let examine = |((member, file), (Blob(records), boundary)): ((MemberId, _), (Blob, _))| {
+                let embeddings = bundle::unpack(file, rows * layout.embedding_bytes(member))?;
+                let viewed =
+                    heads.view(member, &embeddings, Records::from_bytes(records.into(), rows)?, boundary);
+                Some(if with_outliers { viewed.with_outliers(&embeddings) } else { viewed })
+            };
+            let members =
+                layout.members().iter().zip(files).zip(self.records.into_iter().zip(self.boundaries));
+            let members: Option<Vec<_>> = members.map(examine).collect();
+            let members = members.ok_or(BundleError::Misshapen("embeddings"))?;
+            Ok(test(layout, &members, History::of_shard(&history, members.len(), self.rows)?))
+        })
+        .await
+    }
+}
+
+/// One shard's part in the next pass of the rules.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Surveying(pub Evidence, pub Rules);
+
+impl Task for Surveying {
+    const KIND: &str = "survey";
+    type Output = Survey;
+    type Error = RunError;
+
+    async fn run(self, shop: Arc<Workshop>) -> Result<Survey, RunError> {
+        let Self(evidence, rules) = self;
+        evidence.examine(&shop, false, move |_, members, history| rules.survey(members, &history)).await
+    }
+}
+
+/// Raises one shard's alerts. It stores their seal, and the new version's history.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Raising {
+    pub evidence: Evidence,
+    pub rules: Rules,
+    pub sealer: Sealer,
+    pub customers: Blob,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Raised {
+    pub alerts: Blob,
+    pub sealed: SealedShard,
+    pub history: Shard,
+    pub tally: Tally,
+}
+
+impl Task for Raising {
+    const KIND: &str = "raise";
+    type Output = Raised;
+    type Error = RunError;
+
+    async fn run(self, shop: Arc<Workshop>) -> Result<Raised, RunError> {
+        let Self { evidence, rules, sealer, customers: Blob(customers) } = self;
+        let (run, rows) = (evidence.run, evidence.rows.clone());
+        let raise = move |layout: &Layout, members: &[Examined], mut history: History| {
+            let (alerts, tally) = rules.raise(members, &mut history);
+            let alerts = Blob(alerts.into_iter().flat_map(|it| it.to_bytes(layout)).collect());
+            let sealed = sealer.shard(rows.start, bytemuck::cast_slice(&customers), &alerts.0);
+            (alerts, sealed, history.into_bytes(), tally)
+        };
+        let (alerts, (file, sealed), history, tally) = evidence.examine(&shop, true, raise).await?;
+        let (store, folders) = (shop.cache.store(), [bundle::folder(run), kept_history::shards(run)]);
+        let (_, history) = tokio::try_join!(
+            store.save(&folders[0], file),
+            store.save_shard(&folders[1], history.into(), sealed.shard.rows as usize)
+        )?;
+        Ok(Raised { alerts, sealed, history, tally })
+    }
+}

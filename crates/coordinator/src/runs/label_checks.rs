@@ -1,0 +1,124 @@
+//! Noticing that the bank's roster, labels or application fields are broken, or that a member's data gives the labels away.
+
+use std::collections::BTreeMap;
+
+use charter::{Digest, RunId};
+use cluster::{folders, wire};
+use commit::{Job, Record, Run};
+use data::{DataError, Fall, FieldProfile};
+use serde::{Deserialize, Serialize};
+
+use crate::{error::RunError, hub::Hub};
+
+/// No honest predictor of default comes near this.
+const SUSPECT_AUC: f64 = 0.98;
+const MIN_PER_OUTCOME: usize = 30;
+const MAX_EXAMINED_ROWS: usize = 16_384;
+
+/// What the bank's file held. It is kept beside each version, as each member keeps a [`data::Profile`].
+#[derive(Clone, Serialize, Deserialize)]
+struct Counts {
+    customers: u64,
+    repaid: u64,
+    defaulted: u64,
+    /// By name: the application fields as they were at the last training, or when a change was last accepted.
+    #[serde(default)]
+    fields: BTreeMap<String, FieldProfile>,
+}
+
+impl Counts {
+    fn of(customers: usize, labels: &[Option<bool>], fields: BTreeMap<String, FieldProfile>) -> Self {
+        let count = |outcome| labels.iter().filter(|&&label| label == Some(outcome)).count() as u64;
+        Self { customers: customers as u64, repaid: count(false), defaulted: count(true), fields }
+    }
+
+    fn name(run: RunId, roster: Digest) -> String {
+        format!("{}/{roster}", folders::sealed(run, "label-counts"))
+    }
+
+    /// Each count that has fallen and each field that has moved, in words. One that only fell in step with a wider one is left out.
+    fn falls_since(&self, served: &Self) -> Vec<(Fall, String)> {
+        let [before, now] = [served, self].map(|counts| {
+            let labelled = counts.repaid + counts.defaulted;
+            [
+                ("customers", (counts.customers, 1)),
+                ("labels in `default`", (labelled, counts.customers)),
+                ("defaults in `default`", (counts.defaulted, labelled)),
+                ("repaid loans in `default`", (counts.repaid, labelled)),
+            ]
+        });
+        let of_field =
+            |(name, now): (&String, &FieldProfile)| now.change_since(served.fields.get(name)?, name);
+        before
+            .into_iter()
+            .zip(now)
+            .filter_map(|((what, before), (_, now))| {
+                Some((
+                    Fall::of_part(before, now)?,
+                    format!("it has {} {what}, down from {}", now.0, before.0),
+                ))
+            })
+            .chain(self.fields.iter().filter_map(of_field))
+            .collect()
+    }
+}
+
+/// Files the counts for later runs, and compares them with the served version's. Returns the warnings,
+/// or halts the run on a collapse that it does not accept. This must come before any noisy label is
+/// drawn, since a draw made from a broken file would be kept.
+pub async fn check(
+    hub: &Hub,
+    (record, run): (&Record, &Run),
+    (roster, customers): (Digest, usize),
+    labels: &[Option<bool>],
+    mut fields: BTreeMap<String, FieldProfile>,
+) -> Result<Vec<String>, RunError> {
+    let (charter, active) = (hub.charter(), record.serving.active.as_ref().map(|it| &it.manifest.contents));
+    let mut served: Option<Counts> = match active {
+        Some(active) => hub.store().get_json(&Counts::name(active.run, active.roster)).await?,
+        None => None,
+    };
+    if let Some((served, adopted)) =
+        served.as_mut().zip(record.adopted().and_then(|it| it.candidate.as_ref()))
+    {
+        let contents = &adopted.manifest.contents;
+        let counts: Option<Counts> =
+            hub.store().get_json(&Counts::name(contents.run, contents.roster)).await?;
+        served.fields = counts.map(|it| it.fields).unwrap_or_default();
+    }
+    // A refresh keeps the heads, so it also keeps the fields that the next heads are held to.
+    if let Some(served) = served.as_ref().filter(|it| run.job == Job::Refresh && !it.fields.is_empty()) {
+        fields.clone_from(&served.fields);
+    }
+    let counts = Counts::of(customers, labels, fields);
+    let (mut filed, is_accepted) = (counts.clone(), run.accepted_changes.contains(charter.bank()));
+    // A refit hands them on too, or a unit could change for a few more loans each night, and never halt one.
+    if let Some(served) = served.as_ref().filter(|_| run.job == Job::Refit && !is_accepted) {
+        filed.fields.extend(served.fields.clone());
+    }
+    hub.store().put(&Counts::name(run.id, roster), wire::json(&filed)).await?;
+    let Some(served) = served else {
+        let lost = "its labels were not checked, as its store has lost the served version's counts";
+        return Ok(active.map(|_| lost.into()).into_iter().collect());
+    };
+    let (falls, words): (Vec<_>, Vec<_>) = counts.falls_since(&served).into_iter().unzip();
+    if falls.contains(&Fall::Collapse) && !is_accepted {
+        let collapse =
+            DataError::Collapsed { member: charter.label_holder.clone(), changes: words.join("; ") };
+        return Err(RunError::of(charter.bank(), collapse));
+    }
+    Ok(words)
+}
+
+/// Whether any one value of a member's embeddings ranks these labels almost perfectly. Members do not
+/// have the labels, so this is the only way to notice that one of their columns copies them.
+pub fn gives_labels_away(embeddings: &[u8], labels: &[bool]) -> bool {
+    let (width, stride) = (embeddings.len() / labels.len(), labels.len().div_ceil(MAX_EXAMINED_ROWS));
+    let rows = || embeddings.chunks_exact(width).zip(labels).step_by(stride);
+    let is_suspect = |at: usize| {
+        let scored: Vec<_> = rows().map(|(row, &label)| (f64::from(row[at] as i8), label)).collect();
+        (report::auc(&scored) - 0.5).abs() >= SUSPECT_AUC - 0.5
+    };
+    let is_common = |outcome| rows().filter(|&(_, &label)| label == outcome).count() >= MIN_PER_OUTCOME;
+    is_common(false) && is_common(true) && (0..width).any(is_suspect)
+}

@@ -1,0 +1,394 @@
+//! The bank's file: its roster, its labels, and the noisy labels that stand in for them in training. If the
+//! bank has a history, the labels are there, under a roster of its own.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use charter::{Digest, Epsilon, Fingerprint, Lives, MemberSet, Row, RunId, Secret, Sharding};
+use cluster::{
+    blocking,
+    cache::Cache,
+    folders,
+    shards::{Cut, Source, Spool},
+    tables::watched,
+};
+use commit::{Draw, Inputs, Job, Record, Run};
+use data::{CustomerList, Labelled, LoanTerms, Roster, Tensor};
+use futures::future::try_join_all;
+use model::Plan;
+use safetensors::Dtype;
+use tokio::runtime::Handle;
+use updates::tables::{self, MembersLog};
+
+use super::{
+    draws::{self, Known},
+    held_out::{HoldOutHash, Sample},
+    label_checks,
+};
+use crate::{error::RunError, leader::Leader};
+
+/// A row for each labelled customer: the true label, then the noisy one.
+const LABELS: Tensor = Tensor { name: "labels", dtype: Dtype::U8 };
+
+/// The labels of the labelled rows, by position. They have no wire encoding.
+#[derive(Clone)]
+pub struct Labels(Bytes);
+
+impl Labels {
+    pub fn truth(&self, positions: &[u32]) -> Vec<bool> {
+        positions.iter().map(|&at| self.0[2 * at as usize] == 1).collect()
+    }
+
+    pub fn noisy(&self, positions: &[u32]) -> Vec<bool> {
+        positions.iter().map(|&at| self.0[2 * at as usize + 1] == 1).collect()
+    }
+}
+
+/// The run's inputs, loaded.
+pub struct Pinned {
+    pub inputs: Inputs,
+    pub roster: Roster,
+    pub lives: Lives,
+    pub customers: CustomerList,
+    pub history: Option<(Roster, CustomerList)>,
+    /// Row numbers in this field and those below refer to the roster that [`Self::training`] returns.
+    pub labelled: Labelled,
+    pub labels: Labels,
+    pub held_out: Sample,
+    pub trained: Sample,
+    pub loan_terms: LoanTerms,
+    /// What the members are supplied with.
+    pub for_members: Vec<Cut>,
+    /// The roster and its list, which the version keeps.
+    pub for_bundle: [Cut; 2],
+}
+
+impl Pinned {
+    /// The customers whom the run learns from, and measures its candidate on.
+    pub fn training(&self) -> (&Roster, &CustomerList) {
+        self.history
+            .as_ref()
+            .map_or((&self.roster, &self.customers), |(roster, customers)| (roster, customers))
+    }
+}
+
+/// Reads the bank's file in the run's first term. Later terms get the same, whatever it holds by then.
+pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, RunError> {
+    let hub = &leader.hub;
+    if let Some(inputs) = &run.inputs {
+        match load(&hub.cache, run.id, inputs).await {
+            Err(RunError::Store(error)) if error.is_lost() => {}
+            loaded => return loaded,
+        }
+    }
+    let (file, warnings) = read_file(leader, run).await?;
+    let (mut inputs, draw, doubt) = read(leader, run, file).await?;
+    // Other files may make up for lost inputs, if they give the same ones.
+    inputs.sources = run.inputs.as_ref().map_or(inputs.sources, |pinned| pinned.sources);
+    if run.inputs.as_ref().is_some_and(|pinned| *pinned != inputs) {
+        return Err(RunError::LabelsLost(run.id));
+    }
+    let pinned = load(&hub.cache, run.id, &inputs).await?;
+    let (bank, warning) = (hub.charter().label_holder.clone(), cluster::quote(warnings.join("; ")));
+    let is_stale = draw.is_none() && draws::is_stale_and_in_force(hub, &leader.record()).await?;
+    let doubt = if is_stale { Some(draws::IS_STALE) } else { doubt };
+    let pin = move |record: &mut Record| {
+        record.run_mut().inputs = Some(inputs);
+        record.run_mut().warn(&bank, &warning);
+        record.run_mut().warn(&bank, doubt.unwrap_or_default());
+        record.draw = draw.or(record.draw.take());
+    };
+    leader.update(pin).await;
+    Ok(pinned)
+}
+
+/// Files a copy of the noisy labels that training would use. They are pinned first, as for training, so the
+/// copy tells a member nothing that its gradients would not.
+pub async fn export(leader: &Arc<Leader>, run: &Run) -> Result<Digest, RunError> {
+    if leader.hub.charter().privacy.label_epsilon == Epsilon::Off {
+        return Err(RunError::LabelsNotNoisy);
+    }
+    let pinned = pin(leader, run).await?;
+    let file = blocking(move || {
+        let (Pinned { labelled, labels, .. }, (_, customers)) = (&pinned, pinned.training());
+        let positions = Vec::from_iter(0..labelled.count() as u32);
+        Cut::anywhere(customers.to_labels_file(&labelled.rows(&positions), &labels.noisy(&positions)))
+    });
+    Ok(file.await.save(leader.hub.store(), &folders::exported_labels(run.id)).await?)
+}
+
+async fn load(cache: &Cache, run: RunId, inputs: &Inputs) -> Result<Pinned, RunError> {
+    let folder = folders::scratch(run, "labels");
+    let load = |digest| cache.cut(&folder, digest);
+    let (labelled, labels, held_out, trained) = tokio::try_join!(
+        load(inputs.labelled),
+        load(inputs.labels),
+        load(inputs.held_out),
+        load(inputs.trained)
+    )?;
+    let load_roster = async |digest| {
+        let file = load(digest).await?;
+        let bytes = file.file.clone();
+        let roster = blocking(|| Roster::from_bytes(bytes)).await?;
+        let list = load(roster.list_digest()).await?;
+        let bytes = list.file.clone();
+        Ok::<_, RunError>((roster, blocking(|| CustomerList::from_bytes(bytes)).await?, [file, list]))
+    };
+    let (roster, customers, for_bundle) = load_roster(inputs.roster).await?;
+    let (mut for_members, mut history, mut lives) =
+        (vec![for_bundle[0].clone(), labelled.clone()], None, Lives::default());
+    if let Some(digest) = inputs.lives {
+        let file = load(digest).await?;
+        lives = Lives::from_bytes(&file.file).map_err(|it| RunError::Erasures(it.into()))?;
+        for_members.push(file);
+    }
+    if let Some(digest) = inputs.history {
+        let (roster, customers, [file, _]) = load_roster(digest).await?;
+        history = Some((roster, customers));
+        for_members.push(file);
+    }
+    let training = history.as_ref().map_or(&roster, |(roster, _)| roster).clone();
+    Ok(Pinned {
+        inputs: inputs.clone(),
+        labelled: blocking(move || Labelled::from_bytes(labelled.file, &training)).await?,
+        labels: Labels(LABELS.read::<2>(&labels.file)?.1),
+        held_out: Sample::from_bytes(&held_out.file)?,
+        trained: Sample::from_bytes(&trained.file)?,
+        loan_terms: match inputs.loan_terms {
+            Some(digest) => LoanTerms::from_bytes(&load(digest).await?.file)?,
+            None => LoanTerms::default(),
+        },
+        lives,
+        roster,
+        customers,
+        history,
+        for_members,
+        for_bundle,
+    })
+}
+
+/// A roster with its list, and the files of both.
+struct Book {
+    roster: Roster,
+    customers: CustomerList,
+    files: [Cut; 2],
+}
+
+impl Book {
+    /// It blocks. Each file goes to the disk before the next is made, so that memory never holds two.
+    fn of(customers: CustomerList, bank_secret: &Secret, cache: &Cache) -> Result<Self, RunError> {
+        let spill = |file| Handle::current().block_on(Spool::spill(cache, file));
+        let file = spill(customers.to_bytes())?;
+        drop(customers);
+        let customers = CustomerList::from_bytes(file)?;
+        let shards = customers.shards(Sharding::of(customers.len()));
+        let list = Cut::new(customers.to_bytes(), &shards, |rows| customers.bytes_of(rows));
+        let roster = Roster::of_stored(&customers, list.digest, bank_secret)?.to_bytes();
+        let roster = Roster::from_bytes(spill(roster)?)?;
+        let files = [Cut::even(roster.to_bytes(), &shards, Fingerprint::BYTES), list];
+        Ok(Self { roster, customers, files })
+    }
+
+    fn digest(&self) -> Digest {
+        self.files[0].digest
+    }
+}
+
+/// What a run takes from the bank's file of labels.
+struct BankFile {
+    /// Today's customers, if that file is a history.
+    current: Option<Book>,
+    book: Book,
+    /// Of the roster that is scored.
+    lives: Lives,
+    /// By row.
+    outcomes: Vec<Option<bool>>,
+    loan_terms: LoanTerms,
+    sources: Digest,
+}
+
+/// Also returns the warnings that the file draws.
+async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>), RunError> {
+    let (hub, record) = (&leader.hub, &*leader.record());
+    let (data, bank, secret) = (hub.data.clone(), hub.charter().label_holder.clone(), hub.secret.clone());
+    let fields = hub.charter().application.clone();
+    // The bank's files may still hold a customer whom it has erased. No new version may.
+    let served = hub.announced().await.summary.floor(&bank).clone();
+    let log = MembersLog::once_refilled(hub.store(), &bank, hub.node.own_key(), &served)
+        .await
+        .map_err(RunError::Erasures)?;
+    let (runtime, cache) = (Handle::current(), hub.cache.clone());
+    let read = move || {
+        let history = watched::history_in(&data)?;
+        let table = watched::find(&data, &bank)?;
+        let digest = table.digest()?;
+        let contains = runtime.block_on(tables::expect(&log, table.stated_position()?, digest));
+        let erased = contains.and_then(|contains| Ok(log.erased(&contains)?)).map_err(RunError::Erasures)?;
+        let current = history.as_ref().map(|_| {
+            Book::of(table.customers()?.without(&erased.gone, &mut Vec::<()>::new()), &secret, &cache)
+        });
+        let current = current.transpose()?;
+        let history = history.map(|folder| watched::find(&folder, &bank)).transpose()?;
+        let sources = data::digest_of_both((&table, digest), history.as_ref())?;
+        let source = history.unwrap_or(table);
+        let (customers, mut outcomes) = source.labels()?;
+        let book = Book::of(customers.without(&erased.gone, &mut outcomes), &secret, &cache)?;
+        let loan_terms = LoanTerms::read(&source, &fields, &book.roster)?;
+        let profiles = fields.into_iter().zip(loan_terms.profiles(&outcomes)).collect();
+        let copies = source.label_copies(true, &book.roster, &outcomes)?;
+        let lives = erased.lives_on(&current.as_ref().unwrap_or(&book).roster);
+        Ok((BankFile { current, book, lives, outcomes, loan_terms, sources }, profiles, copies))
+    };
+    // The pause goes on through the next try, so that a standby has the time to take over.
+    let pause = hub.table.is_failing(run.id).then(|| {
+        let reason = "the coordinator's table has failed to answer, and is being read again";
+        leader.progress.hold(MemberSet::only(hub.charter().bank()), reason)
+    });
+    let read = blocking(read).await;
+    hub.table.note(run.id, matches!(&read, Err(RunError::Data(error)) if !error.is_bad_input()));
+    drop(pause);
+    let (file, profiles, copies) = read?;
+    if file.current.is_none() && run.job != Job::Refresh && hub.charter().require_history == Some(true) {
+        return Err(RunError::NoHistory { bank: hub.charter().label_holder.clone() });
+    }
+    let scored = file.current.as_ref().unwrap_or(&file.book);
+    let scored = (scored.digest(), scored.roster.len());
+    let mut warnings = label_checks::check(hub, (record, run), scored, &file.outcomes, profiles).await?;
+    warnings.extend(copies.iter().map(ToString::to_string));
+    Ok((file, warnings))
+}
+
+/// Also returns the draw, if the run needs noisy labels, and any warning about the last one.
+async fn read(
+    leader: &Arc<Leader>,
+    run: &Run,
+    BankFile { current, book, lives, outcomes, loan_terms, sources }: BankFile,
+) -> Result<(Inputs, Option<Draw>, Option<&'static str>), RunError> {
+    let (hub, charter) = (&leader.hub, leader.hub.charter());
+    let (hash, share, everyone) = (HoldOutHash::new(&hub.secret), charter.held_out, book.customers.clone());
+    let split = blocking(move || hash.split(share, &everyone, outcomes)).await;
+    let (mut rows, mut labels, mut plan) = (Vec::new(), Vec::new(), None);
+    let (mut draw, mut doubt) = (None, None);
+    let draw_labels = async {
+        if run.job == Job::Refresh {
+            return Ok(());
+        }
+        let training = split.training;
+        rows = (0..).map(Row).zip(&training).filter_map(|(row, label)| label.map(|_| row)).collect();
+        let Some(&outcome) = training.iter().flatten().next() else {
+            return Err(RunError::NoLabels { bank: charter.label_holder.clone() });
+        };
+        if !training.contains(&Some(!outcome)) {
+            return Err(RunError::OneOutcome { bank: charter.label_holder.clone(), outcome });
+        }
+        if let Some(field) = loan_terms.unrecorded(&rows) {
+            let (bank, field) = (charter.label_holder.clone(), charter.application[field].clone());
+            return Err(RunError::FieldUnrecorded { bank, field });
+        }
+        if let Job::Train { epochs } = run.job {
+            plan = Some(Plan::new(charter, rows.len(), epochs));
+        }
+        let known =
+            Arc::new(Known { customers: book.customers.clone(), labels: training, count: rows.len() });
+        let (last, warning) = draws::review(leader, run, &known).await?;
+        doubt = warning;
+        if run.job == Job::Refit {
+            // A refit sends no gradient, so nobody needs a noisy label.
+            labels = known.labels.iter().flatten().flat_map(|&label| [label.into(), 0]).collect();
+        } else {
+            let (extended, both) = draws::add_noise(leader, run, last, known).await?;
+            (draw, labels) = (Some(extended), both);
+        }
+        Ok(())
+    };
+
+    // At full size each of these files is gigabytes, and so is the draw.
+    let folder = folders::scratch(run.id, "labels");
+    let files = current.iter().chain([&book]).flat_map(|book| &book.files);
+    let save_rosters = try_join_all(Vec::from_iter(files.map(|file| file.cache(&hub.cache, &folder))));
+    // A draw is never abandoned halfway because a roster could not be stored.
+    let (drawn, rosters) = tokio::join!(draw_labels, save_rosters);
+    drawn.and(rosters.map_err(RunError::from))?;
+
+    let (scored, shards) = (current.as_ref().unwrap_or(&book), book.roster.shards());
+    let position = |row| rows.partition_point(|it: &Row| (it.0 as usize) < row);
+    let positions = Vec::from_iter(shards.iter().map(|rows| position(rows.start)..position(rows.end)));
+    let save = async |file, shards: &[Range<usize>], width| {
+        let shards = shards.to_vec();
+        blocking(move || Cut::even(file, &shards, width)).await.cache(&hub.cache, &folder).await
+    };
+    let inputs = Inputs {
+        roster: scored.digest(),
+        lives: match lives.is_empty() {
+            true => None,
+            false => Some(hub.cache.save(&folder, lives.to_bytes().into()).await?),
+        },
+        history: current.as_ref().map(|_| book.digest()),
+        labelled: save(Labelled::new(&rows, &book.roster)?.to_bytes(), &positions, size_of::<Row>()).await?,
+        labels: save(LABELS.write(&[rows.len(), 2], &labels)?, &positions, 2).await?,
+        held_out: hub.cache.save(&folder, split.held_out.to_bytes()?).await?,
+        trained: hub.cache.save(&folder, split.trained.to_bytes()?).await?,
+        loan_terms: match loan_terms.to_bytes()? {
+            Some(file) => Some(save(file, &shards, loan_terms.row_bytes()).await?),
+            None => None,
+        },
+        customers: scored.roster.len() as u64,
+        labelled_rows: (rows.len() + split.hidden) as u64,
+        held_out_rows: split.hidden as u64,
+        steps: plan.as_ref().map_or(0, |plan| plan.steps),
+        warning: plan.and_then(|plan| plan.warning(charter.privacy.label_epsilon)),
+        sources: Some(sources),
+    };
+    Ok((inputs, draw, doubt))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use cluster::{
+        cache::MAX_IN_MEMORY_BYTES,
+        store::{Store, StoreConfig},
+    };
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_leader_whose_disk_is_broken_loads_a_large_list_of_customers() {
+        const CUSTOMERS: u64 = 150_000;
+        let dir = tempfile::tempdir().unwrap();
+        let [disk, store] = ["disk", "store"].map(|name| dir.path().join(name));
+        let cache = Cache::open(&disk, Store::open(&StoreConfig::folder(&store)).unwrap()).unwrap();
+        // A file in the folder's place fails every write below it, as a full disk would.
+        fs::remove_dir_all(&disk).unwrap();
+        fs::write(&disk, "not a directory").unwrap();
+
+        let customers = CustomerList::sorted((0..CUSTOMERS).map(|id| format!("{id:0128}").parse().unwrap()));
+        let roster = Roster::for_inspection(&customers).unwrap();
+        assert!(customers.to_bytes().len() > MAX_IN_MEMORY_BYTES);
+        let run = RunId(1);
+        let save = async |file| cache.save(&folders::scratch(run, "labels"), file).await.unwrap();
+        save(customers.to_bytes()).await;
+        let nobody = save(Sample::default().to_bytes().unwrap()).await;
+        let inputs = Inputs {
+            roster: save(roster.to_bytes()).await,
+            lives: None,
+            history: None,
+            labelled: save(Labelled::new(&[Row(7)], &roster).unwrap().to_bytes()).await,
+            labels: save(LABELS.write(&[1, 2], &[1, 0]).unwrap()).await,
+            held_out: nobody,
+            trained: nobody,
+            loan_terms: None,
+            customers: CUSTOMERS,
+            labelled_rows: 1,
+            held_out_rows: 0,
+            steps: 1,
+            warning: None,
+            sources: None,
+        };
+
+        let pinned = load(&cache, run, &inputs).await.unwrap();
+        assert_eq!(pinned.roster.row(customers.customer(Row(7))), Some(Row(7)));
+        assert_eq!(pinned.labels.truth(&[0]), [true]);
+    }
+}

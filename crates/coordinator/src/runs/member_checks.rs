@@ -1,0 +1,110 @@
+//! What the bank can notice about a member's data from what it has received. The member cannot report
+//! these things itself, because nothing that it says of its file may depend on the roster.
+
+use std::collections::HashMap;
+
+use charter::{MemberId, RunId};
+use cluster::{folders, wire};
+use data::{CustomerList, DataError, Fall};
+use model::alerts::Records;
+
+use super::attempt::Attempt;
+use crate::error::RunError;
+
+/// A roster's first rows are a fair sample of it.
+const MAX_EXAMINED_ROWS: usize = 65_536;
+
+/// If chance should have given a member this many customers of some kind, it never gives none.
+const MIN_EXPECTED: usize = 20;
+
+/// Which of a member's tables a count is of. Each has a roster of its own.
+#[derive(Clone, Copy)]
+pub enum Table {
+    Current,
+    History,
+}
+
+impl Attempt<'_> {
+    /// Files how many of the roster's customers a member has a record of, and compares that with the served
+    /// version's. Returns any warning, or halts the run on a collapse that it does not accept.
+    pub async fn check_coverage(
+        &self,
+        member: MemberId,
+        table: Table,
+        records: u64,
+        roster: u64,
+    ) -> Result<Option<String>, RunError> {
+        let (hub, records) = (&self.leader.hub, records.min(roster));
+        let (store, name) = (hub.store(), hub.charter().name(member));
+        let (kind, subject) = match table {
+            Table::Current => ("coverage", "it"),
+            Table::History => ("history-coverage", "its history"),
+        };
+        let file = |run: RunId| format!("{}/{name}", folders::sealed(run, kind));
+        let (own, served) = (
+            file(self.run),
+            self.leader.record().serving.active.as_ref().map(|it| file(it.manifest.contents.run)),
+        );
+        // It retries by itself, so that the bank's own trouble is not put down to the member.
+        let before = self.leader.with_store(|| async {
+            store.put(&own, wire::json(&(records, roster))).await?;
+            if let Some(served) = &served { store.get_json(served).await } else { Ok(None) }
+        });
+        let before: Option<(u64, u64)> = before.await;
+        let is_accepted = self.pinned(|run| run.accepted_changes.contains(member));
+        if records == 0 && !is_accepted {
+            return Err(RunError::NoRecords(subject));
+        }
+        let Some((before, fall)) = before.and_then(|it| Some((it.0, Fall::of_part(it, (records, roster))?)))
+        else {
+            return Ok(None);
+        };
+        let changes =
+            format!("{subject} has data on {records} of the roster's customers, down from {before}");
+        if fall == Fall::Collapse && !is_accepted {
+            return Err(DataError::Collapsed { member: name.into(), changes }.into());
+        }
+        Ok(Some(changes))
+    }
+}
+
+/// Says so if a member has sealed one set of values for all but 1% of the customers that it has a record of.
+pub fn sameness(embeddings: &[u8], width: usize, records: &Records) -> Option<&'static str> {
+    let held = embeddings.chunks_exact(width).enumerate().filter(|&(row, _)| records.holds(row));
+    let mut counts = HashMap::<_, usize>::new();
+    held.take(MAX_EXAMINED_ROWS).for_each(|(_, values)| *counts.entry(values).or_default() += 1);
+    (100 * counts.values().max()? >= 99 * counts.values().sum::<usize>()).then_some(
+        "it sends the same values for everyone, or nearly, so the model learns nothing from it. \
+         Its data may be constant or unrelated to default, or the labels may be too few or too noisy",
+    )
+}
+
+/// Says so if a member holds nobody whose ID is of some kind, as when its export has dropped leading zeros. Its share
+/// of the roster alone would look like that of a member with fewer customers.
+pub fn unmatched_kind(customers: &CustomerList, records: &Records) -> Option<String> {
+    let examined = Vec::from_iter(customers.iter().take(MAX_EXAMINED_ROWS));
+    let longest = examined.iter().map(|id| id.as_str().len()).max()?;
+    type Test<'a> = &'a dyn Fn(&str) -> bool;
+    let kinds: [(_, Test); 5] = [
+        ("begins with a zero", &|id| id.starts_with('0')),
+        ("has a capital letter", &|id| id.contains(char::is_uppercase)),
+        ("has a small letter", &|id| id.contains(char::is_lowercase)),
+        ("has a space or punctuation", &|id| !id.chars().all(char::is_alphanumeric)),
+        ("is shorter than the longest", &|id| id.len() < longest),
+    ];
+    kinds.into_iter().find_map(|(kind, is_of_kind)| {
+        let mut counts = [[0; 2]; 2];
+        for (row, id) in examined.iter().enumerate() {
+            counts[usize::from(is_of_kind(id.as_str()))][usize::from(records.holds(row))] += 1;
+        }
+        let [[others_lacking, others_held], [lacking, held]] = counts;
+        let expected = lacking * others_held / usize::max(others_lacking + others_held, 1);
+        (held == 0 && expected >= MIN_EXPECTED).then(|| {
+            format!(
+                "it has no record of anyone whose ID {kind}, who are {:.1}% of the roster. If it writes those IDs \
+                 otherwise, give its table an `id_form`",
+                100.0 * lacking as f64 / examined.len() as f64
+            )
+        })
+    })
+}

@@ -1,0 +1,39 @@
+//! Starting each night's run.
+
+use std::{sync::Arc, time::Duration};
+
+use charter::{Night, RunId};
+use commit::{Order, Record, Tonight, UnchangedTimer};
+use control::clock;
+
+use super::draws;
+use crate::leader::Leader;
+
+/// A night must last this long, with no run active, to count. So a clock's flicker starts nothing,
+/// and an operator gets a word in even if runs take longer than the period.
+const STEADY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Scheduler(UnchangedTimer<(Night, RunId)>);
+
+impl Scheduler {
+    /// To be called while no run is active or ordered, or one is held for approval. A night that begins during any other run is
+    /// therefore still due when that has ended. Returns the order for a night that is due.
+    pub async fn tick(&mut self, leader: &Arc<Leader>, record: &Record) -> Option<(Order, Night)> {
+        let schedule = leader.hub.charter().schedule.as_ref()?;
+        let night = schedule.night(clock::unix_ms());
+        if self.0.observe((night, record.last_run()), clock::now()) < STEADY {
+            return None;
+        }
+        match record.nights.judge(night) {
+            Tonight::Done => {}
+            Tonight::First => drop(leader.update(move |record| record.nights.mark(night)).await),
+            Tonight::Due => {
+                let labels_are_stale = draws::is_stale_and_in_force(&leader.hub, record).await.ok()?;
+                let job = record.nightly_job(schedule, leader.hub.charter().digest(), labels_are_stale)?;
+                return Some((Order::new(record.last_run().next(), job), night));
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,71 @@
+//! Finding out how far the revisions had come, before a leader writes an entry. The ledger, the bank's store and this
+//! node's disk may all have gone back, and the gateways may not have started yet.
+
+use std::time::Duration;
+
+use charter::{Charter, MemberId, Revision, Role};
+use commit::Floor;
+use control::ledger::keys;
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    hub::{Hub, probes},
+    timers::BEAT,
+};
+
+/// The first and the longest wait for an embedder that hangs. It doubles while too few members are heard.
+const PATIENCE: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(16)];
+
+/// The highest revision that the gateways or the members remember. It waits for all members but one, as a gateway does
+/// before it answers, or for a gateway that has heard them.
+pub async fn highest_revision(hub: &Hub) -> Revision {
+    let from_the_members = async {
+        let mut patience = PATIENCE[0];
+        loop {
+            if let Some(revision) = believed(hub.charter(), &ask_everyone(hub, patience).await) {
+                return revision;
+            }
+            patience = PATIENCE[1].min(2 * patience);
+            sleep(BEAT).await;
+        }
+    };
+    let from_the_gateways = async {
+        loop {
+            if hub.vouches()
+                && let Ok(floors) = keys::floors(&hub.ledger).await
+                && let Some(revision) = floors.iter().map(|floor| floor.revision).max()
+            {
+                return revision;
+            }
+            sleep(BEAT / 4).await;
+        }
+    };
+    tokio::select! {
+        revision = from_the_members => revision,
+        revision = from_the_gateways => revision,
+    }
+}
+
+/// By member, the floor of each embedder that answers. All are asked, since one may have been down for long.
+async fn ask_everyone(hub: &Hub, patience: Duration) -> Vec<Vec<Floor>> {
+    let addresses = hub.directory.addresses(Role::Embedder).await.unwrap_or_default();
+    let ask_member = async |(member, addresses): (MemberId, Vec<String>)| {
+        let replies =
+            join_all(addresses.iter().map(|address| timeout(patience, probes::recall(hub, member, address))));
+        replies.await.into_iter().flatten().flatten().collect()
+    };
+    join_all((0..).map(MemberId).zip(addresses).map(ask_member)).await
+}
+
+/// What the bank has signed is believed from one member, and anything else from two.
+fn believed(charter: &Charter, floors: &[Vec<Floor>]) -> Option<Revision> {
+    let mut stated = Vec::from_iter(floors.iter().filter_map(|it| it.iter().map(|it| it.revision).max()));
+    if stated.len() + 1 < charter.members.len() {
+        return None;
+    }
+    stated.sort_unstable();
+    let declarations = floors.iter().flatten().filter_map(|it| it.declaration.as_ref());
+    let signed = declarations.filter(|it| it.is_by_the_bank(charter)).map(|it| it.revision);
+    signed.chain(stated.into_iter().nth_back(1)).max()
+}

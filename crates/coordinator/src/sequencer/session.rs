@@ -1,0 +1,290 @@
+//! Writing the members' replies in entries, and announcing those.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use bundle::{
+    changes::{MAX_ROWS, VerifiedChanges},
+    entries::{ReadError, Reader, Shelf, bank_keys},
+};
+use charter::{Charter, Contents, PublicKey};
+use cluster::{
+    ledger::Revision,
+    quota::{Rate, TokenBucket},
+    store::unless_lost,
+    wire,
+};
+use commit::{
+    PresentKeys,
+    overlay::{Head, Origin, Sequencer, Wanted},
+};
+use control::{
+    clock,
+    ledger::keys::{self, LOST_ENTRIES, OVERLAY},
+};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+use super::recall;
+use crate::{
+    hub::Hub,
+    leader::{Leader, sequencing::State},
+    overlay::Replica,
+    timers::BEAT,
+};
+
+/// A lone update is written at once. A steady stream shares entries, since a gateway that starts must check each.
+/// This is in milliseconds of [`spacing_ms`].
+const ENTRIES: Rate = Rate::per_second(1000).with_burst(12_000);
+/// How often the ledger is read for what others have written there.
+pub const LOOK_EVERY: Duration = Duration::from_millis(500);
+const TIDY_EVERY: Duration = Duration::from_secs(5);
+
+/// A leader's work on the overlay, until something makes it read the store afresh.
+pub struct Session<'a> {
+    pub leader: &'a Leader,
+    /// Whoever changes it in a way that matters to others wakes them.
+    pub state: Arc<watch::Sender<State>>,
+}
+
+/// Why a session ends.
+#[derive(PartialEq)]
+pub enum Setback {
+    /// Another coordinator has written an entry, or a gateway has one that this leader does not know.
+    Overtaken,
+    /// The store cannot give back an entry that a wanted version needs.
+    Lost,
+    /// A wanted version has entries that an earlier release wrote.
+    Outdated,
+}
+
+/// The newest entry may still be under the bank's former key, if the served version is.
+pub async fn signers(leader: &Leader) -> Vec<PublicKey> {
+    let (record, present) = (leader.record(), leader.hub.charter());
+    let mut former = None;
+    if let Some(served) = record.serving.active.as_ref().filter(|it| !it.has_members_of(present)) {
+        let Contents { run, charter, .. } = served.manifest.contents;
+        let load = async || unless_lost(leader.hub.store().load(&bundle::folder(run), charter).await);
+        let text = leader.with_store(load).await;
+        former = text.and_then(|text| Charter::from_toml(&String::from_utf8_lossy(&text)).ok());
+    }
+    bank_keys(former.as_ref().unwrap_or(present), present)
+}
+
+/// An entry costs its readers as much as about a hundred rows. So a trickle gets 5 a second, and a busy feed 20.
+fn spacing_ms(rows: usize) -> usize {
+    200_usize.saturating_sub(rows).max(50)
+}
+
+pub fn shelf(hub: &Hub) -> Shelf {
+    Shelf(hub.store().clone())
+}
+
+impl<'a> Session<'a> {
+    /// The one that is going on, if any.
+    pub fn of(leader: &'a Leader) -> Option<Self> {
+        Some(Self { leader, state: leader.sequencing.state()? })
+    }
+
+    /// Calls on the sequencer, once that knows the latest record. It wakes nobody.
+    pub fn consult<T>(&self, call: impl FnOnce(&mut Sequencer<VerifiedChanges>) -> T) -> T {
+        let mut result = None;
+        self.state.send_if_modified(|State { sequencer, .. }| {
+            sequencer.on_record(Wanted::of(&self.leader.record(), self.leader.hub.charter()));
+            result = Some(call(sequencer));
+            false
+        });
+        result.expect("the closure has run")
+    }
+
+    fn head(&self) -> Head {
+        self.state.borrow().sequencer.head().clone()
+    }
+
+    pub async fn write(&self, replica: &mut Replica) -> Setback {
+        let (mut news, mut pace, mut looked) = (self.state.subscribe(), TokenBucket::new(ENTRIES), None);
+        loop {
+            let turn = async {
+                if self.follow(replica).await? {
+                    self.write_entry(replica, &mut pace).await?;
+                }
+                self.announce(&mut looked).await
+            };
+            if let Err(setback) = turn.await {
+                return setback;
+            }
+            let next_entry = self.state.borrow().next_entry;
+            sleep_until(next_entry).await;
+            timeout(BEAT / 4, news.changed()).await.ok();
+        }
+    }
+
+    /// Returns whether the replica is at the head, and so fit to examine more changes.
+    async fn follow(&self, replica: &mut Replica) -> Result<bool, Setback> {
+        if self.state.borrow().sequencer.is_restarting() {
+            return Ok(true);
+        }
+        match replica.follow(&self.leader.record(), &self.head()).await {
+            Ok(()) => {}
+            Err(ReadError::Lost(_)) => return Err(Setback::Lost),
+            Err(error @ ReadError::Outdated(_)) => {
+                tracing::info!("{error}, so the members will be asked for them again");
+                return Err(Setback::Outdated);
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot read the updates");
+                sleep(LOOK_EVERY).await;
+                return Ok(false);
+            }
+        }
+        let tracks = replica.tracks();
+        // The askers' questions depend on the record too, which `consult` takes in.
+        self.consult(|_| ());
+        self.state.send_if_modified(|state| {
+            let is_same = state.tracks.iter().map(Arc::as_ptr).eq(tracks.iter().map(Arc::as_ptr));
+            state.tracks = tracks;
+            !is_same
+        });
+        Ok(!replica.awaits_peaks())
+    }
+
+    async fn write_entry(&self, replica: &mut Replica, pace: &mut TokenBucket) -> Result<(), Setback> {
+        let hub = &self.leader.hub;
+        if !self.state.borrow().may_write || Instant::now() < self.state.borrow().held_until {
+            return Ok(());
+        }
+        let has_late_peaks = self.find_late_peaks(replica).await;
+        let draft = if has_late_peaks { Sequencer::draft_even_if_empty } else { Sequencer::draft };
+        let Some(draft) = self.consult(draft) else { return Ok(()) };
+        let rows: usize =
+            draft.offers.iter().flat_map(|offer| &offer.changes).map(|changes| changes.rows.len()).sum();
+        let entry = replica.examine(draft, hub.secret.clone()).await;
+        let _waiting = hub.overlay.begin_to_wait();
+        loop {
+            match shelf(hub).write(&entry).await {
+                Ok(true) => break,
+                Ok(false) => return Err(Setback::Overtaken),
+                Err(error) => tracing::warn!(%error, "cannot write the updates yet"),
+            }
+            sleep(LOOK_EVERY).await;
+        }
+        replica.on_written();
+        hub.last_revision.raise_to(entry.head.revision);
+        hub.metrics.revision.set(entry.head.revision.0 as i64);
+        // Only small entries are paced. The members' quotas bound the large ones, which catching up needs.
+        let rest = if rows < MAX_ROWS / 4 { pace.charge(spacing_ms(rows)) } else { None };
+        self.state.send_modify(|state| {
+            state.next_entry = Instant::now() + rest.unwrap_or_default();
+            state.sequencer.on_written(entry.head.digest);
+        });
+        Ok(())
+    }
+
+    /// Rows that are being sent again are examined with all that other coordinators have handed over by now.
+    async fn find_late_peaks(&self, replica: &mut Replica) -> bool {
+        let (hub, record, head) = (&self.leader.hub, self.leader.record(), self.head());
+        if let Some(active) = &record.serving.active
+            && self.state.borrow().sequencer.has_replies()
+            && !head.summary.behind(&Origin::of(active, &hub.charter().label_holder)).is_empty()
+        {
+            timeout(LOOK_EVERY, hub.overlay.handover.take(active)).await.ok();
+        }
+        replica.find_late_peaks(&head, hub.overlay.handover.files_taken()).await
+    }
+
+    /// Writes the head to the ledger. `looked` holds the time of the last read and the revision of the head's key, or
+    /// `None` while a write is in doubt.
+    async fn announce(&self, looked: &mut Option<(Instant, Revision)>) -> Result<(), Setback> {
+        let ledger = &self.leader.hub.ledger;
+        if looked.is_none_or(|(at, _)| at.elapsed() > LOOK_EVERY) {
+            let Ok((announced, revision)) = keys::overlay(ledger).await else { return Ok(()) };
+            if announced.revision > self.head().revision {
+                return Err(Setback::Overtaken);
+            }
+            self.consult(|sequencer| sequencer.on_announced(announced));
+            *looked = Some((Instant::now(), revision));
+        }
+        if let Some(head) = self.consult(|sequencer| sequencer.announcement(clock::now()))
+            && let Some((at, revision)) = looked.take()
+            && let Ok(Some(revision)) = self.leader.put(OVERLAY, wire::json(&head), revision).await
+        {
+            self.consult(|sequencer| sequencer.on_announced(head));
+            *looked = Some((at, revision));
+        }
+        Ok(())
+    }
+
+    /// Returns if others remember a revision beyond the head, and otherwise lets entries be written.
+    pub async fn recall(&self, has_recalled: &mut bool) {
+        if !*has_recalled {
+            let remembered = recall::highest_revision(&self.leader.hub).await;
+            self.leader.hub.last_revision.raise_to(remembered);
+            *has_recalled = true;
+            if remembered > self.head().revision {
+                return;
+            }
+            self.state.send_modify(|state| state.may_write = true);
+        }
+        std::future::pending().await
+    }
+
+    /// The leader never needs an old entry itself. So it reads them all whenever another node has reported a loss,
+    /// and returns if the report is true.
+    pub async fn find_a_loss(&self) {
+        let hub = &self.leader.hub;
+        loop {
+            sleep(2 * LOOK_EVERY).await;
+            let Ok(Some(_)) = hub.ledger.get(LOST_ENTRIES).await else { continue };
+            hub.ledger.delete(LOST_ENTRIES, &[]).await.ok();
+            let (head, tracks) = (self.head(), self.state.borrow().tracks.clone());
+            // Every receipt cites the newest entry, even under a version that has had no changes.
+            match shelf(hub).later_than(Head::default(), &signers(self.leader).await).await {
+                Ok(stored) if stored.revision < head.revision => return,
+                Err(ReadError::Lost(_)) => return,
+                _ => {}
+            }
+            for track in tracks {
+                let mut reader = Reader::new(hub.store(), track.base.clone());
+                loop {
+                    match reader.next(&head).await {
+                        Ok(Some(_)) => {}
+                        Err(ReadError::Lost(_)) => return,
+                        Ok(None) | Err(_) => break,
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns once a gateway has registered a floor that the head does not lead on from.
+    pub async fn find_a_higher_floor(&self) {
+        let present = PresentKeys::of(self.leader.hub.charter());
+        loop {
+            let floors = keys::floors(&self.leader.hub.ledger).await.unwrap_or_default();
+            // A gateway that starts may find an entry in the store before its writer has heard that it is there.
+            sleep(LOOK_EVERY).await;
+            let (record, State { sequencer, .. }) = (self.leader.record(), &*self.state.borrow());
+            let Some(active) = record.serving.active.as_ref().filter(|_| !sequencer.is_restarting()) else {
+                continue;
+            };
+            if floors.iter().any(|floor| floor.lift(sequencer.head(), active, &present).is_some()) {
+                return;
+            }
+        }
+    }
+
+    pub async fn tidy(&self) -> Infallible {
+        let mut tidied = Head::default();
+        loop {
+            sleep(TIDY_EVERY).await;
+            let head = self.head();
+            if head != tidied {
+                match shelf(&self.leader.hub).tidy(&head).await {
+                    Ok(()) => tidied = head,
+                    Err(error) => tracing::warn!(%error, "cannot pack or delete old updates yet"),
+                }
+            }
+        }
+    }
+}
