@@ -5,6 +5,24 @@
 WEIGHTS holds `heads.safetensors`, and for each member a folder from `tribunal export towers`. In a real
 consortium nobody has all of that: each member runs `embed`, and the bank runs `judge`.
 It reads one plain Parquet file for each member, and gives the risk of an application that has no fields.
+
+`docs/interfaces.md` gives the tensors' shapes. The rest of the format is this:
+
+- Heads are in the panels' order: the combinations of the charter's members, then the bench. A member's
+  towers are in the same order, for the panels that seat it.
+- Under the anchored layer the bank alone comes first, and then the bank with each other member, whose
+  head reads the bank's first tower as a third input. With `scores` that head gives `H - b`, or the tensor
+  `no_record` does if the member's value is 0.
+- The towers' `hidden.weight` is rounded to 16 bits before use, as in `rounded`.
+- A tower's output `z` is squashed to `z / sqrt(1 + z * z)`, rounded to the nearest of 15 even levels from
+  -1 to 1 (7 with `rich`, and 255 for the bank), and sealed in 127ths. Towers with a tensor `blank` give 0
+  for those inputs, and otherwise the middle of one of 30 equal parts.
+- The heads' file also has the scalar `base_log_odds`, from which `drivers` are measured, and 33
+  `application.<place>.<name>.quantiles` for each application field. A field's input is its value's rank
+  among them, interpolated, from -1 to 1, and is 0 if it is left out.
+- `preprocessing.json` lists the columns in the order of their inputs. `numbers` are pairs of a bin's
+  highest value and its score in 32nds, where null is 0. `categories` are XXH3-64 hashes of the frequent
+  names, which are one-hot.
 """
 
 import json

@@ -3,6 +3,10 @@
 //! Two releases may run side by side if they have the same major number, and their minor numbers differ by one
 //! at most. The TLS handshake enforces that. Each node offers the application protocol of its own minor release
 //! and of the one before, so two nodes have a protocol in common exactly when the rule allows them to talk.
+//!
+//! etcd asks nobody for their release. So the leading coordinator writes its own into the ledger's record, and a
+//! gateway, coordinator or command that may not run beside it refuses that record. A command that reads only a store
+//! checks nothing.
 
 use std::{fmt, hint::black_box, io, str::FromStr};
 

@@ -2,6 +2,8 @@
 //!
 //! A [`Change`] is told to the bank, so it names a column but gives no value of it, and no count either. A
 //! profile covers the whole file: if it covered the roster, the bank could ask about one customer's cells.
+//!
+//! A count may shrink in step with the roster, need not grow with it, and may move as far as chance explains.
 
 use std::num::Wrapping;
 

@@ -4,6 +4,8 @@
 //! One round stores joined files, and the next deletes the loose files that they hold, so that a listing that is under
 //! way meets one or the other. Joined files are never deleted. So any number of mirrors may do this at
 //! once, and stop at any point. Those that see the same loose files make the same joined one.
+//!
+//! If the store refuses the deletes, the mirrors warn and stop joining.
 
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 

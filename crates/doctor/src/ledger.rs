@@ -19,7 +19,7 @@ pub async fn servers(config: &LedgerConfig, identity: &Identity) -> Vec<Finding>
         let (subject, alone) =
             (Check::Ledger.of(url), LedgerConfig { urls: vec![url.clone()], ..config.clone() });
         let ask = async || Ledger::connect(&alone, identity)?.get("doctor").await;
-        let fix = "start or resume this server. If its disk is lost or in doubt, follow docs/runbook.md";
+        let fix = "start or resume this server. If its disk is lost or in doubt, see docs/etcd-and-s3.md";
         with_grace(async || {
             ask().await.map_or_else(|error| subject.failed(error, fix), |_| subject.ok("it answers"))
         })
@@ -78,7 +78,7 @@ pub async fn lost_updates(operator: &Operator) -> Vec<Finding> {
             "repair lost-updates",
             "start any of its embedders that is down, or see \"Lost updates\" in docs/recovery.md",
         ),
-        ("store lacks the served version", "see \"Back up and restore\" in docs/runbook.md"),
+        ("store lacks the served version", "see \"An old store\" in docs/recovery.md"),
     ];
     let failure = |(member, lag): (&String, &String)| {
         let (_, fix) = losses.iter().find(|(words, _)| lag.contains(words))?;

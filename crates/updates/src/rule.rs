@@ -2,6 +2,15 @@
 //!
 //! Embedders, runs and `reasons` all call it. It reads no file and no clock, and it does not matter in which order the
 //! batches arrived, so a restore cannot change an answer once the same batches are back.
+//!
+//! Each row records which erasures its embedder knew of, and the first line that fits judges it:
+//!
+//! | the row | is | and so |
+//! |---|---|---|
+//! | was taken by an embedder that knew of the erasure | good | it counts, or waits for its customer |
+//! | is another member's than the bank's, and was numbered after the erasure | good | likewise, even if that member was cut off |
+//! | had been served when the erasure was made, or is the bank's and was numbered before it | ended | the member has no record |
+//! | crossed the erasure, so that nobody can tell which came first | withheld | the member is missing, or at the bank the customer is unknown |
 
 use std::ops::RangeInclusive;
 

@@ -1,4 +1,8 @@
 //! One column's bins, and the cells that they refuse because they could only guess at their meaning.
+//!
+//! A bare number could be in any unit. So a column of dates refuses `20260131`, though it takes codes: numbers under
+//! 10,000, those of nines alone, and those that it was trained on. Since `25%` is 25, a column cannot gain or lose its
+//! % signs between trainings. Updates and later files are read in the notation that the table had at training.
 
 use std::sync::OnceLock;
 

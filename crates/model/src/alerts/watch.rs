@@ -2,6 +2,10 @@
 //!
 //! A member's alerts on a customer are the sealed ones until it changes that customer's row. From then on they
 //! follow from the nightly tests, and are worked out again whenever any member changes the row.
+//!
+//! Crowds and changes of grader are judged on the seals alone, so one customer's update changes no alert on a customer
+//! who has had none. For a customer whom the bank's table lacks, a leap just at a switch to other towers must be up to
+//! twice as large. An alert on an update starts to age once the member's table is as safe as that update.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 

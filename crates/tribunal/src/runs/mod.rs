@@ -226,7 +226,7 @@ async fn status(target: &Reporting) -> anyhow::Result<()> {
         status.lagging.iter().map(|(member, reason)| format!("{member}'s updates lag: it {reason}.")),
     );
     lines.extend(status.lost_erasures.iter().map(|(member, count)| {
-        format!("The bank has lost {count} of the erasures that {member} has under its former key; see docs/serving.md.")
+        format!("The bank has lost {count} of the erasures that {member} has under its former key; see docs/recovery.md.")
     }));
     lines.extend(status.expelled.iter().map(|name| {
         format!("warning: {name} has been expelled, so answers are degraded until the next `tribunal train`.")

@@ -1,4 +1,4 @@
-//! What the hub's answers must be, given what the oracle knows. The exceptions are the limits in `docs/updates.md`.
+//! What the hub's answers must be, given what the oracle knows. The exceptions are the limits in `docs/limits.md`.
 
 use std::collections::BTreeSet;
 

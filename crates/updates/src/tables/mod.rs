@@ -9,6 +9,10 @@
 //!    compared, and what the last table did. None of those updates may be lost, even if a repair has made up for them.
 //!    A table that is dated before the last one may be an older export, and does not get this far on trust.
 //! 4. Otherwise the run halts. A row that differs from its update may be older or newer, and only its owner knows.
+//!
+//! A stated position must be 0, or lie among those that the log has given out or reported as lost. A run also halts on
+//! a table that lacks updates which the log has let go of. It only warns if a changed table repeats the last position
+//! and differs from later updates, or if an earlier table is put back under a later position.
 
 mod dropped;
 mod error;
