@@ -12,38 +12,39 @@ not_in_nav: |
 
 nav:
   - Tribunal in five minutes: README.md
-  - Where to start: docs/start.md
   - docs/glossary.md
-  - docs/limits.md
-  - Risk officer:
+  - Decide whether to lend on it:
       - docs/promises.md
+      - docs/threat-model.md
+      - docs/limits.md
       - docs/top-layers.md
       - docs/policies.md
+  - Answer for its decisions:
       - docs/reports.md
       - docs/explanations.md
       - docs/alerts.md
-      - docs/threat-model.md
-  - Data engineer:
+      - docs/decision-log.md
+  - Supply a member's data:
       - docs/tables.md
       - docs/disclosure.md
       - docs/updates.md
-  - Operator:
+  - Call it from a loan system:
+      - docs/interfaces.md
+      - docs/application-fields.md
+      - docs/serving.md
+  - Set it up:
       - docs/installing.md
       - docs/tutorial.md
+      - docs/performance.md
       - docs/etcd-and-s3.md
       - docs/two-sites.md
       - docs/nightly.md
+  - Keep it running:
       - docs/observability.md
       - docs/runbook.md
       - docs/recovery.md
       - docs/quotas.md
-      - docs/performance.md
-  - API developer:
-      - docs/interfaces.md
-      - docs/application-fields.md
-      - docs/serving.md
-      - docs/decision-log.md
-  - Contributor:
+      - CHANGELOG.md
+  - Change it:
       - ARCHITECTURE.md
       - journal/README.md
-      - CHANGELOG.md

@@ -6,6 +6,8 @@ early model in PyTorch, whose figures are marked as such.
 - [The baseline](baseline.md): the first whole system, which later figures are measured against.
 - [Bugs](bugs/README.md): how each one showed, what caused it, how it was fixed, and what that cost.
 - [What the fixes of 4.0.0 cost](costs-of-release-4.md): in speed, availability and privacy.
+- [Figures by release](figures-by-release.md): the summaries that earlier manuals gave.
+- [The manual](the-manual.md): what we cut and where it went, and installing as a new user.
 
 ## The model
 - [Ten panels](ten-panels.md): the top layer, and the ones it beat.
