@@ -162,7 +162,12 @@ pub struct CustomerKey(#[serde(with = "hex")] pub [u8; 32]);
 impl CustomerKey {
     /// The same as [`CustomerId::key`], for text that is known to be an ID.
     pub fn of(id: &str) -> Self {
-        Self(blake3::hash(id.as_bytes()).into())
+        Self::of_bytes(id.as_bytes())
+    }
+
+    /// The same, for that text's bytes.
+    pub fn of_bytes(id: &[u8]) -> Self {
+        Self(blake3::hash(id).into())
     }
 
     /// The first eight bytes, as a number that rises with the key.

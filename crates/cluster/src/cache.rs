@@ -164,9 +164,13 @@ impl Cache {
         let mut unwanted = self.disk.run("", Folder::list).await.unwrap_or_default();
         unwanted.retain(|name| name.rsplit_once('/').is_some_and(|(folder, _)| !keep(folder)));
         for name in unwanted {
-            if let Err(error) = self.disk.run(&name, Folder::delete).await {
-                tracing::warn!("cannot drop {name} from the cache: {error}");
-            }
+            self.drop_copy(&name).await;
+        }
+    }
+
+    pub(crate) async fn drop_copy(&self, name: &str) {
+        if let Err(error) = self.disk.run(name, Folder::delete).await {
+            tracing::warn!("cannot drop {name} from the cache: {error}");
         }
     }
 

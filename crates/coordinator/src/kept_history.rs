@@ -8,18 +8,16 @@ use cluster::{
     blocking,
     cache::Cache,
     folders,
-    shards::{Index, Spool},
+    shards::{AT_ONCE, Index, Spool},
     store::{Store, StoreError, unless_lost},
 };
 use futures::{StreamExt, TryStreamExt, stream};
-use model::alerts::{History, Watch, WatchBuilder};
+use model::alerts::{History, Watch, WatchBuilder, WatchPart};
 
 use crate::attachments;
 
 /// The kind of attachment that holds the index of a version's history.
 pub const KIND: &str = "alert-history";
-/// How many shards are on their way while one is worked on.
-const SHARDS_AHEAD: usize = 3;
 
 /// Where a version's history has its shards.
 pub fn shards(run: RunId) -> String {
@@ -97,6 +95,11 @@ impl KeptHistory {
     }
 }
 
+/// What [`KeptHistory::gather`] takes for rows of the version's own roster.
+pub fn same_rows(rows: Range<usize>) -> Vec<Option<Row>> {
+    (rows.start as u32..rows.end as u32).map(Row).map(Some).collect()
+}
+
 /// Builds what works out the alerts of the rows that are updated after a version was sealed. This reads every embedding,
 /// which takes seconds at full size. It does without any of the history that is lost.
 pub async fn watch(cache: &Cache, bundle: Arc<Bundle>) -> Result<Watch, StoreError> {
@@ -116,22 +119,25 @@ pub async fn watch(cache: &Cache, bundle: Arc<Bundle>) -> Result<Watch, StoreErr
         )
     })
     .await;
-    let fetch = async |rows: Range<usize>| {
-        let Some(kept) = &kept else { return Ok((rows, None)) };
-        let same = (rows.start as u32..rows.end as u32).map(Row).map(Some).collect();
-        Ok::<_, StoreError>((rows.clone(), kept.gather(rows, same).await?))
-    };
-    let shards = Vec::from_iter(bundle.roster.shards().into_iter().map(fetch));
-    let (mut shards, mut table) = (stream::iter(shards).buffered(SHARDS_AHEAD), Spool::new(cache));
-    while let Some((rows, history)) = shards.try_next().await? {
+    let part = async |rows: Range<usize>| {
+        let history = match &kept {
+            Some(kept) => kept.gather(rows.clone(), same_rows(rows.clone())).await?,
+            None => None,
+        };
         let sealed = bundle.clone();
-        let part;
-        (part, builder) = blocking(move || {
+        let part = move || {
             let embeddings = Vec::from_iter(sealed.members.iter().map(|it| it.values(rows.clone())));
-            (builder.add(&embeddings, &sealed.alerts.values(rows), history), builder)
-        })
-        .await;
-        table.push(&part).await;
+            WatchPart::new(&sealed.heads, &embeddings, &sealed.alerts.values(rows), history)
+        };
+        Ok::<_, StoreError>(blocking(part).await)
+    };
+    let mut parts =
+        stream::iter(Vec::from_iter(bundle.roster.shards().into_iter().map(part))).buffered(AT_ONCE);
+    // A run reads the served version afresh, beside the track that follows it.
+    let mut table = Spool::named(cache, bundle.publication.manifest.digest());
+    while let Some(part) = parts.try_next().await? {
+        table.push(&part.table).await;
+        builder = blocking(move || builder.and(part)).await;
     }
     Ok(builder.finish(table.finish().await?))
 }

@@ -7,7 +7,7 @@ use parquet::arrow::ArrowWriter;
 use rayon::prelude::*;
 use safetensors::Dtype;
 
-use crate::{DataError, ID_COLUMN, LABEL_COLUMN, SHARD_ROWS, Tensor};
+use crate::{DataError, ID_COLUMN, LABEL_COLUMN, SHARD_ROWS, Tensor, source::ROWS_PER_TASK};
 
 /// Each ID after a byte that gives its length.
 const IDS: Tensor = Tensor { name: "customer list's IDs", dtype: Dtype::U8 };
@@ -44,10 +44,18 @@ impl CustomerList {
             if rows % ROWS_PER_MARK == 0 {
                 marks.push(at);
             }
-            checked(ids.get(at + 1..at + 1 + usize::from(length)))?;
             (rows, at) = (rows + 1, at + 1 + usize::from(length));
         }
+        marks.par_iter().try_for_each(|&mark| {
+            let mut rest = &ids[mark..];
+            std::iter::from_fn(|| take(&mut rest)).take(ROWS_PER_MARK).try_for_each(|id| id.map(drop))
+        })?;
         Ok(Self { file, ids, marks: marks.into(), rows })
+    }
+
+    /// The customers in some rows' [bytes](Self::bytes_of), such as a shard has.
+    pub fn in_piece(mut ids: &[u8]) -> impl Iterator<Item = Result<CustomerId, DataError>> {
+        std::iter::from_fn(move || take(&mut ids)).map(|id| Ok(id?.parse().expect("it was checked")))
     }
 
     fn from_former(file: &Bytes) -> Result<Self, DataError> {
@@ -110,6 +118,29 @@ impl CustomerList {
         CustomerKey::of(self.text(row))
     }
 
+    /// Those of consecutive rows, which is quicker than asking for each.
+    pub fn keys(&self, rows: Range<usize>) -> impl Iterator<Item = CustomerKey> {
+        let mut rest = &self.ids[self.start(rows.start)..];
+        rows.map(move |_| {
+            CustomerKey::of_bytes(&rest.split_off(..=usize::from(rest[0])).expect("it was checked")[1..])
+        })
+    }
+
+    /// Every row with its key, for all threads to work on.
+    pub fn par_keys(&self) -> impl ParallelIterator<Item = (Row, CustomerKey)> {
+        (0..self.rows).into_par_iter().step_by(ROWS_PER_TASK).flat_map_iter(|first| {
+            (first as u32..).map(Row).zip(self.keys(first..self.rows.min(first + ROWS_PER_TASK)))
+        })
+    }
+
+    /// Has all threads fill in what follows from each row's key.
+    pub(crate) fn fill<T: Send>(&self, by_row: &mut [T], of: impl Fn(CustomerKey) -> T + Sync) {
+        by_row.par_chunks_mut(ROWS_PER_TASK).enumerate().for_each(|(task, places)| {
+            let keys = self.keys(task * ROWS_PER_TASK..task * ROWS_PER_TASK + places.len());
+            places.iter_mut().zip(keys).for_each(|(place, key)| *place = of(key));
+        });
+    }
+
     fn text(&self, row: Row) -> &str {
         let id = &self.ids[self.start(row.0 as usize)..];
         str::from_utf8(&id[1..=usize::from(id[0])]).expect("a list holds only IDs")
@@ -147,21 +178,37 @@ impl CustomerList {
         if customers.is_empty() {
             return self;
         }
-        let is_gone = |&row: &u32| customers.contains(&self.key(Row(row)));
-        let gone: Vec<_> = (0..self.len() as u32).into_par_iter().filter(is_gone).collect();
+        let gone: Vec<_> = self
+            .par_keys()
+            .filter_map(|(row, key)| customers.contains(&key).then_some(row.0 as usize))
+            .collect();
         if gone.is_empty() {
             return self;
         }
-        let mut rows = 0..;
-        by_row.retain(|_| rows.next().is_some_and(|row| gone.binary_search(&row).is_err()));
-        // For each who has gone, how many before them stay.
-        let gaps = Vec::from_iter(gone.iter().zip(0..).map(|(row, earlier)| row - earlier));
-        let text = |row| self.text(Row((row + gaps.partition_point(|&gap| gap as usize <= row)) as u32));
-        Self::of(self.len() - gone.len(), text)
+        let (mut rows, mut next) = (0.., gone.iter().copied().peekable());
+        by_row.retain(|_| rows.next().is_some_and(|row| next.next_if_eq(&row).is_none()));
+        self.amended(&gone, &[])
     }
 
-    /// A Parquet file with `customer_id` and `default`, for these rows.
-    pub fn to_labels_file(&self, rows: &[Row], labels: &[bool]) -> Bytes {
+    /// The list without some rows, which must rise, and with some more customers at its end.
+    #[must_use]
+    pub fn amended(&self, gone: &[usize], added: &[CustomerId]) -> Self {
+        let added = Self::of(added.len(), |at| added[at].as_str());
+        let firsts = [0].into_iter().chain(gone.iter().map(|row| row + 1));
+        let kept = firsts.zip(gone.iter().chain([&self.rows]));
+        let kept = kept.map(|(first, &end)| &self.ids[self.start(first)..self.start(end)]);
+        let parts = kept.chain([&added.ids[..]]).flat_map(|ids| ids.chunks(1 << 20));
+        let copy = |ids: &[u8], mut place: &mut [u8]| place.write_all(ids);
+        Self::of_parts(parts.map(|ids| (ids.len(), ids)).collect(), copy)
+            .expect("each part's room was measured")
+    }
+
+    /// Makes a Parquet file with `customer_id` and `default`, and hands it out piece by piece.
+    pub fn write_labels(
+        &self,
+        batches: impl Iterator<Item = (Vec<Row>, Vec<bool>)>,
+        mut emit: impl FnMut(&[u8]),
+    ) {
         let batch = |rows: &[Row], labels: &[bool]| {
             let ids: ArrayRef =
                 Arc::new(StringArray::from_iter_values(rows.iter().map(|&row| self.text(row))));
@@ -170,12 +217,13 @@ impl CustomerList {
         };
         let write = || {
             let mut writer = ArrowWriter::try_new(Vec::new(), batch(&[], &[])?.schema(), None)?;
-            for (rows, labels) in rows.chunks(SHARD_ROWS).zip(labels.chunks(SHARD_ROWS)) {
-                writer.write(&batch(rows, labels)?)?;
+            for (rows, labels) in batches {
+                writer.write(&batch(&rows, &labels)?)?;
+                emit(&std::mem::take(writer.inner_mut()));
             }
-            writer.into_inner()
+            writer.into_inner().map(|rest| emit(&rest))
         };
-        write().expect("there is a label for each row").into()
+        write().expect("there is a label for each row");
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = CustomerId> {
@@ -213,6 +261,12 @@ impl CustomerListBuilder {
     pub fn finish(self) -> CustomerList {
         CustomerList::of(self.ends.len(), |row| &self.text[place(&self.ends, row)])
     }
+}
+
+/// Takes the first ID, if there is any.
+fn take<'a>(ids: &mut &'a [u8]) -> Option<Result<&'a str, DataError>> {
+    let length = usize::from(*ids.split_off_first()?);
+    Some(checked(ids.split_off(..length)))
 }
 
 fn checked(id: Option<&[u8]>) -> Result<&str, DataError> {

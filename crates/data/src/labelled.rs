@@ -15,8 +15,19 @@ pub struct Labelled {
 
 impl Labelled {
     pub fn new(rows: &[Row], roster: &Roster) -> Result<Self, DataError> {
-        let elements: Vec<_> = rows.iter().map(|row| row.0.to_le_bytes()).collect();
-        Self::from_bytes(LABELLED.write(&[rows.len()], elements.as_flattened())?, roster)
+        Self::from_bytes(Self::file_of(rows.len(), rows.iter().copied())?, roster)
+    }
+
+    /// The file for so many rows.
+    pub fn file_of(count: usize, rows: impl Iterator<Item = Row>) -> Result<Bytes, DataError> {
+        let (mut file, start) = LABELLED.zeros(&[count])?;
+        file[start..]
+            .as_chunks_mut()
+            .0
+            .iter_mut()
+            .zip(rows)
+            .for_each(|(place, row)| *place = row.0.to_le_bytes());
+        Ok(file.into())
     }
 
     pub fn from_bytes(file: Bytes, roster: &Roster) -> Result<Self, DataError> {

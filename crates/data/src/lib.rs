@@ -21,6 +21,7 @@ pub mod reasons;
 mod record;
 mod roster;
 mod rows;
+mod scratch;
 mod source;
 mod spill;
 pub mod synth;
@@ -42,6 +43,7 @@ pub use profile::{Change, Fall, Profile};
 pub use record::Record;
 pub use roster::Roster;
 pub use rows::{LoneRow, Rows};
+pub use scratch::Scratch;
 pub use source::{
     Comparison, Description, Entry, Helpers, MAX_COLUMNS, Overlap, Question, S3Access, Source, Storage,
     Stretch, Survey, digest_of_both, history_in, members_in,

@@ -18,6 +18,7 @@ const QUANTILES: usize = 256;
 #[derive(Clone, Default)]
 pub struct LoanTerms {
     fields: usize,
+    file: Bytes,
     values: Bytes,
 }
 
@@ -29,7 +30,9 @@ impl LoanTerms {
         }
         source.require_fields(fields)?;
         let names: Vec<_> = fields.iter().map(String::as_str).collect();
-        let mut values = vec![f32::NAN.to_le_bytes(); roster.len() * fields.len()];
+        let (mut file, start) = LOAN_TERMS.zeros(&[roster.len(), fields.len()])?;
+        let values = file[start..].as_chunks_mut().0;
+        values.fill(f32::NAN.to_le_bytes());
         let mut notations = vec![Notation::default(); fields.len()];
         source.scan(&names, |batch| {
             let rows = batch.rows_in(roster);
@@ -53,7 +56,7 @@ impl LoanTerms {
             }
             Ok(())
         })?;
-        Ok(Self { fields: fields.len(), values: values.into_flattened().into() })
+        Self::from_bytes(&file.into())
     }
 
     /// The values of these rows, row by row.
@@ -64,8 +67,8 @@ impl LoanTerms {
     }
 
     /// The position of a field that none of these rows has a value for, if there is one.
-    pub fn unrecorded(&self, rows: &[Row]) -> Option<usize> {
-        (0..self.fields).find(|&field| rows.iter().all(|&row| self.pick(&[row])[field].is_nan()))
+    pub fn unrecorded(&self, rows: impl Iterator<Item = Row> + Clone) -> Option<usize> {
+        (0..self.fields).find(|&field| rows.clone().all(|row| self.pick(&[row])[field].is_nan()))
     }
 
     /// A profile of each field over the rows that have a label, since the heads are fitted to no others.
@@ -87,9 +90,8 @@ impl LoanTerms {
     }
 
     /// `None` if there are no fields.
-    pub fn to_bytes(&self) -> Result<Option<Bytes>, DataError> {
-        let rows = self.values.len().checked_div(self.row_bytes());
-        rows.map(|rows| LOAN_TERMS.write(&[rows, self.fields], &self.values)).transpose()
+    pub fn to_bytes(&self) -> Option<Bytes> {
+        (self.fields > 0).then(|| self.file.clone())
     }
 
     /// Of one row. The file ends with its rows.
@@ -98,7 +100,7 @@ impl LoanTerms {
     }
 
     pub fn from_bytes(file: &Bytes) -> Result<Self, DataError> {
-        LOAN_TERMS.read(file).map(|([_, fields], values)| Self { fields, values })
+        LOAN_TERMS.read(file).map(|([_, fields], values)| Self { fields, file: file.clone(), values })
     }
 }
 
@@ -154,7 +156,7 @@ mod tests {
     fn profile(rows: std::ops::Range<u32>, value: impl Fn(u32) -> f32) -> FieldProfile {
         let labels = vec![Some(false); rows.len()];
         let values = rows.flat_map(|row| value(row).to_le_bytes()).collect();
-        LoanTerms { fields: 1, values }.profiles(&labels).remove(0)
+        LoanTerms { fields: 1, values, ..<_>::default() }.profiles(&labels).remove(0)
     }
 
     #[test]

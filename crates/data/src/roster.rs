@@ -5,7 +5,7 @@ use charter::{CustomerId, CustomerKey, Digest, Fingerprint, RosterSalt, Row, Sec
 use rayon::prelude::*;
 use safetensors::Dtype;
 
-use crate::{CustomerList, DataError, tensor::Tensor};
+use crate::{CustomerList, DataError, Scratch, tensor::Tensor};
 
 /// A fingerprint for each row, at the end of the file.
 const ROSTER: Tensor = Tensor { name: "roster", dtype: Dtype::U8 };
@@ -57,8 +57,9 @@ impl Roster {
     pub fn tags(list: &CustomerList, bank_secret: &Secret) -> Bytes {
         // No list has this digest, so this salt is never published.
         let salt = RosterSalt::derive(bank_secret, Digest::default());
-        let tag = |row| list.key(Row(row as u32)).fingerprint(&salt).0.as_chunks::<2>().0[7];
-        (0..list.len()).into_par_iter().map(tag).collect::<Vec<_>>().into_flattened().into()
+        let mut tags = Scratch::zeros(2 * list.len());
+        list.fill(tags.as_chunks_mut().0, |key| key.fingerprint(&salt).0.as_chunks::<2>().0[7]);
+        tags.into()
     }
 
     /// A roster for a tool that reads the bank's file, but has no part in a run and so no secret.
@@ -78,7 +79,7 @@ impl Roster {
         fingerprints.par_iter_mut().enumerate().for_each(|(row, it)| *it = key(row).fingerprint(&salt));
         // Even two IDs that were made to share a prefix have only one chance in 2^64 of this.
         let repeats = |run: &[Fingerprint]| (1..run.len()).any(|at| run[..at].contains(&run[at]));
-        if fingerprints.chunk_by(|a, b| a.stable() == b.stable()).any(repeats) {
+        if fingerprints.par_chunk_by(|a, b| a.stable() == b.stable()).any(repeats) {
             return Err(ROSTER.damaged("its keys do not rise, or two of its customers have one fingerprint"));
         }
         Self::from_bytes(file.into())
@@ -130,6 +131,16 @@ impl Roster {
     /// The digest of the [`CustomerList`] that has each row's ID.
     pub fn list_digest(&self) -> Digest {
         self.list_digest
+    }
+
+    /// The same, from the part of a file that comes before its rows.
+    pub fn list_digest_in(header: &[u8]) -> Result<Digest, DataError> {
+        let before_salt = header.split_last_chunk::<{ size_of::<RosterSalt>() }>().map(|it| it.0);
+        before_salt
+            .and_then(<[u8]>::last_chunk)
+            .copied()
+            .map(Digest)
+            .ok_or_else(|| ROSTER.damaged("it is cut short"))
     }
 
     pub fn row(&self, customer: CustomerId) -> Option<Row> {

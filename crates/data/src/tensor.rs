@@ -6,7 +6,7 @@ use safetensors::{
     tensor::{Metadata, TensorInfo, TensorView},
 };
 
-use crate::DataError;
+use crate::{DataError, Scratch};
 
 /// The name and type of a tensor in a file.
 pub struct Tensor {
@@ -21,7 +21,7 @@ impl Tensor {
 
     /// The file that [`Self::write`] makes of bytes that are all zero, and where they begin in it. Filling it in
     /// spares a copy.
-    pub(crate) fn zeros(&self, shape: &[usize]) -> Result<(Vec<u8>, usize), DataError> {
+    pub fn zeros(&self, shape: &[usize]) -> Result<(Scratch, usize), DataError> {
         self.zeros_after(&[], shape)
     }
 
@@ -30,11 +30,11 @@ impl Tensor {
         &self,
         before: &[(&Self, &[u8])],
         shape: &[usize],
-    ) -> Result<(Vec<u8>, usize), DataError> {
-        let (len, mut end) = (shape.iter().product::<usize>(), 0);
+    ) -> Result<(Scratch, usize), DataError> {
+        let mut end = 0;
         let mut info = |tensor: &Self, shape: Vec<usize>| {
             let start = end;
-            end += shape.iter().product::<usize>();
+            end += shape.iter().product::<usize>() * tensor.dtype.bitsize() / 8;
             (tensor.name.into(), TensorInfo { dtype: tensor.dtype, shape, data_offsets: (start, end) })
         };
         let mut tensors =
@@ -44,8 +44,8 @@ impl Tensor {
         let mut header = serde_json::to_vec(&header).map_err(|error| self.damaged(error))?;
         header.resize(header.len().next_multiple_of(8), b' ');
         let mut head = [&(header.len() as u64).to_le_bytes()[..], &header].concat();
+        let mut file = Scratch::zeros(head.len() + end);
         before.iter().for_each(|(_, bytes)| head.extend_from_slice(bytes));
-        let mut file = vec![0; head.len() + len];
         file[..head.len()].copy_from_slice(&head);
         Ok((file, head.len()))
     }

@@ -1,7 +1,7 @@
 //! Which customer each request asks about.
 
 use charter::{CustomerId, Row};
-use data::CustomerList;
+use data::{CustomerList, Scratch};
 use rand::{RngExt, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -25,15 +25,17 @@ pub enum Keys {
 pub struct Picker {
     keys: Keys,
     customers: CustomerList,
-    /// Shuffled, so that customers who are popular together are not neighbours in an embedder's memory.
-    order: Vec<Row>,
+    /// The rows, shuffled, so that customers who are popular together are not neighbours in an embedder's memory.
+    order: Scratch,
     picked: usize,
 }
 
 impl Picker {
     pub fn new(keys: Keys, customers: CustomerList, rng: &mut ChaCha8Rng) -> Self {
-        let mut order: Vec<_> = (0..customers.len() as u32).map(Row).collect();
-        order.shuffle(rng);
+        let mut order = Scratch::zeros(customers.len() * size_of::<Row>());
+        let rows = order.as_chunks_mut().0;
+        rows.iter_mut().zip(0u32..).for_each(|(place, row)| *place = row.to_le_bytes());
+        rows.shuffle(rng);
         Self { keys, customers, order, picked: 0 }
     }
 
@@ -50,6 +52,6 @@ impl Picker {
             Keys::Unique => self.picked,
         };
         self.picked += 1;
-        self.customers.customer(self.order[position % count])
+        self.customers.customer(Row(u32::from_le_bytes(self.order.as_chunks().0[position % count])))
     }
 }

@@ -3,8 +3,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use charter::Digest;
 use futures::{StreamExt, TryStreamExt, stream};
+use rayon::prelude::*;
 
-use super::{AT_ONCE, Index, Shard, room::SMALL_BYTES};
+use super::{AT_ONCE, Index, Shard, mapped, room::SMALL_BYTES};
 use crate::{
     cache::Cache,
     store::{Store, StoreError},
@@ -31,9 +32,14 @@ impl Cut {
         }
         let mut rest = file.clone();
         let header = rest.split_to(file.len() - bytes(0..rows));
-        let shard = |rows: &Range<usize>| Shard::of(&rest.split_to(bytes(rows.clone())), rows.len());
-        let index = Index { header, shards: shards.iter().map(shard).collect() };
-        Self { digest: index.digest(), file, index: Some(index) }
+        let shards =
+            Vec::from_iter(shards.iter().map(|rows| (rest.split_to(bytes(rows.clone())), rows.len())));
+        let index = Index {
+            header,
+            shards: shards.par_iter().map(|(bytes, rows)| Shard::of(bytes, *rows)).collect(),
+        };
+        let digest = index.digest();
+        Self { digest, file: mapped::offer(digest, file), index: Some(index) }
     }
 
     /// The same, for rows of `width` bytes.
@@ -73,8 +79,11 @@ impl Cut {
         self.save_by(folder, |bytes| store.save(folder, bytes)).await
     }
 
-    /// Also keeps a copy on the node's disk.
+    /// Also keeps a copy on the node's disk, unless the file is so large that it is mapped from there.
     pub async fn cache(&self, cache: &Cache, folder: &str) -> Result<Digest, StoreError> {
+        if self.file.len() > SMALL_BYTES {
+            return self.save(cache.store(), folder).await;
+        }
         self.save_by(folder, |bytes| cache.save(folder, bytes)).await
     }
 

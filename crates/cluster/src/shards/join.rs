@@ -7,11 +7,12 @@ use std::{
 
 use bytes::{Buf, Bytes};
 use charter::Digest;
+use data::Scratch;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::{sync::Semaphore, time::timeout};
 
 use super::{
-    Index,
+    AT_ONCE, Index, Shard, mapped,
     room::{Room, SMALL_BYTES, Slot},
 };
 use crate::{
@@ -65,7 +66,8 @@ pub(super) async fn join_after(
     folder: &str,
     index: &Index,
 ) -> Result<Bytes, StoreError> {
-    let turns = cache.map(Cache::turns).unwrap_or_default();
+    static WITHOUT_A_CACHE: LazyLock<Arc<Turns>> = LazyLock::new(Arc::default);
+    let turns = cache.map_or_else(|| WITHOUT_A_CACHE.clone(), Cache::turns);
     let (store, cache) = (store.clone(), cache.cloned());
     let gives_way = cache.as_ref().is_some_and(Cache::is_resident) && index.bytes() > SMALL_BYTES;
     let joining = Joining { store, cache, turns, folder: folder.into(), index: index.clone(), header };
@@ -75,19 +77,19 @@ pub(super) async fn join_after(
 impl Joining {
     async fn run(self) -> Result<Bytes, StoreError> {
         let is_small = self.index.bytes() <= SMALL_BYTES;
-        let dir = self.cache.as_ref().map_or_else(|| Some(std::env::temp_dir()), Cache::spill_dir);
-        let mut filled = None;
+        let dir = self.cache.as_ref().map_or_else(|| Some(Scratch::folder()), Cache::spill_dir);
         if let Some(dir) = dir.filter(|_| !is_small) {
-            let room = timeout(DISK_TIMEOUT, blocking(move || Room::on_disk(&dir))).await;
+            if let Some(file) = self.already_mapped().await {
+                return Ok(file);
+            }
+            let bytes = self.index.bytes();
+            let room = timeout(DISK_TIMEOUT, blocking(move || Room::on_disk(&dir, bytes))).await;
             match self.fill(room.unwrap_or_else(|late| Err(late.into()))).await {
                 Err(error @ StoreError::Disk { .. }) => tracing::warn!("using memory instead: {error}"),
-                on_disk => filled = Some(on_disk?),
+                on_disk => return Ok(self.in_place_of_copies(on_disk?.0).await),
             }
         }
-        let (joined, uncached) = match filled {
-            Some(filled) => filled,
-            None => self.fill(Room::in_memory(self.header.len() + self.index.bytes())).await?,
-        };
+        let (joined, uncached) = self.fill(Room::in_memory(self.header.len() + self.index.bytes())).await?;
         let joined = Arc::new(joined);
         if is_small {
             let copies = Vec::from_iter(uncached.into_iter().map(|at| self.keep_copy(&joined, at).map(drop)));
@@ -96,7 +98,30 @@ impl Joining {
             // The disk may be slower than the store, and only a restart needs the copies.
             tokio::spawn(self.keep_copies(Arc::downgrade(&joined), uncached));
         }
-        Ok(Bytes::from_owner(Shared(joined)))
+        Ok(mapped::shared(joined))
+    }
+
+    /// A reader that has no cache wants to know what the store holds, so it gets none.
+    async fn already_mapped(&self) -> Option<Bytes> {
+        let file = self.cache.as_ref().and_then(|_| mapped::find(self.index.digest()))?;
+        if file.len() != self.header.len() + self.index.bytes() || !file.starts_with(&self.header) {
+            return None;
+        }
+        let is_intact = |(shard, bytes): (&Shard, _)| {
+            let (digest, bytes) = (shard.digest, file.slice(self.header.len()..).slice(bytes));
+            blocking(move || Digest::from(blake3::hash(&bytes)) == digest)
+        };
+        let checks = Vec::from_iter(self.index.shards.iter().zip(self.index.byte_ranges()).map(is_intact));
+        stream::iter(checks).buffer_unordered(AT_ONCE).all(std::future::ready).await.then_some(file)
+    }
+
+    /// Offers the file to the cache's other users, and deletes any copies of its shards, which would double its room.
+    async fn in_place_of_copies(&self, file: Bytes) -> Bytes {
+        let Some(cache) = &self.cache else { return file };
+        for shard in &self.index.shards {
+            cache.drop_copy(&format!("{}/{}", self.folder, shard.digest)).await;
+        }
+        mapped::offer(self.index.digest(), file)
     }
 
     /// Also returns the shards that the cache lacked.
@@ -167,7 +192,7 @@ impl Joining {
     }
 
     fn no_room(&self, error: &io::Error) -> StoreError {
-        let dir = self.cache.as_ref().map_or_else(std::env::temp_dir, |cache| cache.dir().into());
+        let dir = self.cache.as_ref().map_or_else(Scratch::folder, |cache| cache.dir().into());
         StoreError::Disk { dir, name: self.folder.clone(), reason: error.to_string() }
     }
 }
@@ -190,13 +215,5 @@ fn read_checked(mut source: impl Read, slot: &mut Slot, digest: Digest) -> Resul
 impl From<io::Error> for Unplaced {
     fn from(error: io::Error) -> Self {
         Self::NoRoom(error)
-    }
-}
-
-struct Shared(Arc<Bytes>);
-
-impl AsRef<[u8]> for Shared {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
     }
 }

@@ -7,6 +7,7 @@
 mod cut;
 mod index;
 mod join;
+mod mapped;
 mod room;
 mod spool;
 
@@ -66,7 +67,8 @@ pub trait Source: Sync {
     }
 
     /// The shards end to end, fetched in parallel. A large object is mapped from a file with no name, so it needs
-    /// no memory unless the disk fails. Bound [`Index::bytes`] first, if another organisation made the index.
+    /// no memory unless the disk fails. That file is its only copy on the disk, and all of a cache's users share it.
+    /// Bound [`Index::bytes`] first, if another organisation made the index.
     fn join(&self, folder: &str, index: &Index) -> impl Future<Output = Result<Bytes, StoreError>> + Send {
         join_after(self.origin(), Bytes::new(), folder, index)
     }
@@ -168,6 +170,10 @@ mod tests {
         store.put(&format!("f/{}", index.shards[2].digest), vec![3; 5].into()).await.unwrap();
         assert!(store.verify("f", digest).await.unwrap_err().is_lost());
         assert!(store.join("f", &index).await.unwrap_err().is_lost());
+        let again = cache.join("f", &index).await.unwrap();
+        assert_eq!(again.as_ptr(), mapped.unwrap().as_ptr());
+        drop(again);
         assert!(cache.join("f", &index).await.unwrap() == shards.concat());
+        assert!(!(0..3).any(|at| copy(at).exists()));
     }
 }

@@ -3,10 +3,11 @@
 use std::{fs::File, io, ops::Range, os::unix::fs::FileExt, path::Path, sync::Arc};
 
 use bytes::Bytes;
+use data::Scratch;
 use memmap2::{Mmap, MmapMut, MmapRaw};
 
 /// An object up to this size is not worth a file, and is freed at once.
-pub(super) const SMALL_BYTES: usize = 16 << 20;
+pub(super) const SMALL_BYTES: usize = Scratch::SMALL_BYTES;
 /// A piece is hashed while it is still in the processor's cache.
 const PIECE_BYTES: usize = 256 << 10;
 
@@ -31,7 +32,8 @@ impl Room {
         Ok(Self(Backing::Memory(Some(pages.into())).into()))
     }
 
-    pub fn on_disk(dir: &Path) -> io::Result<Self> {
+    pub fn on_disk(dir: &Path, bytes: usize) -> io::Result<Self> {
+        Scratch::require_room(dir, bytes)?;
         Ok(Self(Backing::File(tempfile::tempfile_in(dir)?).into()))
     }
 

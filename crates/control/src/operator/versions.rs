@@ -1,6 +1,10 @@
 //! What the bank's store holds of the versions that are kept.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    io,
+    pin::pin,
+};
 
 use anyhow::Context;
 use bundle::{
@@ -9,12 +13,13 @@ use bundle::{
     entries::{Base, Reader, Shelf, bank_keys},
 };
 use charter::{
-    Charter, Contents, CustomerId, CustomerKey, ExplainedRows, Life, MemberId, Publication, Revision,
+    Charter, Contents, CustomerId, CustomerKey, Digest, ExplainedRows, Life, MemberId, Publication, Revision,
     RosterChange, Row, Slopes, Version,
 };
-use cluster::shards::Source;
+use cluster::shards::{Source, Stored};
 use commit::overlay::Head;
-use data::{CustomerList, Roster};
+use data::{CustomerList, DataError, Roster};
+use futures::TryStreamExt;
 use model::{Heads, Layout};
 
 use super::Operator;
@@ -113,32 +118,57 @@ impl Operator {
 
     /// The IDs that the served version knows: its roster's by row, and then those that were added.
     pub async fn customers(&self) -> anyhow::Result<CustomerList> {
-        Ok(match self.listed().await? {
-            (sealed, None) => sealed,
-            (sealed, Some(known)) => known.iter(&sealed).map(|(_, customer)| customer).collect(),
-        })
-    }
-
-    /// The same one by one, with no list of them all in memory.
-    pub async fn with_customers<T>(
-        &self,
-        read: impl FnOnce(&mut dyn Iterator<Item = CustomerId>) -> T,
-    ) -> anyhow::Result<T> {
-        Ok(match self.listed().await? {
-            (sealed, None) => read(&mut sealed.iter()),
-            (sealed, Some(known)) => read(&mut known.iter(&sealed).map(|(_, customer)| customer)),
-        })
-    }
-
-    /// The served roster's IDs, and what has changed since, if any customer has been added or erased.
-    async fn listed(&self) -> anyhow::Result<(CustomerList, Option<Customers>)> {
         let served = self.kept(None).await?;
+        let changes = self.changed_customers(&served).await?;
         let sealed = self.customers_of(&served.manifest.contents).await?;
+        Ok(changes.map_or_else(|| sealed.clone(), |(gone, added)| sealed.amended(&gone, &added)))
+    }
+
+    /// Shows the first so many of the same, and fetches only the shards that have them.
+    pub async fn show_customers(
+        &self,
+        count: usize,
+        mut show: impl FnMut(CustomerId) -> io::Result<()>,
+    ) -> anyhow::Result<()> {
+        let served = self.kept(None).await?;
+        let (contents, (gone, added)) =
+            (&served.manifest.contents, self.changed_customers(&served).await?.unwrap_or_default());
+        let (folder, mut rows, mut left) = (bundle::folder(contents.run), 0.., count);
+        let mut show_some = |customers: &mut dyn Iterator<Item = Result<CustomerId, DataError>>| {
+            let stays = |_: &_| rows.next().is_some_and(|row| gone.binary_search(&row).is_err());
+            for customer in customers.filter(stays).take(left) {
+                show(customer?)?;
+                left -= 1;
+            }
+            anyhow::Ok(left)
+        };
+        match self.store.stored(&folder, self.list_digest(contents).await?).await? {
+            Stored::Whole(file) => _ = show_some(&mut CustomerList::from_bytes(file)?.iter().map(Ok))?,
+            Stored::Sharded(index) => {
+                let mut shards = pin!(self.store.shards(&folder, &index));
+                while let Some(shard) = shards.try_next().await?
+                    && show_some(&mut CustomerList::in_piece(&shard))? > 0
+                {}
+            }
+        }
+        show_some(&mut added.into_iter().map(Ok)).map(drop)
+    }
+
+    /// The roster's rows that have been erased, in order, and the added customers who have not, if there is any change.
+    async fn changed_customers(
+        &self,
+        served: &Publication,
+    ) -> anyhow::Result<Option<(Vec<usize>, Vec<CustomerId>)>> {
         let cursors = self.head().await?.summary.cursors.remove(&served.version).unwrap_or_default();
         if cursors.iter().all(|cursor| cursor.roster_changes == 0) {
-            return Ok((sealed, None));
+            return Ok(None);
         }
-        Ok((sealed, Some(self.replay(&served, |_, _| ()).await?)))
+        let Customers { roster, added, erased, .. } = self.replay(served, |_, _| ()).await?;
+        let mut gone =
+            Vec::from_iter(erased.iter().map(|row| row.0 as usize).filter(|&row| row < roster.len()));
+        gone.sort_unstable();
+        let added = (roster.len() as u32..).zip(added).filter(|(row, _)| !erased.contains(&Row(*row)));
+        Ok(Some((gone, added.map(|(_, customer)| customer).collect())))
     }
 
     /// Of a kept version, or of the served one. A customer who has been erased since is left out of either.
@@ -204,8 +234,15 @@ impl Operator {
     }
 
     pub(super) async fn customers_of(&self, contents: &Contents) -> anyhow::Result<CustomerList> {
-        let list = self.roster_of(contents).await?.list_digest();
+        let list = self.list_digest(contents).await?;
         Ok(CustomerList::from_bytes(self.store.cut(&bundle::folder(contents.run), list).await?.file)?)
+    }
+
+    async fn list_digest(&self, contents: &Contents) -> anyhow::Result<Digest> {
+        Ok(match self.store.stored(&bundle::folder(contents.run), contents.roster).await? {
+            Stored::Whole(file) => Roster::from_bytes(file)?.list_digest(),
+            Stored::Sharded(index) => Roster::list_digest_in(&index.header)?,
+        })
     }
 
     async fn roster_of(&self, contents: &Contents) -> anyhow::Result<Roster> {

@@ -9,7 +9,11 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 use charter::{
     CustomerId, CustomerKey, Digest, Manifest, MemberId, MemberSet, Publication, Revision, Row, RunId,
 };
-use cluster::{blocking, folders, shards::Source, store::unless_lost};
+use cluster::{
+    blocking, folders,
+    shards::{AT_ONCE, Source},
+    store::unless_lost,
+};
 use commit::{
     Clearance, Record,
     overlay::{Head, Origin},
@@ -17,12 +21,11 @@ use commit::{
 use data::Roster;
 use futures::{StreamExt, TryStreamExt, stream};
 use model::alerts::{History, Steps, Trace};
-use rayon::prelude::*;
 
 use super::{attempt::Attempt, labels::Pinned};
 use crate::{
     error::RunError,
-    kept_history::{KIND, KeptHistory},
+    kept_history::{KIND, KeptHistory, same_rows},
     overlay::{
         SealedLives, Track,
         peaks::{self, LifeTag, Peaks},
@@ -30,8 +33,6 @@ use crate::{
     },
 };
 
-/// How many shards are carried over at once.
-const PARALLEL_SHARDS: usize = 4;
 /// A warning lies in the ledger's record, which must stay small.
 const NAMED_CUSTOMERS: usize = 5;
 
@@ -99,21 +100,21 @@ impl Attempt<'_> {
         pinned: &Pinned,
         since: &Arc<Since>,
     ) -> Result<Option<Vec<(Digest, Vec<Row>)>>, RunError> {
-        let (cache, folder) = (&self.leader.hub.cache, carried(self.run));
+        let (store, folder) = (self.store(), carried(self.run));
         let shard = async |rows: Range<usize>| {
             let mut history = History::empty_shard(self.layout.members().len(), rows.clone());
-            if let Some(Earlier { kept, places, row_of }) = earlier {
-                let (row_of, later) = (row_of.clone(), rows.start as u32..rows.end as u32);
-                let find = move || later.into_par_iter().map(|row| row_of(Row(row))).collect();
+            if let Some(Earlier { kept, places, rows_of }) = earlier {
+                let (rows_of, later) = (rows_of.clone(), rows.clone());
+                let find = move || rows_of(later);
                 let Some(found) = kept.gather(rows, blocking(find).await).await? else { return Ok(None) };
                 history = found.reseated(places);
             }
             let since = since.clone();
             let (cleared, file) = blocking(move || (since.apply(&mut history), history.into_bytes())).await;
-            Ok::<_, RunError>(Some((cache.save(&folder, file.into()).await?, cleared)))
+            Ok::<_, RunError>(Some((store.save(&folder, file.into()).await?, cleared)))
         };
         let shards = stream::iter(Vec::from_iter(pinned.roster.shards().into_iter().map(shard)));
-        Ok(shards.buffered(PARALLEL_SHARDS).try_collect::<Vec<_>>().await?.into_iter().collect())
+        Ok(shards.buffered(AT_ONCE).try_collect::<Vec<_>>().await?.into_iter().collect())
     }
 
     /// The served version's updates, up to a revision that is pinned so that every term raises the same alerts.
@@ -213,7 +214,7 @@ impl Attempt<'_> {
         let places = self.charter().members.iter().map(|member| contents.place(&member.name)).collect();
         let has_the_same_lives = pinned.lives.is_empty() || contents.lives == Some(pinned.lives.digest());
         if contents.roster == pinned.inputs.roster && has_the_same_lives {
-            return Ok(Some(Earlier { kept, places, row_of: Arc::new(Some) }));
+            return Ok(Some(Earlier { kept, places, rows_of: Arc::new(same_rows) }));
         }
         let roster = self.leader.hub.overlay.cache.cut(&bundle::folder(contents.run), contents.roster).await;
         let Some(roster) = unless_lost(roster)? else { return Ok(None) };
@@ -221,13 +222,15 @@ impl Attempt<'_> {
             (blocking(|| Roster::from_bytes(roster.file)).await?, pinned.customers.clone());
         let lives = SealedLives::load(store, contents, self.charter()).await?;
         let is_present_life = self.is_present_life(pinned);
-        let row_of = move |row| {
-            let customer = customers.key(row);
-            earlier
-                .row_of_key(&customer)
-                .filter(|&it| is_present_life(customer, lives.of(earlier.fingerprint(it))))
+        let rows_of = move |rows| {
+            let row_of = |customer| {
+                earlier
+                    .row_of_key(&customer)
+                    .filter(|&it| is_present_life(customer, lives.of(earlier.fingerprint(it))))
+            };
+            customers.keys(rows).map(row_of).collect()
         };
-        Ok(Some(Earlier { kept, places, row_of: Arc::new(row_of) }))
+        Ok(Some(Earlier { kept, places, rows_of: Arc::new(rows_of) }))
     }
 }
 
@@ -236,8 +239,8 @@ struct Earlier {
     kept: KeptHistory,
     /// Each present member's place in it.
     places: Vec<Option<MemberId>>,
-    /// Given a row of this run's roster, the same customer's in the same life.
-    row_of: Arc<dyn Fn(Row) -> Option<Row> + Send + Sync>,
+    /// Given some rows of this run's roster, the same customers' in the same lives.
+    rows_of: Arc<dyn Fn(Range<usize>) -> Vec<Option<Row>> + Send + Sync>,
 }
 
 /// What has happened since the served version's history was made.

@@ -15,7 +15,7 @@
 //! book, which ε does not cover and no member can steer. From about 250,000 labelled customers the blurred verdict
 //! always comes first, unless labels are reversed after the draw has gone stale.
 
-use std::{ops::Range, pin::pin, sync::Arc};
+use std::{future::ready, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use charter::{CustomerKey, Digest, Epsilon, LabelPrivacy, Row, RunId, Secret, Sharding};
@@ -31,9 +31,7 @@ use control::{clock, ledger::keys};
 use data::{CustomerList, Tensor};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use model::{Agreement, randomised_response};
-use rayon::prelude::*;
 use safetensors::Dtype;
-use tokio::task::JoinSet;
 
 use crate::{error::RunError, hub::Hub, leader::Leader};
 
@@ -59,9 +57,30 @@ pub struct Known {
 }
 
 impl Known {
+    pub fn new(customers: CustomerList, labels: Vec<Option<bool>>) -> Self {
+        Self { count: labels.iter().flatten().count(), customers, labels }
+    }
+
+    /// The rows that have one.
+    pub fn rows(&self) -> impl Iterator<Item = Row> + Clone {
+        (0..).map(Row).zip(&self.labels).filter_map(|(row, label)| label.map(|_| row))
+    }
+
+    /// Where each shard's are among those.
+    pub fn positions(&self, shards: &[Range<usize>]) -> Vec<Range<usize>> {
+        let next = |end: &mut usize, rows: &Range<usize>| {
+            let start = *end;
+            *end += self.labels.get(rows.clone()).unwrap_or_default().iter().flatten().count();
+            Some(start..*end)
+        };
+        shards.iter().scan(0, next).collect()
+    }
+
     fn among(&self, rows: Range<usize>) -> Vec<(CustomerKey, bool)> {
-        let keyed = |row: usize| self.labels[row].map(|label| (self.customers.key(Row(row as u32)), label));
-        rows.into_par_iter().filter_map(keyed).collect()
+        let mut known = Vec::with_capacity(rows.len());
+        let all = self.customers.keys(rows.clone()).zip(&self.labels[rows]);
+        known.extend(all.filter_map(|(key, &label)| Some((key, label?))));
+        known
     }
 }
 
@@ -73,7 +92,7 @@ pub struct Stored {
     has_everyone: bool,
 }
 
-/// A draw's files, which are read from the store one at a time. It has one for each shard, unless it is small or older
+/// A draw's files, which are read from the store a few at a time. It has one for each shard, unless it is small or older
 /// than 5.0.0.
 struct Files {
     folder: String,
@@ -102,18 +121,23 @@ impl Files {
 
     /// How many customers have each true label, and then each noisy one.
     async fn compare(&self, store: &Store, known: &Arc<Known>) -> Result<[[u64; 2]; 2], RunError> {
-        let (mut counts, mut files) = ([[0; 2]; 2], pin!(self.read(store)));
-        for rows in known.customers.shards(self.sharding) {
-            let (stored, known) = (files.try_next().await?.unwrap_or_default(), known.clone());
-            let count = move || {
-                pairs(stored.as_chunks().0, &known.among(rows))
+        let count = |(file, rows): (Result<Bytes, RunError>, _)| {
+            let known = known.clone();
+            blocking(move || {
+                let mut counts = [[0; 2]; 2];
+                pairs(file?.as_chunks().0, &known.among(rows))
                     .for_each(|(truth, noisy)| counts[usize::from(truth)][usize::from(noisy)] += 1);
-                counts
-            };
-            counts = blocking(count).await;
-        }
-        Ok(counts)
+                Ok(counts)
+            })
+        };
+        let shards = self.read(store).zip(stream::iter(known.customers.shards(self.sharding)));
+        let counts = shards.map(count).buffered(shards::AT_ONCE).boxed();
+        counts.try_fold([[0; 2]; 2], |sum, more| ready(Ok(add(sum, more)))).await
     }
+}
+
+fn add(one: [[u64; 2]; 2], other: [[u64; 2]; 2]) -> [[u64; 2]; 2] {
+    [0, 1].map(|truth| [0, 1].map(|noisy| one[truth][noisy] + other[truth][noisy]))
 }
 
 /// Compares the last draw with today's labels, and halts a run that would learn the wrong thing. Returns that draw, and
@@ -287,7 +311,7 @@ struct Extended {
     as_drawn: [[u64; 2]; 2],
 }
 
-/// Merges newcomers into an `earlier` draw, a shard at a time. The result is stored only if it has a run to go `under`.
+/// Merges newcomers into an `earlier` draw, a few shards at a time. The result is stored only if it has a run to go `under`.
 async fn extend_all(
     store: &Store,
     earlier: Option<(&Files, [[u64; 2]; 2])>,
@@ -300,34 +324,32 @@ async fn extend_all(
     let sharding = if rows > shards::MAX_WHOLE_ROWS { Sharding::of(rows) } else { Sharding::with_count(1) };
     // A draw never shrinks, so each of its files becomes a whole number of shards.
     let shards_a_file = sharding.count() / files.map_or(1, |files| files.shards.len());
-    let mut files = pin!(stream::iter(files).flat_map(|files| files.read(store)));
-    let (mut file, mut index, mut saving) = (Bytes::new(), Index::default(), JoinSet::new());
-    let (mut labels, mut as_drawn) = (Vec::with_capacity(2 * known.count), as_drawn.unwrap_or_default());
-    for (shard, rows) in known.customers.shards(sharding).into_iter().enumerate() {
-        if shard % shards_a_file == 0 {
-            file = files.try_next().await?.unwrap_or_default();
-        }
-        let (file, known, coins) = (file.clone(), known.clone(), coins.clone());
+    let files = stream::iter(files.map(|files| files.read(store))).flatten();
+    let files = files.map_ok(|file| stream::repeat(file).take(shards_a_file).map(Ok)).try_flatten();
+    let files = files.chain(stream::repeat(Bytes::new()).map(Ok::<_, RunError>));
+    let merge = async |(file, (shard, rows)): (Result<Bytes, RunError>, (usize, Range<usize>))| {
+        let (file, known, coins) = (file?, known.clone(), coins.clone());
         let merge = move || {
-            let stored = file.as_chunks().0;
+            let (stored, mut counts) = (file.as_chunks().0, [[0; 2]; 2]);
             let stored = &stored[sharding.rows(stored, |it| customer_of(it).prefix()).swap_remove(shard)];
-            let (drawn, labels) = extend(stored, &known.among(rows), &coins, epsilon, &mut as_drawn);
+            let (drawn, labels) = extend(stored, &known.among(rows), &coins, epsilon, &mut counts);
             let file = DRAW.write(&[drawn.len(), 33], drawn.as_flattened());
-            file.map(|file| (Shard::of(&file, drawn.len()), file, labels, as_drawn))
+            file.map(|file| (Shard::of(&file, drawn.len()), file, labels, counts))
         };
-        let (shard, file, more, counted) = blocking(merge).await?;
+        let (shard, file, labels, counts) = blocking(merge).await?;
+        if let Some(run) = under {
+            store.save(&folder(run), file).await?;
+        }
+        Ok::<_, RunError>((shard, labels, counts))
+    };
+    let shards = stream::iter(known.customers.shards(sharding).into_iter().enumerate());
+    let mut merged = files.zip(shards).map(merge).buffered(shards::AT_ONCE).boxed();
+    let mut index = Index::default();
+    let (mut labels, mut as_drawn) = (Vec::with_capacity(2 * known.count), as_drawn.unwrap_or_default());
+    while let Some((shard, more, counts)) = merged.try_next().await? {
         index.shards.push(shard);
         labels.extend(more);
-        as_drawn = counted;
-        if let Some((store, run)) = under.map(|run| (store.clone(), run)) {
-            saving.spawn(async move { store.save(&folder(run), file).await });
-        }
-        let room = if index.shards.len() < sharding.count() { shards::AT_ONCE } else { 1 };
-        while saving.len() >= room
-            && let Some(saved) = saving.join_next().await
-        {
-            saved.expect("saving neither panics nor is cancelled")?;
-        }
+        as_drawn = add(as_drawn, counts);
     }
     let digest = match (&index.shards[..], under) {
         ([whole], _) => whole.digest,
@@ -347,12 +369,11 @@ fn extend(
 ) -> (Vec<[u8; 33]>, Vec<u8>) {
     let mut stored = stored.iter().copied().peekable();
     let (mut drawn, mut labels) = (Vec::with_capacity(known.len()), Vec::with_capacity(2 * known.len()));
-    let toss =
-        |&(customer, label): &(CustomerKey, bool)| randomised_response(coins, epsilon, customer, label);
-    for (&(customer, label), tossed) in known.iter().zip(known.par_iter().map(toss).collect::<Vec<_>>()) {
+    for &(customer, label) in known {
         // Those who have left keep their draw, in case they come back.
         drawn.extend(std::iter::from_fn(|| stored.next_if(|entry| customer_of(entry) < customer)));
         let entry = stored.next_if(|entry| customer_of(entry) == customer).unwrap_or_else(|| {
+            let tossed = randomised_response(coins, epsilon, customer, label);
             as_drawn[usize::from(label)][usize::from(tossed)] += 1;
             let mut entry = [tossed.into(); 33];
             entry[..32].copy_from_slice(&customer.0);

@@ -48,9 +48,7 @@ impl HoldOutHash {
 
     pub fn split(&self, share: f64, customers: &CustomerList, mut labels: Vec<Option<bool>>) -> Split {
         let limit = (share * u64::MAX as f64) as u64;
-        let hash = (0..customers.len() as u32)
-            .into_par_iter()
-            .map(|row| (self.of(customers.key(Row(row))), Row(row)));
+        let hash = customers.par_keys().map(|(row, key)| (self.of(key), row));
         let mut held: Vec<_> = hash.filter(|&(lot, _)| lot < limit).collect();
         let labelled =
             |held: &[(u64, Row)]| held.iter().filter(|(_, row)| labels[row.0 as usize].is_some()).count();
@@ -77,8 +75,8 @@ impl Sample {
     pub fn for_drift(bank_secret: &Secret, customers: &CustomerList) -> Self {
         let hash = HoldOutHash(bank_secret.derive("watched for drift"));
         let limit = (MAX_SAMPLE_ROWS as f64 / customers.len() as f64 * u64::MAX as f64) as u64;
-        let rows = (0..customers.len() as u32).into_par_iter().map(Row);
-        let rows: Vec<_> = rows.filter(|&row| hash.of(customers.key(row)) <= limit).collect();
+        let rows: Vec<_> =
+            customers.par_keys().filter_map(|(row, key)| (hash.of(key) <= limit).then_some(row)).collect();
         Self { labels: vec![None; rows.len()], rows }
     }
 

@@ -4,7 +4,7 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use charter::{Digest, Epsilon, Fingerprint, Lives, MemberSet, Row, RunId, Secret, Sharding};
+use charter::{Charter, Digest, Epsilon, Fingerprint, Lives, MemberSet, Row, RunId, Secret, Sharding};
 use cluster::{
     blocking,
     cache::Cache,
@@ -13,7 +13,7 @@ use cluster::{
     tables::watched,
 };
 use commit::{Draw, Inputs, Job, Record, Run};
-use data::{CustomerList, Labelled, LoanTerms, Roster, Tensor};
+use data::{CustomerList, DataError, Labelled, LoanTerms, Roster, SHARD_ROWS, Tensor};
 use futures::future::try_join_all;
 use model::Plan;
 use safetensors::Dtype;
@@ -22,7 +22,7 @@ use updates::tables::{self, MembersLog};
 
 use super::{
     draws::{self, Known},
-    held_out::{HoldOutHash, Sample},
+    held_out::{HoldOutHash, Sample, Split},
     label_checks,
 };
 use crate::{error::RunError, leader::Leader};
@@ -35,6 +35,18 @@ const LABELS: Tensor = Tensor { name: "labels", dtype: Dtype::U8 };
 pub struct Labels(Bytes);
 
 impl Labels {
+    /// `drawn` has both labels of each customer. Without it, the noisy ones are all 0.
+    fn file_of(known: &Known, drawn: Option<Vec<u8>>) -> Result<Bytes, DataError> {
+        let (mut file, start) = LABELS.zeros(&[known.count, 2])?;
+        if let Some(both) = drawn {
+            file[start..].copy_from_slice(&both);
+        } else {
+            let places = file[start..].iter_mut().step_by(2);
+            places.zip(known.labels.iter().flatten()).for_each(|(place, &label)| *place = label.into());
+        }
+        Ok(file.into())
+    }
+
     pub fn truth(&self, positions: &[u32]) -> Vec<bool> {
         positions.iter().map(|&at| self.0[2 * at as usize] == 1).collect()
     }
@@ -82,6 +94,8 @@ pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, RunError> {
         }
     }
     let (file, warnings) = read_file(leader, run).await?;
+    // While these are held, `load` need not fetch them.
+    let _mapped = Vec::from_iter(file.books().map(|book| book.files.clone()));
     let (mut inputs, draw, doubt) = read(leader, run, file).await?;
     // Other files may make up for lost inputs, if they give the same ones.
     inputs.sources = run.inputs.as_ref().map_or(inputs.sources, |pinned| pinned.sources);
@@ -109,12 +123,18 @@ pub async fn export(leader: &Arc<Leader>, run: &Run) -> Result<Digest, RunError>
         return Err(RunError::LabelsNotNoisy);
     }
     let pinned = pin(leader, run).await?;
+    let (runtime, mut spool) = (Handle::current(), Spool::new(&leader.hub.cache));
     let file = blocking(move || {
         let (Pinned { labelled, labels, .. }, (_, customers)) = (&pinned, pinned.training());
-        let positions = Vec::from_iter(0..labelled.count() as u32);
-        Cut::anywhere(customers.to_labels_file(&labelled.rows(&positions), &labels.noisy(&positions)))
+        let batch = |first| {
+            let positions = Vec::from_iter((first..labelled.count() as u32).take(SHARD_ROWS));
+            (labelled.rows(&positions), labels.noisy(&positions))
+        };
+        let batches = (0..labelled.count() as u32).step_by(SHARD_ROWS).map(batch);
+        customers.write_labels(batches, |piece| runtime.block_on(spool.push(piece)));
+        runtime.block_on(spool.finish()).map(Cut::anywhere)
     });
-    Ok(file.await.save(leader.hub.store(), &folders::exported_labels(run.id)).await?)
+    Ok(file.await?.save(leader.hub.store(), &folders::exported_labels(run.id)).await?)
 }
 
 async fn load(cache: &Cache, run: RunId, inputs: &Inputs) -> Result<Pinned, RunError> {
@@ -175,16 +195,11 @@ struct Book {
 }
 
 impl Book {
-    /// It blocks. Each file goes to the disk before the next is made, so that memory never holds two.
-    fn of(customers: CustomerList, bank_secret: &Secret, cache: &Cache) -> Result<Self, RunError> {
-        let spill = |file| Handle::current().block_on(Spool::spill(cache, file));
-        let file = spill(customers.to_bytes())?;
-        drop(customers);
-        let customers = CustomerList::from_bytes(file)?;
+    /// It blocks.
+    fn of(customers: CustomerList, bank_secret: &Secret) -> Result<Self, RunError> {
         let shards = customers.shards(Sharding::of(customers.len()));
         let list = Cut::new(customers.to_bytes(), &shards, |rows| customers.bytes_of(rows));
-        let roster = Roster::of_stored(&customers, list.digest, bank_secret)?.to_bytes();
-        let roster = Roster::from_bytes(spill(roster)?)?;
+        let roster = Roster::of_stored(&customers, list.digest, bank_secret)?;
         let files = [Cut::even(roster.to_bytes(), &shards, Fingerprint::BYTES), list];
         Ok(Self { roster, customers, files })
     }
@@ -207,6 +222,12 @@ struct BankFile {
     sources: Digest,
 }
 
+impl BankFile {
+    fn books(&self) -> impl Iterator<Item = &Book> {
+        self.current.iter().chain([&self.book])
+    }
+}
+
 /// Also returns the warnings that the file draws.
 async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>), RunError> {
     let (hub, record) = (&leader.hub, &*leader.record());
@@ -217,22 +238,22 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
     let log = MembersLog::once_refilled(hub.store(), &bank, hub.node.own_key(), &served)
         .await
         .map_err(RunError::Erasures)?;
-    let (runtime, cache) = (Handle::current(), hub.cache.clone());
+    let runtime = Handle::current();
     let read = move || {
         let history = watched::history_in(&data)?;
         let table = watched::find(&data, &bank)?;
         let digest = table.digest()?;
         let contains = runtime.block_on(tables::expect(&log, table.stated_position()?, digest));
         let erased = contains.and_then(|contains| Ok(log.erased(&contains)?)).map_err(RunError::Erasures)?;
-        let current = history.as_ref().map(|_| {
-            Book::of(table.customers()?.without(&erased.gone, &mut Vec::<()>::new()), &secret, &cache)
-        });
+        let current = history
+            .as_ref()
+            .map(|_| Book::of(table.customers()?.without(&erased.gone, &mut Vec::<()>::new()), &secret));
         let current = current.transpose()?;
         let history = history.map(|folder| watched::find(&folder, &bank)).transpose()?;
         let sources = data::digest_of_both((&table, digest), history.as_ref())?;
         let source = history.unwrap_or(table);
         let (customers, mut outcomes) = source.labels()?;
-        let book = Book::of(customers.without(&erased.gone, &mut outcomes), &secret, &cache)?;
+        let book = Book::of(customers.without(&erased.gone, &mut outcomes), &secret)?;
         let loan_terms = LoanTerms::read(&source, &fields, &book.roster)?;
         let profiles = fields.into_iter().zip(loan_terms.profiles(&outcomes)).collect();
         let copies = source.label_copies(true, &book.roster, &outcomes)?;
@@ -258,6 +279,20 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
     Ok((file, warnings))
 }
 
+/// Fails unless there is something to learn from these labels.
+fn require_lesson(charter: &Charter, known: &Known, loan_terms: &LoanTerms) -> Result<(), RunError> {
+    let bank = charter.label_holder.clone();
+    let Some(&outcome) = known.labels.iter().flatten().next() else {
+        return Err(RunError::NoLabels { bank });
+    };
+    if !known.labels.contains(&Some(!outcome)) {
+        return Err(RunError::OneOutcome { bank, outcome });
+    }
+    let unrecorded =
+        |field: usize| RunError::FieldUnrecorded { bank, field: charter.application[field].clone() };
+    loan_terms.unrecorded(known.rows()).map(unrecorded).map_or(Ok(()), Err)
+}
+
 /// Also returns the draw, if the run needs noisy labels, and any warning about the last one.
 async fn read(
     leader: &Arc<Leader>,
@@ -267,39 +302,30 @@ async fn read(
     let (hub, charter) = (&leader.hub, leader.hub.charter());
     let (hash, share, everyone) = (HoldOutHash::new(&hub.secret), charter.held_out, book.customers.clone());
     let split = blocking(move || hash.split(share, &everyone, outcomes)).await;
-    let (mut rows, mut labels, mut plan) = (Vec::new(), Vec::new(), None);
-    let (mut draw, mut doubt) = (None, None);
+    let Split { training, hidden, held_out, trained } = split;
+    // A refresh learns from nobody.
+    let (everyone, training) =
+        (book.customers.clone(), if run.job == Job::Refresh { Vec::new() } else { training });
+    let known = Arc::new(blocking(move || Known::new(everyone, training)).await);
+    let (mut plan, mut draw, mut doubt) = (None, None, None);
     let draw_labels = async {
         if run.job == Job::Refresh {
-            return Ok(());
+            return Ok(None);
         }
-        let training = split.training;
-        rows = (0..).map(Row).zip(&training).filter_map(|(row, label)| label.map(|_| row)).collect();
-        let Some(&outcome) = training.iter().flatten().next() else {
-            return Err(RunError::NoLabels { bank: charter.label_holder.clone() });
-        };
-        if !training.contains(&Some(!outcome)) {
-            return Err(RunError::OneOutcome { bank: charter.label_holder.clone(), outcome });
-        }
-        if let Some(field) = loan_terms.unrecorded(&rows) {
-            let (bank, field) = (charter.label_holder.clone(), charter.application[field].clone());
-            return Err(RunError::FieldUnrecorded { bank, field });
-        }
+        let (checked, terms, of_node) = (known.clone(), loan_terms.clone(), hub.node.charter.clone());
+        blocking(move || require_lesson(&of_node, &checked, &terms)).await?;
         if let Job::Train { epochs } = run.job {
-            plan = Some(Plan::new(charter, rows.len(), epochs));
+            plan = Some(Plan::new(charter, known.count, epochs));
         }
-        let known =
-            Arc::new(Known { customers: book.customers.clone(), labels: training, count: rows.len() });
         let (last, warning) = draws::review(leader, run, &known).await?;
         doubt = warning;
+        // A refit sends no gradient, so nobody needs a noisy label.
         if run.job == Job::Refit {
-            // A refit sends no gradient, so nobody needs a noisy label.
-            labels = known.labels.iter().flatten().flat_map(|&label| [label.into(), 0]).collect();
-        } else {
-            let (extended, both) = draws::add_noise(leader, run, last, known).await?;
-            (draw, labels) = (Some(extended), both);
+            return Ok(None);
         }
-        Ok(())
+        let (extended, both) = draws::add_noise(leader, run, last, known.clone()).await?;
+        draw = Some(extended);
+        Ok::<_, RunError>(Some(both))
     };
 
     // At full size each of these files is gigabytes, and so is the draw.
@@ -308,11 +334,15 @@ async fn read(
     let save_rosters = try_join_all(Vec::from_iter(files.map(|file| file.cache(&hub.cache, &folder))));
     // A draw is never abandoned halfway because a roster could not be stored.
     let (drawn, rosters) = tokio::join!(draw_labels, save_rosters);
-    drawn.and(rosters.map_err(RunError::from))?;
+    let (drawn, _) = (drawn?, rosters?);
 
     let (scored, shards) = (current.as_ref().unwrap_or(&book), book.roster.shards());
-    let position = |row| rows.partition_point(|it: &Row| (it.0 as usize) < row);
-    let positions = Vec::from_iter(shards.iter().map(|rows| position(rows.start)..position(rows.end)));
+    let (count, of_shards) = (known.count, shards.clone());
+    let (positions, (labelled, labels)) = blocking(move || {
+        let labelled = || Labelled::file_of(count, known.rows());
+        (known.positions(&of_shards), rayon::join(labelled, || Labels::file_of(&known, drawn)))
+    })
+    .await;
     let save = async |file, shards: &[Range<usize>], width| {
         let shards = shards.to_vec();
         blocking(move || Cut::even(file, &shards, width)).await.cache(&hub.cache, &folder).await
@@ -324,17 +354,17 @@ async fn read(
             false => Some(hub.cache.save(&folder, lives.to_bytes().into()).await?),
         },
         history: current.as_ref().map(|_| book.digest()),
-        labelled: save(Labelled::new(&rows, &book.roster)?.to_bytes(), &positions, size_of::<Row>()).await?,
-        labels: save(LABELS.write(&[rows.len(), 2], &labels)?, &positions, 2).await?,
-        held_out: hub.cache.save(&folder, split.held_out.to_bytes()?).await?,
-        trained: hub.cache.save(&folder, split.trained.to_bytes()?).await?,
-        loan_terms: match loan_terms.to_bytes()? {
+        labelled: save(labelled?, &positions, size_of::<Row>()).await?,
+        labels: save(labels?, &positions, 2).await?,
+        held_out: hub.cache.save(&folder, held_out.to_bytes()?).await?,
+        trained: hub.cache.save(&folder, trained.to_bytes()?).await?,
+        loan_terms: match loan_terms.to_bytes() {
             Some(file) => Some(save(file, &shards, loan_terms.row_bytes()).await?),
             None => None,
         },
         customers: scored.roster.len() as u64,
-        labelled_rows: (rows.len() + split.hidden) as u64,
-        held_out_rows: split.hidden as u64,
+        labelled_rows: (count + hidden) as u64,
+        held_out_rows: hidden as u64,
         steps: plan.as_ref().map_or(0, |plan| plan.steps),
         warning: plan.and_then(|plan| plan.warning(charter.privacy.label_epsilon)),
         sources: Some(sources),

@@ -5,6 +5,7 @@ use std::{io::Write, sync::Arc};
 use arrow_array::{Array, ArrayRef, BinaryArray, StringArray, builder::StringBuilder, cast::AsArray};
 use arrow_cast::cast;
 use arrow_schema::DataType;
+use bytes::{Buf, Bytes};
 use charter::{CustomerId, CustomerKey, InvalidId};
 use rayon::prelude::*;
 
@@ -12,7 +13,7 @@ use super::{
     Cells,
     id_form::{IdForm, has_lost_digits, is_name, says_total},
 };
-use crate::{CustomerList, Problem, Roster};
+use crate::{CustomerList, Problem, Roster, Scratch};
 
 /// Fewer rows than this are not worth another thread's while.
 pub(crate) const ROWS_PER_TASK: usize = 1_024;
@@ -114,34 +115,54 @@ fn as_text(column: &str, cells: &Cells) -> Result<BinaryArray, Problem> {
     }
 }
 
-/// IDs from one file, gathered so that they can be sorted and checked for duplicates.
+/// IDs from one file, gathered so that they can be sorted and checked for duplicates. All but the latest wait in [`Scratch`].
 #[derive(Default)]
 pub(crate) struct FileIds {
-    /// By the first byte of the key. Each is sorted by itself, and freed once it is in the list.
+    /// By the first byte of the key. Each is sorted by itself.
     buckets: Vec<Bucket>,
+    /// The position of the next row.
+    end: usize,
+}
+
+/// Some IDs, each after four bytes that say where it was read and one that gives its length.
+#[derive(Default)]
+struct Bucket {
+    earlier: Vec<Bytes>,
+    latest: Vec<u8>,
     rows: usize,
 }
 
-/// Some IDs in the order in which they were read.
-#[derive(Default)]
-struct Bucket {
-    /// Each after a byte that gives its length.
-    ids: Vec<u8>,
-    positions: Vec<u32>,
+/// For each row of a list, where it was read.
+pub(crate) struct Positions(Scratch);
+
+const POSITION_BYTES: usize = size_of::<u32>();
+
+impl Positions {
+    pub fn by_row(&self) -> &[u32] {
+        bytemuck::cast_slice(&self.0)
+    }
 }
 
 impl Bucket {
+    fn pieces(&self) -> impl Iterator<Item = &[u8]> {
+        self.earlier.iter().map(|piece| &piece[..]).chain([&self.latest[..]])
+    }
+
     /// Sorts by key. If an ID comes twice, it stops, and returns it with where it came again.
     fn sort_into(self, mut list: &mut [u8], positions: &mut [u32]) -> Result<(), (String, u32)> {
-        let mut rest = &self.ids[..];
-        let entry = |&position| {
-            let id = rest.split_off(..=usize::from(rest[0])).expect("each position has its ID");
-            (CustomerKey::of(str::from_utf8(&id[1..]).expect("an ID is text")), position, id)
-        };
-        let mut entries = Vec::from_iter(self.positions.iter().map(entry));
-        entries.sort_unstable_by_key(|(key, position, _)| (key.prefix(), *key, *position));
-        if let Some([_, (_, again, id)]) = entries.windows(2).find(|pair| pair[0].0 == pair[1].0) {
-            return Err((String::from_utf8_lossy(&id[1..]).into(), *again));
+        let (mut entries, key) = (Vec::with_capacity(self.rows), |id: &[u8]| CustomerKey::of_bytes(&id[1..]));
+        for mut rest in self.pieces() {
+            while let Ok(position) = rest.try_get_u32_le() {
+                let id = rest.split_off(..=usize::from(rest[0])).expect("each position has its ID");
+                entries.push((key(id).prefix(), position, id));
+            }
+        }
+        entries.sort_unstable_by_key(|entry| entry.0);
+        for alike in entries.chunk_by_mut(|a, b| a.0 == b.0).filter(|alike| alike.len() > 1) {
+            alike.sort_by_cached_key(|&(_, position, id)| (key(id), position));
+            if let Some([_, (_, again, id)]) = alike.windows(2).find(|pair| pair[0].2 == pair[1].2) {
+                return Err((String::from_utf8_lossy(&id[1..]).into(), *again));
+            }
         }
         for ((_, position, id), place) in entries.into_iter().zip(positions) {
             list.write_all(id).expect("its room was measured");
@@ -152,26 +173,64 @@ impl Bucket {
 }
 
 impl FileIds {
+    /// For the rows from this position on.
+    pub fn starting_at(position: usize) -> Self {
+        Self { buckets: Vec::new(), end: position }
+    }
+
     pub fn extend(&mut self, ids: &Ids) -> Result<(), Problem> {
-        if self.rows + ids.keys.len() > Roster::MAX_ROWS {
+        if self.end + ids.keys.len() > Roster::MAX_ROWS {
             return Err(Problem::TooMany { what: "rows", limit: Roster::MAX_ROWS });
         }
         self.buckets.resize_with(1 << u8::BITS, Bucket::default);
         for (at, key) in ids.keys.iter().enumerate() {
             let (bucket, id) = (&mut self.buckets[usize::from(key.0[0])], ids.text.value(at));
-            bucket.ids.push(id.len() as u8);
-            bucket.ids.extend_from_slice(id.as_bytes());
-            bucket.positions.push((self.rows + at) as u32);
+            bucket.latest.extend(((self.end + at) as u32).to_le_bytes());
+            bucket.latest.push(id.len() as u8);
+            bucket.latest.extend_from_slice(id.as_bytes());
+            bucket.rows += 1;
         }
-        self.rows += ids.keys.len();
+        self.end += ids.keys.len();
+        self.make_room();
         Ok(())
     }
 
+    /// Takes in the rows that come next.
+    pub fn append(&mut self, next: Self) {
+        self.buckets.resize_with(1 << u8::BITS, Bucket::default);
+        for (bucket, more) in self.buckets.iter_mut().zip(next.buckets) {
+            bucket.earlier.extend(more.earlier);
+            bucket.latest.extend(more.latest);
+            bucket.rows += more.rows;
+        }
+        self.end = next.end;
+        self.make_room();
+    }
+
+    fn make_room(&mut self) {
+        let bytes = self.buckets.iter().map(|it| it.latest.len()).sum();
+        if bytes <= 2 * Scratch::SMALL_BYTES {
+            return;
+        }
+        let mut run = Scratch::zeros(bytes);
+        let mut rest = &mut run[..];
+        let places = self.buckets.iter().filter_map(|it| Some((rest.split_off_mut(..it.latest.len())?, it)));
+        Vec::from_iter(places).into_par_iter().for_each(|(place, it)| place.copy_from_slice(&it.latest));
+        let mut run = Bytes::from(run);
+        for bucket in &mut self.buckets {
+            bucket.earlier.push(run.split_to(bucket.latest.len()));
+            bucket.latest.clear();
+        }
+    }
+
     /// For the IDs of every row of a file: the customers in a roster's order, and where each was read.
-    pub fn into_sorted(self, column: &str) -> Result<(CustomerList, Vec<u32>), Problem> {
-        let mut positions = vec![0; self.rows];
-        let mut rest = &mut positions[..];
-        let part = |it: Bucket| Some((it.ids.len(), (rest.split_off_mut(..it.positions.len())?, it)));
+    pub fn into_sorted(self, column: &str) -> Result<(CustomerList, Positions), Problem> {
+        let mut positions = Scratch::zeros(self.end * POSITION_BYTES);
+        let mut rest: &mut [u32] = bytemuck::cast_slice_mut(&mut positions);
+        let part = |it: Bucket| {
+            let bytes = it.pieces().map(<[u8]>::len).sum::<usize>() - it.rows * POSITION_BYTES;
+            Some((bytes, (rest.split_off_mut(..it.rows)?, it)))
+        };
         let parts = self.buckets.into_iter().filter_map(part).collect();
         let list =
             CustomerList::of_parts(parts, |(positions, bucket), list| bucket.sort_into(list, positions));
@@ -180,6 +239,6 @@ impl FileIds {
             row: u64::from(again) + 1,
             customer,
         };
-        Ok((list.map_err(duplicate)?, positions))
+        Ok((list.map_err(duplicate)?, Positions(positions)))
     }
 }

@@ -40,7 +40,7 @@ pub(crate) use self::{
     cells::{Cells, Misfit, Numbers},
     coded::{Coded, Stored},
     deletions::may_mark_deletions,
-    ids::{FileIds, Ids, ROWS_PER_TASK},
+    ids::{FileIds, Ids, Positions, ROWS_PER_TASK},
     names::find_columns,
     notation::{DecimalMark, NO_NUMBER, Notation, Value, unless_null},
     stretch::slab_rows,
@@ -337,23 +337,43 @@ impl Source {
     /// The label holder's customers in a roster's order, and their labels.
     pub fn labels(&self) -> Result<(CustomerList, Vec<Option<bool>>), DataError> {
         self.require_labels()?;
-        let (mut labels, mut deleted) = (Vec::new(), HashSet::new());
-        let (customers, positions) = self.scan_distinct(&[LABEL_COLUMN], |batch| {
-            deleted.extend(batch.deleted_customers());
-            batch.labels(0).map(|read| labels.extend(read))
-        })?;
-        let mut labels = positions.par_iter().map(|&position| labels[position as usize]).collect();
-        Ok((customers.without(&deleted, &mut labels), labels))
+        self.list(&[LABEL_COLUMN])
     }
 
     /// The file's customers in a roster's order. A deleted row is none.
     pub fn customers(&self) -> Result<CustomerList, DataError> {
-        let mut deleted = HashSet::new();
-        let (customers, _) = self.scan_distinct(&[], |batch| {
-            deleted.extend(batch.deleted_customers());
+        Ok(self.list(&[])?.0)
+    }
+
+    /// The customers, and their labels if `names` has that column. Each thread reads a stretch.
+    fn list(&self, names: &[&str]) -> Result<(CustomerList, Vec<Option<bool>>), DataError> {
+        let take = |labels: &mut Vec<_>, stored: Stored, first_row| {
+            let read = stored.cells().labels().map(|read| labels.extend(read));
+            read.map_err(|Misfit(at)| Problem::BadLabel { row: first_row + at as u64 })
+        };
+        let read = |stretch: &Stretch| {
+            let mut ids = FileIds::starting_at(stretch.first_row as usize - 1);
+            let (mut labels, mut deleted) = (vec![Vec::new(); names.len()], Vec::new());
+            self.scan_stretch(stretch, (names, &mut labels), take, |_, batches| {
+                deleted.extend(batches.iter().flat_map(Batch::deleted_customers));
+                batches.iter().try_for_each(|batch| ids.extend(&batch.ids)).map_err(|it| self.error(it))
+            })?;
+            Ok((ids, labels.pop().unwrap_or_default(), deleted))
+        };
+        let (mut ids, mut labels, mut deleted) = (FileIds::default(), Vec::new(), HashSet::new());
+        self.unless_changed(self.waves(names.len()).iter().try_for_each(|wave| {
+            for stretch in first_error::<_, DataError>(wave.par_iter().map(read))? {
+                ids.append(stretch.0);
+                labels.extend(stretch.1);
+                deleted.extend(stretch.2);
+            }
             Ok(())
-        })?;
-        Ok(customers.without(&deleted, &mut Vec::<()>::new()))
+        }))?;
+        let (customers, positions) = ids.into_sorted(self.description.id()).map_err(|it| self.error(it))?;
+        if !names.is_empty() {
+            labels = positions.by_row().par_iter().map(|&position| labels[position as usize]).collect();
+        }
+        Ok((customers.without(&deleted, &mut labels), labels))
     }
 
     /// Deleted rows count too.
@@ -389,7 +409,7 @@ impl Source {
         &self,
         names: &[&str],
         mut visit: impl FnMut(&Batch) -> Result<(), Problem> + Send,
-    ) -> Result<(CustomerList, Vec<u32>), DataError> {
+    ) -> Result<(CustomerList, Positions), DataError> {
         let mut ids = FileIds::default();
         self.scan(names, |batch| {
             visit(&batch).and_then(|()| ids.extend(&batch.ids)).map_err(|it| self.error(it))

@@ -88,7 +88,7 @@ impl Source {
         })?;
         let (customers, positions) = ids.into_sorted(self.description.id()).map_err(|it| self.error(it))?;
 
-        let chosen = positions.iter().take(SAMPLE_ROWS).zip(0..);
+        let chosen = positions.by_row().iter().take(SAMPLE_ROWS).zip(0..);
         let chosen: BTreeMap<_, _> =
             chosen.map(|(&at, row)| (u64::from(at), customers.key(Row(row)))).collect();
         let (chosen, keys): (Vec<_>, Vec<_>) = chosen.into_iter().unzip();

@@ -179,15 +179,16 @@ impl<'a> MemberFile<'a> {
 
 /// The labels that today's unlabelled customers will get, against which to measure their scores.
 pub(super) fn write_outcomes(world: &World, file: File) -> Result<()> {
-    let pending: Vec<_> = world.roster().into_par_iter().filter(|&index| !world.is_labelled(index)).collect();
-    let ids = UInt64Array::from_iter_values(pending.iter().map(|&index| world.customer_number(index)));
-    let labels = Int8Array::from_iter_values(pending.iter().map(|&index| world.defaults(index).into()));
-    let batch = RecordBatch::try_from_iter([
-        (ID_COLUMN, Arc::new(ids) as ArrayRef),
-        (LABEL_COLUMN, Arc::new(labels)),
-    ])?;
-    let mut writer = ArrowWriter::try_new(file, batch.schema(), Some(marked().build()))?;
-    writer.write(&batch)?;
+    let batch = |customers: Range<u64>| {
+        let pending: Vec<_> = customers.into_par_iter().filter(|&index| !world.is_labelled(index)).collect();
+        let ids = UInt64Array::from_iter_values(pending.iter().map(|&index| world.customer_number(index)));
+        let labels = Int8Array::from_iter_values(pending.iter().map(|&index| world.defaults(index).into()));
+        RecordBatch::try_from_iter([(ID_COLUMN, Arc::new(ids) as ArrayRef), (LABEL_COLUMN, Arc::new(labels))])
+    };
+    let mut writer = ArrowWriter::try_new(file, batch(0..0)?.schema(), Some(marked().build()))?;
+    for first in world.roster().step_by(GROUP_ROWS as usize) {
+        writer.write(&batch(first..world.roster().end.min(first + GROUP_ROWS))?)?;
+    }
     writer.close().map(drop)
 }
 

@@ -34,10 +34,16 @@ impl Records {
         Self::from_fn(rows.len(), |row| self.holds(rows.start + row))
     }
 
-    /// Takes in one shard's bitmap, which counts from the first of its `rows`.
+    /// Adds the records in one shard's bitmap, which counts from the first of its `rows`.
     pub fn place(&mut self, rows: Range<usize>, bitmap: &[u8]) {
-        let shard = Self(bitmap.into());
-        rows.enumerate().for_each(|(at, row)| self.set(row, shard.holds(at)));
+        for (row, &byte) in rows.clone().step_by(8).zip(&bitmap[..Self::bytes(rows.len())]) {
+            let within = u16::from(byte) & ((1 << (rows.end - row).min(8)) - 1);
+            let [low, high] = (within << (row % 8)).to_le_bytes();
+            self.0[row / 8] |= low;
+            if high != 0 {
+                self.0[row / 8 + 1] |= high;
+            }
+        }
     }
 
     pub fn into_bytes(self) -> Vec<u8> {

@@ -36,7 +36,7 @@ pub use self::{
     own_head::Steps,
     rules::{Rules, Survey, Tally, raise},
     spread::Boundary,
-    watch::{Inherited, Switch, Watch, WatchBuilder},
+    watch::{Inherited, Switch, Watch, WatchBuilder, WatchPart},
 };
 pub(crate) use self::{own_head::OwnHead, records::RecordRule};
 use crate::Layout;
@@ -206,6 +206,22 @@ impl<K: Ord + Copy + Send> Counts<K> {
         self.iter()
             .find(|&(_, count)| before.checked_sub(count).map(|left| before = left).is_none())
             .map(|it| it.0)
+    }
+}
+
+impl Counts<Steps> {
+    /// There are so few possible views that they need no sorting.
+    fn of_views(views: &[Steps]) -> Self {
+        let mut counts = vec![0; 1 << Steps::BITS];
+        views.iter().for_each(|&view| counts[usize::from(view as u16)] += 1);
+        Self(
+            counts
+                .into_iter()
+                .enumerate()
+                .filter(|it| it.1 > 0)
+                .map(|(view, count)| (view as Steps, count))
+                .collect(),
+        )
     }
 }
 

@@ -41,6 +41,13 @@ pub struct WatchBuilder {
     thresholds: Vec<Steps>,
 }
 
+/// What a [`WatchBuilder`] needs of one shard. Any number can be made at once.
+pub struct WatchPart {
+    pub table: Vec<u8>,
+    history: History,
+    views: Vec<Counts<Steps>>,
+}
+
 const MARKS_BYTES: usize = 2 * size_of::<Steps>();
 
 /// What one member makes of one row.
@@ -89,6 +96,42 @@ struct Past {
     safest: Safest,
 }
 
+impl WatchPart {
+    /// Takes a shard's embeddings, by member, and its `sealed` alerts.
+    pub fn new(heads: &Heads, embeddings: &[Vec<u8>], sealed: &[u8], history: Option<History>) -> Self {
+        let views = |(id, it): (_, &Vec<u8>)| heads.own_head(id).views(heads.layout(), id, it);
+        Self::of_views(
+            heads,
+            heads.layout().members().iter().zip(embeddings).map(views).collect(),
+            sealed,
+            history,
+        )
+    }
+
+    /// With no history, leaps are measured from the seals, and records are read from the alerts.
+    fn of_views(heads: &Heads, views: Vec<Vec<Steps>>, sealed: &[u8], history: Option<History>) -> Self {
+        let (layout, rows) = (heads.layout(), views[0].len());
+        let width = layout.alert_bytes();
+        let alerts = |row: usize| &sealed[row * width..][..width];
+        let history = history.unwrap_or_else(|| {
+            let mut history = History::empty(views.len(), rows);
+            for (id, (past, views)) in layout.members().iter().zip(history.members.iter_mut().zip(&views)) {
+                let is_held = |row| layout.record_rule().is_held(Alerts::from_bytes(alerts(row)), id);
+                (past.peaks, past.records) = (views.clone(), Records::from_fn(rows, is_held));
+            }
+            history
+        });
+        let mut table = Vec::with_capacity(rows * (views.len() * MARKS_BYTES + width));
+        for row in 0..rows {
+            for (views, past) in views.iter().zip(&history.members) {
+                table.extend([views[row], past.peaks[row]].map(Steps::to_le_bytes).as_flattened());
+            }
+            table.extend(alerts(row));
+        }
+        Self { table, history, views: views.iter().map(|it| Counts::of_views(it)).collect() }
+    }
+}
+
 impl WatchBuilder {
     /// For a roster of so many `rows`, given each member's boundary.
     pub fn new(heads: Heads, rows: usize, boundaries: Vec<Boundary>) -> Self {
@@ -113,52 +156,29 @@ impl WatchBuilder {
         Self { watch, views: vec![Counts::default(); count], thresholds: vec![0; count] }
     }
 
-    /// Takes the next shard's embeddings, by member, and its `sealed` alerts. Returns its part of the table.
-    pub fn add(&mut self, embeddings: &[Vec<u8>], sealed: &[u8], history: Option<History>) -> Vec<u8> {
-        let heads = &self.watch.heads;
-        let views = |(id, it): (_, &Vec<u8>)| heads.own_head(id).views(heads.layout(), id, it);
-        self.add_views(heads.layout().members().iter().zip(embeddings).map(views).collect(), sealed, history)
-    }
-
-    /// With no history, leaps are measured from the seals, and records are read from the alerts.
-    fn add_views(&mut self, views: Vec<Vec<Steps>>, sealed: &[u8], history: Option<History>) -> Vec<u8> {
-        let (layout, first, rows) = (self.watch.heads.layout(), self.watch.rows, views[0].len());
-        let alerts = |row: usize| &sealed[row * layout.alert_bytes()..][..layout.alert_bytes()];
-        let history = history.unwrap_or_else(|| {
-            let mut history = History::empty(views.len(), rows);
-            for (id, (past, views)) in layout.members().iter().zip(history.members.iter_mut().zip(&views)) {
-                let is_held = |row| layout.record_rule().is_held(Alerts::from_bytes(alerts(row)), id);
-                (past.peaks, past.records) = (views.clone(), Records::from_fn(rows, is_held));
-            }
-            history
-        });
-        let mut table = Vec::with_capacity(rows * self.watch.row_bytes());
-        for row in 0..rows {
-            for (views, past) in views.iter().zip(&history.members) {
-                table.extend([views[row], past.peaks[row]].map(Steps::to_le_bytes).as_flattened());
-            }
-            table.extend(alerts(row));
-        }
+    /// Takes the next shard.
+    #[must_use]
+    pub fn and(mut self, part: WatchPart) -> Self {
+        let (first, rows) = (self.watch.rows, part.history.rows().len());
         let on_roster = |row: Row| Row(first as u32 + row.0);
-        for (at, (history, views)) in history.members.into_iter().zip(views).enumerate() {
+        for (at, (history, views)) in part.history.members.into_iter().zip(part.views).enumerate() {
             let (MemberHistory { threshold, records, withdrawn, ever_updated, ages, just_ended, .. }, past) =
                 (history, &mut self.watch.pasts[at]);
-            for row in 0..rows {
-                past.records.set(first + row, records.holds(row));
-                past.ever_updated.set(first + row, ever_updated.holds(row));
-                past.held.set(first + row, records.holds(row) || withdrawn.holds(row));
-            }
+            past.records.place(first..first + rows, &records.0);
+            past.ever_updated.place(first..first + rows, &ever_updated.0);
+            past.held.place(first..first + rows, &records.0);
+            past.held.place(first..first + rows, &withdrawn.0);
             let ended = ages.into_iter().filter(|(_, age)| age.has_ended());
             past.ended.extend(ended.map(|(row, age)| (on_roster(row), age)));
             past.just_ended.extend(just_ended.into_iter().map(on_roster));
             self.thresholds[at] = self.thresholds[at].max(threshold);
-            self.views[at].add(Counts::of(views));
+            self.views[at].add(views);
         }
         self.watch.rows += rows;
-        table
+        self
     }
 
-    /// `table` has what each call to [`Self::add`] returned, end to end.
+    /// `table` has each part's, end to end.
     pub fn finish(self, table: Bytes) -> Watch {
         let (mut watch, count) = (Watch { table, ..self.watch }, self.views.len());
         for (id, past) in watch.heads.layout().members().iter().zip(&mut watch.pasts) {
@@ -175,9 +195,9 @@ impl Watch {
     /// For a whole roster at once. `members` are the examined seals, and `sealed` is the version's alerts.
     pub fn new(heads: Heads, members: Vec<Examined>, sealed: Vec<u8>, history: Option<History>) -> Self {
         let (views, boundaries): (Vec<_>, _) = members.into_iter().map(|it| (it.views, it.boundary)).unzip();
-        let mut builder = WatchBuilder::new(heads, views[0].len(), boundaries);
-        let table = builder.add_views(views, &sealed, history);
-        builder.finish(table.into())
+        let (rows, mut part) = (views[0].len(), WatchPart::of_views(&heads, views, &sealed, history));
+        let table = std::mem::take(&mut part.table);
+        WatchBuilder::new(heads, rows, boundaries).and(part).finish(table.into())
     }
 
     /// The version's roster, and the customers who have been added since.

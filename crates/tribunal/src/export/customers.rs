@@ -1,6 +1,6 @@
 //! `tribunal export customers`.
 
-use std::io::Write;
+use std::io::{BufWriter, Write};
 
 use clap::Args;
 
@@ -17,7 +17,8 @@ pub struct Customers {
 
 impl Customers {
     pub async fn run(self) -> anyhow::Result<()> {
-        let print = |customer| writeln!(std::io::stdout(), "{customer}");
-        Ok(self.cluster.operator()?.with_customers(|all| all.take(self.count).try_for_each(print)).await??)
+        let mut out = BufWriter::new(std::io::stdout());
+        self.cluster.operator()?.show_customers(self.count, |customer| writeln!(out, "{customer}")).await?;
+        Ok(out.flush()?)
     }
 }

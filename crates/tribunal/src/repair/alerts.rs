@@ -49,7 +49,10 @@ impl ClearAlerts {
             let mut unknown = Vec::from_iter(customers.iter().filter(|&&it| roster.row(it).is_none()));
             if !unknown.is_empty() {
                 operator
-                    .with_customers(|all| all.for_each(|known| unknown.retain(|&&it| it != known)))
+                    .show_customers(usize::MAX, |known| {
+                        unknown.retain(|&&it| it != known);
+                        Ok(())
+                    })
                     .await?;
             }
             if let Some(customer) = unknown.first() {

@@ -77,6 +77,7 @@ async fn serve(config: NodeConfig) -> anyhow::Result<()> {
     super::logs::start(&node);
     let data_dir = &config.data_dir;
     std::fs::create_dir_all(data_dir).with_context(|| format!("cannot make {}", data_dir.display()))?;
+    data::Scratch::keep_in(data_dir.clone());
     let listener = net::listen(config.listen)?;
     tokio::spawn(cluster::vital(node.clone().serve_metrics(net::listen(config.metrics)?)));
     tokio::spawn(cluster::vital(node.clone().renew_certificates(config.clone())));

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use charter::{Contents, Digest, Manifest, MemberId, Publication, Row, Secret};
 use cluster::{
     blocking,
-    shards::{Index, Spool},
+    shards::{AT_ONCE, Index, Spool},
     store::StoreError,
     wire,
     work::{Blob, Task},
@@ -220,7 +220,7 @@ impl Attempt<'_> {
     /// The outputs in order. Each may take megabytes, so only a few wait for an earlier one.
     fn spread<T: Task>(&self, tasks: Vec<T>) -> impl Stream<Item = Result<T::Output, T::Error>> + use<T> {
         let crew = self.leader.hub.crew.clone();
-        let ahead = 4 * (crew.workers().len() + 1);
+        let ahead = AT_ONCE * (crew.workers().len() + 2);
         stream::iter(tasks).map(move |task| crew.run(task)).buffered(ahead)
     }
 

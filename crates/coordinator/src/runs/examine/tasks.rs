@@ -6,7 +6,7 @@ use bundle::{BundleError, SealedShard, Sealer};
 use charter::{Charter, Digest, MemberId, RunId};
 use cluster::{
     blocking,
-    shards::{Shard, Source},
+    shards::{AT_ONCE, Shard, Source},
     work::{Blob, Kinds, Task, Workshop},
 };
 use futures::future::try_join_all;
@@ -20,6 +20,11 @@ use crate::{error::RunError, kept_history, runs::alert_history};
 
 pub fn tasks(kinds: Kinds) -> Kinds {
     kinds.with::<Bundling>().with::<Surveying>().with::<Raising>()
+}
+
+/// Much of each task takes one thread, or waits for the store.
+fn shards_at_once(threads: usize) -> usize {
+    (threads + 1).min(AT_ONCE)
 }
 
 /// Seals each member's embeddings of one shard, and stores them in the bundle.
@@ -36,6 +41,10 @@ impl Task for Bundling {
     type Output = Vec<SealedShard>;
     type Error = RunError;
 
+    fn at_once(&self, threads: usize) -> usize {
+        shards_at_once(threads)
+    }
+
     async fn run(self, shop: Arc<Workshop>) -> Result<Self::Output, RunError> {
         let (first, Blob(customers)) = (self.first, self.customers);
         let seal = move || {
@@ -45,7 +54,7 @@ impl Task for Bundling {
             self.members.iter().map(seal).unzip()
         };
         let ((files, sealed), folder): ((Vec<_>, _), _) = (blocking(seal).await, bundle::folder(self.run));
-        try_join_all(files.into_iter().map(|file| shop.cache.save(&folder, file))).await?;
+        try_join_all(files.into_iter().map(|file| shop.cache.store().save(&folder, file))).await?;
         Ok(sealed)
     }
 }
@@ -81,8 +90,10 @@ impl Evidence {
             Ok::<_, RunError>(Heads::from_bytes(&Layout::of(&charter), &heads)?)
         };
         let heads = shop.keep(self.charter.then(self.heads), load_heads).await?;
-        let files = try_join_all(self.embeddings.iter().map(|&digest| shop.cache.part(&folder, digest)));
-        let (files, history) = tokio::try_join!(files, shop.cache.part(&carried, self.history))?;
+        // Copies of the shards would take as much of the disk again as the members' replies.
+        let store = shop.cache.store();
+        let files = try_join_all(self.embeddings.iter().map(|&digest| store.load(&folder, digest)));
+        let (files, history) = tokio::try_join!(files, store.load(&carried, self.history))?;
         blocking(move || {
             let (layout, rows) = (heads.layout(), self.rows.len());
             let examine = |((member, file), (Blob(records), boundary)): ((MemberId, _), (Blob, _))| {
@@ -109,6 +120,10 @@ impl Task for Surveying {
     const KIND: &str = "survey";
     type Output = Survey;
     type Error = RunError;
+
+    fn at_once(&self, threads: usize) -> usize {
+        shards_at_once(threads)
+    }
 
     async fn run(self, shop: Arc<Workshop>) -> Result<Survey, RunError> {
         let Self(evidence, rules) = self;
@@ -137,6 +152,10 @@ impl Task for Raising {
     const KIND: &str = "raise";
     type Output = Raised;
     type Error = RunError;
+
+    fn at_once(&self, threads: usize) -> usize {
+        shards_at_once(threads)
+    }
 
     async fn run(self, shop: Arc<Workshop>) -> Result<Raised, RunError> {
         let Self { evidence, rules, sealer, customers: Blob(customers) } = self;
