@@ -141,11 +141,35 @@ impl Sealer {
         let loose = |part| leaves(part).as_chunks().0.iter().copied().map(Digest).collect();
         let head = rows.min(first.next_multiple_of(PAGE_ROWS) - first);
         let tail = rows - (rows - head) % PAGE_ROWS;
-        let starts = (head..tail).into_par_iter().step_by(PAGE_ROWS);
-        let pages = starts.map(|start| Digest::of(&leaves(start..start + PAGE_ROWS))).collect();
+        let pages = self.pages(first + head, &customers[head..tail], &values[head * width..tail * width]);
         let file = pack(values);
         let shard = Shard::of(&file, rows);
         (file, SealedShard { shard, head: loose(0..head), pages, tail: loose(tail..rows) })
+    }
+
+    /// The digests of some pages, from the one that begins at row `first`. Only the roster's last may be short.
+    pub fn pages(&self, first: usize, customers: &[Fingerprint], values: &[u8]) -> Vec<Digest> {
+        assert_eq!(values.len(), customers.len() * self.width);
+        let pages = customers.par_chunks(PAGE_ROWS).zip(values.par_chunks(PAGE_ROWS * self.width));
+        let digest = |(at, (customers, values))| {
+            Digest::of(&self.leaves.of(
+                first + at * PAGE_ROWS,
+                customers,
+                &self.salt_key,
+                (values, self.width),
+            ))
+        };
+        pages.enumerate().map(digest).collect()
+    }
+
+    /// The seal that [`Self::finish`] gives, for a member, which keeps no files. It takes all of the roster's shards,
+    /// values and [pages](Self::pages).
+    pub fn whole(&self, shards: &[Range<usize>], values: &[u8], pages: &[Digest]) -> Seal {
+        let shard = |rows: &Range<usize>| {
+            Shard::of(&pack(&values[rows.start * self.width..rows.end * self.width]), rows.len())
+        };
+        let cap = Vec::from_iter(pages.iter().flat_map(|page| page.0));
+        self.close(shards.par_iter().map(shard).collect(), &cap).1
     }
 
     /// Takes all the roster's shards, in order. The bank saves the index after their files.
@@ -163,9 +187,13 @@ impl Sealer {
         if !page.is_empty() {
             cap.extend(Digest::of(&page).0);
         }
-        let header = [&(self.width as u32).to_le_bytes()[..], self.salt_key.expose(), &cap].concat().into();
+        self.close(shards, &cap)
+    }
+
+    fn close(&self, shards: Vec<Shard>, cap: &[u8]) -> (Index, Seal) {
+        let header = [&(self.width as u32).to_le_bytes()[..], self.salt_key.expose(), cap].concat().into();
         let index = Index { header, shards };
-        let seal = Seal { embeddings: index.digest(), root: Digest::of(&cap) };
+        let seal = Seal { embeddings: index.digest(), root: Digest::of(cap) };
         (index, seal)
     }
 }
@@ -257,8 +285,7 @@ impl Leaves {
     }
 
     fn leaf(&self, customer: Fingerprint, salt: &Salt, value: &[u8]) -> [u8; HASH_BYTES] {
-        let mut hasher = blake3::Hasher::new_keyed(&self.key);
-        hasher.update(&customer.0).update(salt).update(value).finalize().into()
+        blake3::keyed_hash(&self.key, &[&customer.0, salt, value].concat()).into()
     }
 
     /// End to end, for some rows of one page, from `first` on.
@@ -271,7 +298,15 @@ impl Leaves {
     ) -> Vec<u8> {
         let salts = salts(salt_key, first, values.len() / width);
         let rows = customers.iter().zip(values.chunks(width)).zip(salts);
-        let leaves = rows.map(|((&customer, value), salt)| self.leaf(customer, &salt, value));
+        // Each is a [`Self::leaf`]. Bytes that have only just been written in parts are slow to load whole.
+        let (length, mut joined) = (Fingerprint::BYTES + size_of::<Salt>() + width, Vec::new());
+        joined.reserve(customers.len() * length);
+        for ((customer, value), salt) in rows {
+            joined.extend_from_slice(&customer.0);
+            joined.extend_from_slice(&salt);
+            joined.extend_from_slice(value);
+        }
+        let leaves = joined.chunks(length).map(|row| *blake3::keyed_hash(&self.key, row).as_bytes());
         leaves.collect::<Vec<_>>().into_flattened()
     }
 }

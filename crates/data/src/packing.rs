@@ -12,6 +12,11 @@ use crate::{DataError, MISSING, Preprocessing, table::SHARD, tensor::Tensor};
 /// A row of whole bytes for each of the shard's, with the first column in the lowest bits.
 const PACKED: Tensor = Tensor { name: "packed shard", dtype: Dtype::U8 };
 
+/// So many codes lie within any eight bytes, wherever in the first they begin.
+const WORD_COLUMNS: usize = 7;
+/// Each word's columns go through so many rows, so that their tables stay in the nearest cache.
+const TILE_ROWS: usize = 256;
+
 /// The default is for rows with no cells.
 #[derive(Default)]
 pub struct Packing {
@@ -23,6 +28,7 @@ pub struct Packing {
 struct Codes {
     bits: u32,
     of_cell: [u8; 256],
+    /// By any byte whose lowest bits are the code.
     cells: [u8; 256],
 }
 
@@ -34,7 +40,7 @@ impl Packing {
             for (code, cell) in (0..=u8::MAX).zip(possible) {
                 (codes.of_cell[usize::from(cell)], codes.cells[usize::from(code)]) = (code, cell);
             }
-            codes
+            Codes { cells: std::array::from_fn(|byte| codes.cells[byte & ((1 << bits) - 1)]), ..codes }
         };
         let columns: Vec<_> = preprocessing.possible_cells().map(number).collect();
         Self { row_bytes: columns.iter().map(|it| it.bits as usize).sum::<usize>().div_ceil(8), columns }
@@ -81,11 +87,43 @@ impl Packing {
         if row_bytes != self.row_bytes || rows > crate::SHARD_ROWS {
             return Err(PACKED.damaged(format!("it has {rows} rows of {row_bytes} bytes")));
         }
-        let mut cells = Vec::with_capacity(rows * self.columns.len());
-        for row in 0..rows {
-            cells.extend(self.unpack_row(&packed[row * row_bytes..][..row_bytes]));
+        let width = self.columns.len();
+        let (mut file, start) = SHARD.zeros(&[rows, width])?;
+        let mut padded = Vec::new();
+        for (tile, cells) in file[start..].chunks_mut(TILE_ROWS * width.max(1)).enumerate() {
+            packed[tile * TILE_ROWS * row_bytes..][..cells.len() / width * row_bytes].clone_into(&mut padded);
+            padded.extend([0; size_of::<u64>()]);
+            self.unpack_tile(&padded, cells);
         }
-        SHARD.write(&[rows, self.columns.len()], &cells)
+        Ok(file.into())
+    }
+
+    fn unpack_tile(&self, padded: &[u8], cells: &mut [u8]) {
+        let (words, rest) = self.columns.as_chunks::<WORD_COLUMNS>();
+        let next = words.iter().fold((0, 0), |at, columns| self.unpack_columns(columns, at, padded, cells));
+        rest.as_chunks::<1>()
+            .0
+            .iter()
+            .fold(next, |at, column| self.unpack_columns(column, at, padded, cells));
+    }
+
+    /// Takes the place of the first of these columns, among a row's cells and its bits, and returns the next one's.
+    fn unpack_columns<const COUNT: usize>(
+        &self,
+        columns: &[Codes; COUNT],
+        (first, bit): (usize, usize),
+        padded: &[u8],
+        cells: &mut [u8],
+    ) -> (usize, usize) {
+        for (row, cells) in cells.chunks_exact_mut(self.columns.len()).enumerate() {
+            let word = padded[row * self.row_bytes + bit / 8..].first_chunk().expect("the rows are padded");
+            let mut word = u64::from_le_bytes(*word) >> (bit % 8);
+            for (cell, codes) in cells[first..][..COUNT].iter_mut().zip(columns) {
+                *cell = codes.cells[usize::from(word as u8)];
+                word >>= codes.bits;
+            }
+        }
+        (first + COUNT, bit + columns.iter().map(|it| it.bits as usize).sum::<usize>())
     }
 
     pub fn unpack_row(&self, row: &[u8]) -> impl Iterator<Item = u8> {

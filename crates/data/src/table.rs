@@ -37,7 +37,7 @@ pub struct Shard {
 }
 
 impl Shard {
-    fn in_memory(file: &Bytes) -> Result<Self, DataError> {
+    pub fn in_memory(file: &Bytes) -> Result<Self, DataError> {
         let (shape, cells) = SHARD.read(file)?;
         Ok(Self { shape, cells, checksums: None })
     }
@@ -123,6 +123,13 @@ impl Table {
     /// Whether the member's file had a row for this customer, with at least one value that is not null.
     pub fn has_record(&self, row: Row) -> bool {
         has_record(self.checked(row, &mut Vec::new()))
+    }
+
+    /// How many of these rows [have a record](Self::has_record).
+    pub fn records_among(&self, rows: &[Row]) -> usize {
+        rows.par_iter()
+            .map_init(Vec::new, |copy, &row| usize::from(has_record(self.checked(row, copy))))
+            .sum()
     }
 
     /// How many rows [have a record](Self::has_record).

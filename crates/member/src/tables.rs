@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use charter::{Digest, RunId};
-use cluster::{blocking, folders, wire, work::Workshop};
+use cluster::{blocking, folders, store::unless_lost, wire, work::Workshop};
 use data::{Preprocessing, Shard, Table};
 use futures::{StreamExt, TryStreamExt, stream};
 use model::{Layout, Towers};
@@ -30,6 +30,17 @@ impl TableRef {
             preprocessing: self.preprocessing,
             shards: self.shards[shards].into(),
         }
+    }
+
+    /// The rows as the store itself has them, in memory. `None` if any shard is lost or damaged there.
+    pub async fn read_back(&self, shop: &Workshop) -> Result<Option<Table>, TrainerError> {
+        let preprocessing = preprocessing(shop, self.preprocessing).await?;
+        let (store, mut shards) = (shop.cache.store().for_shards(&preprocessing), Vec::new());
+        for &digest in &self.shards {
+            let Some(file) = unless_lost(store.load(&self.folder, digest).await)? else { return Ok(None) };
+            shards.push(Shard::in_memory(&file)?);
+        }
+        Ok(Some(Table::of(&preprocessing, shards)?))
     }
 
     /// Its rows are numbered from the first shard's. They lie on the disk, so see [`vouch`].

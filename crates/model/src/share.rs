@@ -16,6 +16,9 @@ use crate::{
     sums::{Counter, Scales},
 };
 
+/// As a type parameter, it would have the towers' loops compiled again in each caller's crate.
+pub(crate) type Fill<'a> = &'a (dyn Fn(Range<usize>, &mut [Input]) + Sync);
+
 /// Towers whose first layer has been rounded, once for any number of rows.
 pub struct RoundedTowers {
     pub(crate) first: Rounded,
@@ -40,7 +43,7 @@ impl RoundedTowers {
         &self,
         block: &mut Block<Vec<Input>>,
         index: usize,
-        fill: impl Fn(Range<usize>, &mut [Input]),
+        fill: Fill,
         (levels, dithers): (&Levels, &[f32]),
         out: &mut [u8],
     ) {

@@ -247,13 +247,13 @@ impl GreedyBank {
     }
 
     pub async fn supply(&self, input: Vec<u8>) -> Result<(), Status> {
-        let piece = wire::SupplyRequest { term: 0, data: input.into() };
+        let piece = wire::SupplyRequest { term: 0, data: input.into(), begins_input: false };
         self.trainer.clone().supply(stream::iter([piece])).await.map(drop)
     }
 
     /// Sends this many mebibytes in each of many calls at once, and keeps them open until the result is dropped.
     pub fn supply_without_finishing(&self, calls: usize, mebibytes: usize) -> JoinSet<()> {
-        let piece = wire::SupplyRequest { term: 0, data: vec![1; 1 << 20].into() };
+        let piece = wire::SupplyRequest { term: 0, data: vec![1; 1 << 20].into(), begins_input: false };
         let call = |_| {
             let pieces = stream::repeat(piece.clone()).take(mebibytes).chain(stream::pending());
             let mut trainer = self.trainer.clone();

@@ -126,7 +126,8 @@ impl Folder {
 
     pub fn get_part(&self, name: &str, range: Range<u64>) -> io::Result<Option<Vec<u8>>> {
         let read = |mut file: File| {
-            let (mut part, length) = (Vec::new(), range.end.saturating_sub(range.start));
+            let length = range.end.min(file.metadata()?.len()).saturating_sub(range.start);
+            let mut part = Vec::with_capacity(length as usize);
             file.seek(SeekFrom::Start(range.start))?;
             file.take(length).read_to_end(&mut part).map(|_| part)
         };

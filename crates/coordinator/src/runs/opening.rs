@@ -86,10 +86,13 @@ impl Attempt<'_> {
             inputs: inputs.iter().map(|&(digest, _)| wire::bytes(digest)).collect(),
         };
         let wire::BeginReply { lacking, signed, draw_note } = trainer.begin(request).await?.into_inner();
+        let mut pieces = Vec::new();
         for (_, input) in inputs.iter().filter(|&&(digest, _)| lacking.contains(&wire::bytes(digest))) {
-            // A shard may be empty, and a call must name its term.
-            let pieces = wire::chunks(input.clone()).chain(input.is_empty().then(Bytes::new));
-            let pieces = Vec::from_iter(pieces.map(move |data| wire::SupplyRequest { term, data }));
+            // A shard may be empty.
+            let own = wire::chunks(input.clone()).chain(input.is_empty().then(Bytes::new)).enumerate();
+            pieces.extend(own.map(|(at, data)| wire::SupplyRequest { term, data, begins_input: at == 0 }));
+        }
+        if !pieces.is_empty() {
             let progress = self.leader.progress.clone();
             trainer.supply(stream::iter(pieces).inspect(move |_| progress.note_piece_sent(member))).await?;
         }

@@ -36,7 +36,7 @@ pub struct Embedded {
 fn embed(towers: Option<&Towers>, table: &Table, rows: &[Row]) -> Result<Embedded, TrainerError> {
     let (values, records) = match towers {
         Some(towers) => (towers.embed(rows.len(), |range, inputs| table.decode(&rows[range], inputs)), 0),
-        None => (Vec::new(), rows.iter().filter(|&&row| table.has_record(row)).count()),
+        None => (Vec::new(), table.records_among(rows)),
     };
     vouch(table, Embedded { values: Blob(values.into()), records })
 }

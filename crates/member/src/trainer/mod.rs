@@ -338,16 +338,7 @@ impl trainer_server::Trainer for Trainer {
         let mut pieces = request.into_inner();
         let first = pieces.message().await?.ok_or_else(|| Status::invalid_argument("the input is empty"))?;
         let session = self.session(first.term)?;
-        let receive = async {
-            let mut input = Vec::from(first.data);
-            while let Some(piece) = pieces.message().await? {
-                self.home.admit_input(input.len() + piece.data.len())?;
-                input.extend_from_slice(&piece.data);
-            }
-            self.home.admit_input(input.len())?;
-            session.keep_input(input.into()).await
-        };
-        session.in_turn(receive).await?;
+        session.in_turn(session.keep_inputs(first.data, pieces)).await?;
         Ok(Response::new(wire::Empty {}))
     }
 

@@ -1,23 +1,21 @@
 //! Committing to a version: sealing every customer's embedding, and signing the manifest.
 
-use std::{ops::Range, pin::pin, sync::Arc};
+use std::{pin::pin, sync::Arc};
 
 use bundle::{Sealer, Subject};
 use bytes::Bytes;
 use charter::{Contents, Digest, LogCursor, Manifest, Seal, Secret, Signature, Version};
 use cluster::{blocking, folders, shards::Spool, store::unless_lost, wire, work::Blob};
-use futures::{StreamExt, TryStreamExt, stream};
+use data::SHARD_ROWS;
+use futures::StreamExt;
 use model::{Towers, alerts::Records};
 use updates::tables::{MembersLog, require_later_updates};
 
 use super::{
-    seal_tasks::{Checking, Sealed, Sealing},
-    session::{Material, Rows, Session},
+    seal_tasks::{Checking, Sealing},
+    session::{Rows, Session},
 };
 use crate::{disclosure::View, error::TrainerError, signed, tables::TableRef, waiting};
-
-/// For each worker, how many shards may be in hand or wait for an earlier one.
-const SHARDS_AHEAD: usize = 4;
 
 impl Session {
     /// Returns every customer's embedding, a bit for each that says whether this member holds a record of them, and the
@@ -43,19 +41,16 @@ impl Session {
         }
 
         let salt_key = self.home.secret.derive(&format!("salts for {}", contents.digest()));
-        let sealing = async {
-            let width = self.layout.embedding_bytes(self.member());
-            let sealer = Sealer::new(contents, Subject::Embeddings(self.member()), &salt_key, width);
-            let (values, records, seal) =
-                self.seal_shards(&material, (towers_digest, towers), sealer).await?;
-            let (roster, sealed) = (material.current.roster.clone(), values.clone());
-            let (view, records) = blocking(move || (View::of(&roster, &records, &sealed), records)).await;
-            view.keep(self.store(), towers_digest).await?;
-            Ok((values, records, seal))
+        let width = self.layout.embedding_bytes(self.member());
+        let sealer = Sealer::new(contents, Subject::Embeddings(self.member()), &salt_key, width);
+        let (values, records, pages) =
+            self.seal_pieces(&material.current, (towers_digest, towers), &sealer).await?;
+        let (roster, sealed) = (material.current.roster.clone(), values.clone());
+        let finish = move || {
+            (sealer.whole(&roster.shards(), &sealed, &pages), View::of(&roster, &records, &sealed), records)
         };
-        // Reading the table back mostly waits for the store, and embedding it needs only the processor.
-        let ((values, records, seal), _) =
-            tokio::try_join!(sealing, self.discard_damaged_shards(&material.current.stored))?;
+        let (seal, view, records) = blocking(finish).await;
+        view.keep(self.store(), towers_digest).await?;
         // The embedders need this charter to round the version's updates, whatever is amended later.
         self.store().save(&folders::sealed(self.run, "charter"), self.charter().to_toml().into()).await?;
         self.store().save(&seals(contents), statement(contents, &seal)).await?;
@@ -67,60 +62,60 @@ impl Session {
         Ok((values, records.into_bytes().into(), salt_key))
     }
 
-    async fn seal_shards(
+    /// Every row's embedding and record, and the digests of the seal's pages. A damaged piece is deleted, so that the
+    /// next term misses it.
+    async fn seal_pieces(
         &self,
-        material: &Arc<Material>,
+        Rows { roster, stored, .. }: &Rows,
         (digest, towers): (Digest, Arc<Towers>),
-        sealer: Sealer,
-    ) -> Result<(Bytes, Records, Seal), TrainerError> {
-        let (Rows { roster, stored, .. }, crew) = (&material.current, &self.home.crew);
-        let (shards, workers) = (roster.shards(), crew.workers().len());
-        let seal = async |rows: Range<usize>| {
-            let task = Sealing {
-                charter: self.charter().digest(),
-                towers: (self.run, digest),
-                sealer: sealer.clone(),
-                customers: Blob(roster.fingerprint_bytes(rows.clone())),
-                table: stored.part(Sealing::pieces(&rows)),
-                rows,
-            };
-            match material.current.table.clone().filter(|_| workers == 0) {
-                // The table that is already loaded need not be checked against its digests again.
-                Some(table) => {
-                    let towers = towers.clone();
-                    blocking(move || task.with(&towers, &table, 0)).await
-                }
-                None => crew.run(task).await,
-            }
+        sealer: &Sealer,
+    ) -> Result<(Bytes, Records, Vec<Digest>), TrainerError> {
+        let rows = |at: usize| at * SHARD_ROWS..roster.len().min((at + 1) * SHARD_ROWS);
+        let charter = self.charter().digest();
+        let task = |at: usize| Sealing {
+            charter,
+            towers: (self.run, digest),
+            own_towers: Some(towers.clone()),
+            sealer: sealer.clone(),
+            first: rows(at).start,
+            customers: Blob(roster.fingerprint_bytes(rows(at))),
+            piece: stored.part(at..at + 1),
         };
-        let sealing = Vec::from_iter(shards.iter().cloned().map(seal));
-        let mut outputs = stream::iter(sealing).buffered(2 + SHARDS_AHEAD * workers);
+        let tasks = Vec::from_iter((0..stored.shards.len()).map(task));
+        let mut outputs = pin!(self.home.crew.run_all(tasks).enumerate());
         let (mut values, mut records) = (Spool::new(&self.home.cache), Records::none(roster.len()));
-        let mut sealed = Vec::new();
-        while let Some(Sealed { embeddings, records: held, shard }) = outputs.try_next().await? {
-            let rows = &shards[sealed.len()];
-            values.push(&embeddings.0).await;
-            records.place(rows.clone(), &held.0);
-            sealed.push(shard);
+        let (mut pages, mut is_whole) = (Vec::new(), true);
+        while let Some((at, sealed)) = outputs.next().await {
             self.home.note_headway();
+            let Some(sealed) = sealed? else {
+                is_whole = false;
+                self.discard(stored, at).await?;
+                continue;
+            };
+            values.push(&sealed.embeddings.0).await;
+            records.place(rows(at), &sealed.records.0);
+            pages.extend(sealed.pages);
         }
-        Ok((values.finish().await?, records, sealer.finish(sealed).1))
+        if is_whole { Ok((values.finish().await?, records, pages)) } else { Err(TrainerError::TableNotKept) }
     }
 
-    /// Reads the table's shards back from the store. One that is damaged is deleted, so that the next term misses it.
-    /// Returns whether all were whole.
+    /// Reads the table's shards back from the store, and deletes any that is damaged. Returns whether all were whole.
     pub async fn discard_damaged_shards(&self, table: &TableRef) -> Result<bool, TrainerError> {
-        let mut is_whole = true;
+        let mut are_whole = true;
         let checks = Vec::from_iter((0..table.shards.len()).map(|at| Checking(table.part(at..at + 1))));
-        let mut checked = pin!(self.home.crew.run_all(checks));
-        while let Some(lost) = checked.try_next().await? {
+        let mut checked = pin!(self.home.crew.run_all(checks).enumerate());
+        while let Some((at, is_whole)) = checked.next().await {
             self.home.note_headway();
-            for shard in lost {
-                is_whole = false;
-                self.store().delete(&format!("{}/{shard}", table.folder)).await?;
+            if !is_whole? {
+                are_whole = false;
+                self.discard(table, at).await?;
             }
         }
-        Ok(is_whole)
+        Ok(are_whole)
+    }
+
+    async fn discard(&self, table: &TableRef, shard: usize) -> Result<(), TrainerError> {
+        Ok(self.store().delete(&format!("{}/{}", table.folder, table.shards[shard])).await?)
     }
 
     /// Signs only a manifest that holds this member's own seal, and only one for each number.

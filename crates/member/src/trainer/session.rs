@@ -8,17 +8,25 @@ use cluster::{
     folders::{self, Checkpoints},
     shards::{Cut, Source, Stored},
     store::{Store, unless_lost},
+    wire,
 };
 use commit::Ingested;
 use data::{Labelled, Preprocessing, Profile, Roster, SHARD_ROWS, Table};
 use model::{Layout, Plan, Schedule, TowerTraining, Towers};
-use tokio::sync::Mutex;
+use tokio::{sync::Mutex, task::JoinSet};
 use tokio_util::sync::CancellationToken;
-use tonic::Status;
+use tonic::{Status, Streaming};
 use tracing::{Instrument, Span};
 
 use super::{Home, shares::Shares};
-use crate::{error::TrainerError, precision, tables::TableRef};
+use crate::{
+    error::TrainerError,
+    precision,
+    tables::{PARALLEL_SHARDS, TableRef},
+};
+
+/// No more of the bank's inputs is taken in while so much is on its way to the store.
+const STORING_BYTES: usize = 64 << 20;
 
 type Frozen = OnceLock<(Digest, Arc<Towers>)>;
 
@@ -172,15 +180,42 @@ impl Session {
         let (cache, folder) = (self.cache_with_room().await, folders::scratch(self.run, "inputs"));
         let mut lacking = Vec::new();
         for input in inputs {
-            let held = unless_lost(cache.part(&folder, cluster::wire::digest(&input)?).await)?;
+            let held = unless_lost(cache.part(&folder, wire::digest(&input)?).await)?;
             lacking.extend(held.is_none().then_some(input));
         }
         Ok(lacking)
     }
 
-    pub async fn keep_input(&self, input: Bytes) -> Result<(), TrainerError> {
-        self.cache_with_room().await.save(&folders::scratch(self.run, "inputs"), input).await?;
-        Ok(())
+    /// Stores the inputs that the bank supplies, several at once, since each waits for the store to sync it.
+    pub async fn keep_inputs(
+        self: &Arc<Self>,
+        first: Bytes,
+        mut pieces: Streaming<wire::SupplyRequest>,
+    ) -> Result<(), TrainerError> {
+        let (mut storing, mut storing_bytes) = (JoinSet::new(), 0);
+        let mut input = Vec::from(first);
+        loop {
+            let piece = pieces.message().await?;
+            if piece.as_ref().is_none_or(|piece| piece.begins_input) {
+                self.home.admit_input(input.len())?;
+                storing_bytes += input.len();
+                storing.spawn(self.clone().keep_input(std::mem::take(&mut input).into()));
+            }
+            while (piece.is_none() || storing.len() >= PARALLEL_SHARDS || storing_bytes > STORING_BYTES)
+                && let Some(stored) = storing.join_next().await
+            {
+                storing_bytes -= stored??;
+            }
+            let Some(piece) = piece else { return Ok(()) };
+            self.home.admit_input(input.len() + piece.data.len())?;
+            input.extend_from_slice(&piece.data);
+        }
+    }
+
+    /// Returns its length.
+    async fn keep_input(self: Arc<Self>, input: Bytes) -> Result<usize, TrainerError> {
+        self.cache_with_room().await.save(&folders::scratch(self.run, "inputs"), input.clone()).await?;
+        Ok(input.len())
     }
 
     /// The towers and their optimiser, from a checkpoint or else from the member's secret.

@@ -140,7 +140,7 @@ async fn a_trainer_survives_damage_at_every_stage_of_a_term() {
     };
     trainer.begin(begin.clone()).await.unwrap();
     for data in inputs {
-        harass("Supply", &[wire::SupplyRequest { term, data }.encode_to_vec()]).await;
+        harass("Supply", &[wire::SupplyRequest { term, data, begins_input: false }.encode_to_vec()]).await;
     }
 
     let mut manifest = record.serving.wanted().next().unwrap().manifest.clone();

@@ -88,7 +88,10 @@ impl Bank {
         let inputs = [roster.to_bytes(), list.into()];
         let [roster, labelled] = inputs.each_ref().map(|input| wire::bytes(Digest::of(input)));
         for data in inputs {
-            trainer.supply(stream::iter([wire::SupplyRequest { term, data }])).await.unwrap();
+            trainer
+                .supply(stream::iter([wire::SupplyRequest { term, data, begins_input: false }]))
+                .await
+                .unwrap();
         }
         let request = wire::IngestRequest {
             term,
