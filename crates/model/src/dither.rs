@@ -18,14 +18,22 @@ impl Dithers {
 
     /// Fills `dithers` with independent numbers, uniform between -0.5 and 0.5.
     pub fn fill(&self, customer: u64, dithers: &mut [f32]) {
+        let write = |dithers: &mut [f32], bytes: &[u8]| {
+            dithers
+                .iter_mut()
+                .zip(bytes)
+                .for_each(|(dither, &byte)| *dither = (f32::from(byte) - 127.5) / 256.0);
+        };
+        // A hash is the start of its stream, and takes half as long.
+        if dithers.len() <= blake3::OUT_LEN {
+            return write(dithers, blake3::keyed_hash(self.0.expose(), &customer.to_le_bytes()).as_bytes());
+        }
         let mut hasher = blake3::Hasher::new_keyed(self.0.expose());
         let mut stream = hasher.update(&customer.to_le_bytes()).finalize_xof();
         for dithers in dithers.chunks_mut(blake3::BLOCK_LEN) {
             let mut bytes = [0; blake3::BLOCK_LEN];
             stream.fill(&mut bytes);
-            for (dither, byte) in dithers.iter_mut().zip(bytes) {
-                *dither = (f32::from(byte) - 127.5) / 256.0;
-            }
+            write(dithers, &bytes);
         }
     }
 

@@ -50,7 +50,14 @@ impl<'a> Embeddings<'a> {
         for (index, seat) in seats.iter().enumerate() {
             let (bytes, levels) =
                 (self.by_member[seat.member.index()], (self.levels)(self.layout, seat.member));
-            for (row, inputs) in rows.clone().zip(inputs.chunks_exact_mut(row_inputs)) {
+            let all = rows.clone().zip(inputs.chunks_exact_mut(row_inputs));
+            if width == 1 {
+                for (row, inputs) in all {
+                    inputs[index] = decode_embedding(levels.nearest(bytes[row * seat.stride + seat.start]));
+                }
+                continue;
+            }
+            for (row, inputs) in all {
                 let tower = &bytes[row * seat.stride + seat.start..][..width];
                 convert(tower, &mut inputs[index * width..][..width], |byte| {
                     decode_embedding(levels.nearest(byte))
@@ -78,11 +85,12 @@ impl<'a> Replies<'a> {
         shards
     }
 
-    /// Writes one row's gradient for each of a panel's members, whose towers have one value each.
-    pub fn write_row(&mut self, panel: usize, row: usize, gradient: impl Fn(MemberId) -> f32) {
+    /// Writes every row's gradient for each of a panel's members, whose towers have one value each.
+    pub fn write(&mut self, panel: usize, by_row: &[impl Fn(MemberId) -> f32]) {
         for seat in self.layout.own_seats(panel) {
-            self.by_member[seat.member.index()][row * seat.stride + seat.start] =
-                encode_gradient(gradient(seat.member));
+            let rows = self.by_member[seat.member.index()].chunks_exact_mut(seat.stride);
+            rows.zip(by_row)
+                .for_each(|(row, gradient)| row[seat.start] = encode_gradient(gradient(seat.member)));
         }
     }
 

@@ -13,29 +13,35 @@ const LEVELS: f32 = 127.0;
 const MAX_GRADIENT: f32 = 1e4;
 
 /// Squashes a tower's output into -1..1, by operations that every processor rounds alike.
+#[inline]
 pub fn squash(output: f32) -> f32 {
     output / (1.0 + output * output).sqrt()
 }
 
 /// The slope of [`squash`]. Training treats the rounding to a byte as if it were not there.
+#[inline]
 pub fn squash_slope(output: f32) -> f32 {
     let square = 1.0 + output * output;
     1.0 / (square * square.sqrt())
 }
 
+#[inline]
 pub fn encode_embedding(value: f32) -> u8 {
     (value * LEVELS + 0.5f32.copysign(value)) as i8 as u8
 }
 
+#[inline]
 pub fn decode_embedding(byte: u8) -> f32 {
     f32::from(byte as i8) * (1.0 / LEVELS)
 }
 
+#[inline]
 pub fn encode_gradient(value: f32) -> [u8; GRADIENT_BYTES] {
     bf16::from_f32(value).to_le_bytes()
 }
 
 /// Anything implausible counts as zero. It is judged value by value, so no other panel notices.
+#[inline]
 pub fn decode_gradient(bytes: [u8; GRADIENT_BYTES]) -> f32 {
     let value = f32::from_bits(u32::from(u16::from_le_bytes(bytes)) << 16);
     if value.abs() <= MAX_GRADIENT { value } else { 0.0 }

@@ -19,6 +19,7 @@ use crate::{
     embeddings::{Embeddings, Replies},
     fields::{Applications, FieldInputs, Fields},
     head_lanes::{HeadLanes, LANES},
+    kernel::sigmoids,
     layout::seed_name,
     learner::{Learner, TASK_WEIGHTS, shard_rows},
     matrix::cut,
@@ -461,13 +462,16 @@ impl HeadTraining {
             let mut gradient = Gradient::default();
             gradient.clear(head.shape);
             embeddings.gather(panel, rows.clone(), &mut inputs);
-            for (row, values) in inputs.chunks(seats).take(rows.len()).enumerate() {
-                let values = &values[..self.layout.own_seats(panel).len()];
-                let (at_bias, by_member) =
-                    self.rounding.gradients(sum_head::log_odds(head, values), labels[row], dithers[row]);
+            let (own, of_rows) = (self.layout.own_seats(panel).len(), inputs.chunks(seats).take(rows.len()));
+            let mut risks = Vec::from_iter(of_rows.map(|values| sum_head::log_odds(head, &values[..own])));
+            sigmoids(&mut risks);
+            let mut by_row = Vec::with_capacity(risks.len());
+            for ((risk, &label), &dither) in risks.into_iter().zip(labels).zip(&dithers) {
+                let (at_bias, by_member) = self.rounding.gradients(risk, label, dither);
                 gradient.at_weights[0] += at_bias;
-                replies.write_row(panel, row, by_member);
+                by_row.push(by_member);
             }
+            replies.write(panel, &by_row);
             gradient
         };
         self.learners.iter().enumerate().map(through).collect()

@@ -19,6 +19,9 @@ const NEGLIGIBLE: f32 = 1e-18;
 /// Weights in one parallel task.
 pub const TASK_WEIGHTS: usize = 4096;
 
+/// Fewer tasks than this are done sooner than another thread could wake.
+const LEAST_TASKS: usize = 8;
+
 /// A step's rows are summed in at most this many shards, which bounds both threads and memory.
 const MAX_SHARDS: usize = 16;
 
@@ -40,6 +43,12 @@ impl Learner {
     pub fn new(network: Network, rates: LearningRates) -> Self {
         let zeros = Floats::zeros(network.weights.len());
         Self { network, rates, step: 0, means: zeros.clone(), squares: zeros }
+    }
+
+    /// One for each perceptron of a network that has yet to learn.
+    pub fn apart(&self) -> impl Iterator<Item = Self> {
+        assert_eq!(self.step, 0);
+        self.network.apart().map(|network| Self::new(network, self.rates))
     }
 
     /// Takes one step down a gradient that the shards have summed over `rows` rows. They are added in order.
@@ -78,7 +87,7 @@ impl Learner {
         ] {
             let [weights, means, squares] = [&mut self.network.weights, &mut self.means, &mut self.squares]
                 .map(|values| values[part.clone()].par_chunks_mut(task_weights));
-            (weights, means, squares).into_par_iter().enumerate().for_each(
+            (weights, means, squares).into_par_iter().with_min_len(LEAST_TASKS).enumerate().for_each(
                 |(task, (weights, means, squares))| {
                     widely(
                         #[inline(always)]

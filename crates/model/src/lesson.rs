@@ -10,16 +10,19 @@ use charter::{Disclosure, Input, MemberId, Secret, Step};
 use rayon::prelude::*;
 
 use crate::{
-    Layout, Plan, Schedule, TowerTraining, Towers,
+    Layout, Levels, Plan, Schedule, TowerTraining, Towers,
+    dither::Dithers,
     encoding::{GRADIENT_BYTES, decode_embedding, encode_gradient},
     kernel::sigmoids,
     layout::Seat,
     learner::Learner,
-    matrix::Floats,
-    network::{Network, Shape},
+    matrix::{Floats, view},
+    network::{BLOCK_ROWS, Block, Network, Shape},
     privacy::base_log_odds,
     rates::LearningRates,
+    share::{RoundedTowers, cleared},
     slopes, sum_head,
+    sums::{Counter, Scales},
     tensors::{Reader, WeightsError, Writer},
     terms::Forecast,
 };
@@ -27,6 +30,9 @@ use crate::{
 /// What a value of 1 from the bank adds to the log-odds. True labels earn a wider range than [`sum_head::GAIN`].
 const BANK_GAIN: f32 = 3.0;
 const LABELS: &str = "defaulted";
+/// Bounds on the steps whose inputs are decoded together, for all the towers.
+const ROUND_INPUTS: usize = 8 << 20;
+const MAX_ROUND_STEPS: usize = 32;
 
 /// What the bank's towers learn from, beside its own table, for each of the refit's rows. No other member may see it.
 pub struct Lesson {
@@ -70,9 +76,26 @@ pub struct Retraining {
     schedule: Schedule,
     steps: Range<u64>,
     towers: TowerTraining,
-    /// One of either for each tower, and the heads first.
-    heads: Vec<LineHead>,
-    forecasts: Vec<Forecast>,
+    dithers: Dithers,
+    levels: Levels,
+    inputs: usize,
+    step_rows: usize,
+    pupils: Vec<Pupil>,
+}
+
+type Fill<'a> = &'a (dyn Fn(&[u32], &mut [Input]) + Sync);
+
+/// One tower. It takes many steps on one thread, since a step is over sooner than others could wake to share it.
+struct Pupil {
+    tower: Learner,
+    teacher: Teacher,
+    blocks: Vec<Block<Vec<Input>>>,
+    sums: Floats,
+}
+
+enum Teacher {
+    Head(Box<LineHead>),
+    Forecast(Box<Forecast>),
 }
 
 impl Retraining {
@@ -99,46 +122,102 @@ impl Retraining {
             let others = others.map(|&seat| (seat, typical[seat.member.index()][seat.start]));
             LineHead::new(layout, &lesson, &others.collect::<Vec<_>>(), base, &plan)
         };
+        let heads: Vec<_> =
+            seated.collect::<Vec<_>>().into_par_iter().map(|it| Teacher::Head(head(it).into())).collect();
+        let teachers = heads.into_iter().chain(forecasts.into_iter().map(|it| Teacher::Forecast(it.into())));
+        let rates = LearningRates::of_lesson(&plan, inputs, layout.top_layer());
+        let towers = TowerTraining::at_rates(layout, bank, inputs, (&plan, rates), secret);
+        let blocks = vec![Block::default(); plan.step_rows.div_ceil(BLOCK_ROWS)];
+        let pupil =
+            |(tower, teacher)| Pupil { tower, teacher, blocks: blocks.clone(), sums: Floats::default() };
         Self {
-            heads: seated.collect::<Vec<_>>().into_par_iter().map(head).collect(),
-            forecasts,
-            towers: TowerTraining::at_rates(
-                layout,
-                bank,
-                inputs,
-                (&plan, LearningRates::of_lesson(&plan, inputs, layout.top_layer())),
-                secret,
-            ),
+            pupils: towers.apart().zip(teachers).map(pupil).collect(),
+            towers,
+            dithers: Dithers(TowerTraining::dither_key(secret)),
+            levels: layout.training_levels(bank).clone(),
+            inputs,
+            step_rows: plan.step_rows,
             schedule: Schedule::new(&plan, seed, customers.iter().copied()),
             steps: 0..plan.steps,
             customers,
         }
     }
 
-    /// Takes a step, unless none is left. `fill(positions, out)` writes the inputs of these rows of the lesson.
+    /// Takes some steps, unless none is left. `fill(positions, out)` writes the inputs of these rows of the lesson.
     pub fn step(&mut self, fill: impl Fn(&[u32], &mut [Input]) + Sync) -> bool {
-        let Some(step) = self.steps.next() else { return false };
-        let positions = self.schedule.positions(Step(step));
-        let customers: Vec<_> = positions.iter().map(|&at| self.customers[at as usize]).collect();
-        let values = self.towers.forward(&customers, |range, out| fill(&positions[range], out));
-        let width = self.heads.len() + self.forecasts.len();
-        let learn = |(tower, head): (usize, &mut LineHead)| {
-            head.learn(&positions, values[tower..].iter().step_by(width).copied().map(decode_embedding))
+        self.round(&fill)
+    }
+
+    fn round(&mut self, fill: Fill) -> bool {
+        let (width, step_rows) = (self.pupils.len(), self.step_rows);
+        let count = (ROUND_INPUTS / (step_rows * self.inputs).max(1)).clamp(1, MAX_ROUND_STEPS);
+        let steps =
+            Vec::from_iter(self.steps.by_ref().take(count).map(|it| self.schedule.positions(Step(it))));
+        let prepare = |positions: Vec<u32>| {
+            let customers = Vec::from_iter(positions.iter().map(|&at| self.customers[at as usize]));
+            let block = |(positions, customers): (&[u32], _)| {
+                let mut inputs = vec![Input::ZERO; positions.len() * self.inputs];
+                fill(positions, &mut inputs);
+                (inputs, view(&self.dithers.of(customers, width), positions.len(), width).transposed())
+            };
+            let blocks =
+                positions.par_chunks(BLOCK_ROWS).zip(customers.par_chunks(BLOCK_ROWS)).map(block).collect();
+            Exercise { positions, customers, blocks }
         };
-        let by_tower: Vec<_> = self.heads.par_iter_mut().enumerate().map(learn).collect();
-        let mut gradients = Vec::with_capacity(values.len());
-        for (row, values) in values.chunks(width).enumerate() {
-            gradients.extend(by_tower.iter().map(|tower| tower[row]));
-            let forecasts = self.forecasts.iter().zip(&values[self.heads.len()..]);
-            gradients.extend(forecasts.map(|(forecast, &own)| forecast.gradient(positions[row], own)));
+        let steps: Vec<_> = steps.into_par_iter().map(prepare).collect();
+        let learn = |(at, pupil): (usize, &mut Pupil)| {
+            Vec::from_iter(steps.iter().map(|step| pupil.learn(at, step, &self.levels)))
+        };
+        let by_tower: Vec<_> = self.pupils.par_iter_mut().with_max_len(1).enumerate().map(learn).collect();
+        let mut gradients = vec![[0; GRADIENT_BYTES]; step_rows * width];
+        for (at, step) in steps.iter().enumerate() {
+            for (tower, own) in by_tower.iter().enumerate() {
+                gradients.chunks_exact_mut(width).zip(&own[at]).for_each(|(row, &own)| row[tower] = own);
+            }
+            self.towers.note_step(&step.customers, gradients.as_flattened());
         }
-        self.towers.backward(gradients.as_flattened());
-        true
+        !steps.is_empty()
     }
 
     /// They show the true labels, so blind them before any other member sees their digest.
     pub fn towers(&self) -> Towers {
-        self.towers.towers()
+        self.towers.rejoined(self.pupils.iter().map(|pupil| &pupil.tower))
+    }
+}
+
+/// What every tower needs of one step.
+struct Exercise {
+    positions: Vec<u32>,
+    customers: Vec<u64>,
+    /// Each block's inputs, and its dithers tower by tower.
+    blocks: Vec<(Vec<Input>, Vec<f32>)>,
+}
+
+impl Pupil {
+    /// Takes a step as the tower of this `place`, and returns each row's gradient.
+    fn learn(&mut self, place: usize, step: &Exercise, levels: &Levels) -> Vec<[u8; GRADIENT_BYTES]> {
+        let (rows, rounded) = (step.positions.len(), RoundedTowers::of(&self.tower.network));
+        let mut values = vec![0; rows];
+        for ((block, out), (inputs, dithers)) in
+            self.blocks.iter_mut().zip(values.chunks_mut(BLOCK_ROWS)).zip(&step.blocks)
+        {
+            let own = &dithers[place * out.len()..];
+            rounded.embed(block, 0, &|_, room| room.copy_from_slice(inputs), (levels, own), out);
+        }
+        let gradients = match &mut self.teacher {
+            Teacher::Head(head) => head.learn(&step.positions, values.into_iter().map(decode_embedding)),
+            Teacher::Forecast(it) => {
+                step.positions.iter().zip(values).map(|(&at, own)| it.gradient(at, own)).collect()
+            }
+        };
+        let scales = Scales::new(&rounded, rows, gradients.as_flattened());
+        let counter = Counter::new(&rounded, &scales).expect("they are its own scales");
+        let sums = cleared(&mut self.sums, self.tower.network.shape);
+        for (block, received) in self.blocks.iter_mut().zip(gradients.chunks(BLOCK_ROWS)) {
+            counter.add(block, received, sums);
+        }
+        scales.descend(&mut self.tower, rows, &[bytemuck::cast_slice(sums)]);
+        gradients
     }
 }
 

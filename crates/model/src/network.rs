@@ -75,6 +75,16 @@ impl Shape {
         self.ranges().output_bias.end
     }
 
+    /// Where one perceptron's weights lie, in the order that it would have them alone.
+    fn places_of(self, perceptron: usize) -> impl Iterator<Item = usize> {
+        let (at, units) = (self.ranges(), self.all_hidden());
+        let of_inputs = (0..self.inputs).map(move |input| input * units..(input + 1) * units);
+        of_inputs.chain([at.hidden_bias, at.output_weight, at.output_bias]).flat_map(move |all| {
+            let each = all.len() / self.stacked;
+            all.skip(perceptron * each).take(each)
+        })
+    }
+
     /// Where each perceptron lies among the hidden units, the outputs and the output weights.
     fn perceptrons(self) -> impl Iterator<Item = [Range<usize>; 3]> {
         let first = self.ranges().output_weight.start;
@@ -113,6 +123,22 @@ impl Network {
             weights[output_weight].fill_with(|| rng.within(limit(shape.hidden)));
         }
         Self { shape, weights }
+    }
+
+    /// Each perceptron as a network of its own.
+    pub fn apart(&self) -> impl Iterator<Item = Self> {
+        (0..self.shape.stacked).map(|perceptron| {
+            let weights = Vec::from_iter(self.shape.places_of(perceptron).map(|at| self.weights[at]));
+            Self { shape: Shape { stacked: 1, ..self.shape }, weights: weights[..].into() }
+        })
+    }
+
+    /// Takes a perceptron's weights from one of the networks that [`Self::apart`] gave.
+    pub fn rejoin(&mut self, perceptron: usize, alone: &Self) {
+        self.shape
+            .places_of(perceptron)
+            .zip(alone.weights.iter())
+            .for_each(|(at, &it)| self.weights[at] = it);
     }
 
     /// Adds so many inputs after the others, with no weight yet.
@@ -164,9 +190,7 @@ impl Network {
         labels: impl Iterator<Item = bool>,
         gradient: &mut Gradient,
     ) {
-        for (output, label) in block.outputs.iter_mut().zip(labels) {
-            *output = noise.loss_slope(*output, label);
-        }
+        noise.loss_slopes(&mut block.outputs, labels);
         self.backward(block, gradient);
     }
 

@@ -69,9 +69,10 @@ impl Noise {
         1.0 - 2.0 * self.flip
     }
 
-    /// The chance that a customer with this logit has a noisy label of 1.
-    pub fn noisy_rate(self, logit: f32) -> f32 {
-        self.flip as f32 + (1.0 - 2.0 * self.flip) as f32 * sigmoid(logit)
+    /// The chance that a customer with this risk has a noisy label of 1.
+    #[inline]
+    pub fn noisy_rate(self, risk: f32) -> f32 {
+        self.flip as f32 + (1.0 - 2.0 * self.flip) as f32 * risk
     }
 
     /// What a noisy label tells about the risk, as a share of what the true one would (their Fisher
@@ -85,13 +86,26 @@ impl Noise {
     /// The slope, at a head's logit, of the negative log-likelihood of the label as it was seen.
     /// The head thus learns the risk of a true default, though it meets only noisy labels.
     pub fn loss_slope(self, logit: f32, label: bool) -> f32 {
-        // The clamp keeps the risk off 0 and 1, where the ratio below would be 0/0.
-        let risk = sigmoid(logit.clamp(-15.0, 15.0));
+        self.slope_at(sigmoid(logit.clamp(-MAX_LOGIT, MAX_LOGIT)), label)
+    }
+
+    /// Turns each logit into its [`Self::loss_slope`].
+    pub(crate) fn loss_slopes(self, logits: &mut [f32], labels: impl Iterator<Item = bool>) {
+        logits.iter_mut().for_each(|logit| *logit = logit.clamp(-MAX_LOGIT, MAX_LOGIT));
+        crate::kernel::sigmoids(logits);
+        logits.iter_mut().zip(labels).for_each(|(risk, label)| *risk = self.slope_at(*risk, label));
+    }
+
+    #[inline]
+    fn slope_at(self, risk: f32, label: bool) -> f32 {
         let kept = (1.0 - 2.0 * self.flip) as f32;
         let (sign, chance) = if label { (-1.0, risk) } else { (1.0, 1.0 - risk) };
         sign * kept * risk * (1.0 - risk) / (self.flip as f32 + kept * chance)
     }
 }
+
+/// Keeps a risk off 0 and 1, where the loss's slope would be 0/0.
+const MAX_LOGIT: f32 = 15.0;
 
 /// It never falls as the logit rises, not even by a rounding. A test below tries every number.
 pub fn sigmoid(logit: f32) -> f32 {

@@ -102,9 +102,16 @@ impl Refit<'_> {
             Prior { mean: 1.0, deviation: FACTOR_PRIOR, non_negative: true },
         ];
         priors.extend(sums.iter().zip(rises).enumerate().map(of_input));
-        let weights = logistic::fit(&priors, self.defaulted, |row, features| {
-            features[..2].copy_from_slice(&[1.0, outputs[row]]);
-            self.embeddings.gather(panel, row..row + 1, &mut features[2..]);
+        let weights = logistic::fit_by_blocks(&priors, self.defaulted, &|rows, features| {
+            let mut inputs = vec![0.0; rows.len() * rises.len()];
+            self.embeddings.gather(panel, rows.clone(), &mut inputs);
+            for (features, &output) in features.chunks_exact_mut(priors.len()).zip(&outputs[rows]) {
+                features[..2].copy_from_slice(&[1.0, output]);
+            }
+            for at in 0..rises.len() {
+                let rows = features.chunks_exact_mut(priors.len()).zip(inputs.chunks_exact(rises.len()));
+                rows.for_each(|(features, inputs)| features[2 + at] = inputs[at]);
+            }
         });
         let (intercept, factor, line) = (weights[0], weights[1], &weights[2..]);
 

@@ -16,6 +16,7 @@ use crate::Plan;
 /// With more rows than this many bits can count, neighbours whose numbers start alike move together as a
 /// run. That bounds the memory for an epoch's order, and lets a table larger than memory be read in runs.
 const RUN_BITS: u32 = 20;
+const TASK_RUNS: usize = 1 << 14;
 
 /// Everyone derives the same schedule from the plan, the seed and the labelled customers.
 #[derive(Clone)]
@@ -33,8 +34,8 @@ struct Run {
     /// What its customers' numbers have in common.
     prefix: u64,
     positions: Range<u32>,
-    /// How many rows come before it in the epoch.
-    place: usize,
+    /// How many rows come before it in the epoch. During a sort, this is its hash.
+    place: u64,
 }
 
 impl Schedule {
@@ -61,10 +62,11 @@ impl Schedule {
         let mut positions = Vec::with_capacity(self.step_rows);
         while positions.len() < self.step_rows {
             let seen = u128::from(step.0) * self.step_rows as u128 + positions.len() as u128;
-            let (epoch, place) = ((seen / self.rows as u128) as u64, (seen % self.rows as u128) as usize);
+            let (epoch, place) = ((seen / self.rows as u128) as u64, (seen % self.rows as u128) as u64);
             self.sort_for(epoch);
             let runs = &self.runs[self.runs.partition_point(|run| run.place <= place) - 1..];
-            let rest = runs.iter().flat_map(|run| run.positions.clone()).skip(place - runs[0].place);
+            let rest =
+                runs.iter().flat_map(|run| run.positions.clone()).skip((place - runs[0].place) as usize);
             positions.extend(rest.take(self.step_rows - positions.len()));
         }
         positions
@@ -74,15 +76,17 @@ impl Schedule {
         if self.epoch.replace(epoch) == Some(epoch) {
             return;
         }
-        self.runs.par_sort_by_cached_key(|run| {
+        self.runs.par_iter_mut().with_min_len(TASK_RUNS).for_each(|run| {
             let mut hasher = SipHasher13::new_with_keys(self.seed, epoch);
             hasher.write(&run.prefix.to_le_bytes());
-            (hasher.finish(), run.positions.start)
+            run.place = hasher.finish();
         });
+        self.runs
+            .par_sort_unstable_by_key(|run| u128::from(run.place) << 32 | u128::from(run.positions.start));
         let mut place = 0;
         for run in &mut self.runs {
             run.place = place;
-            place += run.positions.len();
+            place += run.positions.len() as u64;
         }
     }
 }

@@ -161,7 +161,7 @@ impl Share {
 }
 
 /// The room is that of floats only for its alignment.
-fn cleared(room: &mut Floats, shape: Shape) -> &mut [i32] {
+pub(crate) fn cleared(room: &mut Floats, shape: Shape) -> &mut [i32] {
     let sums = cast_slice_mut(room.reuse(shape.weights()));
     sums.fill(0);
     sums

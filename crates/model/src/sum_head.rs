@@ -24,6 +24,7 @@ pub fn network() -> Network {
     Network { shape, weights: Floats::zeros(shape.weights()) }
 }
 
+#[inline]
 pub fn log_odds(head: &Network, values: &[f32]) -> f32 {
     head.weights[0] + GAIN * values.iter().sum::<f32>()
 }
@@ -53,8 +54,9 @@ impl GradientRounding {
     /// It is the predicted noisy rate minus the noisy label. The likelihood's own slope would scale that by
     /// the predicted risk, which is what the rounding must hide. The bias and the bank's towers follow the
     /// same gradient unrounded. With any other, they and the members would pull the intercept opposite ways.
-    pub fn gradients(&self, log_odds: f32, label: bool, dither: f32) -> (f32, impl Fn(MemberId) -> f32) {
-        let (rate, label) = (self.noise.noisy_rate(log_odds), f32::from(label));
+    #[inline]
+    pub fn gradients(&self, risk: f32, label: bool, dither: f32) -> (f32, impl Fn(MemberId) -> f32) {
+        let (rate, label) = (self.noise.noisy_rate(risk), f32::from(label));
         let rounded_rate = f32::from((rate / GRADIENT_STEP + dither + 0.5) as u8) * GRADIENT_STEP;
         // Without label noise the gradient's sign is the true label, and rounding would protect nothing.
         let (bank, is_private) = (self.bank, self.noise.is_some());

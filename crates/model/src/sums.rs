@@ -240,7 +240,7 @@ mod tests {
             towers.embed(
                 &mut block,
                 0,
-                |_, out| out.copy_from_slice(inputs),
+                &|_, out| out.copy_from_slice(inputs),
                 rounding,
                 &mut vec![0; received.len()],
             );

@@ -205,10 +205,26 @@ impl TowerTraining {
     /// Unless a step has begun, and each of the sums is [`Self::sum_bytes`] long.
     pub fn end_step(&mut self, gradients: &[u8], scales: &Scales, sums: &[&[u8]]) {
         let (_, customers) = self.pending.take().expect("a step has begun");
-        let mut salt = blake3::Hasher::new_keyed(self.salt_key.expose());
-        salt.update(&self.salt).update(bytemuck::cast_slice(&customers));
-        self.salt = salt.update(gradients).finalize().into();
+        self.note_step(&customers, gradients);
         scales.descend(&mut self.learner, customers.len(), sums);
+    }
+
+    /// Adds a step to the [`Salt`].
+    pub(crate) fn note_step(&mut self, customers: &[u64], gradients: &[u8]) {
+        let mut salt = blake3::Hasher::new_keyed(self.salt_key.expose());
+        salt.update(&self.salt).update(bytemuck::cast_slice(customers));
+        self.salt = salt.update(gradients).finalize().into();
+    }
+
+    /// Each tower by itself, before any step. Since towers share nothing, they learn the same bits apart.
+    pub(crate) fn apart(&self) -> impl Iterator<Item = Learner> {
+        self.learner.apart()
+    }
+
+    pub(crate) fn rejoined<'a>(&self, apart: impl Iterator<Item = &'a Learner>) -> Towers {
+        let mut towers = self.towers();
+        apart.enumerate().for_each(|(at, tower)| towers.network.rejoin(at, &tower.network));
+        towers
     }
 
     /// Begins a step with all of its rows in one share. See [`Share::forward`].

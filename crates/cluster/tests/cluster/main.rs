@@ -13,3 +13,4 @@ mod odd_replies;
 mod store;
 mod strangers;
 mod tasks;
+mod work;

@@ -3,11 +3,11 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use charter::{Digest, Step};
+use charter::{Digest, Row, Step};
 use cluster::{on_own_thread, wire};
 use commit::training::{Course, Rows, TrainableTowers, Trainer, TrainerAction, UNCOMMITTED_GROUPS, Widths};
 use data::Table;
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, future::try_join, stream};
 use model::{Schedule, TowerTraining};
 use parking_lot::Mutex;
 use tokio::{
@@ -26,6 +26,8 @@ use super::{
 use crate::{error::TrainerError, tables::vouch};
 
 const REPEAT_AFTER: Duration = Duration::from_millis(500);
+/// A step with fewer bytes of gradients is done sooner than the pool's threads could wake.
+const POOLED_BYTES: usize = 4096;
 
 pub async fn train(
     session: Arc<Session>,
@@ -52,6 +54,9 @@ pub async fn train(
         learner,
         schedule,
         batch_rows: plan.batch_rows,
+        last_step: Step(plan.steps),
+        step: Step(0),
+        ahead: None,
         own_table,
         shares,
         failure: failure.clone(),
@@ -139,6 +144,11 @@ struct MemberTowers {
     learner: TowerTraining,
     schedule: Schedule,
     batch_rows: usize,
+    last_step: Step,
+    /// The one that last went forward.
+    step: Step,
+    /// The step after that, once it has gone backward.
+    ahead: Option<Begun>,
     /// Only if no worker holds the rows.
     own_table: Option<Arc<Table>>,
     shares: Shares,
@@ -147,31 +157,58 @@ struct MemberTowers {
     session: Arc<Session>,
 }
 
+/// A step's rows, with their embeddings if no worker holds them.
+struct Begun {
+    rows: Vec<Row>,
+    customers: Vec<u64>,
+    embeddings: Option<Vec<u8>>,
+}
+
+impl Begun {
+    fn of(step: Step, schedule: &mut Schedule, material: &Material) -> Self {
+        let rows = material.labelled.rows(&schedule.positions(step));
+        Self { customers: material.training().roster.stable_keys(&rows), rows, embeddings: None }
+    }
+
+    fn embed(&self, learner: &mut TowerTraining, table: &Table) -> Vec<u8> {
+        learner.forward(&self.customers, |range, inputs| table.decode(&self.rows[range], inputs))
+    }
+}
+
 impl TrainableTowers for MemberTowers {
     fn forward(&mut self, step: Step) -> (Vec<Rows>, Bytes) {
         self.session.home.step.set(step.0 as i64);
-        let rows = self.material.labelled.rows(&self.schedule.positions(step));
-        let training = self.material.training();
-        let customers = training.roster.stable_keys(&rows);
+        let ahead = self.ahead.take().filter(|_| self.step.next() == step);
+        let mut begun = ahead.unwrap_or_else(|| Begun::of(step, &mut self.schedule, &self.material));
+        self.step = step;
         let embeddings = if let Some(table) = &self.own_table {
-            let embeddings =
-                self.learner.forward(&customers, |range, inputs| table.decode(&rows[range], inputs));
+            let embeddings = begun.embeddings.take().unwrap_or_else(|| begun.embed(&mut self.learner, table));
             *self.failure.0.lock() = vouch(table, ()).err();
             embeddings
         } else {
             let width = self.session.layout.embedding_bytes(self.session.member());
-            let gathered = self.shares.forward(&mut self.learner, (&rows, customers), width);
-            self.failure.wait(&self.session, gathered).unwrap_or_else(|| vec![0; rows.len() * width])
+            let gathered = self.shares.forward(&mut self.learner, (&begun.rows, begun.customers), width);
+            self.failure.wait(&self.session, gathered).unwrap_or_else(|| vec![0; begun.rows.len() * width])
         };
-        (Rows::cut(&rows, self.batch_rows), embeddings.into())
+        (Rows::cut(&begun.rows, self.batch_rows), embeddings.into())
     }
 
+    /// It also begins the next step, while the threads are awake or the workers are busy.
     fn backward(&mut self, gradients: &[u8]) {
-        if self.own_table.is_some() {
-            self.learner.backward(gradients);
-        } else {
-            self.failure.wait(&self.session, self.shares.backward(&mut self.learner, gradients));
-        }
+        let next = Some(self.step.next()).filter(|&next| next < self.last_step);
+        let mut begin = || next.map(|next| Begun::of(next, &mut self.schedule, &self.material));
+        let learner = &mut self.learner;
+        self.ahead = match &self.own_table {
+            Some(_) if gradients.len() < POOLED_BYTES => return learner.backward(gradients),
+            Some(table) => rayon::scope(|_| {
+                let begun = rayon::join(|| learner.backward(gradients), begin).1?;
+                Some(Begun { embeddings: Some(begun.embed(learner, table)), ..begun })
+            }),
+            None => {
+                let both = try_join(self.shares.backward(learner, gradients), async { Ok(begin()) });
+                self.failure.wait(&self.session, both).and_then(|((), begun)| begun)
+            }
+        };
     }
 
     fn checkpoint(&self) -> Bytes {
