@@ -94,7 +94,7 @@ impl Cache {
     pub async fn load_in_place(&self, folder: &str, digest: Digest) -> Result<InPlace, StoreError> {
         let name = name_by_digest(folder, digest)?;
         let cached = self.disk.run(&name, move |disk, name| {
-            disk.file(name)?.map(|file| InPlace::of(read_if_intact(&file, digest)?, &file)).transpose()
+            disk.file(name)?.map(|file| InPlace::read(&file, digest)).transpose()
         });
         match cached.await {
             Ok(Some(object)) => return Ok(object),
@@ -213,6 +213,13 @@ impl Cache {
 }
 
 impl InPlace {
+    /// The copy is soon dropped, so it comes from the heap, and not from fresh pages that the system must first clear.
+    fn read(mut file: &File, digest: Digest) -> io::Result<Self> {
+        let mut copy = Vec::new();
+        file.read_to_end(&mut copy)?;
+        Self::of(if_intact(copy.into(), digest)?, file)
+    }
+
     #[expect(unsafe_code, reason = "tables larger than memory are read in place")]
     fn of(intact: Bytes, file: &File) -> io::Result<Self> {
         // SAFETY: the cache is this node's alone, and a `Folder` never changes a file in place. It
@@ -226,7 +233,10 @@ impl InPlace {
 }
 
 fn read_if_intact(file: &File, digest: Digest) -> io::Result<Bytes> {
-    let copy = Resident::read(file, file.metadata()?.len() as usize)?;
+    if_intact(Resident::read(file, file.metadata()?.len() as usize)?, digest)
+}
+
+fn if_intact(copy: Bytes, digest: Digest) -> io::Result<Bytes> {
     if Digest::of(&copy) != digest {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "the copy on disk does not match its digest"));
     }

@@ -166,7 +166,7 @@ impl Merge {
         let places = rows_of(&self.keys.entries()?, roster);
         let heights = rows.clone().step_by(SHARD_ROWS).map(|first| SHARD_ROWS.min(rows.end - first));
         let mut shards: Vec<_> =
-            heights.map(|height| SHARD.zeros(&[height, width])).collect::<Result<_, _>>()?;
+            heights.map(|height| SHARD.zeros_in_memory(&[height, width])).collect::<Result<_, _>>()?;
         self.keys.for_each_row(|at, cells| {
             if let Some(row) = places[at].map(|row| row.0 as usize).filter(|row| rows.contains(row)) {
                 let (file, start) = &mut shards[(row - rows.start) / SHARD_ROWS];

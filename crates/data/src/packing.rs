@@ -16,6 +16,8 @@ const PACKED: Tensor = Tensor { name: "packed shard", dtype: Dtype::U8 };
 const WORD_COLUMNS: usize = 7;
 /// Each word's columns go through so many rows, so that their tables stay in the nearest cache.
 const TILE_ROWS: usize = 256;
+/// For a cell that its column cannot hold.
+const NO_CODE: u16 = 256;
 
 /// The default is for rows with no cells.
 #[derive(Default)]
@@ -27,7 +29,7 @@ pub struct Packing {
 /// Numbers the cells that one column can hold.
 struct Codes {
     bits: u32,
-    of_cell: [u8; 256],
+    of_cell: [u16; 256],
     /// By any byte whose lowest bits are the code.
     cells: [u8; 256],
 }
@@ -36,9 +38,9 @@ impl Packing {
     pub fn of(preprocessing: &Preprocessing) -> Self {
         let number = |possible: Vec<u8>| {
             let bits = possible.len().next_power_of_two().ilog2();
-            let mut codes = Codes { bits, of_cell: [0; 256], cells: [MISSING; 256] };
+            let mut codes = Codes { bits, of_cell: [NO_CODE; 256], cells: [MISSING; 256] };
             for (code, cell) in (0..=u8::MAX).zip(possible) {
-                (codes.of_cell[usize::from(cell)], codes.cells[usize::from(code)]) = (code, cell);
+                (codes.of_cell[usize::from(cell)], codes.cells[usize::from(code)]) = (code.into(), cell);
             }
             Codes { cells: std::array::from_fn(|byte| codes.cells[byte & ((1 << bits) - 1)]), ..codes }
         };
@@ -56,30 +58,62 @@ impl Packing {
 
     pub fn pack(&self, shard: &Bytes) -> Result<Bytes, DataError> {
         let ([rows, width], cells) = SHARD.read(shard)?;
-        let mut packed = Vec::with_capacity(rows * self.row_bytes);
-        for row in cells.chunks_exact(width.max(1)) {
-            self.pack_row(row, &mut packed)?;
+        if width != self.columns.len() {
+            return Err(SHARD.damaged("it was binned otherwise"));
         }
-        PACKED.write(&[rows, self.row_bytes], &packed)
+        let (mut file, start) = PACKED.zeros_in_memory(&[rows, self.row_bytes])?;
+        file.truncate(start);
+        cells.chunks(TILE_ROWS * width.max(1)).try_for_each(|tile| self.pack_rows(tile, &mut file))?;
+        Ok(file.into())
     }
 
-    /// Appends [`Self::row_bytes`] bytes.
-    pub fn pack_row(&self, row: &[u8], packed: &mut Vec<u8>) -> Result<(), DataError> {
-        let (mut word, mut filled) = (0u64, 0);
-        for (&cell, codes) in row.iter().zip(&self.columns) {
-            let code = codes.of_cell[usize::from(cell)];
-            if codes.cells[usize::from(code)] != cell {
-                return Err(SHARD.damaged("it was binned otherwise"));
-            }
-            word |= u64::from(code) << filled;
-            filled += codes.bits;
-            if filled >= 32 {
-                packed.extend((word as u32).to_le_bytes());
-                (word, filled) = (word >> 32, filled - 32);
-            }
+    /// Appends [`Self::row_bytes`] bytes for each of a few rows.
+    pub fn pack_rows(&self, cells: &[u8], packed: &mut Vec<u8>) -> Result<(), DataError> {
+        let rows = cells.len() / self.columns.len().max(1);
+        // Each row has room for a whole word after its last byte.
+        let (mut padded, mut strays) = (vec![0; rows * (self.row_bytes + size_of::<u64>())], 0);
+        let (words, rest) = self.columns.as_chunks::<WORD_COLUMNS>();
+        let next =
+            words.iter().fold((0, 0), |at, it| self.pack_columns(it, at, cells, (&mut padded, &mut strays)));
+        rest.as_chunks::<1>()
+            .0
+            .iter()
+            .fold(next, |at, it| self.pack_columns(it, at, cells, (&mut padded, &mut strays)));
+        if strays & NO_CODE != 0 {
+            return Err(SHARD.damaged("it was binned otherwise"));
         }
-        packed.extend(&word.to_le_bytes()[..filled.div_ceil(8) as usize]);
+        padded
+            .chunks(self.row_bytes + size_of::<u64>())
+            .for_each(|row| packed.extend_from_slice(&row[..self.row_bytes]));
         Ok(())
+    }
+
+    /// As [`Self::unpack_columns`]. `strays` gets the bits of every code.
+    fn pack_columns<const COUNT: usize>(
+        &self,
+        columns: &[Codes; COUNT],
+        (first, bit): (usize, usize),
+        cells: &[u8],
+        (padded, strays): (&mut [u8], &mut u16),
+    ) -> (usize, usize) {
+        let (mut end, mut seen) = (bit % 8, 0);
+        // A multiplication is quicker than a shift by a variable, unless the processor is known to have BMI2.
+        let factors = columns.each_ref().map(|codes| {
+            end += codes.bits as usize;
+            1u64 << (end - codes.bits as usize)
+        });
+        let rows = padded.chunks_exact_mut(self.row_bytes + size_of::<u64>());
+        for (row, cells) in rows.zip(cells.chunks_exact(self.columns.len())) {
+            let place: &mut [u8; 8] = row[bit / 8..].first_chunk_mut().expect("the rows are padded");
+            let mut word = u64::from(place[0]);
+            for ((&cell, codes), factor) in cells[first..][..COUNT].iter().zip(columns).zip(&factors) {
+                let code = codes.of_cell[usize::from(cell)];
+                (word, seen) = (word | (u64::from(code) * factor), seen | code);
+            }
+            *place = word.to_le_bytes();
+        }
+        *strays |= seen;
+        (first + COUNT, bit - bit % 8 + end)
     }
 
     pub fn unpack(&self, file: &Bytes) -> Result<Bytes, DataError> {
@@ -88,7 +122,7 @@ impl Packing {
             return Err(PACKED.damaged(format!("it has {rows} rows of {row_bytes} bytes")));
         }
         let width = self.columns.len();
-        let (mut file, start) = SHARD.zeros(&[rows, width])?;
+        let (mut file, start) = SHARD.zeros_in_memory(&[rows, width])?;
         let mut padded = Vec::new();
         for (tile, cells) in file[start..].chunks_mut(TILE_ROWS * width.max(1)).enumerate() {
             packed[tile * TILE_ROWS * row_bytes..][..cells.len() / width * row_bytes].clone_into(&mut padded);

@@ -1,5 +1,7 @@
 //! Rosters, shards and labels are safetensors files, read in place at any alignment.
 
+use std::ops::DerefMut;
+
 use bytes::Bytes;
 use safetensors::{
     Dtype, SafeTensorError, SafeTensors,
@@ -31,6 +33,20 @@ impl Tensor {
         before: &[(&Self, &[u8])],
         shape: &[usize],
     ) -> Result<(Scratch, usize), DataError> {
+        self.begin(before, shape, Scratch::zeros)
+    }
+
+    /// [`Self::zeros`] for one shard, which is never large enough to be worth the disk.
+    pub(crate) fn zeros_in_memory(&self, shape: &[usize]) -> Result<(Vec<u8>, usize), DataError> {
+        self.begin(&[], shape, |bytes| vec![0; bytes])
+    }
+
+    fn begin<File: DerefMut<Target = [u8]>>(
+        &self,
+        before: &[(&Self, &[u8])],
+        shape: &[usize],
+        zeros: fn(usize) -> File,
+    ) -> Result<(File, usize), DataError> {
         let mut end = 0;
         let mut info = |tensor: &Self, shape: Vec<usize>| {
             let start = end;
@@ -44,7 +60,7 @@ impl Tensor {
         let mut header = serde_json::to_vec(&header).map_err(|error| self.damaged(error))?;
         header.resize(header.len().next_multiple_of(8), b' ');
         let mut head = [&(header.len() as u64).to_le_bytes()[..], &header].concat();
-        let mut file = Scratch::zeros(head.len() + end);
+        let mut file = zeros(head.len() + end);
         before.iter().for_each(|(_, bytes)| head.extend_from_slice(bytes));
         file[..head.len()].copy_from_slice(&head);
         Ok((file, head.len()))

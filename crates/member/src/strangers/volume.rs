@@ -67,7 +67,7 @@ impl Volume {
 
 pub fn write_row(key: &CustomerKey, cells: &[u8], packing: &Packing, page: &mut Vec<u8>) {
     page.extend(key.0);
-    packing.pack_row(cells, page).expect("the same bins made the cells and the packing");
+    packing.pack_rows(cells, page).expect("the same bins made the cells and the packing");
 }
 
 /// Each with its cells still packed.
