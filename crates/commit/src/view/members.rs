@@ -1,10 +1,8 @@
 //! Whom the gateway pings, what it tells them, and what it takes from their replies.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use charter::{
-    CursorSet, Digest, LogCursor, MemberId, PublicKey, Revision, SignedCursor, SignedVersion, Version,
-};
+use charter::{CursorSet, LogCursor, MemberId, PublicKey, Revision, SignedCursor, SignedVersion, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{LoadId, Loaded, Viewer};
@@ -39,10 +37,8 @@ pub(super) struct Member {
 /// the loss of a later update, if the member's store and disks go together.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Heard {
-    /// Under another charter, a member may have a new key or a new log.
-    charter: Digest,
-    /// By member.
-    pub cursors: Vec<CursorSet>,
+    /// By the member's name, which outlasts an amendment.
+    pub cursors: BTreeMap<String, CursorSet>,
 }
 
 /// What a ping says, besides the shared floor and the member's stays.
@@ -98,19 +94,16 @@ impl Member {
 
 impl<S: Loaded> Viewer<S> {
     pub fn heard(&self) -> Heard {
-        Heard {
-            charter: self.charter.digest(),
-            cursors: self.members.iter().map(|it| it.heard.clone()).collect(),
-        }
+        let members = self.charter.members.iter().zip(&self.members);
+        Heard { cursors: members.map(|(card, member)| (card.name.clone(), member.heard.clone())).collect() }
     }
 
-    /// Takes in what the gateway had heard before it restarted.
-    pub fn recall(&mut self, heard: Heard) {
-        if heard.charter == self.charter.digest() {
-            self.members
-                .iter_mut()
-                .zip(&heard.cursors)
-                .for_each(|(member, cursors)| member.heard.merge(cursors));
+    /// Takes in what the gateway had heard before it restarted, by the same rule as if it were told so now.
+    pub fn recall(&mut self, heard: &Heard) {
+        for (card, member) in self.charter.members.iter().zip(&mut self.members) {
+            for cursor in heard.cursors.get(&card.name).into_iter().flat_map(CursorSet::iter) {
+                member.hear(&Told { cursor: cursor.clone(), ..Told::default() }, &card.public_key);
+            }
         }
     }
 

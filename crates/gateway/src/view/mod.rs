@@ -87,7 +87,7 @@ impl Views {
         let (timers, now) = (Timers::new(&node.charter.serving), clock::now());
         let floor_file = FloorFile::new(&node.data_dir, &node.charter);
         let mut viewer = Viewer::new(node.charter.clone(), timers, floor_file.read(), now);
-        viewer.recall(FloorFile::of_heard(&node.data_dir, &node.charter).read());
+        viewer.recall(&FloorFile::of_heard(&node.data_dir, &node.charter).read());
         Ok(Self {
             ledger: ledger.patient(limits::LEDGER_TIMEOUT),
             store,
@@ -203,15 +203,22 @@ impl Views {
         }
     }
 
-    /// No answer waits for this. A disk that refuses it is reported when it refuses the floor or the decisions.
+    /// No answer waits for this.
     async fn keep_what_was_heard(&self) -> Infallible {
         let file = FloorFile::of_heard(&self.node.data_dir, &self.node.charter);
-        let mut written = self.viewer.lock().heard();
+        let (mut written, mut is_failing) = (self.viewer.lock().heard(), false);
         loop {
             sleep(limits::HEARD_WRITTEN_EVERY).await;
             let heard = self.viewer.lock().heard();
-            if heard != written && file.write(&heard).await.is_ok() {
-                written = heard;
+            if heard == written {
+                continue;
+            }
+            match file.write(&heard).await {
+                Ok(()) => (written, is_failing) = (heard, false),
+                Err(_) if std::mem::replace(&mut is_failing, true) => {}
+                Err(error) => {
+                    tracing::warn!("cannot remember how far the members' logs have come: {error:#}")
+                }
             }
         }
     }

@@ -162,3 +162,19 @@ mod tests {
         assert_eq!(is_withheld(spells), [false, false, true, true, false]);
     }
 }
+
+/// U141.
+#[test]
+fn what_a_gateway_has_heard_outlasts_an_amendment_but_not_a_new_key() {
+    use charter::{CursorSet, LogCursor, SignedCursor, StreamId, StreamMark};
+    let mut charter = Charter::clone(&founded(5).0);
+    let log = LogCursor::new([(StreamId { first_position: 1, random: 7 }, StreamMark::whole(1, 9))], 0);
+    let signed = |name: &str| CursorSet::from(SignedCursor::sign(log.clone(), &Secret::of_trial(0, name)));
+    let cursors = charter.members.iter().map(|it| (it.name.clone(), signed(&it.name))).collect();
+    charter.members[2].public_key = PublicKey::of(&Secret::of_trial(1, "member2"));
+    charter.members.remove(1);
+    let timers = Timers::new(&charter.serving);
+    let mut viewer = Viewer::<Snapshot>::new(charter.into(), timers, Floor::default(), Moment::default());
+    viewer.recall(&commit::view::Heard { cursors });
+    assert_eq!(Vec::from_iter(viewer.heard().cursors.values().map(CursorSet::position)), [9, 0, 9, 9]);
+}

@@ -688,7 +688,7 @@ async fn a_gateway_that_has_restarted_still_shows_the_loss_of_a_row_that_was_nev
     let disk = consortium.nodes("gateway").remove(0).data_dir;
     let file = cluster::FloorFile::of_heard(&disk, &consortium.operator().charter);
     eventually("it is on a gateway's disk", async || {
-        file.read().cursors.iter().any(|it| it.position() >= position)
+        file.read().cursors.values().any(|it| it.position() >= position)
     })
     .await;
 
