@@ -7,7 +7,6 @@ what an independent attempt to break the fix found, and what the fix cost. A *ca
 
 These leads were read from the code, or seen only in passing, and nobody has followed them:
 
-- `doctor` does not look for the noisy labels, so a lost shard of `draws/` shows only at the next training.
 - `what_release_1_stored_gives_the_same_answers` failed once at a load of 700, and its message was not kept.
 - A word for null that is shaped like a date may count as one (D58).
 - After an upgrade, `reasons` may say that an unchanged file has changed.
@@ -19,7 +18,6 @@ These leads were read from the code, or seen only in passing, and nobody has fol
 - A leave that meets a restart of the ledger is not tried again. A tester saw that once.
 - A read of the store that hangs may stall a journal in silence (U90). Submissions then wait too, since `copy_some` holds the journal's lock while it reads.
 - No standby may take over if only `overlay/` is read-only for the leader (V48).
-- A proxy's page with the status 200 may be read as an empty listing.
 - A feed that leaves no gap between entries may delay a switch of version on a slow ledger.
 - Batches are not joined during a backup, so each commit lists every loose batch since it began. That has not been timed.
 - `GET /v1/served/N` gives 410 for the ID of an empty submission, which is never logged.
@@ -416,3 +414,4 @@ These have no test, or have not been tried:
 - [S14](S14-test-servers-shared-their-sockets.md). The tests' SeaweedFS servers could lose their sockets to each other.
 - [S15](S15-an-object-in-no-listing.md). One crash of a SeaweedFS server left an acknowledged object out of every listing.
 - [S16](S16-a-proxys-error-quoted-a-token.md). An error that was not XML could quote the session's token.
+- [S17](S17-a-proxys-page-was-believed.md). A proxy's page was taken for an empty listing.

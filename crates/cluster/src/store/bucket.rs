@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Listed, StoreConfig};
+use super::{Listed, StoreConfig, replies};
 use crate::{explain, failover::FailoverList, files, identity::tls, net};
 
 /// How long a server may stay silent before the next is tried.
@@ -158,6 +158,7 @@ impl Bucket {
             let Some(found) = unless_absent(timeout(SILENCE, server.get(key)).await?)? else {
                 return Ok(None);
             };
+            replies::require_object(&found)?;
             download(found).await.map(Some)
         })
         .await
@@ -339,6 +340,7 @@ fn builder(config: &StoreConfig, connect_timeout: Duration) -> Result<AmazonS3Bu
     }
     Ok(builder
         .with_client_options(options)
+        .with_http_connector(replies::Wary)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
         .with_disable_bulk_delete(true)
         // Under Object Lock, Amazon refuses a put that has no checksum. This one is far quicker than SHA-256.

@@ -12,6 +12,7 @@ pub(crate) mod bucket;
 pub(crate) mod folder;
 mod hold;
 mod quota;
+mod replies;
 mod series;
 
 use std::{

@@ -56,6 +56,30 @@ async fn a_404_that_is_not_from_s3_says_nothing_of_an_object() {
     assert!(proxy.delete("a").await.is_err());
 }
 
+/// S17.
+#[tokio::test]
+async fn a_page_with_the_status_200_is_no_listing_no_object_and_no_deletion() {
+    let (listener, proxy) = crate::consortium::listen_anywhere();
+    let headers = [("etag", "\"0\""), ("last-modified", "Tue, 01 Jan 2030 00:00:00 GMT")];
+    let answer = async move || (headers, axum::response::Html("<html><body>Back soon</body></html>"));
+    tokio::spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());
+    let server =
+        serve(|uri| if uri.query().is_some() { page("a/0", "") } else { (StatusCode::OK, "here".into()) });
+    let dir = with_a_key();
+    let mut config = StoreConfig {
+        url: "s3://bucket".into(),
+        endpoints: [proxy, server].map(|address| format!("http://{address}")).into(),
+        credentials: Some(dir.path().join("key.toml")),
+        ..StoreConfig::default()
+    };
+    assert!(Store::open_each_server(&config).unwrap()[0].delete("a").await.is_err());
+    for _ in 0..2 {
+        assert_eq!(Store::open(&config).unwrap().get("a/0").await.unwrap(), Some("here".into()));
+        assert_eq!(Store::open(&config).unwrap().list("a").await.unwrap(), ["a/0"]);
+        config.endpoints.reverse();
+    }
+}
+
 fn page(name: &str, rest: &str) -> (StatusCode, String) {
     let object = format!("<Key>{name}</Key><Size>9</Size><LastModified>2030-01-01T00:00:00Z</LastModified>");
     (StatusCode::OK, format!("<ListBucketResult><Contents>{object}</Contents>{rest}</ListBucketResult>"))
