@@ -17,6 +17,10 @@ use crate::{
 
 /// The manifests that the member has signed, as a [`Series`] by version.
 pub const SIGNED: &str = "signed";
+/// A short note of each version that the member has signed, which outlasts its manifest. It is a [`Series`] by version.
+pub const SIGNATURES: &str = "signatures";
+/// The bank's noisy labels, as `RUN/DIGEST`.
+pub const DRAWS: &str = "draws";
 /// The bank's copies of the ledger's record, as a [`Series`].
 pub const LEDGER_COPIES: &str = "ledger";
 /// The room that the bank's embedders have claimed for additions that are under way, as empty objects named
@@ -38,9 +42,14 @@ pub fn lesson(run: RunId) -> String {
     scratch(run, "lesson")
 }
 
+/// The noisy labels that were filed under this run.
+pub fn draw(run: RunId) -> String {
+    format!("{DRAWS}/{run}")
+}
+
 /// The copy of the noisy labels that a run made for the operator.
 pub fn exported_labels(run: RunId) -> String {
-    format!("draws/{run}/export")
+    format!("{}/export", draw(run))
 }
 
 /// The kinds of [`sealed`] objects that a member gives its reasons from. They outlast their run's

@@ -80,13 +80,19 @@ impl View {
             return findings;
         }
         let version = async {
-            let Some(served) = operator.record().await.ok().and_then(|record| record.serving.active) else {
+            let record = operator.record().await.ok();
+            let Some((served, draw)) = record.and_then(|it| Some((it.serving.active?, it.draw))) else {
                 return Vec::new();
+            };
+            let labels = async {
+                let (bank, draw) = (charter.bank(), draw?);
+                stores::noisy_labels(charter.name(bank), self.stores.get(&bank)?, draw.run, draw.digest).await
             };
             let held =
                 self.stores.iter().map(|(&member, store)| stores::holds(charter, member, store, &served));
-            let (held, served) = tokio::join!(join_all(held), ledger::served(charter, &served, &operator));
-            [held, served].concat()
+            let (held, labels, served) =
+                tokio::join!(join_all(held), labels, ledger::served(charter, &served, &operator));
+            [held, Vec::from_iter(labels), served].concat()
         };
         let (record, leader, run, lost, version, enlisted) = tokio::join!(
             ledger::record(&operator),

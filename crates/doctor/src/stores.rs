@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use charter::{Charter, Digest, MemberId, Publication};
+use charter::{Charter, Digest, MemberId, Publication, RunId};
 use cluster::{
     folders,
     store::{Store, StoreConfig},
@@ -176,6 +176,18 @@ pub async fn holds(
             subject.warning(format!("there was no time to look for version {version}"), "check its speed")
         }
     }
+}
+
+/// A warning, if the bank's store has lost the noisy labels. Only a training would otherwise show that.
+pub async fn noisy_labels(bank: &str, config: &StoreConfig, run: RunId, digest: Digest) -> Option<Finding> {
+    let store = unmade_folder(config).is_none().then(|| Store::open(config))?.ok()?;
+    let folder = folders::draw(run);
+    let error =
+        timeout(PATIENCE, all_there(&store, &folder, vec![digest], Instant::now())).await.ok()?.err()?;
+    Some(Check::Store.of(bank).warning(
+        format!("its noisy labels cannot be loaded: {error:#}"),
+        "restore them from a backup before the next training, since a new draw spends more label privacy",
+    ))
 }
 
 /// A warning, if the store has lost a table from which its member gives reasons.

@@ -4,10 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use charter::{CustomerKey, Digest, LogCursor, RunId, Version};
-use cluster::store::{Store, StoreError};
+use cluster::{
+    folders::SIGNATURES,
+    store::{Store, StoreError},
+};
 use serde::{Deserialize, Serialize};
 use updates::LogView;
 
+pub use crate::signed::Signed;
 use crate::{
     notes::{Notes, unix_time},
     reasons::{RELEASES, Release, Released},
@@ -29,7 +33,7 @@ pub enum Act {
     Trained,
     /// It sent every customer's embedding.
     Sealed,
-    /// It signed what this run sealed. The manifest is the only note of that.
+    /// It signed what this run sealed. That is noted in [`SIGNATURES`].
     Signed(Version),
 }
 
@@ -44,7 +48,6 @@ pub struct Audit {
     pub runs: Vec<Run>,
     /// The trainings on raw columns in the last 365 days that count against the limit.
     pub trainings: usize,
-    /// Those that the member can still give reasons for.
     pub versions: Vec<Signed>,
     /// The hashes of the IDs that the bank has added between versions.
     pub added: BTreeSet<Digest>,
@@ -55,7 +58,7 @@ pub struct Audit {
     pub position: u64,
     /// The positions of updates that the store has lost, and that await repair.
     pub lost_updates: Option<String>,
-    /// How many notes of runs or releases are damaged, and so left out.
+    /// How many notes are damaged, and so left out.
     pub damaged_notes: usize,
 }
 
@@ -65,15 +68,6 @@ pub struct Run {
     /// Unknown for a run from before release 5.0.0.
     pub unix_seconds: Option<u64>,
     pub acts: BTreeSet<Act>,
-}
-
-#[derive(Serialize)]
-pub struct Signed {
-    pub version: Version,
-    /// The run that sealed it.
-    pub run: RunId,
-    pub customers: u32,
-    pub towers: Option<Digest>,
 }
 
 #[derive(Serialize)]
@@ -95,7 +89,7 @@ pub(crate) async fn note(parts: &Notes, run: RunId, act: Act) -> Result<(), Stor
 
 /// It lists the releases from this Unix time on.
 pub async fn audit(store: &Store, member: &str, releases_since: u64) -> Result<Audit> {
-    let (mut runs, mut versions) = (BTreeMap::<RunId, Run>::new(), Vec::new());
+    let (mut runs, mut versions) = (BTreeMap::<RunId, Run>::new(), BTreeMap::new());
     let mut damaged_notes = 0;
     for (number, _, part) in Notes::in_store(store, PARTS).read::<Part>(|_, _| true).await? {
         damaged_notes += usize::from(part.is_none());
@@ -105,12 +99,19 @@ pub async fn audit(store: &Store, member: &str, releases_since: u64) -> Result<A
             run.acts.insert(act);
         }
     }
-    for (version, manifest) in signed::numbered_manifests(store).await? {
-        let contents = &manifest.contents;
-        let run = runs.entry(contents.run).or_default();
-        run.acts.extend([Act::Read, Act::Sealed, Act::Signed(version)]);
-        let towers = contents.place(member).and_then(|it| contents.towers.get(it.index()).copied());
-        versions.push(Signed { version, run: contents.run, customers: manifest.customers, towers });
+    // In this order, so that one which is noted meanwhile is not missed.
+    let unnoted = signed::unnoted(store, member).await?.into_iter().map(Some);
+    let noted = Notes::in_store(store, SIGNATURES).read::<Signed>(|_, _| true).await?;
+    for signed in unnoted.chain(noted.into_iter().map(|(.., signed)| signed)) {
+        damaged_notes += usize::from(signed.is_none());
+        if let Some(signed) = signed {
+            runs.entry(signed.run).or_default().acts.extend([
+                Act::Read,
+                Act::Sealed,
+                Act::Signed(signed.version),
+            ]);
+            versions.insert((signed.version, signed.run), signed);
+        }
     }
     let added = given::added(store, None).await?;
     let mut releases = Vec::new();
@@ -128,7 +129,7 @@ pub async fn audit(store: &Store, member: &str, releases_since: u64) -> Result<A
     Ok(Audit {
         runs: runs.into_iter().map(|(run, rest)| Run { run, ..rest }).collect(),
         trainings,
-        versions,
+        versions: versions.into_values().collect(),
         added: added.iter().map(hash).collect(),
         erased: index.register().customers().map(hash).collect(),
         releases,

@@ -1,14 +1,11 @@
-//! A member's lasting notes of what it has given. They are in its store, so that all of its trainers share them. Those that
-//! count against a limit are on each trainer's disk too, so that they outlive a restore of the store.
+//! A member's lasting notes of what it has given. They are in its store, so that all of its trainers share them. They are
+//! on each trainer's disk too, so that they outlive a restore of the store.
 
-use std::{
-    path::Path,
-    time::{Duration, SystemTime},
-};
+use std::time::{Duration, SystemTime};
 
 use charter::Digest;
 use cluster::{
-    store::{Series, Store, StoreConfig, StoreError, unless_lost},
+    store::{Series, Store, StoreError, unless_lost},
     wire,
 };
 use futures::{StreamExt, TryStreamExt, stream};
@@ -28,12 +25,11 @@ pub fn unix_time() -> Duration {
 
 impl Notes {
     /// For a trainer.
-    pub fn open(store: &Store, data_dir: &Path, folder: &str) -> anyhow::Result<Self> {
-        let disk = Store::open(&StoreConfig::folder(&data_dir.join("consent")))?;
-        Ok(Self { own: Some(disk.series(folder)), ..Self::in_store(store, folder) })
+    pub fn open(store: &Store, disk: &Store, folder: &str) -> Self {
+        Self { own: Some(disk.series(folder)), ..Self::in_store(store, folder) }
     }
 
-    /// For a command, and for notes that count against no limit.
+    /// For a command, and for writing a note that counts against no limit, and so need not wait for the disk.
     pub fn in_store(store: &Store, folder: &str) -> Self {
         Self { shared: store.series(folder), own: None }
     }
@@ -99,10 +95,9 @@ mod tests {
     #[tokio::test]
     async fn a_standbys_disk_alone_puts_a_note_back() {
         let folder = tempfile::tempdir().unwrap();
-        let notes = |store, disk| {
-            let store = Store::open(&StoreConfig::folder(&folder.path().join(store))).unwrap();
-            Notes::open(&store, &folder.path().join(disk), "notes").unwrap()
-        };
+        let open =
+            |name| Store::open(&cluster::store::StoreConfig::folder(&folder.path().join(name))).unwrap();
+        let notes = |store, disk| Notes::open(&open(store), &open(disk), "notes");
         notes("store", "active").keep(1, &7).await.unwrap();
         notes("store", "standby").level().await.unwrap();
         notes("restored", "standby").level().await.unwrap();

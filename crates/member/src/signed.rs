@@ -1,13 +1,46 @@
 //! A member's own record of the manifests that it has signed. It covers the versions that it can still
-//! explain, and the highest that was ever signed, below which the member signs nothing more.
+//! explain, and the highest that was ever signed, below which the member signs nothing more. A short note of each stays for good.
 
 use anyhow::bail;
-use charter::{Digest, Manifest, SignedVersion, Version};
+use charter::{Digest, Manifest, RunId, SignedVersion, Version};
 use cluster::{
-    folders::SIGNED,
+    folders::{SIGNATURES, SIGNED},
     store::{Store, StoreError, unless_lost},
     wire,
 };
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub struct Signed {
+    pub version: Version,
+    /// The run that sealed it.
+    pub run: RunId,
+    pub customers: u32,
+    pub towers: Option<Digest>,
+}
+
+/// The versions that have a manifest, and no note in [`SIGNATURES`] yet.
+pub async fn unnoted(store: &Store, member: &str) -> Result<Vec<Signed>, StoreError> {
+    let (series, noted, mut unnoted) =
+        (store.series(SIGNED), store.series(SIGNATURES).list().await?, Vec::new());
+    for (number, digest) in series.list().await? {
+        if noted.binary_search_by_key(&number, |it| it.0).is_err()
+            && let Some(json) = unless_lost(series.load(number, digest).await)?
+            && let Ok(Manifest { contents, customers, .. }) = wire::document(&json)
+        {
+            let towers = contents.place(member).and_then(|it| contents.towers.get(it.index()).copied());
+            unnoted.push(Signed { version: Version(number), run: contents.run, customers, towers });
+        }
+    }
+    Ok(unnoted)
+}
+
+pub async fn note_all(store: &Store, member: &str) -> Result<(), StoreError> {
+    for signed in unnoted(store, member).await? {
+        store.series(SIGNATURES).save(signed.version.0, wire::json(&signed)).await?;
+    }
+    Ok(())
+}
 
 /// The highest version that the member has signed, or 0.
 pub async fn highest(store: &Store) -> Result<Version, StoreError> {

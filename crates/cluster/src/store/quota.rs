@@ -16,8 +16,8 @@ const MIN_OBJECT_BYTES: u64 = 4096;
 /// A trainer or a worker cannot see what another writes, so it measures the store again after each such part of the quota.
 const UNMEASURED_PART: u64 = 100;
 
-/// The manifests that the member has signed, and the bank's notes of its draws.
-const RECORD_FOLDERS: [&str; 2] = [crate::folders::SIGNED, "draw-notes"];
+/// What the member has signed, and the bank's notes of its draws.
+const RECORD_FOLDERS: [&str; 3] = [crate::folders::SIGNED, crate::folders::SIGNATURES, "draw-notes"];
 
 pub(super) struct SpaceQuota {
     /// The records have a tenth more for themselves, so that a run which has filled the store blocks no rollback.

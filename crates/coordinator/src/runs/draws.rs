@@ -21,7 +21,7 @@ use bytes::Bytes;
 use charter::{CustomerKey, Digest, Epsilon, LabelPrivacy, Row, RunId, Secret, Sharding};
 use cluster::{
     blocking,
-    folders::{delete_where, exported_labels, number_at},
+    folders::{self, delete_where, exported_labels, number_at},
     shards::{self, Index, Shard, Source},
     store::{Store, StoreError, unless_lost},
     wire,
@@ -35,8 +35,6 @@ use safetensors::Dtype;
 
 use crate::{error::RunError, hub::Hub, leader::Leader};
 
-/// Followed by `<run>/<digest>`.
-const FOLDER: &str = "draws";
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 pub const IS_STALE: &str = "its noisy labels are stale, since many true labels have changed. Nights refit the heads and \
@@ -103,7 +101,7 @@ struct Files {
 
 impl Files {
     async fn open(store: &Store, draw: &Draw) -> Result<Self, RunError> {
-        let folder = folder(draw.run);
+        let folder = folders::draw(draw.run);
         let (shards, rows) = match store.stored(&folder, draw.digest).await? {
             shards::Stored::Whole(file) => (vec![draw.digest], DRAW.read::<2>(&file)?.0[0]),
             shards::Stored::Sharded(index) => {
@@ -250,7 +248,7 @@ pub async fn add_noise(
         }
         // Only the same coins can give a lost draw back, and only while no label has changed.
         (_, Some(Stored { draw: lost, files: None, .. })) => {
-            return Err(RunError::DrawLost { folder: folder(lost.run), digest: lost.digest });
+            return Err(RunError::DrawLost { folder: folders::draw(lost.run), digest: lost.digest });
         }
         _ => (run.id, make(Some(run.id)).await?),
     };
@@ -338,7 +336,7 @@ async fn extend_all(
         };
         let (shard, file, labels, counts) = blocking(merge).await?;
         if let Some(run) = under {
-            store.save(&folder(run), file).await?;
+            store.save(&folders::draw(run), file).await?;
         }
         Ok::<_, RunError>((shard, labels, counts))
     };
@@ -353,7 +351,7 @@ async fn extend_all(
     }
     let digest = match (&index.shards[..], under) {
         ([whole], _) => whole.digest,
-        (_, Some(run)) => store.save_index(&folder(run), &index).await?,
+        (_, Some(run)) => store.save_index(&folders::draw(run), &index).await?,
         (_, None) => index.digest(),
     };
     Ok(Extended { digest, labels, as_drawn })
@@ -391,7 +389,7 @@ fn extend(
 pub async fn prune(store: &Store, record: &Record) -> Result<(), StoreError> {
     let mut in_force = Vec::new();
     if let Some(draw) = &record.draw {
-        let folder = folder(draw.run);
+        let folder = folders::draw(draw.run);
         in_force = store.list(&folder).await?;
         // While its index is lost, nothing says which of the files beside it are its shards.
         if in_force.len() > 1
@@ -407,11 +405,7 @@ pub async fn prune(store: &Store, record: &Record) -> Result<(), StoreError> {
             || record.runs.iter().any(|run| name.starts_with(&exported_labels(run.id)))
     };
     let has_ended = |name: &str| number_at(name, 1).is_some_and(|run| run <= record.last_run().0);
-    delete_where(store, FOLDER, |name| has_ended(name) && !is_kept(name)).await
-}
-
-fn folder(run: RunId) -> String {
-    format!("{FOLDER}/{run}")
+    delete_where(store, folders::DRAWS, |name| has_ended(name) && !is_kept(name)).await
 }
 
 /// A note as a member keeps it: a tag that only the bank can make, and then the note's JSON. The tag

@@ -102,7 +102,10 @@ impl Archive {
         }
         let newest = due.iter().map(|&(since, _)| since + EXPIRED_AT_ONCE).min();
         let expired: Vec<_> = due.into_iter().filter(|it| Some(it.0) <= newest).map(|it| it.1).collect();
-        signed::forget(&self.store, &expired).await?;
+        if !expired.is_empty() {
+            signed::note_all(&self.store, &self.member).await?;
+            signed::forget(&self.store, &expired).await?;
+        }
         if let Some(&oldest) = signed::versions(&self.store).await?.first() {
             // A manifest that is absent without having been forgotten may be lost, and a backup may yet bring it.
             let oldest = match expired.is_empty() {

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use charter::{CustomerKey, Digest};
 use cluster::{
     folders,
@@ -118,11 +119,8 @@ async fn read(
     is_wanted: impl Fn(&CustomerKey) -> bool,
 ) -> Result<Found, StoreError> {
     let mut found = Found::new();
-    let read = |name: String| async move {
-        let page = store.get(&name).await?;
-        Ok::<_, StoreError>(page.filter(|it| name.ends_with(&Digest::of(it).to_string())).unwrap_or_default())
-    };
-    let latest = editions(store, folder).await?.into_iter().filter_map(|mut it| it.pop());
+    let read = |name: String| async move { page(store, &name).await.map(Option::unwrap_or_default) };
+    let latest = editions(store, folder).await?.into_values().filter_map(|mut it| it.pop());
     let mut pages = stream::iter(latest).map(read).buffer_unordered(PARALLEL_READS);
     while let Some(page) = pages.try_next().await? {
         let wanted = volume::rows(&page, &packing).filter(|(customer, _)| is_wanted(customer));
@@ -131,11 +129,34 @@ async fn read(
     Ok(found)
 }
 
+/// Copies to each of the two the notes of additions that the other has, or has a longer edition of.
+pub async fn level_additions(store: &Store, disk: &Store) -> Result<(), StoreError> {
+    let (stored, own) = tokio::try_join!(editions(store, ADDITIONS), editions(disk, ADDITIONS))?;
+    for (from, offered, to, held) in [(disk, &own, store, &stored), (store, &stored, disk, &own)] {
+        for (note, names) in offered {
+            let shorter = held.get(note).map_or(&[][..], Vec::as_slice);
+            if let Some(name) = names.last().filter(|&name| Some(name) > shorter.last())
+                && let Some(page) = page(from, name).await?
+            {
+                to.put(name, page).await?;
+                for name in shorter {
+                    to.delete(name).await?;
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// There is none if it is lost or damaged.
+async fn page(store: &Store, name: &str) -> Result<Option<Bytes>, StoreError> {
+    Ok(store.get(name).await?.filter(|it| name.ends_with(&Digest::of(it).to_string())))
+}
+
 /// Deletes the shorter editions that a crash or a backup has left.
 pub async fn tidy(store: &Store, table: TableId) -> Result<(), StoreError> {
-    for mut names in
-        [editions(store, &folder(table)).await?, editions(store, &additions(table)).await?].concat()
-    {
+    let notes = [editions(store, &folder(table)).await?, editions(store, &additions(table)).await?];
+    for mut names in notes.into_iter().flat_map(BTreeMap::into_values) {
         names.pop();
         for name in names {
             store.delete(&name).await?;
@@ -145,12 +166,12 @@ pub async fn tidy(store: &Store, table: TableId) -> Result<(), StoreError> {
 }
 
 /// Of each note, with the longest last.
-async fn editions(store: &Store, folder: &str) -> Result<Vec<Vec<String>>, StoreError> {
+async fn editions(store: &Store, folder: &str) -> Result<BTreeMap<String, Vec<String>>, StoreError> {
     let mut notes = BTreeMap::<_, Vec<_>>::new();
     for name in store.list(folder).await? {
-        notes.entry(name.rsplit_once('/').map(|(note, _)| note.to_owned())).or_default().push(name);
+        notes.entry(name.rsplit_once('/').map_or("", |(note, _)| note).to_owned()).or_default().push(name);
     }
-    Ok(notes.into_values().collect())
+    Ok(notes)
 }
 
 fn additions(TableId { run, listing }: TableId) -> String {

@@ -4,6 +4,7 @@
 pub(crate) mod allowance;
 mod binning;
 mod check;
+mod copies;
 pub(crate) mod embedding;
 mod grading;
 mod ingest;
@@ -31,11 +32,11 @@ use charter::{Role, Row, RunId, Secret, Term, Version};
 use cluster::{
     LastRun, Node,
     cache::Cache,
-    config::{self, Consent, TrainerConfig, Trainings},
+    config::{self, Consent, TrainerConfig},
     folders::Retirement,
     identity::Peer,
     net, on_own_thread,
-    store::Store,
+    store::{Store, StoreConfig},
     wire::{self, reasons_server::ReasonsServer, trainer_server},
     work::{Crew, Kinds, Workshop},
 };
@@ -72,8 +73,6 @@ use crate::{
 
 /// How many large replies may be in memory: the current term's, and one that a paused coordinator has left unread.
 const MAX_LONG_REPLIES: usize = 2;
-/// How soon a standby's disk learns of a note, and a restored store gets back those that count against a limit.
-const LEVEL_EVERY: Duration = Duration::from_secs(10);
 
 pub(crate) fn ingest_tasks(kinds: Kinds) -> Kinds {
     let kinds = kinds.with::<binning::Bin>().with::<binning::FindRepeats>().with::<binning::Sift>();
@@ -89,16 +88,18 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
     let quota_bytes = (config.store_quota_gb * 1e9) as u64;
     let store = Store::open(&config.store)?.with_quota(quota_bytes, bank);
     let cache = node.cache_of(store.clone())?;
-    let releases = Notes::open(&store, &node.data_dir, RELEASES)?;
+    let disk = Store::open(&StoreConfig::folder(&node.data_dir.join("consent")))?;
+    let releases = Notes::open(&store, &disk, RELEASES);
     let releaser = Releaser::new(node.identity.name(), config.reason_codes, store.clone(), releases.clone())?;
     let home = Home {
         crew: Crew::new(Workshop::new(node.clone(), cache.clone(), config.data.clone())),
         data: config.data,
         consent: Consent::in_force(config.consent, &node.charter, node.identity.name()),
         secret: config::read_secret(&config.secret)?,
-        trainings: Notes::open(&store, &node.data_dir, TRAININGS)?,
+        trainings: Notes::open(&store, &disk, TRAININGS),
         parts: Notes::in_store(&store, PARTS),
         releases,
+        disk,
         cache,
         quota_bytes,
         max_input_mb: config.max_roster_mb,
@@ -188,6 +189,8 @@ struct Home {
     /// Of the member's part in each run.
     parts: Notes,
     releases: Notes,
+    /// This trainer's copy of the notes.
+    disk: Store,
     secret: Secret,
     cache: Cache,
     crew: Crew,
@@ -207,25 +210,6 @@ impl Home {
     fn admit_input(&self, bytes: usize) -> Result<(), TrainerError> {
         let max_mb = self.max_input_mb;
         if bytes as f64 > max_mb * 1e6 { Err(TrainerError::RosterTooLong { max_mb }) } else { Ok(()) }
-    }
-
-    async fn keep_copying_notes(&self) {
-        loop {
-            let is_limited = matches!(self.consent.trainings_a_year, Trainings::AtMost(_));
-            let trainings = async { if is_limited { self.trainings.level().await } else { Ok(()) } };
-            // A store that has signed nothing may be a bare mount point.
-            let releases = async {
-                if signed::highest(self.cache.store()).await?.0 > 0 {
-                    self.releases.level().await
-                } else {
-                    Ok(())
-                }
-            };
-            if let Err(error) = tokio::try_join!(trainings, releases) {
-                tracing::debug!("cannot compare this disk's notes with the store's yet: {error}");
-            }
-            tokio::time::sleep(LEVEL_EVERY).await;
-        }
     }
 
     fn note_headway(&self) {

@@ -148,7 +148,7 @@ impl Account {
         runs.iter().try_for_each(|run| writeln!(words, "  {}", describe_run(run)))?;
         let trained = runs.iter().filter(|run| run.acts.contains(&Act::Trained)).count();
         writeln!(words, "\nIts towers were trained in {trained} of those. {}", self.trainings())?;
-        writeln!(words, "\nVersions that it has signed, and can still explain: {}.", versions.len())?;
+        writeln!(words, "\nVersions that it has signed: {}.", versions.len())?;
         for Signed { version, run, customers, towers } in versions {
             let towers = towers.unwrap_or_default();
             writeln!(

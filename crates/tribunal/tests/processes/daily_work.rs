@@ -13,6 +13,7 @@ use cluster::{
     config::{ReasonCodes, RoleConfig},
     identity::Peer,
     net,
+    store::{Store, StoreConfig},
     wire::{self, reasons_client::ReasonsClient, trainer_client::TrainerClient},
 };
 use commit::{Job, Order, Record};
@@ -296,6 +297,24 @@ async fn a_days_notices_take_one_command_within_each_members_consent_and_its_aud
         status.contains("signed version 1") && status.contains(&format!("{LIMIT} times today")),
         "{status}"
     );
+
+    let folders = ["sealed/runs", "sealed/added", "signatures"];
+    let [store, disk] = [consortium.cluster.store("telecom"), telecom.data_dir.join("consent")];
+    let list = async |root: &std::path::Path, folder| {
+        Store::open(&StoreConfig::folder(root)).unwrap().list(folder).await.unwrap()
+    };
+    for folder in folders {
+        eventually("the trainer's disk has a copy", async || {
+            let copies = list(&disk, folder).await;
+            !copies.is_empty() && copies == list(&store, folder).await
+        })
+        .await;
+    }
+    let whole = audit("telecom", &[]).await;
+    folders
+        .iter()
+        .for_each(|it| fs::rename(store.join(it), slopes.with_extension(it.replace('/', "-"))).unwrap());
+    eventually("the audit is whole again", async || audit("telecom", &[]).await == whole).await;
 
     // The bank is told nothing of someone whom it has not added, although the member's table has them.
     edit_config(&telecom, |config| {

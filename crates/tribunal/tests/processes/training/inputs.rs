@@ -61,6 +61,8 @@ async fn lost_noisy_labels_are_never_drawn_again_unnoticed() {
 
     // The same coins on changed labels would show which had changed.
     fs::rename(&draws, draws.with_extension("lost")).unwrap();
+    let findings = String::from_utf8(trial.command(&["doctor"]).await.stdout).unwrap();
+    assert!(findings.contains("noisy labels cannot be loaded"), "{findings}");
     change_files(&trial);
     trial.halts(trial.order(), &["noisy labels", "privacy"]).await;
 
