@@ -19,6 +19,7 @@ pub mod quota;
 pub mod release;
 mod remembered;
 mod renewal;
+pub mod retry;
 pub mod shards;
 pub mod store;
 mod stored_stays;

@@ -15,12 +15,7 @@ use control::{
 use tokio::time::sleep;
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
-use crate::{hub::Hub, leader::Leader, rollout, runs, sequencer, timers::BEAT};
-
-const TAKE_OVER_AFTER: Duration = Duration::from_secs(3);
-/// The longest that a standby waits before it unseats a live leader. The wait doubles each time, and resets after a
-/// calm spell, since a member could otherwise keep the lead changing by seeming cut off from whoever has it.
-const LONGEST_WAIT: Duration = Duration::from_mins(5);
+use crate::{hub::Hub, leader::Leader, rollout, runs, sequencer, timers};
 
 pub async fn stand(hub: Arc<Hub>) -> Infallible {
     let (mut last_seat, mut unseatings) = (None, Unseatings::default());
@@ -49,7 +44,7 @@ async fn win(hub: &Hub, last_seat: Option<Revision>, unseatings: &mut Unseatings
             // The leader may have been just as unable to reach the ledger, and is not to blame.
             Err(_) => watch = Watch::default(),
         }
-        sleep(BEAT).await;
+        sleep(timers::BEAT).await;
     }
 }
 
@@ -59,8 +54,8 @@ struct Unseatings(Option<(Moment, Duration)>);
 
 impl Unseatings {
     fn wait(&self, now: Moment) -> Duration {
-        let recent = self.0.filter(|&(at, _)| now.since(at) < 3 * LONGEST_WAIT);
-        recent.map_or(TAKE_OVER_AFTER, |(_, waited)| LONGEST_WAIT.min(2 * waited))
+        let recent = self.0.filter(|&(at, _)| now.since(at) < 3 * timers::LONGEST_UNSEATING_WAIT);
+        recent.map_or(timers::TAKE_OVER_AFTER, |(_, waited)| timers::LONGEST_UNSEATING_WAIT.min(2 * waited))
     }
 }
 
@@ -94,7 +89,7 @@ impl Watch {
             [leader, pulse].map(|entry| entry.map_or(Revision::ABSENT, |entry| entry.revision));
 
         let now = clock::now();
-        let silent = self.pulse.observe((leader, pulse), now) >= TAKE_OVER_AFTER;
+        let silent = self.pulse.observe((leader, pulse), now) >= timers::TAKE_OVER_AFTER;
         let has_waited = self.outreached.observe((leader, outreached), now) >= unseatings.wait(now);
         let unfit = outreached && (has_waited || is_hung);
         let unchanged: &[_] = if vacant || unfit {
@@ -116,10 +111,10 @@ async fn lead(hub: &Arc<Hub>, seat: Revision) {
     let written = keys::record_as_stored(&hub.ledger)
         .await
         .inspect_err(|error| tracing::warn!(%error, "cannot read the record"));
-    let Ok(written) = written else { return sleep(BEAT).await };
+    let Ok(written) = written else { return sleep(timers::BEAT).await };
     let coin_key =
         runs::random_coin_key().inspect_err(|error| tracing::error!(%error, "cannot get random numbers"));
-    let Ok(coin_key) = coin_key else { return sleep(BEAT).await };
+    let Ok(coin_key) = coin_key else { return sleep(timers::BEAT).await };
     let leader = Arc::new(Leader::new(hub.clone(), seat, written, coin_key));
     let _stop_writes = leader.deposed.clone().drop_guard();
     let work = async {

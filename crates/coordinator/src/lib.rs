@@ -53,7 +53,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         never = registry.store_stays(hub.store(), &hub.stays) => match never {},
         never = copies::file_charter(&hub) => match never {},
         never = copies::copy_models(&hub) => match never {},
-        never = following::record(&hub) => match never {},
+        never = following::ledger(&hub) => match never {},
         never = hub.last_run.keep() => match never {},
         never = hub.last_revision.keep() => match never {},
         never = hub.highest_floor.keep() => match never {},

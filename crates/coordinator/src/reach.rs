@@ -2,7 +2,7 @@
 //! a run is paused, or the leader cannot collect the updates, each coordinator measures what it can reach, and a standby
 //! that reaches more takes over.
 
-use std::{convert::Infallible, fs::File, pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{convert::Infallible, fs::File, pin::pin, sync::atomic::Ordering::Relaxed};
 
 use charter::{MemberSet, Role};
 use cluster::delays::{Cause, Timer};
@@ -10,15 +10,13 @@ use commit::{Job, Record};
 use control::ledger::keys::{self, PULSE, Pulse, Reach};
 use tokio::time::{sleep, timeout};
 
-use crate::hub::{
-    Hub,
-    probes::{self, PATIENCE, PROBE},
+use crate::{
+    hub::{
+        Hub,
+        probes::{self, PROBE},
+    },
+    timers,
 };
-
-const MEASURE_EVERY: Duration = Duration::from_millis(500);
-const LOOK_AT_STORE_EVERY: Duration = Duration::from_secs(2);
-const LOOK_AT_DISK_EVERY: Duration = Duration::from_secs(1);
-const DISK_HUNG_AFTER: Duration = Duration::from_secs(3);
 
 /// Keeps `hub.reach` up to date while the leader is held up, and empty otherwise.
 pub async fn keep(hub: &Hub) -> Infallible {
@@ -29,7 +27,7 @@ pub async fn keep(hub: &Hub) -> Infallible {
             Some(pulse) => measure(hub, &pulse).await,
             None => None,
         });
-        sleep(MEASURE_EVERY).await;
+        sleep(timers::MEASURE_REACH_EVERY).await;
     }
 }
 
@@ -40,7 +38,7 @@ pub async fn watch_store(hub: &Hub) -> Infallible {
         if let Some(record) = record {
             hub.lacks_served.store(lacks_served(hub, &record).await, Relaxed);
         }
-        sleep(LOOK_AT_STORE_EVERY).await;
+        sleep(timers::LOOK_AT_STORE_EVERY).await;
     }
 }
 
@@ -52,13 +50,13 @@ pub async fn watch_disk(hub: &Hub) -> Infallible {
             let _timer = Timer::start(Cause::Disk);
             File::create(path)?.sync_all()
         }));
-        let is_hung = timeout(DISK_HUNG_AFTER, &mut probe).await.is_err();
+        let is_hung = timeout(timers::DISK_HUNG_AFTER, &mut probe).await.is_err();
         hub.is_disk_hung.store(is_hung, Relaxed);
         if is_hung {
-            tracing::warn!("this node's disk has not answered for {DISK_HUNG_AFTER:?}");
+            tracing::warn!("this node's disk has not answered for {:?}", timers::DISK_HUNG_AFTER);
             probe.await.ok();
         }
-        sleep(LOOK_AT_DISK_EVERY).await;
+        sleep(timers::LOOK_AT_DISK_EVERY).await;
     }
 }
 
@@ -66,13 +64,14 @@ pub async fn watch_disk(hub: &Hub) -> Infallible {
 async fn lacks_served(hub: &Hub, record: &Record) -> bool {
     let Some(active) = &record.serving.active else { return false };
     let folder = bundle::folder(active.manifest.contents.run);
-    matches!(timeout(PATIENCE, hub.store().list(&folder)).await, Ok(Ok(names)) if names.is_empty())
+    matches!(timeout(timers::PROBE_TIMEOUT, hub.store().list(&folder)).await, Ok(Ok(names)) if names.is_empty())
 }
 
 async fn measure(hub: &Hub, pulse: &Pulse) -> Option<Reach> {
     let addresses = |role| hub.directory.addresses(role);
     let (trainers, embedders) = tokio::try_join!(addresses(Role::Trainer), addresses(Role::Embedder)).ok()?;
-    let takes_writes = async || matches!(timeout(PATIENCE, probes::store(hub)).await, Ok(Ok(())));
+    let takes_writes =
+        async || matches!(timeout(timers::PROBE_TIMEOUT, probes::store(hub)).await, Ok(Ok(())));
     // A member may be down for days, so between pauses the store is written to only if that may decide who leads.
     let is_in_doubt =
         pulse.pause.is_some() || hub.overlay.is_stalled() || pulse.reach.is_some_and(|it| !it.store);

@@ -1,3 +1,117 @@
+//! Every timer of a coordinator. `runs::pace` has the rule for how much slower than the others a member may be.
+
 use std::time::Duration;
 
+use cluster::retry::Backoff;
+
+/// How often the leader writes its pulse, and a standby reads it. A small call that has failed is tried again as often.
 pub const BEAT: Duration = Duration::from_millis(200);
+
+// Every coordinator.
+
+/// How often the ledger is read with no news. It bounds the cost of a watch that hangs, and of a restore.
+pub const LEDGER_REREAD: Duration = Duration::from_millis(500);
+/// A leader that wakes may write once before it finds its connection broken. This is too short for another to have led.
+pub const VOUCHES_FOR: Duration = Duration::from_secs(2);
+pub const HAND_OVER_PEAKS_EVERY: Duration = Duration::from_secs(2);
+pub const FILE_CHARTERS_EVERY: Duration = Duration::from_mins(1);
+pub const READ_COPIES_EVERY: Duration = Duration::from_hours(1);
+pub const LOAD_RETRY: Duration = Duration::from_secs(2);
+
+// The directory.
+
+/// A node that has not called for this long is taken to be down.
+pub const ABSENCE: Duration = Duration::from_millis(3500);
+/// Every trainer that is up enlists within this time.
+pub const ROLL_CALL: Duration = Duration::from_millis(3500);
+pub const ROLL_CALL_POLL: Duration = Duration::from_millis(20);
+/// The least time between one writer's uses of the ledger.
+pub const ENLISTMENT_SPACING: Duration = Duration::from_millis(50);
+/// The bank's store is compared even with no news, since it may have been restored.
+pub const STAYS_COMPARED_EVERY: Duration = Duration::from_secs(3);
+/// The least time between those comparisons, whatever a member sends.
+pub const STAYS_SPACING: Duration = Duration::from_millis(200);
+
+// Who leads.
+
+pub const TAKE_OVER_AFTER: Duration = Duration::from_secs(3);
+/// The longest that a standby waits before it unseats a live leader. The wait doubles each time, and resets after a
+/// calm spell, since a member could otherwise keep the lead changing by seeming cut off from whoever has it.
+pub const LONGEST_UNSEATING_WAIT: Duration = Duration::from_mins(5);
+/// How often a leader that has refused the ledger looks at the bank's copy again.
+pub const RECORD_COMPARED_EVERY: Duration = Duration::from_secs(2);
+pub const MEASURE_REACH_EVERY: Duration = Duration::from_millis(500);
+pub const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+pub const LOOK_AT_STORE_EVERY: Duration = Duration::from_secs(2);
+pub const LOOK_AT_DISK_EVERY: Duration = Duration::from_secs(1);
+pub const DISK_HUNG_AFTER: Duration = Duration::from_secs(3);
+/// After this long, a coordinator whose table has failed counts as fit to try again.
+pub const TABLE_FAILURE_COUNTS: Duration = Duration::from_mins(5);
+
+// The sequencer of updates.
+
+/// The wait for an embedder that hangs. It doubles while too few members are heard.
+pub const RECALL_TIMEOUT: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(16));
+/// It doubles for a slow embedder, and covers its 1 s wait for news.
+pub const ASK_TIMEOUT: Backoff = Backoff::new(Duration::from_secs(3), LONGEST_ASK);
+pub const LONGEST_ASK: Duration = Duration::from_secs(48);
+/// The least time between two calls, however promptly the embedder says that it has nothing.
+pub const ASK_SPACING: Duration = Duration::from_millis(25);
+/// A member is asked only so long before the next entry may be written, or its reply would grow stale in the queue.
+pub const ASK_AHEAD: Duration = Duration::from_millis(20);
+pub const ASK_RETRY: Duration = Duration::from_millis(250);
+/// A member that has had more to send for this long is lagging.
+pub const LAGGING_AFTER: Duration = Duration::from_secs(5);
+/// How often the registers are compared while there is no version to ask a member about.
+pub const IDLE_EXCHANGE: Duration = Duration::from_secs(1);
+/// How long the bank's new erasures wait for the members to store them.
+pub const ERASURES_AWAITED_FOR: Duration = Duration::from_secs(2);
+/// How long a version's first entry, and the first after a loss, may wait for the disk.
+pub const PEAK_FILE_AWAITED_FOR: Duration = Duration::from_secs(20);
+/// How long entries may wait for the peaks. A rollback needs entries too, so the wait must end.
+pub const REPLACED_PEAKS_AWAITED_FOR: Duration = Duration::from_secs(300);
+pub const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
+pub const ENTRY_RETRY: Duration = Duration::from_millis(500);
+/// A leader that has waited this long for the bank's store may be the only one that cannot use it.
+pub const STALLED_AFTER: Duration = Duration::from_secs(3);
+pub const TIDY_EVERY: Duration = Duration::from_secs(5);
+
+// Runs.
+
+/// A night must last this long, with no run active, to count. So a clock's flicker starts nothing,
+/// and an operator gets a word in even if runs take longer than the period.
+pub const NIGHT_STEADY_FOR: Duration = Duration::from_secs(1);
+pub const RUN_POLL: Duration = Duration::from_millis(100);
+/// A stage's time reaches the ledger at least this often.
+pub const LONGEST_TICK: Duration = Duration::from_mins(1);
+pub const PROBE_STORE_EVERY: Duration = Duration::from_secs(5);
+/// Long enough for a small write that has to queue behind the term's large ones.
+pub const STORE_HUNG_AFTER: Duration = Duration::from_secs(10);
+/// A wait of this long, for something that should be quick, is reported as a pause.
+pub const SLOW: Duration = Duration::from_secs(2);
+/// A run is `running`, and commits, only if every member has answered a call made within this long.
+pub const HEARD_LATELY: Duration = Duration::from_secs(3);
+pub const FIRST_PING_TIMEOUT: Duration = Duration::from_millis(1500);
+pub const PING_EVERY: Duration = Duration::from_millis(200);
+/// After this long without an answer, the run is reported as paused.
+pub const TRAINER_SILENT_AFTER: Duration = Duration::from_millis(400);
+/// After this much longer, the term ends so that a standby can take the seat.
+pub const TRAINER_GONE_AFTER: Duration = Duration::from_secs(4);
+/// Long enough for a standby trainer to take a failed one's place.
+pub const EXCUSED_AFTER: Duration = Duration::from_secs(6);
+/// A run that makes no step in this long is reported as paused.
+pub const STEP_STALLED_AFTER: Duration = Duration::from_secs(1);
+pub const STEP_POLL: Duration = Duration::from_millis(50);
+pub const RETIRE_TIMEOUT: Duration = Duration::from_secs(600);
+
+// Roll-outs.
+
+pub const DECIDE_EVERY: Duration = Duration::from_millis(25);
+pub const DECLARE_EVERY: Duration = Duration::from_millis(40);
+pub const GAP_AWAITED_FOR: Duration = Duration::from_millis(400);
+/// A switch keeps the gap between entries that it began in for this long. With a slow store it would not find another.
+pub const GAP_KEPT_FOR: Duration = Duration::from_secs(3);
+pub const GAP_POLL: Duration = Duration::from_millis(2);
+/// A roll-out that waits longer, for anything but loading, is reported as paused.
+pub const USUAL_ROLLOUT: Duration = Duration::from_secs(3);
+pub const FENCE_TIMEOUT: Duration = Duration::from_secs(1);

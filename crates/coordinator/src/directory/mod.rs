@@ -7,12 +7,7 @@
 
 mod trainer_reports;
 
-use std::{
-    collections::BTreeMap,
-    convert::Infallible,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Instant};
 
 use charter::{Charter, MemberId, Role, RunId};
 use cluster::{
@@ -39,15 +34,8 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::{Request, Response, Status};
 
 pub use self::trainer_reports::TrainerReports;
+use crate::timers;
 
-/// A node that has not called for this long is taken to be down.
-const ABSENCE: Duration = Duration::from_millis(3500);
-/// The least time between one writer's uses of the ledger.
-const SPACING: Duration = Duration::from_millis(50);
-/// The bank's store is compared even with no news, since it may have been restored.
-const STORE_COMPARED_EVERY: Duration = Duration::from_secs(3);
-/// The least time between those comparisons, whatever a member sends.
-const STORE_SPACING: Duration = Duration::from_millis(200);
 const MAX_BATCH: usize = 4 * MAX_ADDRESSES;
 const MAX_NAME_CHARS: usize = 64;
 
@@ -141,17 +129,18 @@ impl Registry {
 
     pub fn attendance(&self) -> Attendance {
         let counts = self.workers.lock();
-        let recent =
-            counts.iter().filter(|(_, it)| it.at.elapsed() < ABSENCE && it.workers != Headcount::default());
+        let recent = counts
+            .iter()
+            .filter(|(_, it)| it.at.elapsed() < timers::ABSENCE && it.workers != Headcount::default());
         let workers =
             recent.map(|(&member, it)| (self.charter.name(member).to_owned(), it.workers)).collect();
         let mut trainers = Vec::new();
         for (peer, writer) in self.writers.iter().filter(|(peer, _)| peer.role == Role::Trainer) {
             let (member, heard) = (self.charter.name(peer.member), writer.heard.borrow());
-            let alive = heard.iter().filter(|(_, last)| last.elapsed() < ABSENCE);
+            let alive = heard.iter().filter(|(_, last)| last.elapsed() < timers::ABSENCE);
             trainers.extend(alive.map(|(address, _)| (member.to_owned(), address.clone())));
         }
-        Attendance { trainers, workers, complete: self.opened.elapsed() > ABSENCE }
+        Attendance { trainers, workers, complete: self.opened.elapsed() > timers::ABSENCE }
     }
 }
 
@@ -172,8 +161,8 @@ async fn keep_in_store(stays: &watch::Sender<Stays>, store: &Store, member: &str
             Ok(stored) => _ = stays.send_if_modified(|stays| stays.merge(&stored)),
             Err(error) => tracing::debug!("cannot store the list of {member}'s embedders yet: {error}"),
         }
-        sleep(STORE_SPACING).await;
-        timeout(STORE_COMPARED_EVERY, news.changed()).await.ok();
+        sleep(timers::STAYS_SPACING).await;
+        timeout(timers::STAYS_COMPARED_EVERY, news.changed()).await.ok();
     }
 }
 
@@ -195,7 +184,8 @@ impl directory_server::Directory for Registry {
             self.trainer_reports.note(peer.member, RunId(request.last_run), request.unix_ms);
             let [up, silent] = [request.workers, request.silent_workers].map(|it| it.min(MAX_WORKERS as u32));
             let (mut counts, by) = (self.workers.lock(), request.address.clone());
-            let stands = |it: &Counted| it.by != by && it.at.elapsed() < ABSENCE && it.workers.up >= up;
+            let stands =
+                |it: &Counted| it.by != by && it.at.elapsed() < timers::ABSENCE && it.workers.up >= up;
             if !counts.get(&peer.member).is_some_and(stands) {
                 counts.insert(
                     peer.member,
@@ -226,7 +216,7 @@ impl Writer {
         let mut calls = Vec::new();
         while queue.recv_many(&mut calls, MAX_BATCH).await > 0 {
             self.serve(std::mem::take(&mut calls)).await;
-            sleep(SPACING).await;
+            sleep(timers::ENLISTMENT_SPACING).await;
         }
     }
 
@@ -325,7 +315,8 @@ impl Edit<'_> {
         if self.nodes.len() >= MAX_ADDRESSES
             && let Some((last, address)) = self.nodes.keys().map(|it| (self.heard.get(it), it.clone())).min()
         {
-            self.account.require(last.is_none_or(|last| last.elapsed() >= ABSENCE), Resource::Addresses)?;
+            self.account
+                .require(last.is_none_or(|last| last.elapsed() >= timers::ABSENCE), Resource::Addresses)?;
             self.nodes.remove(&address);
         }
         Ok(())

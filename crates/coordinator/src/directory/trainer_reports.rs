@@ -1,15 +1,13 @@
 //! What the members' trainers say: the last run that each has begun, and the time. A restore can take the bank's runs
 //! back, and its clock can jump. One member's word is enough to skip run numbers, which harms nobody, and not to spend a draw.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use charter::{MemberId, MemberSet, RunId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-/// Every trainer that is up enlists within this time.
-const ROLL_CALL: Duration = Duration::from_millis(3500);
-const POLL: Duration = Duration::from_millis(20);
+use crate::timers;
 
 pub struct TrainerReports {
     members: MemberSet,
@@ -37,8 +35,8 @@ impl TrainerReports {
 
     /// A coordinator that has just started gives the trainers the time to be heard.
     pub async fn call_the_roll(&self) {
-        while !self.unheard().is_empty() && self.opened.elapsed() < ROLL_CALL {
-            sleep(POLL).await;
+        while !self.unheard().is_empty() && self.opened.elapsed() < timers::ROLL_CALL {
+            sleep(timers::ROLL_CALL_POLL).await;
         }
     }
 

@@ -6,12 +6,11 @@ use cluster::Node;
 use control::charters;
 
 use super::Hub;
-use crate::timers::BEAT;
+use crate::timers;
 
 /// A store that has been restored may have lost this charter or an earlier one. So they are kept on this node's disk
 /// too, and filed again now and then.
 pub async fn file_charter(hub: &Hub) -> Infallible {
-    const AGAIN: Duration = Duration::from_mins(1);
     loop {
         let Node { signed_charter, charter, .. } = &*hub.node;
         let filed = charters::file(hub.store(), signed_charter).await;
@@ -19,16 +18,15 @@ pub async fn file_charter(hub: &Hub) -> Infallible {
             charters::file(&disk, signed_charter).await.ok();
             charters::reconcile(hub.store(), &disk, charter).await.ok();
         }
-        tokio::time::sleep(if filed.is_ok() { AGAIN } else { 5 * BEAT }).await;
+        tokio::time::sleep(if filed.is_ok() { timers::FILE_CHARTERS_EVERY } else { 5 * timers::BEAT }).await;
     }
 }
 
 /// The same goes for what it takes to explain a decision.
 pub async fn copy_models(hub: &Hub) -> Infallible {
-    const READ_COPIES_EVERY: Duration = Duration::from_hours(1);
     let mut read: Option<std::time::Instant> = None;
     loop {
-        let thorough = read.is_none_or(|at| at.elapsed() > READ_COPIES_EVERY);
+        let thorough = read.is_none_or(|at| at.elapsed() > timers::READ_COPIES_EVERY);
         let disk = hub.kept().await;
         match async { control::models::reconcile(hub.store(), &disk?, thorough).await }.await {
             Ok(()) if thorough => read = Some(std::time::Instant::now()),

@@ -1,30 +1,45 @@
 //! Keeping up with the ledger, so that this coordinator is ready to lead.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc};
 
 use bundle::entries::ReadError;
+use commit::{Record, overlay::Head};
 use control::{
     clock,
     ledger::{keys, vouching::Watch},
 };
+use futures::TryFutureExt;
 use tokio::time::sleep;
 
 use super::Hub;
-use crate::timers::BEAT;
+use crate::timers;
 
-const LOOK_EVERY: Duration = Duration::from_millis(500);
-const EVERY: Duration = Duration::from_secs(2);
-
-/// A standby remembers the runs and the draws too, since it may be the first to lead after a restore.
-pub async fn record(hub: &Hub) -> Infallible {
+/// Reads the record and the head of the updates for all of this node's duties. A watch can hang in silence, and a restore
+/// wakes nobody, so they are read with no news too.
+///
+/// A standby remembers the runs, the draws and the revisions as well, since it may be the first to lead after a restore.
+pub async fn ledger(hub: &Hub) -> Infallible {
     let mut changes = hub.ledger.changes(&[keys::RECORD]);
     loop {
-        let read = keys::record(&hub.ledger).await.map(|(record, _)| {
-            hub.remember(&record);
-            hub.record.send_replace(Some(Arc::new(record)));
+        let record = keys::record(&hub.ledger).map_ok(|(record, _)| Arc::new(record)).inspect_ok(|record| {
+            hub.remember(record);
+            hub.record.send_replace(Some(record.clone()));
         });
-        changes.wait_or_retry(read.is_ok(), 10 * BEAT).await;
+        let (record, head) = tokio::join!(record, keys::overlay(&hub.ledger));
+        let has_succeeded = record.is_ok() && head.is_ok();
+        if let (Ok(record), Ok((head, _))) = (record, head) {
+            hub.last_revision.raise_to(head.revision);
+            hub.reads.send_replace((record, head));
+        }
+        changes.wait_or_retry(has_succeeded, timers::LEDGER_REREAD).await;
     }
+}
+
+/// What [`ledger`] reads next. While the ledger is away nothing comes, so nobody acts on an old read.
+async fn next_read(hub: &Hub) -> (Arc<Record>, Head) {
+    let mut reads = hub.reads.subscribe();
+    reads.changed().await.ok();
+    reads.borrow().clone()
 }
 
 /// A standby follows the floors too, so that it can speak for gateways that are down by the time it leads. What it
@@ -40,20 +55,14 @@ pub async fn floors(hub: &Hub) -> Infallible {
             hub.highest_floor.raise_to(floor);
             *hub.vouched_at.lock() = watch.is_vouched_for().then_some(began);
         }
-        sleep(if watch.is_vouched_for() { LOOK_EVERY } else { LOOK_EVERY / 2 }).await;
+        sleep(if watch.is_vouched_for() { timers::LEDGER_REREAD } else { timers::LEDGER_REREAD / 2 }).await;
     }
 }
 
 /// Keeps the replica up to date whenever this coordinator does not lead.
 pub async fn updates(hub: &Hub) -> Infallible {
     loop {
-        sleep(LOOK_EVERY).await;
-        let Ok(((record, _), (head, _))) =
-            tokio::try_join!(keys::record(&hub.ledger), keys::overlay(&hub.ledger))
-        else {
-            continue;
-        };
-        hub.last_revision.raise_to(head.revision);
+        let (record, head) = next_read(hub).await;
         // Do not wait for the lock. The leader holds it, and the head just read would be stale by its release.
         let Ok(mut replica) = hub.overlay.replica.try_lock() else { continue };
         match replica.follow(&record, &head).await {
@@ -65,15 +74,11 @@ pub async fn updates(hub: &Hub) -> Infallible {
     }
 }
 
+/// Shares the alerts' peaks with the other coordinators.
 pub async fn peaks(hub: &Hub) -> Infallible {
     let (handover, mut given) = (&hub.overlay.handover, None);
     loop {
-        let Ok(((record, _), (head, _))) =
-            tokio::try_join!(keys::record(&hub.ledger), keys::overlay(&hub.ledger))
-        else {
-            sleep(BEAT / 4).await;
-            continue;
-        };
+        let (record, head) = next_read(hub).await;
         if let Some(active) = &record.serving.active {
             let first_entry = head.summary.firsts.get(&active.version).copied();
             let gave = handover.give(&record, active, first_entry, &mut given).await;
@@ -81,6 +86,6 @@ pub async fn peaks(hub: &Hub) -> Infallible {
                 tracing::debug!("cannot share the alerts' peaks yet: {error:#}");
             }
         }
-        sleep(EVERY).await;
+        sleep(timers::HAND_OVER_PEAKS_EVERY).await;
     }
 }

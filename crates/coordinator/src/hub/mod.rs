@@ -8,7 +8,6 @@ use std::{
     collections::BTreeMap,
     path::PathBuf,
     sync::{Arc, atomic::AtomicBool},
-    time::Duration,
 };
 
 use charter::{Charter, Row, RunId, Secret};
@@ -17,6 +16,7 @@ use cluster::{
     cache::Cache,
     config::{self, CoordinatorConfig},
     ledger::Ledger,
+    retry,
     store::{Store, StoreConfig, StoreError},
     work::{Crew, Workshop},
 };
@@ -32,15 +32,10 @@ use control::{
 use futures::future::{BoxFuture, Shared};
 use tokio::{
     sync::{Mutex, Notify, watch},
-    time::{Instant, sleep},
+    time::Instant,
 };
 
-use crate::{directory::TrainerReports, metrics::Metrics, overlay::Overlay, timers::BEAT};
-
-/// A leader that wakes may write once before it finds its connection broken. This is too short for another to have led.
-const VOUCHES_FOR: Duration = Duration::from_secs(2);
-/// After this long, a coordinator whose table has failed counts as fit to try again.
-const TABLE_FAILURE_COUNTS: Duration = Duration::from_mins(5);
+use crate::{directory::TrainerReports, metrics::Metrics, overlay::Overlay, timers};
 
 /// When this coordinator's table last failed to answer, and in which run. No probe could tell, since any part may hang.
 #[derive(Default)]
@@ -52,7 +47,9 @@ impl TableHealth {
     }
 
     pub fn is_failing(&self, run: RunId) -> bool {
-        self.0.lock().is_some_and(|(failed_in, at)| failed_in == run && at.elapsed() < TABLE_FAILURE_COUNTS)
+        self.0
+            .lock()
+            .is_some_and(|(failed_in, at)| failed_in == run && at.elapsed() < timers::TABLE_FAILURE_COUNTS)
     }
 }
 
@@ -82,6 +79,8 @@ pub struct Hub {
     pub is_disk_hung: AtomicBool,
     /// The ledger's record, as it was last read. No promise may rest on it.
     pub record: watch::Sender<Option<Arc<Record>>>,
+    /// Each read of the record, with the head of the updates.
+    reads: watch::Sender<(Arc<Record>, Head)>,
     /// The highest version that a gateway has registered as its floor.
     pub highest_floor: LastVersion,
     /// When the latest look at the ledger began, if a running node had vouched for it.
@@ -114,6 +113,7 @@ impl Hub {
             trainer_reports: Arc::new(TrainerReports::new(node.charter.members.len())),
             is_disk_hung: false.into(),
             record: watch::Sender::default(),
+            reads: watch::Sender::default(),
             stays: RememberedStays::of(node),
             highest_floor: LastVersion::of(node),
             vouched_at: parking_lot::Mutex::default(),
@@ -148,17 +148,12 @@ impl Hub {
 
     /// The head of the updates that the ledger has, once it answers.
     pub async fn announced(&self) -> Head {
-        loop {
-            match keys::overlay(&self.ledger).await {
-                Ok((head, _)) => return head,
-                Err(_) => sleep(BEAT).await,
-            }
-        }
+        retry::until_ok(timers::BEAT, || keys::overlay(&self.ledger)).await.0
     }
 
     /// Whether this coordinator would know if the ledger had forgotten a version. See [`control::ledger::vouching`].
     pub fn vouches(&self) -> bool {
-        let holds = |at| self.ledger.unbroken_since() <= at && clock::now().since(at) < VOUCHES_FOR;
+        let holds = |at| self.ledger.unbroken_since() <= at && clock::now().since(at) < timers::VOUCHES_FOR;
         self.vouched_at.lock().is_some_and(holds)
     }
 }

@@ -1,7 +1,5 @@
 //! Small calls that show whether the bank's store and the members' nodes answer this coordinator.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use charter::{MemberId, MemberSet, Role, RunId};
 use cluster::{
@@ -16,8 +14,8 @@ use tokio::time::timeout;
 use tonic::Code;
 
 use super::Hub;
+use crate::timers;
 
-pub const PATIENCE: Duration = Duration::from_millis(1500);
 pub const PROBE: &str = "probe";
 static PROBE_BYTES: [u8; 64 << 10] = [0; _];
 const SHORT_REPLY_BYTES: usize = 1 << 10;
@@ -41,7 +39,7 @@ pub async fn recall(hub: &Hub, member: MemberId, address: &str) -> Option<Floor>
 pub async fn embedders_answering(hub: &Hub, addresses: Vec<Vec<String>>) -> MemberSet {
     let answers = async |(member, addresses): (MemberId, Vec<String>)| {
         let calls = FuturesUnordered::from_iter(addresses.iter().map(|it| recall(hub, member, it)));
-        let answered = timeout(PATIENCE, calls.any(async |floor| floor.is_some())).await;
+        let answered = timeout(timers::PROBE_TIMEOUT, calls.any(async |floor| floor.is_some())).await;
         answered.unwrap_or(false).then_some(member)
     };
     join_all((0..).map(MemberId).zip(addresses).map(answers)).await.into_iter().flatten().collect()
@@ -62,7 +60,7 @@ pub async fn trainers_answering(hub: &Hub, addresses: Vec<Vec<String>>) -> Membe
             reply.map(|reply| hub.trainer_reports.note_run(member, RunId(reply.get_ref().last_run)))
         };
         let pings: FuturesUnordered<_> = clients.map(ping).collect();
-        let answered = timeout(PATIENCE, pings.any(async |answer| answer.is_ok())).await;
+        let answered = timeout(timers::PROBE_TIMEOUT, pings.any(async |answer| answer.is_ok())).await;
         answered.unwrap_or(false).then_some(member)
     };
     join_all((0..).map(MemberId).zip(addresses).map(answers)).await.into_iter().flatten().collect()

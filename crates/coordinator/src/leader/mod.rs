@@ -30,14 +30,8 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use self::{
-    progress::{Progress, SLOW},
-    sequencing::Sequencing,
-};
-use crate::{hub::Hub, timers::BEAT};
-
-/// How often a leader that has refused the ledger looks at the bank's copy again.
-const COMPARE_EVERY: Duration = Duration::from_secs(2);
+use self::{progress::Progress, sequencing::Sequencing};
+use crate::{hub::Hub, timers};
 
 pub struct Leader {
     pub hub: Arc<Hub>,
@@ -152,9 +146,9 @@ impl Leader {
                 Ok(Some(revision)) => break (record.clone(), Entry { key: RECORD.into(), value, revision }),
                 Ok(None) => match self.earlier_try([&changed, &unchanged]).await {
                     Ok(landed) => break landed?,
-                    Err(_) => sleep(BEAT).await,
+                    Err(_) => sleep(timers::BEAT).await,
                 },
-                Err(_) => sleep(BEAT).await,
+                Err(_) => sleep(timers::BEAT).await,
             }
         };
         *self.wrote_over.lock() = self.hub.ledger.unbroken_since();
@@ -217,7 +211,7 @@ impl Leader {
             // Repairing the record deposes this leader, and the next one looks again. So must one whose bank
             // has meanwhile put its store back as well.
             while !self.is_current(&record).await {
-                sleep(COMPARE_EVERY).await;
+                sleep(timers::RECORD_COMPARED_EVERY).await;
             }
             self.deposed.cancel();
             std::future::pending::<()>().await;
@@ -227,7 +221,7 @@ impl Leader {
 
     /// For a small read or write of the bank's store, which is a pause if it takes long.
     pub async fn promptly<T>(&self, call: impl Future<Output = T>) -> T {
-        self.within(SLOW, call).await
+        self.within(timers::SLOW, call).await
     }
 
     pub async fn within<T>(&self, usual: Duration, call: impl Future<Output = T>) -> T {
@@ -254,7 +248,7 @@ impl Leader {
                     held.get_or_insert_with(|| self.progress.hold(MemberSet::only(bank), error.to_string()));
                 }
             }
-            sleep(BEAT).await;
+            sleep(timers::BEAT).await;
         }
     }
 
@@ -270,7 +264,7 @@ impl Leader {
             let lost_erasures = self.hub.overlay.erasures.lost();
             let pulse = Pulse { lagging, lost_erasures, is_cut_off, vouches, remembered, ..pulse };
             self.hub.metrics.show(&written.0, &pulse);
-            self.hub.metrics.count_pause(&written.0, &pulse, BEAT);
+            self.hub.metrics.count_pause(&written.0, &pulse, timers::BEAT);
             let (seat, began) = ([(LEADER, self.seat)], clock::now());
             let put = self.hub.ledger.put_while(PULSE, wire::json(&pulse), &seat, Some(&written.1)).await;
             drop(written);
@@ -282,7 +276,7 @@ impl Leader {
                 Ok(None) => self.deposed.cancel(),
                 Err(_) => {}
             }
-            sleep(BEAT).await;
+            sleep(timers::BEAT).await;
         }
     }
 }

@@ -14,10 +14,7 @@ use control::{
 };
 use parking_lot::Mutex;
 
-/// A wait of this long, for something that should be quick, is reported as a pause.
-pub const SLOW: Duration = Duration::from_secs(2);
-/// A run is `running`, and commits, only if every member has answered a call made within this long.
-const HEARD_LATELY: Duration = Duration::from_secs(3);
+use crate::timers;
 
 #[derive(Clone)]
 pub struct Progress {
@@ -81,7 +78,7 @@ impl Progress {
         member: MemberId,
         call: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
-        let (lapse, began) = (Lapse::after(HEARD_LATELY), clock::now());
+        let (lapse, began) = (Lapse::after(timers::HEARD_LATELY), clock::now());
         let answer = call.await?;
         let mut state = self.state.lock();
         state.lapses.insert(member, lapse);
@@ -97,7 +94,7 @@ impl Progress {
     /// Flow control lets a piece of an input go only as the member takes in earlier ones, so each shows that it is there.
     pub fn note_piece_sent(&self, member: MemberId) {
         let mut state = self.state.lock();
-        state.lapses.insert(member, Lapse::after(HEARD_LATELY));
+        state.lapses.insert(member, Lapse::after(timers::HEARD_LATELY));
         state.supplied.insert(member);
     }
 

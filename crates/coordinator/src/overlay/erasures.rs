@@ -19,9 +19,8 @@ use tokio::{
 };
 
 use super::trouble::Trouble;
+use crate::timers;
 
-/// How long the bank's new erasures wait for the members to store them.
-const SPREAD_PATIENCE: Duration = Duration::from_secs(2);
 /// What a call counts as in a member's quota, besides its own bytes.
 const CALL_BYTES: usize = 16 << 10;
 
@@ -69,7 +68,7 @@ impl Erasures {
     pub async fn until_spread(&self, earlier: usize) {
         let (due, mut members) = (earlier..self.count(), self.members.subscribe());
         let spread = members.wait_for(|members| members.values().all(|it| !due.contains(&it.arrivals)));
-        timeout(SPREAD_PATIENCE, spread).await.ok();
+        timeout(timers::ERASURES_AWAITED_FOR, spread).await.ok();
     }
 
     /// Whether this member has yet to store an erasure that the coordinator has.

@@ -10,10 +10,7 @@ mod sealed_lives;
 mod track;
 mod trouble;
 
-use std::{
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::sync::{Arc, Weak};
 
 use charter::Secret;
 use cluster::{Node, cache::Cache, store::Store};
@@ -21,9 +18,7 @@ use tokio::{sync::Mutex, time::Instant};
 
 use self::{erasures::Erasures, handover::Handover};
 pub use self::{replica::Replica, sealed_lives::SealedLives, track::Track, trouble::Trouble};
-
-/// A leader that has waited this long for the bank's store may be the only one that cannot use it.
-const STALLED_AFTER: Duration = Duration::from_secs(3);
+use crate::timers;
 
 pub struct Overlay {
     /// It holds the bundles of the wanted versions.
@@ -51,7 +46,7 @@ impl Overlay {
     }
 
     pub fn is_stalled(&self) -> bool {
-        self.waiting_since.lock().upgrade().is_some_and(|since| since.elapsed() > STALLED_AFTER)
+        self.waiting_since.lock().upgrade().is_some_and(|since| since.elapsed() > timers::STALLED_AFTER)
     }
 
     /// The wait lasts until the result is dropped.

@@ -23,7 +23,6 @@ use std::{
         mpsc::{self, Receiver, Sender, SyncSender},
     },
     thread,
-    time::Duration,
 };
 
 use charter::{CustomerKey, Digest, Life, MemberId, MemberSet, Publication, Revision, Version};
@@ -33,11 +32,10 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::erasures::Erasures;
+use crate::timers;
 
 /// How many entries' peaks may wait for the disk.
 const QUEUE: usize = 4096;
-/// How long a version's first entry, and the first after a loss, may wait for the disk.
-const PATIENCE: Duration = Duration::from_secs(20);
 const HEADER_BYTES: usize = 32 + 8 + 8;
 const RISE_BYTES: usize = 1 + 8 + 8 + 2;
 /// The extensions of a version's own file, and of what [`keep_owed`] writes.
@@ -122,7 +120,11 @@ impl PeakFile {
         let recall = || {
             let (reply, answer) = mpsc::channel();
             self.requests.try_send(Request::Recall(first, reply)).ok();
-            (first, files_taken, answer.recv_timeout(PATIENCE).unwrap_or_default().into())
+            (
+                first,
+                files_taken,
+                answer.recv_timeout(timers::PEAK_FILE_AWAITED_FOR).unwrap_or_default().into(),
+            )
         };
         lost.get_or_insert_with(recall).2.clone()
     }
@@ -187,7 +189,7 @@ fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
 }
 
 async fn on_disk<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
-    timeout(PATIENCE, blocking(work)).await?
+    timeout(timers::PEAK_FILE_AWAITED_FOR, blocking(work)).await?
 }
 
 /// A member's peaks in all the lives that a customer has had.

@@ -3,7 +3,7 @@
 //! A rollback may switch without one member. When that member returns it sends only its latest rows, and the version
 //! that knew what they had fallen from is no longer served.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use charter::{Charter, MemberSet, Publication, Revision, Version};
 use cluster::{blocking, cache::Cache};
@@ -19,11 +19,7 @@ use super::{
     peaks::{self, Peaks, PeaksFor},
     track::Track,
 };
-use crate::error::RunError;
-
-const RETRY: Duration = Duration::from_secs(2);
-/// How long entries may wait for the peaks. A rollback needs entries too, so the wait must end.
-const PATIENCE: Duration = Duration::from_secs(300);
+use crate::{error::RunError, timers};
 
 /// The versions that rollbacks have replaced since a run last made the served one, as far as they are kept.
 pub fn by_rollbacks(record: &Record) -> Vec<&Publication> {
@@ -107,7 +103,7 @@ impl Replaced {
                                 tracing::warn!(%error, "cannot read a replaced version's alerts yet")
                             }
                         }
-                        sleep(RETRY).await;
+                        sleep(timers::LOAD_RETRY).await;
                     }
                 };
                 Some((Instant::now(), AbortOnDropHandle::new(tokio::spawn(read))))
@@ -127,7 +123,12 @@ impl Replaced {
 
     /// Whether a row that was examined now could miss its peak.
     pub fn is_awaited(&self) -> bool {
-        !self.owed.is_empty() && self.versions.values().flatten().any(|(since, _)| since.elapsed() < PATIENCE)
+        !self.owed.is_empty()
+            && self
+                .versions
+                .values()
+                .flatten()
+                .any(|(since, _)| since.elapsed() < timers::REPLACED_PEAKS_AWAITED_FOR)
     }
 
     /// The peaks for this version's rows. A version that a run has made since has

@@ -8,7 +8,6 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use bundle::{
@@ -31,8 +30,7 @@ use super::{
     replaced::{self, Replaced},
     track::Track,
 };
-
-const LOAD_RETRY: Duration = Duration::from_secs(2);
+use crate::timers;
 
 pub struct Replica {
     cache: Cache,
@@ -166,7 +164,7 @@ impl Replica {
                         }
                     }
                     failure.store(true, Relaxed);
-                    sleep(LOAD_RETRY).await;
+                    sleep(timers::LOAD_RETRY).await;
                 }
             });
             (AbortOnDropHandle::new(loading), has_failed)

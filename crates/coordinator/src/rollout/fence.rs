@@ -18,9 +18,7 @@ use commit::{
 use futures::future::join_all;
 use tokio::time::timeout;
 
-use crate::hub::Hub;
-
-const EMBEDDER_TIMEOUT: Duration = Duration::from_secs(1);
+use crate::{hub::Hub, timers};
 
 /// If every embedder that the bank may have has taken the next version, gives the longest presence limit of any gateway.
 pub async fn raise(hub: &Hub, serving: &Serving) -> Option<Duration> {
@@ -38,7 +36,9 @@ pub async fn raise(hub: &Hub, serving: &Serving) -> Option<Duration> {
     };
 
     let (addresses, mut stays) = hub.directory.embedders().await.ok()?.swap_remove(bank.index());
-    for told in join_all(addresses.iter().map(|it| timeout(EMBEDDER_TIMEOUT, tell(hub, it, &floor)))).await {
+    for told in
+        join_all(addresses.iter().map(|it| timeout(timers::FENCE_TIMEOUT, tell(hub, it, &floor)))).await
+    {
         stays.merge(&told.ok()??);
     }
     stays.merge(&StoredStays::read(hub.store(), &charter.label_holder).await.ok()?.stays);

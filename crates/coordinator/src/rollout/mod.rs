@@ -25,17 +25,7 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{hub::Hub, leader::Leader, sequencer, timers::BEAT};
-
-const WATCH_EVERY: Duration = Duration::from_millis(500);
-const DECIDE_EVERY: Duration = Duration::from_millis(25);
-const DECLARE_EVERY: Duration = Duration::from_millis(40);
-const GAP_AWAITED_FOR: Duration = Duration::from_millis(400);
-/// A switch keeps the gap between entries that it began in for this long. With a slow store it would not find another.
-const GAP_KEPT_FOR: Duration = Duration::from_secs(3);
-const GAP_POLL: Duration = Duration::from_millis(2);
-/// A roll-out that waits longer, for anything but loading, is reported as paused.
-const USUAL: Duration = Duration::from_secs(3);
+use crate::{hub::Hub, leader::Leader, sequencer, timers};
 
 type Listing = Vec<(String, GatewayStatus)>;
 
@@ -59,7 +49,7 @@ impl Gateways {
     pub async fn watch(&self, leader: &Leader) -> Infallible {
         loop {
             self.look(leader).await.ok();
-            sleep(WATCH_EVERY).await;
+            sleep(timers::LEDGER_REREAD).await;
         }
     }
 
@@ -73,10 +63,10 @@ impl Gateways {
             let had_one = awaited.is_some();
             match self.declare(leader, &mut awaited).await {
                 // The ledger is also read now and then with no news, since it may have been restored.
-                Ok(false) => heads.wait(WATCH_EVERY).await,
+                Ok(false) => heads.wait(timers::LEDGER_REREAD).await,
                 // The gateways may have reached a later head already.
                 Ok(true) if had_one && awaited.is_none() => {}
-                declared => registrations.wait_or_retry(declared.is_ok(), DECLARE_EVERY).await,
+                declared => registrations.wait_or_retry(declared.is_ok(), timers::DECLARE_EVERY).await,
             }
         }
     }
@@ -141,7 +131,7 @@ impl Gateways {
             if self.0.lock().await.wants_a_fence(&record, clock::now()) {
                 match fence::raise(&leader.hub, &record.serving).await {
                     Some(presence) => self.0.lock().await.on_fenced(version, presence, clock::now()),
-                    None => sleep(BEAT).await,
+                    None => sleep(timers::BEAT).await,
                 }
             }
             let (decision, is_loading) = match self.look(leader).await {
@@ -180,14 +170,14 @@ impl Gateways {
                     tracing::info!(version = version.0, "serving");
                 }
                 Some(Decision::Wait(_)) if is_loading => (progressed, hold) = (clock::now(), None),
-                Some(Decision::Wait(delay)) if clock::now().since(progressed) > USUAL => {
+                Some(Decision::Wait(delay)) if clock::now().since(progressed) > timers::USUAL_ROLLOUT => {
                     let (members, cause) = blame(&leader.hub, delay).await;
                     let reason = format!("version {version} waits for {cause}");
                     leader.progress.keep_holding(&mut hold, members, reason);
                 }
                 Some(Decision::Wait(_)) | None => {}
             }
-            sleep(DECIDE_EVERY).await;
+            sleep(timers::DECIDE_EVERY).await;
         }
         Ok(())
     }
@@ -245,12 +235,12 @@ async fn heed_updates(leader: &Leader, version: Version, decision: Decision) -> 
     // A busy member is late for as long as each entry takes to write and announce, so this looks for a moment between two.
     let began = clock::now();
     let mut allowed = sequencer::allow_switch(leader, version);
-    while allowed.is_err() && clock::now().since(began) < GAP_AWAITED_FOR {
-        sleep(GAP_POLL).await;
+    while allowed.is_err() && clock::now().since(began) < timers::GAP_AWAITED_FOR {
+        sleep(timers::GAP_POLL).await;
         allowed = sequencer::allow_switch(leader, version);
     }
     let is_beginning = allowed.is_ok() && phase == Phase::Switching;
-    sequencer::hold_entries(leader, if is_beginning { GAP_KEPT_FOR } else { Duration::ZERO });
+    sequencer::hold_entries(leader, if is_beginning { timers::GAP_KEPT_FOR } else { Duration::ZERO });
     match (allowed, phase) {
         (Ok(()), _) => decision,
         (Err(late), Phase::Switching) => Decision::Wait(Delay::Updates(late)),

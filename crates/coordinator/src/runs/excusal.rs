@@ -3,19 +3,13 @@
 //! A member that has poisoned a version must not be able to keep it served. It signed the earlier version's
 //! manifest once, and that signature is carried over. Every other member, the bank included, signs anew.
 
-use std::time::Duration;
-
 use charter::MemberId;
 use commit::{Job, UnchangedTimer};
 use control::clock;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::pace;
-use crate::leader::{Leader, progress::SLOW};
-
-/// Long enough for a standby trainer to take a failed one's place.
-const PATIENCE: Duration = Duration::from_secs(6);
-const POLL: Duration = Duration::from_millis(100);
+use crate::{leader::Leader, timers};
 
 pub struct Excusal {
     pub member: Option<MemberId>,
@@ -25,7 +19,10 @@ pub struct Excusal {
 
 impl Excusal {
     pub fn new(job: Job) -> Self {
-        Self { member: None, from: matches!(job, Job::Rollback { .. }).then(|| Instant::now() + PATIENCE) }
+        Self {
+            member: None,
+            from: matches!(job, Job::Rollback { .. }).then(|| Instant::now() + timers::EXCUSED_AFTER),
+        }
     }
 
     /// Returns once the run waits for one member that can be done without. That one replaces whoever
@@ -37,14 +34,14 @@ impl Excusal {
         loop {
             // A trainer that says it is busy causes no pause, but no honest one takes long to sign.
             let working = leader.progress.working();
-            let is_stuck = unchanged.observe(working, clock::now()) > SLOW && !working.is_empty();
+            let is_stuck = unchanged.observe(working, clock::now()) > timers::SLOW && !working.is_empty();
             let late = if is_stuck { working } else { leader.progress.held_for() };
             let late = late.iter().filter(|&it| Some(it) != self.member).collect();
             if let Some(member) = pace::sole(late).filter(|&it| it != leader.hub.charter().bank()) {
-                *self = Self { member: Some(member), from: Some(Instant::now() + PATIENCE) };
+                *self = Self { member: Some(member), from: Some(Instant::now() + timers::EXCUSED_AFTER) };
                 return;
             }
-            sleep(POLL).await;
+            sleep(timers::RUN_POLL).await;
         }
     }
 

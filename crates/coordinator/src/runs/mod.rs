@@ -24,7 +24,11 @@ mod trainers;
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use charter::{Digest, MemberId, MemberSet, Night, Publication, Role, RunId};
-use cluster::{folders::Retirement, wire};
+use cluster::{
+    folders::Retirement,
+    ledger::{Changes, Ledger},
+    wire,
+};
 use commit::{Job, NOT_APPROVED, Order, Outcome, Record, Run, Stage};
 use control::{
     clock, conduct,
@@ -49,17 +53,12 @@ use crate::{
     hub::{Hub, probes},
     leader::{Leader, progress::Hold},
     rollout::Gateways,
+    timers,
 };
-
-const PROBE_EVERY: Duration = Duration::from_secs(5);
-/// Long enough for a small write that has to queue behind the term's large ones.
-const HUNG_STORE: Duration = Duration::from_secs(10);
-const POLL: Duration = Duration::from_millis(100);
-/// A stage's time reaches the ledger at least this often.
-const LONGEST_TICK: Duration = Duration::from_mins(1);
 
 pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallible {
     let (mut retired, mut scheduler, mut pause) = (RunId(0), Scheduler::default(), None);
+    let mut orders = leader.hub.ledger.changes(&[keys::ORDER]);
     loop {
         let record = leader.settled().await;
         if let Some(run) = record.active_run() {
@@ -85,7 +84,9 @@ pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallib
             let leader = leader.clone();
             tokio::spawn(async move { last_served::file_past(&leader).await.ok() });
         } else {
-            match keys::read::<Order>(&leader.hub.ledger, keys::ORDER).await {
+            let read = keys::read::<Order>(&leader.hub.ledger, keys::ORDER).await;
+            let has_succeeded = read.is_ok();
+            match read {
                 Ok((Some(order), _)) if record.awaits(&order) => {
                     if can_be_numbered(leader, &order, &mut pause).await {
                         start(leader, &order, None).await;
@@ -95,6 +96,7 @@ pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallib
                 Ok((Some(order), _)) if turns_down(&order, &record) => {
                     leader.update(Record::turn_down).await;
                     retired = RunId(0);
+                    continue;
                 }
                 Ok(_) => {
                     if let Some((order, night)) = scheduler.tick(leader, &record).await
@@ -107,7 +109,13 @@ pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallib
                 // A night claimed during an outage would be long past by the time that its run began.
                 Err(_) => {}
             }
-            sleep(POLL).await;
+
+            orders
+                .wait_or_retry(
+                    has_succeeded,
+                    if pause.is_some() { timers::RUN_POLL } else { timers::LEDGER_REREAD },
+                )
+                .await;
         }
     }
 }
@@ -151,8 +159,30 @@ async fn start(leader: &Arc<Leader>, order: &Order, night: Option<Night>) {
     leader.hub.remember(&*leader.update(start).await);
 }
 
-async fn order(leader: &Leader) -> Option<Order> {
-    keys::read(&leader.hub.ledger, keys::ORDER).await.ok()?.0
+/// The operator's latest order, for a run that is active.
+struct Orders<'a> {
+    ledger: &'a Ledger,
+    changes: Changes,
+    /// Whether the last read succeeded, if there was one.
+    has_succeeded: Option<bool>,
+}
+
+impl<'a> Orders<'a> {
+    /// What an order means depends on the record, so that is watched too.
+    fn new(leader: &'a Leader) -> Self {
+        let ledger = &leader.hub.ledger;
+        Self { ledger, changes: ledger.changes(&[keys::ORDER, keys::RECORD]), has_succeeded: None }
+    }
+
+    /// Reads it at once the first time, and after that when it may have changed.
+    async fn next(&mut self) -> Option<Order> {
+        if let Some(has_succeeded) = self.has_succeeded {
+            self.changes.wait_or_retry(has_succeeded, timers::LEDGER_REREAD).await;
+        }
+        let read = keys::read(self.ledger, keys::ORDER).await;
+        self.has_succeeded = Some(read.is_ok());
+        read.ok()?.0
+    }
 }
 
 fn turns_down(order: &Order, record: &Record) -> bool {
@@ -166,15 +196,15 @@ async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
     let ends_it =
         |order: &Order| order.run > run || leader.record().number_of(order.run) == run && order.cancelled;
     let cancelled = async {
+        let mut orders = Orders::new(leader);
         loop {
-            match order(leader).await {
+            match orders.next().await {
                 Some(order) if turns_down(&order, &leader.record()) => {
                     _ = leader.update(Record::turn_down).await
                 }
                 Some(order) if !leader.record().is_switching() && ends_it(&order) => break,
                 _ => {}
             }
-            sleep(POLL).await;
         }
     };
     let publish = async {
@@ -213,7 +243,7 @@ async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
 async fn miss_a_deadline(leader: &Arc<Leader>) -> Outcome {
     let charter = leader.hub.charter();
     let deadline = Duration::from_secs(charter.stage_deadline_seconds.into());
-    let tick = LONGEST_TICK.min(deadline / 8);
+    let tick = timers::LONGEST_TICK.min(deadline / 8);
     let timed_stage = || {
         let record = leader.record();
         let run = record.active_run().filter(|run| !run.is_held() && !record.is_switching())?;
@@ -253,7 +283,7 @@ async fn miss_a_deadline(leader: &Arc<Leader>) -> Outcome {
 /// Divides this much time among the sets of members that the run waits for meanwhile. It looks often, since a
 /// member that knew when it would look could relent for just those moments.
 async fn watch_waits(leader: &Leader, time: Duration) -> BTreeMap<MemberSet, Duration> {
-    let (mut waits, looks) = (BTreeMap::new(), time.div_duration_f32(POLL).ceil() as u32);
+    let (mut waits, looks) = (BTreeMap::new(), time.div_duration_f32(timers::RUN_POLL).ceil() as u32);
     for _ in 0..looks {
         sleep(time / looks).await;
         let held_for = Some(leader.progress.held_for()).filter(|late| !late.is_empty());
@@ -347,8 +377,8 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
 /// A large read or write may rightly take long, so only a small one beside it can show that the bank's store hangs.
 async fn watch_store(leader: &Leader) -> Infallible {
     loop {
-        sleep(PROBE_EVERY).await;
-        leader.within(HUNG_STORE, probes::store(&leader.hub)).await.ok();
+        sleep(timers::PROBE_STORE_EVERY).await;
+        leader.within(timers::STORE_HUNG_AFTER, probes::store(&leader.hub)).await.ok();
     }
 }
 
@@ -360,14 +390,14 @@ async fn await_approval(leader: &Arc<Leader>, run: RunId) -> Result<(), Outcome>
     );
     let _hold = leader.progress.hold(MemberSet::only(leader.hub.charter().bank()), advice);
     let mut scheduler = Scheduler::default();
+    let mut orders = Orders::new(leader);
     let approval = loop {
-        if let Some(approval) = order(leader).await.and_then(|it| it.approval).filter(|it| it.run == run) {
+        if let Some(approval) = orders.next().await.and_then(|it| it.approval).filter(|it| it.run == run) {
             break approval;
         }
         if scheduler.tick(leader, &leader.record()).await.is_some() {
             return Err(Outcome::SetAside);
         }
-        sleep(POLL).await;
     };
     tracing::info!(by = approval.by, "the candidate is approved");
     let approve = move |record: &mut Record| {
@@ -382,7 +412,7 @@ async fn await_approval(leader: &Arc<Leader>, run: RunId) -> Result<(), Outcome>
 async fn end_on_progress(leader: &Leader, before: &Record, pause: &mut Option<Hold>) -> Infallible {
     let progress = async {
         while leader.record().runs == before.runs {
-            sleep(POLL).await;
+            sleep(timers::RUN_POLL).await;
         }
     };
     timeout(RELAPSE, progress).await.ok();

@@ -1,17 +1,13 @@
 //! Starting each night's run.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use charter::{Night, RunId};
 use commit::{Order, Record, Tonight, UnchangedTimer};
 use control::clock;
 
 use super::draws;
-use crate::leader::Leader;
-
-/// A night must last this long, with no run active, to count. So a clock's flicker starts nothing,
-/// and an operator gets a word in even if runs take longer than the period.
-const STEADY: Duration = Duration::from_secs(1);
+use crate::{leader::Leader, timers};
 
 #[derive(Default)]
 pub struct Scheduler(UnchangedTimer<(Night, RunId)>);
@@ -22,7 +18,7 @@ impl Scheduler {
     pub async fn tick(&mut self, leader: &Arc<Leader>, record: &Record) -> Option<(Order, Night)> {
         let schedule = leader.hub.charter().schedule.as_ref()?;
         let night = schedule.night(clock::unix_ms());
-        if self.0.observe((night, record.last_run()), clock::now()) < STEADY {
+        if self.0.observe((night, record.last_run()), clock::now()) < timers::NIGHT_STEADY_FOR {
             return None;
         }
         match record.nights.judge(night) {

@@ -37,11 +37,8 @@ use super::{
     labels::{Labels, Pinned},
     pace::StepWaits,
 };
-use crate::{error::RunError, leader::Leader};
+use crate::{error::RunError, leader::Leader, timers};
 
-/// A run that makes no step in this long is reported as paused.
-const STALL: Duration = Duration::from_secs(1);
-const POLL: Duration = Duration::from_millis(50);
 /// Ample for all that a trainer's message holds beside its embeddings.
 const ENVELOPE_BYTES: usize = 1 << 10;
 
@@ -217,7 +214,7 @@ impl Driver {
             messages.chain(closed).map(move |message| (member, message))
         }));
         let (leader, mut stall, mut last_seen) = (self.leader.clone(), None, None);
-        let mut checks = interval(STALL);
+        let mut checks = interval(timers::STEP_STALLED_AFTER);
         checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let (mut waits, mut step_began) = (StepWaits::new(self.outboxes.len()), Instant::now());
         while !machine.is_finished() {
@@ -329,7 +326,7 @@ async fn write_commit(leader: Arc<Leader>, course: Course, commit: Commit) -> Re
     };
     loop {
         while !leader.progress.has_heard_everyone() {
-            sleep(POLL).await;
+            sleep(timers::STEP_POLL).await;
         }
         let (progress, next) = (leader.progress.clone(), commit.clone());
         let fenced = move |record: &mut Record| {

@@ -31,7 +31,7 @@ use super::{
     steps,
     trainers::{TrainerQueues, Trainers},
 };
-use crate::{error::RunError, hub::probes, leader::Leader, timers::BEAT};
+use crate::{error::RunError, hub::probes, leader::Leader, timers};
 
 /// How a term ends, if nothing gets in its way.
 pub enum Ending {
@@ -132,7 +132,7 @@ async fn witnesses(leader: &Leader) -> Result<MemberSet, RunError> {
         let absent = hub.charter().everyone().iter().filter(|&it| !present.contains(it)).collect();
         let reason = "members must keep a note of the draw; start a trainer, which needs no table for that";
         leader.progress.keep_holding(&mut pause, absent, reason.into());
-        tokio::time::sleep(BEAT).await;
+        tokio::time::sleep(timers::BEAT).await;
     }
 }
 

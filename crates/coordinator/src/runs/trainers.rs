@@ -24,22 +24,13 @@ use super::pace::{self, RELAPSE};
 use crate::{
     error::RunError,
     hub::{Hub, probes},
-    leader::{
-        Leader,
-        progress::{Hold, SLOW},
-    },
+    leader::{Leader, progress::Hold},
+    timers,
 };
 
-const PING_EVERY: Duration = Duration::from_millis(200);
-/// After this long without an answer, the run is reported as paused.
-const SILENT: Duration = Duration::from_millis(400);
-/// After this much longer, the term ends so that a standby can take the seat.
-const GONE: Duration = Duration::from_secs(4);
-const FIRST_PING: Duration = Duration::from_millis(1500);
 /// A member is late once it has taken this many times longer than the last one to answer.
 const STRAGGLING: u32 = 3;
 const LATE: &str = "it is taking far longer to answer than the others";
-const RETIRE_PATIENCE: Duration = Duration::from_secs(600);
 
 pub type Client = TrainerClient<Channel>;
 
@@ -62,7 +53,7 @@ impl TrainerQueues {
     pub async fn prepare(&mut self, leader: &Leader, request: impl Fn(MemberId) -> wire::PrepareRequest) {
         let prepare = async |queue: &mut Queue| {
             while queue.choose(leader, || ()).await.prepare(request(queue.member)).await.is_err() {
-                sleep(PING_EVERY).await;
+                sleep(timers::PING_EVERY).await;
             }
         };
         join_all(self.0.iter_mut().map(prepare)).await;
@@ -93,8 +84,11 @@ impl Queue {
             }
             for _ in 0..self.addresses.len() {
                 if let Ok(client) = probes::trainer(&leader.hub, self.member, &self.addresses[0])
-                    && let Ok(Ok(_)) =
-                        timeout(FIRST_PING, ping(client.clone(), leader.record().chain.clone())).await
+                    && let Ok(Ok(_)) = timeout(
+                        timers::FIRST_PING_TIMEOUT,
+                        ping(client.clone(), leader.record().chain.clone()),
+                    )
+                    .await
                 {
                     return client.max_decoding_message_size(wire::MAX_MESSAGE_BYTES);
                 }
@@ -102,7 +96,7 @@ impl Queue {
                 self.pass_over();
             }
             on_silence();
-            sleep(PING_EVERY).await;
+            sleep(timers::PING_EVERY).await;
         }
     }
 }
@@ -249,13 +243,13 @@ impl<'a> Trainers<'a> {
         let (mut hold, mut idle_since) = (None, Instant::now());
         self.set_working(bank, true);
         loop {
-            if let Ok(answer) = timeout(PING_EVERY, &mut answer).await {
+            if let Ok(answer) = timeout(timers::PING_EVERY, &mut answer).await {
                 self.has_answered(bank);
                 return answer.map_err(|error| RunError::of(bank, error));
             }
             if self.busy.borrow().contains(bank) {
                 (hold, idle_since) = (None, Instant::now());
-            } else if idle_since.elapsed() > SLOW {
+            } else if idle_since.elapsed() > timers::SLOW {
                 let reason = "its towers are making no headway on the true labels";
                 self.leader.progress.keep_holding(&mut hold, MemberSet::only(bank), reason.into());
             }
@@ -314,13 +308,14 @@ impl<'a> Trainers<'a> {
         let mut hold: Option<Hold> = None;
         loop {
             let (others, mut idle_since) = (began.elapsed(), [Instant::now(); MAX_MEMBERS]);
-            while timeout(PING_EVERY, working.changed()).await.is_err() {
+            while timeout(timers::PING_EVERY, working.changed()).await.is_err() {
                 let may_be_busy = is_long_work && began.elapsed() < others + pace::call_allowance(others);
                 for member in self.busy.borrow().iter().filter(|_| may_be_busy) {
                     idle_since[member.index()] = Instant::now();
                 }
-                let is_late =
-                    |member: &MemberId| idle_since[member.index()].elapsed() > SLOW + STRAGGLING * others;
+                let is_late = |member: &MemberId| {
+                    idle_since[member.index()].elapsed() > timers::SLOW + STRAGGLING * others
+                };
                 let late: MemberSet = working.borrow().iter().filter(is_late).collect();
                 match late.is_empty() {
                     true => hold = None,
@@ -362,21 +357,21 @@ async fn watch(
     loop {
         let mut answer =
             pin!(leader.progress.hear(member, ping(client.clone(), leader.record().chain.clone())));
-        let mut prompt = timeout(SILENT, &mut answer).await;
+        let mut prompt = timeout(timers::TRAINER_SILENT_AFTER, &mut answer).await;
         while prompt.is_err() && leader.progress.is_taking_an_input(member) {
-            prompt = timeout(SILENT, &mut answer).await;
+            prompt = timeout(timers::TRAINER_SILENT_AFTER, &mut answer).await;
         }
         let is_busy = match prompt {
             Ok(answer) => answer?,
             Err(_) => {
                 let _hold = silence(leader, member);
-                timeout(GONE, answer)
+                timeout(timers::TRAINER_GONE_AFTER, answer)
                     .await
                     .map_err(|_| Status::unavailable("its trainer has stopped answering"))??
             }
         };
         set(busy, member, is_busy);
-        sleep(PING_EVERY).await;
+        sleep(timers::PING_EVERY).await;
     }
 }
 
@@ -401,7 +396,7 @@ pub async fn retire_everywhere(hub: &Hub, request: wire::RetireRequest) -> Resul
     for (member, addresses) in (0..).map(MemberId).zip(hub.directory.addresses(Role::Trainer).await?) {
         for mut client in addresses.iter().filter_map(|address| probes::trainer(hub, member, address).ok()) {
             let request = request.clone();
-            calls.push(timeout(RETIRE_PATIENCE, async move { client.retire(request).await }));
+            calls.push(timeout(timers::RETIRE_TIMEOUT, async move { client.retire(request).await }));
         }
     }
     join_all(calls).await;

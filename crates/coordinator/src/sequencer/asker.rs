@@ -21,6 +21,7 @@ use cluster::{
         CHANGED_ROWS, CHANGED_ROWS_PER_VERSION, CHANGED_ROWS_TRICKLE, EXCHANGED_BYTES, RELAYED_CHANGES,
         Resource, TokenBucket,
     },
+    retry::Backoff,
     wire::{self, embedder_client::EmbedderClient},
 };
 use commit::overlay::{Misconduct, Offer, Question};
@@ -34,19 +35,9 @@ use crate::{
         Track, Trouble,
         erasures::{Exchanger, Given},
     },
+    timers,
 };
 
-/// The first and the longest timeout of a call. It doubles for a slow embedder, and covers its 1 s wait for news.
-const PATIENCE: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(48)];
-/// The least time between two calls, however promptly the embedder says that it has nothing.
-const SPACING: Duration = Duration::from_millis(25);
-/// A member is asked only so long before the next entry may be written, or its reply would grow stale in the queue.
-const LEAD: Duration = Duration::from_millis(20);
-const RETRY: Duration = Duration::from_millis(250);
-/// A member that has had more to send for this long is lagging.
-const BACKLOG: Duration = Duration::from_secs(5);
-/// How often the registers are compared while there is no version to ask a member about.
-const IDLE_EXCHANGE: Duration = Duration::from_secs(1);
 /// So many roster changes for each of two versions fit one message, however long the IDs are.
 const RELAYED_AT_ONCE: usize = MAX_ROWS / 2;
 
@@ -61,7 +52,7 @@ pub(super) struct Asker<'a> {
     /// Counts the embedders that were tried, so that each is tried in turn.
     tried: AtomicUsize,
     exchanger: Exchanger<'a>,
-    patience: Duration,
+    patience: Backoff,
     rows: TokenBucket,
     relays: TokenBucket,
     /// The roster changes that have been sent and not yet charged, whether or not their calls were answered.
@@ -90,7 +81,7 @@ impl<'a> Asker<'a> {
             embedder: None,
             tried: AtomicUsize::new(0),
             exchanger: Exchanger { erasures: &hub.overlay.erasures, member, account, quota },
-            patience: PATIENCE[0],
+            patience: timers::ASK_TIMEOUT,
             rows: TokenBucket::new(CHANGED_ROWS),
             relays: TokenBucket::new(RELAYED_CHANGES),
             relayed: AtomicUsize::new(0),
@@ -108,15 +99,15 @@ impl<'a> Asker<'a> {
             }
             let asked = self.exchange_until_there_are_questions().await;
             let rest = self.session.state.borrow().next_entry.saturating_duration_since(Instant::now());
-            if rest > LEAD {
-                sleep(rest - LEAD).await;
+            if rest > timers::ASK_AHEAD {
+                sleep(rest - timers::ASK_AHEAD).await;
             }
             let began = Instant::now();
             let Err(trouble) = self.ask(asked).await else {
                 if failing_since.take().is_some() {
                     self.note_unanswering(false);
                 }
-                sleep_until(began + SPACING).await;
+                sleep_until(began + timers::ASK_SPACING).await;
                 continue;
             };
             let is_lie = trouble.is_lie();
@@ -124,12 +115,12 @@ impl<'a> Asker<'a> {
                 self.breach(Resource::BadChanges);
             }
             // One embedder's failure is no lag, if the member's next one answers.
-            if is_lie || failing_since.get_or_insert(began).elapsed() > PATIENCE[0] {
+            if is_lie || failing_since.get_or_insert(began).elapsed() > timers::ASK_TIMEOUT.wait() {
                 self.report(Some(trouble.to_string()));
                 self.note_unanswering(!is_lie);
             }
             self.embedder = None;
-            sleep(RETRY).await;
+            sleep(timers::ASK_RETRY).await;
         }
     }
 
@@ -138,12 +129,12 @@ impl<'a> Asker<'a> {
         let (mut embedder, erasures) = (self.embedder.take(), self.exchanger.erasures);
         let keep_exchanging = async {
             loop {
-                timeout(IDLE_EXCHANGE, erasures.until_more_than(erasures.count())).await.ok();
+                timeout(timers::IDLE_EXCHANGE, erasures.until_more_than(erasures.count())).await.ok();
                 if embedder.is_none() {
                     embedder = self.connect().await;
                 }
                 if let Some(it) = &embedder
-                    && self.exchanger.exchange(&it.client, &it.erasures, PATIENCE[1]).await.is_err()
+                    && self.exchanger.exchange(&it.client, &it.erasures, timers::LONGEST_ASK).await.is_err()
                 {
                     embedder = None;
                 }
@@ -164,7 +155,7 @@ impl<'a> Asker<'a> {
             if !asked.is_empty() && !asked.iter().map(|it| &it.0).eq(earlier.iter().map(|it| &it.0)) {
                 return asked;
             }
-            timeout(RETRY, state.changed()).await.ok();
+            timeout(timers::ASK_RETRY, state.changed()).await.ok();
         }
     }
 
@@ -186,7 +177,7 @@ impl<'a> Asker<'a> {
         let (erasures, known) = (self.exchanger.erasures, self.exchanger.erasures.count());
         let answered = self.call_between_exchanges(&embedder, asked).await;
         let is_slow = matches!(answered, Err(Trouble::Silent));
-        self.patience = if is_slow { PATIENCE[1].min(2 * self.patience) } else { PATIENCE[0] };
+        self.patience = if is_slow { self.patience.doubled() } else { timers::ASK_TIMEOUT };
         let (asked, reply) = answered?;
 
         let found = || asked.iter().map(|(question, _)| question.version).zip(&reply.versions);
@@ -232,7 +223,8 @@ impl<'a> Asker<'a> {
             None if !rest.is_zero() || !self.resting.is_empty() => {
                 Some("is over its quota of changed rows".into())
             }
-            None => (self.had_no_backlog.elapsed() > BACKLOG).then(|| "is working through a backlog".into()),
+            None => (self.had_no_backlog.elapsed() > timers::LAGGING_AFTER)
+                .then(|| "is working through a backlog".into()),
         };
         self.report(lag);
         self.embedder = Some(embedder);
@@ -261,10 +253,10 @@ impl<'a> Asker<'a> {
         asked: Asked,
     ) -> Result<(Asked, wire::ChangesReply), Trouble> {
         // A whole register may take many calls, so this is outside the call's timeout.
-        self.exchanger.give(&embedder.client, &embedder.erasures, self.patience).await?;
+        self.exchanger.give(&embedder.client, &embedder.erasures, self.patience.wait()).await?;
         let (asked, reply) = self.call(embedder, asked).await?;
         if reply.register != wire::bytes(self.exchanger.erasures.digest()) {
-            self.exchanger.exchange(&embedder.client, &embedder.erasures, self.patience).await?;
+            self.exchanger.exchange(&embedder.client, &embedder.erasures, self.patience.wait()).await?;
         }
         Ok((asked, reply))
     }
@@ -277,7 +269,7 @@ impl<'a> Asker<'a> {
         mut asked: Asked,
     ) -> Result<(Asked, wire::ChangesReply), Trouble> {
         let erasures = self.exchanger.erasures;
-        let call = |asked| timeout(self.patience, self.call_once(embedder, asked));
+        let call = |asked| timeout(self.patience.wait(), self.call_once(embedder, asked));
         let (mut first, mut latest) = (pin!(call(asked.clone())), pin!(Fuse::terminated()));
         loop {
             tokio::select! {
@@ -305,7 +297,7 @@ impl<'a> Asker<'a> {
         embedder: &Embedder,
         asked: Asked,
     ) -> Result<(Asked, wire::ChangesReply), Trouble> {
-        self.exchanger.give(&embedder.client, &embedder.erasures, self.patience).await?;
+        self.exchanger.give(&embedder.client, &embedder.erasures, self.patience.wait()).await?;
         let request = wire::ChangesRequest {
             versions: asked
                 .iter()

@@ -28,11 +28,11 @@ use tokio::time::{Instant, sleep};
 
 use self::{
     asker::Asker,
-    session::{LOOK_EVERY, Session, Setback, shelf, signers},
+    session::{Session, Setback, shelf, signers},
 };
 use crate::{
     leader::{Leader, sequencing::State},
-    timers::BEAT,
+    timers,
 };
 
 /// How far a leader goes beyond the last revision that it knows of, if the store and the ledger have lost that one.
@@ -67,7 +67,7 @@ pub fn hold_entries(leader: &Leader, time: Duration) {
 pub async fn until_another_version_is_allowed(leader: &Leader) {
     let allows = |session: Session| session.consult(|sequencer| sequencer.allows_another_version());
     while !Session::of(leader).is_some_and(allows) {
-        sleep(BEAT / 4).await;
+        sleep(timers::BEAT / 4).await;
     }
 }
 
@@ -76,7 +76,7 @@ pub async fn until_another_version_is_allowed(leader: &Leader) {
 pub async fn find_a_dead_end(leader: &Leader) -> Outcome {
     let bank = &leader.hub.charter().label_holder;
     loop {
-        sleep(LOOK_EVERY).await;
+        sleep(timers::LEDGER_REREAD).await;
         let Wanted { next, is_rollback, is_switching, .. } =
             Wanted::of(&leader.record(), leader.hub.charter());
         let Some((next, session)) = next.filter(|_| !is_switching).zip(Session::of(leader)) else {
@@ -110,7 +110,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
         floors.iter().flatten().for_each(|floor| hub.last_revision.raise_to(floor.revision));
         let remembered = hub.last_revision.get();
         let (Ok(floors), Ok((announced, _))) = (floors, keys::overlay(&hub.ledger).await) else {
-            sleep(BEAT).await;
+            sleep(timers::BEAT).await;
             continue;
         };
         known = known.or_later(announced.clone());
@@ -123,7 +123,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
             head => head.ok(),
         };
         let Some(mut head) = head else {
-            sleep(LOOK_EVERY).await;
+            sleep(timers::ENTRY_RETRY).await;
             continue;
         };
         // The ledger and the store may both have gone back. The gateways know how far they had come, but may register late.

@@ -11,23 +11,20 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     hub::{Hub, probes},
-    timers::BEAT,
+    timers,
 };
-
-/// The first and the longest wait for an embedder that hangs. It doubles while too few members are heard.
-const PATIENCE: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(16)];
 
 /// The highest revision that the gateways or the members remember. It waits for all members but one, as a gateway does
 /// before it answers, or for a gateway that has heard them.
 pub async fn highest_revision(hub: &Hub) -> Revision {
     let from_the_members = async {
-        let mut patience = PATIENCE[0];
+        let mut patience = timers::RECALL_TIMEOUT;
         loop {
-            if let Some(revision) = believed(hub.charter(), &ask_everyone(hub, patience).await) {
+            if let Some(revision) = believed(hub.charter(), &ask_everyone(hub, patience.wait()).await) {
                 return revision;
             }
-            patience = PATIENCE[1].min(2 * patience);
-            sleep(BEAT).await;
+            patience = patience.doubled();
+            sleep(timers::BEAT).await;
         }
     };
     let from_the_gateways = async {
@@ -38,7 +35,7 @@ pub async fn highest_revision(hub: &Hub) -> Revision {
             {
                 return revision;
             }
-            sleep(BEAT / 4).await;
+            sleep(timers::BEAT / 4).await;
         }
     };
     tokio::select! {

@@ -1,6 +1,6 @@
 //! Writing the members' replies in entries, and announcing those.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc};
 
 use bundle::{
     changes::{MAX_ROWS, VerifiedChanges},
@@ -10,6 +10,7 @@ use charter::{Charter, Contents, PublicKey};
 use cluster::{
     ledger::Revision,
     quota::{Rate, TokenBucket},
+    retry,
     store::unless_lost,
     wire,
 };
@@ -21,6 +22,7 @@ use control::{
     clock,
     ledger::keys::{self, LOST_ENTRIES, OVERLAY},
 };
+use futures::TryFutureExt;
 use tokio::{
     sync::watch,
     time::{Instant, sleep, sleep_until, timeout},
@@ -31,15 +33,12 @@ use crate::{
     hub::Hub,
     leader::{Leader, sequencing::State},
     overlay::Replica,
-    timers::BEAT,
+    timers,
 };
 
 /// A lone update is written at once. A steady stream shares entries, since a gateway that starts must check each.
 /// This is in milliseconds of [`spacing_ms`].
 const ENTRIES: Rate = Rate::per_second(1000).with_burst(12_000);
-/// How often the ledger is read for what others have written there.
-pub const LOOK_EVERY: Duration = Duration::from_millis(500);
-const TIDY_EVERY: Duration = Duration::from_secs(5);
 
 /// A leader's work on the overlay, until something makes it read the store afresh.
 pub struct Session<'a> {
@@ -116,7 +115,7 @@ impl<'a> Session<'a> {
             }
             let next_entry = self.state.borrow().next_entry;
             sleep_until(next_entry).await;
-            timeout(BEAT / 4, news.changed()).await.ok();
+            timeout(timers::BEAT / 4, news.changed()).await.ok();
         }
     }
 
@@ -134,7 +133,7 @@ impl<'a> Session<'a> {
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot read the updates");
-                sleep(LOOK_EVERY).await;
+                sleep(timers::ENTRY_RETRY).await;
                 return Ok(false);
             }
         }
@@ -161,13 +160,12 @@ impl<'a> Session<'a> {
             draft.offers.iter().flat_map(|offer| &offer.changes).map(|changes| changes.rows.len()).sum();
         let entry = replica.examine(draft, hub.secret.clone()).await;
         let _waiting = hub.overlay.begin_to_wait();
-        loop {
-            match shelf(hub).write(&entry).await {
-                Ok(true) => break,
-                Ok(false) => return Err(Setback::Overtaken),
-                Err(error) => tracing::warn!(%error, "cannot write the updates yet"),
-            }
-            sleep(LOOK_EVERY).await;
+        let shelf = shelf(hub);
+        let write = || {
+            shelf.write(&entry).inspect_err(|error| tracing::warn!(%error, "cannot write the updates yet"))
+        };
+        if !retry::until_ok(timers::ENTRY_RETRY, write).await {
+            return Err(Setback::Overtaken);
         }
         replica.on_written();
         hub.last_revision.raise_to(entry.head.revision);
@@ -188,7 +186,7 @@ impl<'a> Session<'a> {
             && self.state.borrow().sequencer.has_replies()
             && !head.summary.behind(&Origin::of(active, &hub.charter().label_holder)).is_empty()
         {
-            timeout(LOOK_EVERY, hub.overlay.handover.take(active)).await.ok();
+            timeout(timers::HANDOVER_TIMEOUT, hub.overlay.handover.take(active)).await.ok();
         }
         replica.find_late_peaks(&head, hub.overlay.handover.files_taken()).await
     }
@@ -197,7 +195,7 @@ impl<'a> Session<'a> {
     /// `None` while a write is in doubt.
     async fn announce(&self, looked: &mut Option<(Instant, Revision)>) -> Result<(), Setback> {
         let ledger = &self.leader.hub.ledger;
-        if looked.is_none_or(|(at, _)| at.elapsed() > LOOK_EVERY) {
+        if looked.is_none_or(|(at, _)| at.elapsed() > timers::LEDGER_REREAD) {
             let Ok((announced, revision)) = keys::overlay(ledger).await else { return Ok(()) };
             if announced.revision > self.head().revision {
                 return Err(Setback::Overtaken);
@@ -234,7 +232,7 @@ impl<'a> Session<'a> {
     pub async fn find_a_loss(&self) {
         let hub = &self.leader.hub;
         loop {
-            sleep(2 * LOOK_EVERY).await;
+            sleep(2 * timers::LEDGER_REREAD).await;
             let Ok(Some(_)) = hub.ledger.get(LOST_ENTRIES).await else { continue };
             hub.ledger.delete(LOST_ENTRIES, &[]).await.ok();
             let (head, tracks) = (self.head(), self.state.borrow().tracks.clone());
@@ -263,7 +261,7 @@ impl<'a> Session<'a> {
         loop {
             let floors = keys::floors(&self.leader.hub.ledger).await.unwrap_or_default();
             // A gateway that starts may find an entry in the store before its writer has heard that it is there.
-            sleep(LOOK_EVERY).await;
+            sleep(timers::LEDGER_REREAD).await;
             let (record, State { sequencer, .. }) = (self.leader.record(), &*self.state.borrow());
             let Some(active) = record.serving.active.as_ref().filter(|_| !sequencer.is_restarting()) else {
                 continue;
@@ -277,7 +275,7 @@ impl<'a> Session<'a> {
     pub async fn tidy(&self) -> Infallible {
         let mut tidied = Head::default();
         loop {
-            sleep(TIDY_EVERY).await;
+            sleep(timers::TIDY_EVERY).await;
             let head = self.head();
             if head != tidied {
                 match shelf(&self.leader.hub).tidy(&head).await {
