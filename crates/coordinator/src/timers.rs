@@ -109,8 +109,6 @@ pub const RETIRE_TIMEOUT: Duration = Duration::from_secs(600);
 pub const DECIDE_EVERY: Duration = Duration::from_millis(25);
 pub const DECLARE_EVERY: Duration = Duration::from_millis(40);
 pub const GAP_AWAITED_FOR: Duration = Duration::from_millis(400);
-/// A switch keeps the gap between entries that it began in for this long. With a slow store it would not find another.
-pub const GAP_KEPT_FOR: Duration = Duration::from_secs(3);
 pub const GAP_POLL: Duration = Duration::from_millis(2);
 /// A roll-out that waits longer, for anything but loading, is reported as paused.
 pub const USUAL_ROLLOUT: Duration = Duration::from_secs(3);

@@ -3,10 +3,12 @@ use std::{collections::BTreeMap, time::Duration};
 use charter::{Charter, Cursor, CursorSet, Digest, MemberId, MemberSet, Revision, Version};
 
 use super::{Head, Origin, Summary};
-use crate::{Job, Moment, PresentKeys, Record, UnchangedTimer};
+use crate::{Job, Moment, Phase, PresentKeys, Record, UnchangedTimer};
 
 /// How long everyone waits for a member other than the bank to catch up, where they could go on without it.
 const PATIENCE: Duration = Duration::from_secs(6);
+/// A switch keeps the gap between entries that it began in for this long. With a slow store it would not find another.
+const GAP_KEPT_FOR: Duration = Duration::from_secs(3);
 
 /// What the ledger's record asks of the overlay.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -116,6 +118,8 @@ pub struct Sequencer<C> {
     restart_target: Option<(Revision, u64)>,
     /// The next version, once a switch to it has been allowed.
     in_step: Option<Version>,
+    /// When a switch began, if it has yet to take its second step.
+    gap_kept_since: Option<Moment>,
     /// The bank's latest reply brought nothing for the active version.
     is_bank_at_a_stand: bool,
     awaited_for_switch: UnchangedTimer<Version>,
@@ -137,6 +141,7 @@ impl<C> Sequencer<C> {
             roster_target: None,
             restart_target: None,
             in_step: None,
+            gap_kept_since: None,
             is_bank_at_a_stand: false,
             awaited_for_switch: UnchangedTimer::default(),
             awaited_for_announcement: UnchangedTimer::default(),
@@ -225,20 +230,23 @@ impl<C> Sequencer<C> {
 
     /// The next entry, if there is anything to write. It must go to the store only if its name is free. Then call
     /// [`Self::on_written`], or if the name was taken, start afresh with a new sequencer.
-    pub fn draft(&mut self) -> Option<Draft<C>> {
-        self.next_entry(false)
+    pub fn draft(&mut self, now: Moment) -> Option<Draft<C>> {
+        self.next_entry(false, now)
     }
 
     /// The same, for a leader that has alerts of its own to write.
-    pub fn draft_even_if_empty(&mut self) -> Option<Draft<C>> {
-        self.next_entry(true)
+    pub fn draft_even_if_empty(&mut self, now: Moment) -> Option<Draft<C>> {
+        self.next_entry(true, now)
     }
 
     pub fn has_replies(&self) -> bool {
         !self.replies.is_empty()
     }
 
-    fn next_entry(&mut self, may_be_empty: bool) -> Option<Draft<C>> {
+    fn next_entry(&mut self, may_be_empty: bool, now: Moment) -> Option<Draft<C>> {
+        if self.gap_kept_since.is_some_and(|since| now.since(since) < GAP_KEPT_FOR) {
+            return None;
+        }
         // Another leader has written under a later record than this one knows.
         if self.writing.is_some() || self.wanted.record < self.head.summary.record {
             return None;
@@ -421,6 +429,13 @@ impl<C> Sequencer<C> {
         }
         Err(late.iter().map(|member| next.members[member.index()].clone()).collect())
     }
+
+    /// The same, for one of a switch's two steps. Each needs a gap between entries, so none is begun from one to the next.
+    pub fn allow_phase(&mut self, version: Version, phase: Phase, now: Moment) -> Result<(), Vec<String>> {
+        let allowed = self.allow_switch(version, now);
+        self.gap_kept_since = (allowed.is_ok() && phase == Phase::Switching).then_some(now);
+        allowed
+    }
 }
 
 #[cfg(test)]
@@ -442,6 +457,37 @@ mod tests {
         Offer { since: question.since.clone(), question, until, changes: Some(()), is_all: true }
     }
 
+    /// The busy member sends one more change.
+    fn feed(sequencer: &mut Sequencer<()>) {
+        let offer = |question: Question| {
+            let until = Cursor::converted(question.since.log.position() + 1, 0);
+            offer(question, until)
+        };
+        sequencer.on_reply("busy", sequencer.questions("busy").into_iter().map(offer).collect()).unwrap();
+    }
+
+    #[test]
+    fn u140_a_feed_that_never_rests_waits_from_one_step_of_a_switch_to_the_next_and_no_longer() {
+        let mut sequencer = Sequencer::new(Head::default(), Head::default(), false);
+        let (active, next, kept) = (Some(origin(1)), Some(origin(2)), vec![Version(1), Version(2)]);
+        sequencer.on_record(Wanted { active, next, kept, ..Wanted::default() });
+        let [began, soon, late] = [Duration::ZERO, GAP_KEPT_FOR / 2, GAP_KEPT_FOR].map(Moment);
+        feed(&mut sequencer);
+        sequencer.draft(began).unwrap();
+        assert_eq!(sequencer.allow_phase(Version(2), Phase::Switching, began).unwrap_err(), ["busy"]);
+        sequencer.on_written(Digest::default());
+        sequencer.on_announced(sequencer.head().clone());
+        feed(&mut sequencer);
+        assert!(sequencer.clone().draft(began).is_some(), "a switch that was refused holds nothing up");
+
+        sequencer.allow_phase(Version(2), Phase::Switching, began).unwrap();
+        assert!(sequencer.clone().draft(late).is_some(), "a switch that stalls must let the updates go on");
+        // A slow store would still be writing this entry at the second step.
+        sequencer.draft(soon);
+        assert_eq!(sequencer.allow_phase(Version(2), Phase::Decided, soon), Ok(()));
+        assert_eq!(sequencer.draft(soon).unwrap().offers.len(), 2, "the change is kept, for both versions");
+    }
+
     #[test]
     fn a_bank_that_can_catch_up_only_in_the_next_version_lets_it_be_served() {
         let at = |position| vec![Cursor::converted(position, 0), Cursor::default(), Cursor::default()];
@@ -452,7 +498,7 @@ mod tests {
         let mut sequencer = Sequencer::new(head.clone(), head, true);
         let (active, next, kept) = (Some(origin(1)), Some(origin(2)), vec![Version(1), Version(2)]);
         sequencer.on_record(Wanted { active, next, kept, ..Wanted::default() });
-        sequencer.draft().unwrap();
+        sequencer.draft(Moment::default()).unwrap();
         sequencer.on_written(Digest::default());
         let announce = |sequencer: &mut Sequencer<()>, from: u64| {
             (from..from + 60).find_map(|now| sequencer.announcement(Moment(Duration::from_secs(now))))
@@ -461,7 +507,7 @@ mod tests {
 
         let offer = offer(sequencer.questions("bank").remove(1), Cursor::converted(1, 0));
         sequencer.on_reply("bank", vec![offer]).unwrap();
-        sequencer.draft().unwrap();
+        sequencer.draft(Moment::default()).unwrap();
         sequencer.on_written(Digest::default());
         let head = announce(&mut sequencer, 60).expect("the head is announced");
         assert!(head.summary.behind(&origin(1)).contains(MemberId(0)), "gateways refuse until the switch");
@@ -477,13 +523,9 @@ mod tests {
         let mut sequencer = Sequencer::new(head.clone(), head, false);
         let (active, next, kept) = (Some(origin(1)), Some(origin(2)), vec![Version(1), Version(2)]);
         sequencer.on_record(Wanted { active, next, kept, is_rollback: true, ..Wanted::default() });
-        let offer = |question: Question| {
-            let until = Cursor::converted(question.since.log.position() + 1, 0);
-            offer(question, until)
-        };
         let allowed = (0..60).map(Duration::from_secs).find(|&now| {
-            sequencer.on_reply("busy", sequencer.questions("busy").into_iter().map(offer).collect()).unwrap();
-            sequencer.draft().unwrap();
+            feed(&mut sequencer);
+            sequencer.draft(Moment(now)).unwrap();
             assert_eq!(sequencer.allow_switch(Version(2), Moment(now)).unwrap_err(), ["busy", "dead"]);
             sequencer.on_written(Digest::default());
             sequencer.on_announced(sequencer.head().clone());

@@ -41,7 +41,7 @@ fn leader(lost: bool) -> Sequencer<()> {
 }
 
 fn write(sequencer: &mut Sequencer<()>) {
-    while sequencer.draft().is_some() {
+    while sequencer.draft(Moment::default()).is_some() {
         sequencer.on_written(Digest::default());
     }
 }

@@ -61,7 +61,7 @@ impl Leader {
         let (question, until) = (self.0.questions(member).remove(0), Cursor { log, roster_changes: 0 });
         let (since, changes) = (question.since.clone(), (until != question.since).then_some(()));
         let taken = self.0.on_reply(member, vec![Offer { question, since, until, changes, is_all }]);
-        while self.0.draft().is_some() {
+        while self.0.draft(commit::Moment::default()).is_some() {
             self.0.on_written(Digest::default());
         }
         taken.is_ok()

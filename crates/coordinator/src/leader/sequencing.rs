@@ -21,8 +21,6 @@ pub struct State {
     pub may_write: bool,
     /// When the pace allows the next entry.
     pub next_entry: Instant,
-    /// No entry is begun before this, so that a switch can keep the gap that it has found.
-    pub held_until: Instant,
     pub lagging: BTreeMap<String, String>,
     /// The members whose embedders have all been failing for some time.
     pub unanswering: BTreeSet<String>,

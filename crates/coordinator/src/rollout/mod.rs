@@ -2,7 +2,7 @@
 
 mod fence;
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc};
 
 use bytes::Bytes;
 use charter::{Charter, MemberSet, Version};
@@ -234,13 +234,11 @@ async fn heed_updates(leader: &Leader, version: Version, decision: Decision) -> 
     let Decision::Enter(phase @ (Phase::Switching | Phase::Decided)) = decision else { return decision };
     // A busy member is late for as long as each entry takes to write and announce, so this looks for a moment between two.
     let began = clock::now();
-    let mut allowed = sequencer::allow_switch(leader, version);
+    let mut allowed = sequencer::allow_phase(leader, version, phase);
     while allowed.is_err() && clock::now().since(began) < timers::GAP_AWAITED_FOR {
         sleep(timers::GAP_POLL).await;
-        allowed = sequencer::allow_switch(leader, version);
+        allowed = sequencer::allow_phase(leader, version, phase);
     }
-    let is_beginning = allowed.is_ok() && phase == Phase::Switching;
-    sequencer::hold_entries(leader, if is_beginning { timers::GAP_KEPT_FOR } else { Duration::ZERO });
     match (allowed, phase) {
         (Ok(()), _) => decision,
         (Err(late), Phase::Switching) => Decision::Wait(Delay::Updates(late)),

@@ -10,13 +10,12 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     sync::Arc,
-    time::Duration,
 };
 
 use bundle::entries::ReadError;
 use charter::Version;
 use commit::{
-    Outcome, PresentKeys,
+    Outcome, Phase, PresentKeys,
     overlay::{Head, Origin, Sequencer, Wanted},
 };
 use control::{
@@ -39,11 +38,11 @@ use crate::{
 /// There may be later ones, which it missed as a standby, or which had yet to be declared served.
 const LEAP: u64 = 1000;
 
-/// See [`Sequencer::allow_switch`]. With no names, it is the coordinator that is not ready.
+/// See [`Sequencer::allow_phase`]. With no names, it is the coordinator that is not ready.
 ///
 /// A member that the version admits must first have every erasure. Those from its absence have no position in its log,
 /// so a row that it took in ignorance of one would be withheld.
-pub fn allow_switch(leader: &Leader, version: Version) -> Result<(), Vec<String>> {
+pub fn allow_phase(leader: &Leader, version: Version, phase: Phase) -> Result<(), Vec<String>> {
     let session = Session::of(leader).ok_or_else(Vec::new)?;
     if let Wanted { active: Some(active), next: Some(Origin { mut members, .. }), .. } =
         Wanted::of(&leader.record(), leader.hub.charter())
@@ -53,14 +52,7 @@ pub fn allow_switch(leader: &Leader, version: Version) -> Result<(), Vec<String>
             return Err(members);
         }
     }
-    session.consult(|sequencer| sequencer.allow_switch(version, clock::now()))
-}
-
-/// No entry is begun for this long, which replaces any earlier hold.
-pub fn hold_entries(leader: &Leader, time: Duration) {
-    if let Some(session) = Session::of(leader) {
-        session.state.send_modify(|state| state.held_until = Instant::now() + time);
-    }
+    session.consult(|sequencer| sequencer.allow_phase(version, phase, clock::now()))
 }
 
 /// See [`Sequencer::allows_another_version`].
@@ -150,7 +142,6 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
             tracks: Vec::new(),
             may_write: has_recalled,
             next_entry: Instant::now(),
-            held_until: Instant::now(),
             lagging: BTreeMap::new(),
             unanswering: BTreeSet::new(),
             barred: BTreeMap::new(),

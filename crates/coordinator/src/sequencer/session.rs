@@ -150,12 +150,12 @@ impl<'a> Session<'a> {
 
     async fn write_entry(&self, replica: &mut Replica, pace: &mut TokenBucket) -> Result<(), Setback> {
         let hub = &self.leader.hub;
-        if !self.state.borrow().may_write || Instant::now() < self.state.borrow().held_until {
+        if !self.state.borrow().may_write {
             return Ok(());
         }
         let has_late_peaks = self.find_late_peaks(replica).await;
         let draft = if has_late_peaks { Sequencer::draft_even_if_empty } else { Sequencer::draft };
-        let Some(draft) = self.consult(draft) else { return Ok(()) };
+        let Some(draft) = self.consult(|sequencer| draft(sequencer, clock::now())) else { return Ok(()) };
         let rows: usize =
             draft.offers.iter().flat_map(|offer| &offer.changes).map(|changes| changes.rows.len()).sum();
         let entry = replica.examine(draft, hub.secret.clone()).await;

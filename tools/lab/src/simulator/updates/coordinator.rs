@@ -98,7 +98,7 @@ impl World {
         let (head, is_restarting) = (sequencer.head().clone(), sequencer.is_restarting());
         let is_overtaken = announced.revision > head.revision;
         sequencer.on_announced(announced);
-        let (announcement, draft) = (sequencer.announcement(now), sequencer.draft());
+        let (announcement, draft) = (sequencer.announcement(now), sequencer.draft(now));
 
         if let Some(head) = announcement {
             self.send(Event::Announce(head.into(), [seat, head_written]));
