@@ -1,7 +1,7 @@
 //! A node reads its certificates again each second, so they rotate without a restart. Open
 //! connections carry on, and new ones show the new certificate.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, path::Path, sync::Arc, time::Duration};
 
 use anyhow::ensure;
 
@@ -28,20 +28,13 @@ impl Node {
     }
 
     fn renew(&self, config: &NodeConfig) -> anyhow::Result<()> {
-        let own =
-            Credentials::read(&config.identity.certificate, &config.identity.key).and_then(|credentials| {
-                adopt(&self.identity.key, Certified::new(&credentials)?, |renewed| {
-                    let peer = self.identity.recognise(renewed.chain())?;
-                    ensure!(
-                        peer == self.identity.peer(),
-                        "the new one is for {}",
-                        self.identity.describe(peer)
-                    );
-                    Ok(renewed.check_signer(&self.charter.members[peer.member.index()])?)
-                })
-            });
+        let own = adopt(&self.identity.key, &config.identity.certificate, &config.identity.key, |renewed| {
+            let peer = self.identity.recognise(renewed.chain())?;
+            ensure!(peer == self.identity.peer(), "the new one is for {}", self.identity.describe(peer));
+            Ok(renewed.check_signer(&self.charter.members[peer.member.index()])?)
+        });
         if let (Some(key), Some(files)) = (&self.https, config.role.https()) {
-            adopt(key, Certified::new(&Credentials::read(&files.certificate, &files.key)?)?, |renewed| {
+            adopt(key, &files.certificate, &files.key, |renewed| {
                 ensure!(!renewed.expiry.has_passed(), "the new one for HTTPS has expired");
                 Ok(())
             })?;
@@ -52,9 +45,15 @@ impl Node {
 
 fn adopt(
     key: &Key,
-    found: Certified,
+    certificate_file: &Path,
+    key_file: &Path,
     check: impl FnOnce(&Certified) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
+    let credentials = Credentials::read(certificate_file, key_file)?;
+    if key.current().is_from(&credentials) {
+        return Ok(());
+    }
+    let found = Certified::new(&credentials)?;
     if found.chain() != key.current().chain() {
         check(&found)?;
         tracing::info!(expires = %found.expiry, "took up a new certificate");

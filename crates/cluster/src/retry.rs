@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-pub async fn until_ok<T, E, F: Future<Output = Result<T, E>>>(pause: Duration, mut attempt: impl FnMut() -> F) -> T {
+pub async fn until_ok<T, E, F: Future<Output = Result<T, E>>>(
+    pause: Duration,
+    mut attempt: impl FnMut() -> F,
+) -> T {
     loop {
         if let Ok(done) = attempt().await {
             return done;

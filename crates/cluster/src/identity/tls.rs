@@ -2,7 +2,7 @@
 
 use std::{fmt, sync::Arc};
 
-use charter::Member;
+use charter::{Digest, Member};
 use parking_lot::RwLock;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig, SignatureScheme,
@@ -24,6 +24,11 @@ const HTTP2: &[u8] = b"h2";
 pub(crate) struct Certified {
     key: Arc<CertifiedKey>,
     pub expiry: Expiry,
+    source: [Digest; 2],
+}
+
+fn digests(credentials: &Credentials) -> [Digest; 2] {
+    [&credentials.certificate_pem, &credentials.key_pem].map(|pem| Digest::of(pem.as_bytes()))
 }
 
 impl Certified {
@@ -34,7 +39,12 @@ impl Certified {
             .map_err(|_| IdentityError::unusable("private key", "it holds no key in PEM"))?;
         let certified = CertifiedKey::from_der(chain, key, &provider())
             .map_err(|error| IdentityError::unusable("pair of certificate and private key", error))?;
-        Ok(Self { key: Arc::new(certified), expiry })
+        Ok(Self { key: Arc::new(certified), expiry, source: digests(credentials) })
+    }
+
+    /// This is far cheaper than making another, which checks the key against the certificate.
+    pub fn is_from(&self, credentials: &Credentials) -> bool {
+        self.source == digests(credentials)
     }
 
     pub fn chain(&self) -> &[CertificateDer<'static>] {
