@@ -12,7 +12,7 @@ use std::{
 };
 
 use chrono::{DateTime, Utc};
-use cluster::store::Store;
+use cluster::{retry::Backoff, store::Store};
 use tokio::{
     sync::{Notify, watch},
     time::timeout,
@@ -35,8 +35,7 @@ const TICK: Duration = Duration::from_millis(50);
 const SITE_TICK: Duration = Duration::from_millis(10);
 /// How long after a failure the gateway's disk is tried again. Each return costs a stream, so while the mirrors are
 /// enough, that doubles up to the second figure, until the disk has lasted for the third.
-const RETRY: Duration = Duration::from_secs(1);
-const LONGEST_RETRY: Duration = Duration::from_secs(16);
+const RETRY: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(16));
 const TRUSTED_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
@@ -183,12 +182,12 @@ impl OwnDisk {
                 pause = RETRY;
             }
             let failed = Instant::now();
-            while failed.elapsed() < if self.lines.are_enough() { pause } else { RETRY }
+            while failed.elapsed() < if self.lines.are_enough() { pause.wait() } else { RETRY.wait() }
                 && !self.lines.is_closed()
             {
                 thread::sleep(TICK);
             }
-            pause = LONGEST_RETRY.min(pause * 2);
+            pause = pause.doubled();
         }
     }
 

@@ -17,7 +17,7 @@
 
 use std::time::Duration;
 
-use cluster::quota::Rate;
+use cluster::{quota::Rate, retry::Backoff};
 
 // The body.
 
@@ -155,7 +155,7 @@ pub const DRAIN_POLL: Duration = Duration::from_millis(25);
 pub const MIRRORS_REFRESH: Duration = Duration::from_millis(50);
 /// A mirror that keeps failing is dialled ever less often, until a call to it has lasted this long.
 pub const MIRROR_TRUSTED_AFTER: Duration = Duration::from_secs(60);
-pub const MIRROR_LONGEST_RETRY: Duration = Duration::from_secs(4);
+pub const MIRROR_RETRY: Backoff = Backoff::new(REDIAL_AFTER, Duration::from_secs(4));
 /// How often the log's stream is announced in the ledger and the store, and how soon after a failure.
 pub const ANNOUNCE_EVERY: Duration = Duration::from_secs(60);
 pub const ANNOUNCE_RETRY: Duration = Duration::from_secs(1);

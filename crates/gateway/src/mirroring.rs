@@ -42,7 +42,7 @@ pub async fn keep(node: Arc<Node>, views: Arc<Views>, lines: Lines) -> Infallibl
 }
 
 async fn keep_calling(node: Arc<Node>, address: String, lines: Lines) {
-    let mut pause = limits::REDIAL_AFTER;
+    let mut pause = limits::MIRROR_RETRY;
     loop {
         let Ok(channel) = net::channel(&node.identity, &address, node.bank(Role::Embedder)) else {
             return std::future::pending().await;
@@ -51,7 +51,7 @@ async fn keep_calling(node: Arc<Node>, address: String, lines: Lines) {
         let call = |entries| async move { Ok(client.keep(entries).await?.into_inner()) };
         let ended = lines.feed(call).await;
         if began.elapsed() > limits::MIRROR_TRUSTED_AFTER {
-            pause = limits::REDIAL_AFTER;
+            pause = limits::MIRROR_RETRY;
         }
         match ended {
             // Each mirror that comes or goes begins a new stream, so one that keeps failing is asked ever less often.
@@ -61,8 +61,8 @@ async fn keep_calling(node: Arc<Node>, address: String, lines: Lines) {
                     "an embedder is not mirroring the log: {}",
                     cluster::explain(&failure)
                 );
-                rest(pause, &failure, || lines.are_enough()).await;
-                pause = limits::MIRROR_LONGEST_RETRY.min(pause * 2);
+                rest(pause.wait(), &failure, || lines.are_enough()).await;
+                pause = pause.doubled();
             }
             _ => sleep_until(began + limits::REDIAL_AFTER).await,
         }
@@ -91,7 +91,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_mirror_that_fell_silent_is_dialled_again_as_soon_as_there_is_no_other() {
-        let (pause, second) = (limits::MIRROR_LONGEST_RETRY, Duration::from_secs(1));
+        let (pause, second) = (Duration::from_secs(4), Duration::from_secs(1));
         for (code, other_lasts, rests) in [
             (Code::DeadlineExceeded, Duration::ZERO, limits::REDIAL_AFTER),
             (Code::DeadlineExceeded, second, second),

@@ -6,13 +6,13 @@
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use charter::{Charter, MemberSet, Publication, Revision, Version};
-use cluster::{blocking, cache::Cache};
+use cluster::{blocking, cache::Cache, retry};
 use commit::{
     Job, Record,
     overlay::{Head, Origin},
 };
-use futures::{FutureExt, future::BoxFuture};
-use tokio::time::{Instant, sleep};
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
@@ -94,17 +94,13 @@ impl Replaced {
                     (take_track(publication.version), publication.clone(), head.clone());
                 let read = async move {
                     let track = track.await;
-                    loop {
-                        match peaks_of((&cache, &charter, &folder), (&publication, &head), track.clone())
-                            .await
-                        {
-                            Ok(peaks) => return peaks,
-                            Err(error) => {
-                                tracing::warn!(%error, "cannot read a replaced version's alerts yet")
-                            }
-                        }
-                        sleep(timers::LOAD_RETRY).await;
-                    }
+                    let read = || {
+                        peaks_of((&cache, &charter, &folder), (&publication, &head), track.clone())
+                            .inspect_err(
+                                |error| tracing::warn!(%error, "cannot read a replaced version's alerts yet"),
+                            )
+                    };
+                    retry::until_ok(timers::LOAD_RETRY, read).await
                 };
                 Some((Instant::now(), AbortOnDropHandle::new(tokio::spawn(read))))
             });

@@ -15,13 +15,12 @@ use bundle::{
     entries::{Peak, ReadError, Reader, Stored},
 };
 use charter::{Charter, MemberSet, Publication, Revision, Secret, Version};
-use cluster::{blocking, cache::Cache};
+use cluster::{blocking, cache::Cache, retry};
 use commit::{
     Job, Record,
     overlay::{Draft, Head},
 };
-use futures::FutureExt;
-use tokio::time::sleep;
+use futures::{FutureExt, TryFutureExt};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
@@ -156,16 +155,13 @@ impl Replica {
             let has_failed = Arc::new(AtomicBool::new(false));
             let failure = has_failed.clone();
             let loading = tokio::spawn(async move {
-                loop {
-                    match Track::load(&cache, &charter, &publication).await {
-                        Ok(track) => return track,
-                        Err(error) => {
-                            tracing::warn!(%error, %version, "cannot take updates to a version yet")
-                        }
-                    }
-                    failure.store(true, Relaxed);
-                    sleep(timers::LOAD_RETRY).await;
-                }
+                let load = || {
+                    Track::load(&cache, &charter, &publication).inspect_err(|error| {
+                        tracing::warn!(%error, %version, "cannot take updates to a version yet");
+                        failure.store(true, Relaxed);
+                    })
+                };
+                retry::until_ok(timers::LOAD_RETRY, load).await
             });
             (AbortOnDropHandle::new(loading), has_failed)
         });

@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use charter::Secret;
-use cluster::{Node, store::Store};
+use cluster::{Node, retry, store::Store};
+use futures::TryFutureExt;
 use tokio::time::{sleep, timeout};
 use updates::{Settings, Surroundings, UpdateLog};
 
@@ -42,13 +43,9 @@ pub async fn open_log(node: &Node, store: &Store, secret: &Secret) -> UpdateLog 
         updates::former::delete_journal(&journal)?;
         anyhow::Ok(log)
     };
-    loop {
-        match open().await {
-            Ok(log) => return log,
-            Err(error) => tracing::warn!("not answering until the log of updates is read: {error:#}"),
-        }
-        sleep(RECALL_EVERY / 3).await;
-    }
+    let warn =
+        |error: &anyhow::Error| tracing::warn!("not answering until the log of updates is read: {error:#}");
+    retry::until_ok(RECALL_EVERY / 3, || open().inspect_err(warn)).await
 }
 
 /// Does some work for ever, with a pause before each time. Only the first of several failures in a row is logged.
