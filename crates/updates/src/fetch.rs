@@ -21,8 +21,8 @@ use crate::{
 };
 
 const CACHE_BYTES: usize = 32 << 20;
-/// So many are decompressed side by side.
-const OBJECTS_AT_ONCE: usize = 4;
+/// So many are read and decompressed side by side.
+const OBJECTS_AT_ONCE: usize = 8;
 
 /// Some of the rows that were asked for.
 pub struct Fetched {
@@ -128,22 +128,41 @@ impl Reader {
         for (at, row) in asked.iter().enumerate().filter(|(_, row)| !row.is_thinned) {
             by_batch.entry(row.batch).or_default().push((row.row, at));
         }
-        let (mut fetched, mut picking) = (Vec::new(), Vec::new());
-        while let Some((&first, _)) = by_batch.first_key_value() {
-            let Some(object) = self.object_with(first).await? else { return Ok(None) };
-            let spans = object.pack.label.batches.spans();
-            let ids = Vec::from_iter(spans.flat_map(|span| by_batch.range(span.ids())).map(|(&id, _)| id));
-            let wanted = Vec::from_iter(ids.iter().filter_map(|id| by_batch.remove_entry(id)));
-            picking.push(work(object.bytes.len(), move || {
-                let batches =
-                    wanted.into_iter().filter_map(|(id, rows)| Some((object.pack.batches.get(&id)?, rows)));
-                batches.map(|(batch, rows)| pick(batch, rows)).collect::<Result<Vec<_>>>()
-            }));
-            if picking.len() == OBJECTS_AT_ONCE || by_batch.is_empty() {
-                fetched.extend(try_join_all(picking.drain(..)).await?.into_iter().flatten().flatten());
+        let mut fetched = Vec::new();
+        while !by_batch.is_empty() {
+            let firsts = self.in_different_objects(by_batch.keys().copied());
+            let mut picking = Vec::new();
+            for object in try_join_all(firsts.into_iter().map(|id| self.object_with(id))).await? {
+                let Some(object) = object else { return Ok(None) };
+                let spans = object.pack.label.batches.spans();
+                let ids =
+                    Vec::from_iter(spans.flat_map(|span| by_batch.range(span.ids())).map(|(&id, _)| id));
+                let wanted = Vec::from_iter(ids.iter().filter_map(|id| by_batch.remove_entry(id)));
+                picking.push(work(object.bytes.len(), move || {
+                    let batches = wanted
+                        .into_iter()
+                        .filter_map(|(id, rows)| Some((object.pack.batches.get(&id)?, rows)));
+                    batches.map(|(batch, rows)| pick(batch, rows)).collect::<Result<Vec<_>>>()
+                }));
             }
+            fetched.extend(try_join_all(picking).await?.into_iter().flatten().flatten());
         }
         Ok(Some(fetched))
+    }
+
+    /// The first of these batches in each of the next few objects.
+    fn in_different_objects(&self, batches: impl Iterator<Item = BatchId>) -> Vec<BatchId> {
+        let mut chosen = Vec::<(String, Stored)>::new();
+        let is_in_another = |&id: &BatchId| {
+            if chosen.iter().any(|(_, stored)| stored.label.batches.contains(id)) {
+                return false;
+            }
+            if !self.cache.lock().loose.contains_key(&id) {
+                chosen.extend(self.holders(|batches| batches.contains(id)).into_iter().next());
+            }
+            true
+        };
+        batches.filter(is_in_another).take(OBJECTS_AT_ONCE).collect()
     }
 }
 
