@@ -13,7 +13,7 @@ mod inputs;
 mod labels;
 mod lessons;
 mod liars;
-mod long_run;
+pub mod long_run;
 mod nights;
 mod old_ledger;
 mod orders;
