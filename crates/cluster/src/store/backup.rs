@@ -76,7 +76,16 @@ pub struct Backup {
     number: u64,
     last: BTreeMap<String, Saved>,
     hold: Hold,
-    _lock: File,
+    _lock: Lock,
+}
+
+/// Closing the file would not release it while a child process that is being started shares the descriptor.
+struct Lock(File);
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        self.0.unlock().ok();
+    }
 }
 
 impl Backup {
@@ -242,7 +251,7 @@ struct Shelf(Folder);
 
 impl Shelf {
     /// Also returns the lock that keeps other backups out.
-    fn open_to_write(folder: &Path, store: &Store) -> Result<(Self, File)> {
+    fn open_to_write(folder: &Path, store: &Store) -> Result<(Self, Lock)> {
         let unwritable = || format!("cannot write in {}", folder.display());
         let snapshots = folder.join(SNAPSHOTS);
         if let Place::Folder(own) = &store.place {
@@ -261,7 +270,7 @@ impl Shelf {
         fs::create_dir_all(&snapshots).with_context(unwritable)?;
         let lock = File::create(snapshots.join(".lock")).with_context(unwritable)?;
         lock.try_lock().with_context(|| format!("another backup is writing in {}", folder.display()))?;
-        Ok((Self(Folder::open(folder, Durability::Synced)?), lock))
+        Ok((Self(Folder::open(folder, Durability::Synced)?), Lock(lock)))
     }
 
     fn newest(&self) -> Result<Option<u64>> {
