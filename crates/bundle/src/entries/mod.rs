@@ -264,10 +264,11 @@ impl Reader {
             && (last.revision < head.revision || last.digest == head.digest);
 
         let (base, cursors, mut added) = (self.base.clone(), self.cursors.clone(), self.added.clone());
+        let newest = stored[stored.len() - 1].clone();
         let checked =
             blocking(move || check(&base, stored, cursors, &mut added).map(|entries| (entries, added)));
         let Some((entries, added)) = checked.await.filter(|_| is_chained) else {
-            return Err(match self.shelf.is_of_an_earlier_release().await? {
+            return Err(match newest.is_of_an_earlier_release() {
                 true => ReadError::Outdated(self.base.origin.version),
                 false => ReadError::Lost(from),
             });

@@ -76,6 +76,11 @@ impl Stored {
         Some(Self { head, previous: wire::digest(&body.previous).ok()?, parts: body.parts, signed })
     }
 
+    /// Those of release 1 do not verify, though nothing is lost.
+    pub(super) fn is_of_an_earlier_release(&self) -> bool {
+        wire::EntryBody::decode(self.signed.body.clone()).is_ok_and(|it| !it.summary_json.is_empty())
+    }
+
     pub(super) fn is_by(&self, keys: &[PublicKey]) -> bool {
         self.signed_head().is_some_and(|head| head.is_by(keys))
     }
@@ -180,13 +185,6 @@ impl Shelf {
             found = self.pack(&span).await?.into_iter().rfind(|entry| entry.is_by(bank));
         }
         Ok(Head { revision, ..found.map(|entry| entry.head).into_iter().fold(known, Head::or_later) })
-    }
-
-    /// Whether an earlier release wrote the newest entry. Those of release 1 do not verify, though nothing is lost.
-    pub(super) async fn is_of_an_earlier_release(&self) -> Result<bool, StoreError> {
-        let Some(newest) = self.loose().await?.pop() else { return Ok(false) };
-        let entry = wire::StoredEntry::decode(self.0.get(&loose_name(newest)).await?.unwrap_or_default());
-        Ok(entry.and_then(|it| wire::EntryBody::decode(it.body)).is_ok_and(|it| !it.summary_json.is_empty()))
     }
 
     /// One entry, loose or packed.
