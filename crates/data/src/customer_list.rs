@@ -115,7 +115,7 @@ impl CustomerList {
     }
 
     pub fn key(&self, row: Row) -> CustomerKey {
-        CustomerKey::of(self.text(row))
+        CustomerKey::of_bytes(self.id(row))
     }
 
     /// Those of consecutive rows, which is quicker than asking for each.
@@ -142,8 +142,12 @@ impl CustomerList {
     }
 
     fn text(&self, row: Row) -> &str {
+        str::from_utf8(self.id(row)).expect("a list holds only IDs")
+    }
+
+    fn id(&self, row: Row) -> &[u8] {
         let id = &self.ids[self.start(row.0 as usize)..];
-        str::from_utf8(&id[1..=usize::from(id[0])]).expect("a list holds only IDs")
+        &id[1..=usize::from(id[0])]
     }
 
     fn start(&self, row: usize) -> usize {
@@ -158,30 +162,35 @@ impl CustomerList {
 
     /// Each shard's rows, if the list is in a roster's order.
     pub fn shards(&self, sharding: Sharding) -> Vec<Range<usize>> {
-        let start = |shard| {
-            let mut rows = 0..self.rows;
-            while !rows.is_empty() {
-                let middle = rows.start.midpoint(rows.end);
-                match sharding.shard_of(self.key(Row(middle as u32)).prefix()) < shard {
-                    true => rows.start = middle + 1,
-                    false => rows.end = middle,
-                }
-            }
-            rows.start
-        };
+        let start = |shard| self.rows_before(|key| sharding.shard_of(key.prefix()) < shard);
         (0..sharding.count()).map(|shard| start(shard)..start(shard + 1)).collect()
     }
 
-    /// Takes these customers off the list, and their entries out of `by_row`.
+    /// By bisection, so the list must be in a roster's order.
+    fn rows_before(&self, is_before: impl Fn(CustomerKey) -> bool) -> usize {
+        let mut rows = 0..self.rows;
+        while !rows.is_empty() {
+            let middle = rows.start.midpoint(rows.end);
+            match is_before(self.key(Row(middle as u32))) {
+                true => rows.start = middle + 1,
+                false => rows.end = middle,
+            }
+        }
+        rows.start
+    }
+
+    /// Takes these customers off a list that is in a roster's order, and their entries out of `by_row`.
     #[must_use]
     pub fn without<T>(self, customers: &HashSet<CustomerKey>, by_row: &mut Vec<T>) -> Self {
         if customers.is_empty() {
             return self;
         }
-        let gone: Vec<_> = self
-            .par_keys()
-            .filter_map(|(row, key)| customers.contains(&key).then_some(row.0 as usize))
-            .collect();
+        let find = |&customer: &CustomerKey| {
+            let row = self.rows_before(|key| key < customer);
+            (row < self.rows && self.key(Row(row as u32)) == customer).then_some(row)
+        };
+        let mut gone: Vec<_> = customers.par_iter().filter_map(find).collect();
+        gone.par_sort_unstable();
         if gone.is_empty() {
             return self;
         }

@@ -20,7 +20,7 @@ use super::{
     held_out::{HoldOutHash, Sample},
     labels::Pinned,
 };
-use crate::{attachments, error::RunError};
+use crate::{attachments, error::RunError, hub::Risks};
 
 /// A row for each held-out customer: 32 bytes of key, four of risk, and whether it is certified.
 const ANSWERS: Tensor = Tensor { name: "answers", dtype: Dtype::U8 };
@@ -43,6 +43,7 @@ pub struct Assessment {
     pub measured: Vec<Option<Row>>,
     customers: Vec<CustomerKey>,
     applications: Vec<f64>,
+    /// It is filled in last, so that sealing need not wait for it.
     bank_alone: Vec<f32>,
     served: Option<(Version, Vec<Answer>)>,
     history: Option<Box<(Self, SampledEmbeddings)>>,
@@ -65,6 +66,16 @@ impl Assessment {
             embeddings: &sampled.held_out,
             applications: self.applications.clone(),
             bank_alone: &self.bank_alone,
+        }
+    }
+
+    fn take_in(&mut self, bank_alone: &Risks) {
+        match &mut self.history {
+            Some(history) => history.0.take_in(bank_alone),
+            None => {
+                self.bank_alone =
+                    self.held_out.rows.iter().filter_map(|row| bank_alone.get(row).copied()).collect()
+            }
         }
     }
 
@@ -104,20 +115,22 @@ impl Attempt<'_> {
             }
             _ => pinned.held_out.clone(),
         };
-        let bank_alone = hub.bank_alone().await;
-        let labelled = Assessment {
-            customers: held_out.rows.iter().map(|&row| customers.key(row)).collect(),
-            applications: pinned.loan_terms.pick(&held_out.rows),
-            bank_alone: held_out.rows.iter().filter_map(|row| bank_alone.get(row).copied()).collect(),
-            measured: held_out
-                .rows
-                .iter()
-                .map(|&row| pinned.roster.row_of_key(&customers.key(row)))
-                .collect(),
-            held_out,
-            served: past,
-            history: None,
-        };
+        let (customers, roster, loan_terms) =
+            (customers.clone(), pinned.roster.clone(), pinned.loan_terms.clone());
+        // These rows are spread over files that are mapped from the disk.
+        let labelled = blocking(move || {
+            let customers = Vec::from_iter(held_out.rows.iter().map(|&row| customers.key(row)));
+            Assessment {
+                applications: loan_terms.pick(&held_out.rows),
+                bank_alone: Vec::new(),
+                measured: roster.rows_of_keys(&customers),
+                customers,
+                held_out,
+                served: past,
+                history: None,
+            }
+        })
+        .await;
         if pinned.history.is_none() {
             return Ok(Assessment { served: today, ..labelled });
         }
@@ -160,11 +173,12 @@ impl Attempt<'_> {
     pub async fn assess(
         &self,
         (candidate, heads): (&Candidate, Heads),
-        assessment: Assessment,
+        mut assessment: Assessment,
         sampled: SampledEmbeddings,
     ) -> Result<Report, RunError> {
         let (hub, charter) = (&self.leader.hub, self.leader.hub.node.charter.clone());
         let history = assessment.history.is_some();
+        assessment.take_in(&hub.bank_alone().await);
         let (answers, figures, comparison) = blocking(move || {
             let today = assessment.evidence(&charter, &heads, &sampled);
             let answers = today.answers();

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use charter::{Digest, Epsilon, Input, Row, RunId};
-use cluster::{blocking, folders, store::Store, wire};
+use cluster::{blocking, folders, shards::AT_ONCE, store::Store, wire};
 use commit::Ingested;
 use data::{HISTORY, LoanTerms, Preprocessing, SHARD_ROWS, Table};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -18,8 +18,9 @@ use crate::hub::{Hub, Risks};
 
 /// Multiplies the learning rate. At the usual rate a small table is underfitted, which flatters the consortium.
 const PACE: f32 = 4.0;
-/// Training goes on meanwhile, and must not wait for the store or the processor.
-const PARALLEL_SHARDS: usize = 2;
+/// Training goes on meanwhile, and must not wait for the store or the processor. So only about this many bytes
+/// of shards are on their way at once.
+const PARALLEL_BYTES: usize = 16 << 20;
 
 impl Hub {
     /// Begins the work on the table that the run has pinned for the bank, unless an earlier term has, and not in vain.
@@ -78,6 +79,7 @@ async fn stored_rows(
     let folder =
         if history.is_some() { folders::scratch(run, HISTORY) } else { folders::sealed(run, "table") };
     let store = store.for_shards(&bins);
+    let at_once = (PARALLEL_BYTES / SHARD_ROWS / bins.columns().len().max(1)).clamp(2, AT_ONCE);
     let pick = |(at, digest): (usize, Digest)| {
         let [from, to] =
             [at, at + 1].map(|at| rows.partition_point(|row| (row.0 as usize) < at * SHARD_ROWS));
@@ -91,7 +93,7 @@ async fn stored_rows(
         }
     };
     let picks = Vec::from_iter(history.unwrap_or(current).shards.into_iter().enumerate().map(pick));
-    Ok((bins, stream::iter(picks).buffered(PARALLEL_SHARDS).try_concat().await?))
+    Ok((bins, stream::iter(picks).buffered(at_once).try_concat().await?))
 }
 
 struct Lesson {

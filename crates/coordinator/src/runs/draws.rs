@@ -75,10 +75,8 @@ impl Known {
     }
 
     fn among(&self, rows: Range<usize>) -> Vec<(CustomerKey, bool)> {
-        let mut known = Vec::with_capacity(rows.len());
-        let all = self.customers.keys(rows.clone()).zip(&self.labels[rows]);
-        known.extend(all.filter_map(|(key, &label)| Some((key, label?))));
-        known
+        let keyed = |row: usize| self.labels[row].map(|label| (self.customers.key(Row(row as u32)), label));
+        rows.filter_map(keyed).collect()
     }
 }
 
