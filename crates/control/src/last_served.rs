@@ -46,7 +46,8 @@ impl LastServed {
             let contents = &publication.manifest.contents;
             let folder = bundle::folder(contents.run);
             let charter = Charter::from_toml(str::from_utf8(&store.load(&folder, contents.charter).await?)?)?;
-            let roster = Roster::from_bytes(store.cut(&folder, contents.roster).await?.file)?;
+            let file = store.cut(&folder, contents.roster).await?.file;
+            let roster = cluster::blocking(|| Roster::from_bytes(file)).await?;
             let keys = bank_keys(&charter, present);
             let mut reader = Reader::new(store, Base::new(publication, charter, keys, roster).into());
             while let Some(entries) = reader.next(head).await? {

@@ -30,7 +30,8 @@ impl LoanTerms {
         }
         source.require_fields(fields)?;
         let names: Vec<_> = fields.iter().map(String::as_str).collect();
-        let (mut file, start) = LOAN_TERMS.zeros(&[roster.len(), fields.len()])?;
+        // The rows come in no order, and a file that is written at random keeps the disk busy.
+        let (mut file, start) = LOAN_TERMS.zeros_in_memory(&[roster.len(), fields.len()])?;
         let values = file[start..].as_chunks_mut().0;
         values.fill(f32::NAN.to_le_bytes());
         let mut notations = vec![Notation::default(); fields.len()];

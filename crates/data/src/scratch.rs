@@ -17,7 +17,7 @@ const RESERVE_BYTES: u64 = 256 << 20;
 static FOLDER: OnceLock<PathBuf> = OnceLock::new();
 
 /// Bytes that begin as zeros. Many lie in a file with no name, whose pages the system may take back. They fall back on
-/// memory if the disk has no room.
+/// memory if the disk has no room. Write them in order, or the system writes each page out many times.
 pub struct Scratch(Pages);
 
 enum Pages {

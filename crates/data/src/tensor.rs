@@ -36,7 +36,7 @@ impl Tensor {
         self.begin(before, shape, Scratch::zeros)
     }
 
-    /// [`Self::zeros`] for one shard, which is never large enough to be worth the disk.
+    /// [`Self::zeros`] for what is not worth the disk, such as one shard.
     pub(crate) fn zeros_in_memory(&self, shape: &[usize]) -> Result<(Vec<u8>, usize), DataError> {
         self.begin(&[], shape, |bytes| vec![0; bytes])
     }

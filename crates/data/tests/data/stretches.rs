@@ -210,3 +210,20 @@ fn a_sample_and_a_digest_from_another_machine_are_the_same() {
     assert_eq!(Preprocessing::fit(&helped, true).unwrap(), export.fit().unwrap());
     assert_eq!(helped.digest().unwrap(), source.digest().unwrap());
 }
+
+#[test]
+fn ids_that_wait_on_the_disk_keep_their_labels_and_a_repeat_among_them_is_found() {
+    const ROWS: u64 = 320_000;
+    let export = |last: u64| {
+        let numbers = || (0..ROWS).chain([last]);
+        let ids = StringArray::from_iter_values(numbers().map(|it| format!("{it:x>120}")));
+        let labels = Int64Array::from_iter_values(numbers().map(|it| (it % 3 == 0).into()));
+        let file = parquet_bytes(vec![column("customer_id", ids), column("default", labels)], 100_000);
+        Export::of("bank.parquet", file)
+    };
+    let (customers, labels) = export(ROWS).source().unwrap().labels().unwrap();
+    assert_eq!(roster_of(&customers).len() as u64, ROWS + 1);
+    let label = |id: CustomerId| Some(id.as_str().trim_start_matches('x').parse::<u64>().unwrap() % 3 == 0);
+    assert!(customers.iter().map(label).eq(labels));
+    assert_refused(export(7).source().unwrap().labels(), &["row 320001"]);
+}

@@ -102,7 +102,8 @@ impl Session {
         };
         self.refuse_if_graded(&preprocessing).await?;
         let training = history.as_ref().unwrap_or(&current);
-        let labelled = Labelled::from_bytes(self.input(order.labelled).await?.file, &training.roster)?;
+        let (file, roster) = (self.input(order.labelled).await?.file, training.roster.clone());
+        let labelled = blocking(move || Labelled::from_bytes(file, &roster)).await?;
         let (roster_digest, lives, epochs) = (order.roster, order.lives, order.epochs);
         let material =
             Material { roster_digest, lives, labelled, epochs, ingested, preprocessing, current, history };

@@ -47,7 +47,7 @@ impl Basis {
         }
         let load = async {
             let file = shop.cache.cut(&folders::scratch(self.run, "inputs"), self.roster).await?.file;
-            Ok::<_, TrainerError>(Roster::from_bytes(file)?)
+            Ok::<_, TrainerError>(cluster::blocking(|| Roster::from_bytes(file)).await?)
         };
         Ok(Roster::clone(&*shop.keep(self.roster, load).await?))
     }
