@@ -4,22 +4,18 @@ use std::io::Write;
 
 use anyhow::{Context, Result};
 use arrow_array::RecordBatch;
-use bytes::Bytes;
 use parquet::{
     arrow::{
         ArrowSchemaConverter,
         arrow_writer::{ArrowRowGroupWriterFactory, compute_leaves},
     },
-    file::{
-        metadata::{ColumnChunkMetaData, KeyValue},
-        writer::SerializedFileWriter,
-    },
+    file::{metadata::KeyValue, writer::SerializedFileWriter},
 };
 
 use crate::{
     Coverage, columns,
     opened::Opened,
-    pages::{self, Column},
+    pages::{self, Chunk, Column},
 };
 
 /// The key, in an export's metadata, of its [`Coverage`] as JSON.
@@ -38,7 +34,7 @@ pub struct Export<W: Write + Send> {
 
 /// What one file adds.
 pub enum Share {
-    Columns { columns: Vec<(Bytes, ColumnChunkMetaData)>, rows: usize },
+    Columns { columns: Vec<Chunk>, rows: usize },
     Tables(Vec<RecordBatch>),
 }
 
@@ -51,12 +47,16 @@ impl Share {
         let (true, [group]) = (is_copied, file.footer().row_groups()) else {
             return columns::for_users(file).map(Self::Tables);
         };
-        let stored = group.columns().iter().map(|column| (file.bytes.clone(), column.clone()));
+        let stored = group.columns().iter().map(|column| Chunk {
+            bytes: file.bytes.clone(),
+            metadata: column.clone(),
+            offset_index: None,
+        });
         Ok(Self::Columns { columns: stored.chain([decision_ids(file)?]).collect(), rows })
     }
 }
 
-fn decision_ids(file: &Opened) -> Result<(Bytes, ColumnChunkMetaData)> {
+fn decision_ids(file: &Opened) -> Result<Chunk> {
     let schema = ArrowSchemaConverter::new().convert(&columns::users_schema())?;
     let (mut ids, mut zstd) = (Column::new(schema.column(schema.num_columns() - 1)), pages::compressor()?);
     for table in file.columns(&columns::IDENTIFYING)? {

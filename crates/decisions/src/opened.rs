@@ -1,5 +1,7 @@
 //! One file of decisions, of which only the wanted rows and columns are decoded.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result};
 use arrow_array::{BooleanArray, RecordBatch, cast::AsArray};
 use bytes::Bytes;
@@ -7,9 +9,11 @@ use charter::Digest;
 use parquet::{
     arrow::{
         ProjectionMask,
-        arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder, RowSelection},
+        arrow_reader::{
+            ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder, RowSelection,
+        },
     },
-    file::metadata::ParquetMetaData,
+    file::metadata::{PageIndexPolicy, ParquetMetaData},
 };
 
 use crate::{
@@ -28,7 +32,8 @@ pub struct Opened {
 
 impl Opened {
     pub fn of(file: File) -> Result<Self> {
-        let footer = ArrowReaderMetadata::load(&file.bytes, Default::default())?;
+        let options = ArrowReaderOptions::new().with_offset_index_policy(PageIndexPolicy::Optional);
+        let footer = ArrowReaderMetadata::load(&file.bytes, options)?;
         Ok(Self { bytes: file.bytes, footer, wanted: None })
     }
 
@@ -54,10 +59,10 @@ impl Opened {
         self.footer.schema().fields() == columns::schema().fields()
     }
 
-    /// Wants only this row, if the file has it.
-    pub fn want_row(&mut self, row: Option<u64>) {
-        let row = row.map(|row| row as usize).filter(|&row| row < self.rows());
-        let rows = row.into_iter().map(|row| row..row + 1);
+    /// Wants only the rows that it has of these sequence numbers, which are in order. Its own begin at `first`.
+    pub fn want(&mut self, numbers: &[Range<u64>], first: u64) {
+        let row = |number: u64| number.saturating_sub(first).min(self.rows() as u64) as usize;
+        let rows = numbers.iter().map(|it| row(it.start)..row(it.end)).filter(|rows| !rows.is_empty());
         self.wanted = Some(RowSelection::from_consecutive_ranges(rows, self.rows()));
     }
 

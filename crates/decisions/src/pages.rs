@@ -14,7 +14,8 @@ use parquet::{
         writer::ColumnCloseResult,
     },
     file::{
-        metadata::ColumnChunkMetaData,
+        metadata::{ColumnChunkMetaData, OffsetIndexBuilder},
+        page_index::offset_index::OffsetIndexMetaData,
         writer::{SerializedPageWriter, SerializedRowGroupWriter, TrackedWrite},
     },
     schema::types::ColumnDescPtr,
@@ -37,7 +38,16 @@ pub struct Column<'a> {
     codes: Vec<u32>,
     words: Vec<&'a str>,
     later_words: HashMap<&'a str, u32>,
-    pages: Vec<CompressedPage>,
+    /// Each with its number of rows.
+    pages: Vec<(CompressedPage, usize)>,
+}
+
+/// A finished column, somewhere among `bytes`.
+pub struct Chunk {
+    pub bytes: Bytes,
+    pub metadata: ColumnChunkMetaData,
+    /// Lets a reader pass over pages. Without it, those of a list must be decompressed to count their rows.
+    pub offset_index: Option<OffsetIndexMetaData>,
 }
 
 pub fn compressor() -> Result<Compressor<'static>> {
@@ -168,16 +178,16 @@ impl<'a> Column<'a> {
             rep_level_encoding: Encoding::RLE,
             statistics: None,
         };
-        self.pages.push(CompressedPage::new(data, page.len()));
+        self.pages.push((CompressedPage::new(data, page.len()), rows));
         Ok(())
     }
 
-    /// Its pages, which have all been ended, and where among those bytes each kind begins.
-    pub fn finish(mut self, zstd: &mut Compressor) -> Result<(Bytes, ColumnChunkMetaData)> {
+    /// Its pages must all have been ended.
+    pub fn finish(mut self, zstd: &mut Compressor) -> Result<Chunk> {
         let mut out = TrackedWrite::new(Vec::new());
         let mut writer = SerializedPageWriter::new(&mut out);
         let (mut encodings, mut uncompressed, mut data_offset) = (vec![Encoding::PLAIN, Encoding::RLE], 0, 0);
-        if self.pages.iter().any(|page| page.encoding() == Encoding::RLE_DICTIONARY) {
+        if self.pages.iter().any(|(page, _)| page.encoding() == Encoding::RLE_DICTIONARY) {
             let num_values = self.words.len() as u32;
             std::mem::take(&mut self.words).into_iter().for_each(|word| self.bytes(word));
             let buf = zstd.compress(&self.plain)?.into();
@@ -186,9 +196,13 @@ impl<'a> Column<'a> {
             (uncompressed, data_offset) = (written.uncompressed_size, written.bytes_written);
             encodings.push(Encoding::RLE_DICTIONARY);
         }
-        let values = self.pages.iter().map(|page| i64::from(page.num_values())).sum();
-        for page in self.pages {
-            uncompressed += writer.write_page(page)?.uncompressed_size;
+        let values = self.pages.iter().map(|(page, _)| i64::from(page.num_values())).sum();
+        let mut offsets = OffsetIndexBuilder::new();
+        for (page, rows) in self.pages {
+            let written = writer.write_page(page)?;
+            uncompressed += written.uncompressed_size;
+            offsets.append_row_count(rows as i64);
+            offsets.append_offset_and_size(written.offset as i64, written.compressed_size as i32);
         }
         let metadata = ColumnChunkMetaData::builder(self.description)
             .set_compression(Compression::ZSTD(Default::default()))
@@ -198,17 +212,18 @@ impl<'a> Column<'a> {
             .set_total_compressed_size(out.bytes_written() as i64)
             .set_dictionary_page_offset((data_offset > 0).then_some(0))
             .set_data_page_offset(data_offset as i64);
-        Ok((out.into_inner()?.into(), metadata.build()?))
+        let offset_index = Some(offsets.build());
+        Ok(Chunk { bytes: out.into_inner()?.into(), metadata: metadata.build()?, offset_index })
     }
 }
 
-/// Copies a column of so many rows, as it is, from among `bytes`.
+/// Copies a column of so many rows, as it is.
 pub fn append(
     group: &mut SerializedRowGroupWriter<impl Write + Send>,
-    (bytes, metadata): (Bytes, ColumnChunkMetaData),
+    Chunk { bytes, metadata, offset_index }: Chunk,
     rows_written: u64,
 ) -> Result<()> {
-    let (bloom_filter, column_index, offset_index) = Default::default();
+    let (bloom_filter, column_index) = Default::default();
     let bytes_written = metadata.compressed_size() as u64;
     let column =
         ColumnCloseResult { bytes_written, rows_written, metadata, bloom_filter, column_index, offset_index };

@@ -30,6 +30,7 @@ pub struct Plan<'a> {
     pub shelf: Shelf<'a>,
     /// In the stream's order.
     pub steps: Vec<Step>,
+    unwanted: Vec<Range<u64>>,
 }
 
 pub enum Step {
@@ -66,7 +67,17 @@ impl<'a> Plan<'a> {
         let parts = shelf.names().into_iter().filter(must_open).filter_map(Part::named).collect();
         steps.extend(choose(&shelf, parts, closing).await?.into_iter().map(Step::Read));
         steps.sort_by_key(|(Step::Skip(rows) | Step::Read(Part { rows, .. }))| (rows.start, rows.end));
-        Ok(Self { shelf, steps })
+        Ok(Self { shelf, steps, unwanted })
+    }
+
+    /// Those of a part's sequence numbers that have not been ruled out, in order. `None` if that is all of them.
+    pub fn wanted(&self, Part { rows, .. }: &Part) -> Option<Vec<Range<u64>>> {
+        let later = &self.unwanted[self.unwanted.partition_point(|it| it.end <= rows.start)..];
+        let within = &later[..later.partition_point(|it| it.start < rows.end)];
+        let starts = [rows.start].into_iter().chain(within.iter().map(|it| it.end));
+        let ends = within.iter().map(|it| it.start).chain([rows.end]);
+        let between = starts.zip(ends).map(|(start, end)| start..end).filter(|it| !it.is_empty());
+        (!within.is_empty()).then(|| between.collect())
     }
 
     pub fn parts(&self) -> impl Iterator<Item = &Part> {

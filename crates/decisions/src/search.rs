@@ -3,6 +3,8 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::Write,
+    ops::Range,
+    slice,
     sync::Arc,
 };
 
@@ -250,7 +252,8 @@ impl Search {
         let filter = Arc::new(self.filter());
         let read = async |(plan, part): (&Plan<'_>, &Part)| {
             let (file, filter) = (plan.shelf.get(&part.name).await?, filter.clone());
-            anyhow::Ok(blocking(move || filter.read(file?, make).ok()).await)
+            let wanted = plan.wanted(part);
+            anyhow::Ok(blocking(move || filter.read(file?, wanted, make).ok()).await)
         };
         let parts = plans.iter().flat_map(|(plan, _)| plan.parts().map(move |part| (plan, part)));
         let at_once = if self.clue().is_some() { PARALLEL_FILES_OF_A_LOOK_UP } else { PARALLEL_FILES };
@@ -352,15 +355,17 @@ impl Search {
 }
 
 impl Filter {
-    /// Fails if the file is damaged.
-    fn read<T>(&self, file: File, make: Make<T>) -> Result<Found<T>> {
+    /// Fails if the file is damaged. No row outside the `wanted` sequence numbers is looked at.
+    fn read<T>(&self, file: File, wanted: Option<Vec<Range<u64>>>, make: Make<T>) -> Result<Found<T>> {
         let Some(Name { stream, kind: Kind::Decisions { first, rows }, .. }) = Name::parse(&file.name) else {
             bail!("it holds no decisions");
         };
         let (lacks_signature, mut file) = (file.is_forged(), Opened::of(file)?);
         ensure!(file.rows() == rows as usize, "its name counts other rows");
         if let Some(sequence) = self.sequence {
-            file.want_row(sequence.checked_sub(first));
+            file.want(slice::from_ref(&(sequence..sequence + 1)), first);
+        } else if let Some(wanted) = wanted {
+            file.want(&wanted, first);
         }
         self.texts.iter().try_for_each(|(column, text)| file.keep_equal(column, text))?;
         // Anyone can add a stream, but its rows must not pass for those of another.

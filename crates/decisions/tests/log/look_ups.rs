@@ -51,6 +51,25 @@ async fn ids_are_found_in_a_few_files_whether_or_not_those_are_joined() {
 }
 
 #[tokio::test]
+async fn a_look_up_that_passes_over_pages_gives_the_rows_that_a_scan_does() {
+    let site = Site::new();
+    let log = site.start(&[]).await;
+    let ids = Vec::from_iter((0..20_000).map(|nth| (nth % 8191).to_string()));
+    let decisions = (0..).zip(&ids).map(|(nth, customer)| Decision {
+        positions: (0..nth % 4).map(|at| (at != 1).then_some(nth)).collect(),
+        ..decision(customer)
+    });
+    log.record(decisions).await.unwrap();
+    stop(log).await;
+    assert_eq!(site.files("store", "_index-").len(), 1);
+    let (all, _) = site.search(Search::default()).await;
+    for id in [0, 1, 2, 3617, 4095, 4096, 8190] {
+        let theirs = Vec::from_iter(all[id..].iter().step_by(8191).cloned());
+        assert_eq!(site.search(customer(id as u64)).await, (theirs, vec![]));
+    }
+}
+
+#[tokio::test]
 async fn an_index_that_is_changed_cut_short_or_another_streams_hides_nothing() {
     let (site, other) = (indexed().await, indexed().await);
     let index = site.files("store", "_index-").remove(0);
