@@ -73,15 +73,32 @@ impl Packed {
     /// Fills `values` with those from `first` on.
     #[inline]
     pub fn read(&self, first: usize, values: &mut [u8]) {
+        // A member's row is nearly always so, and then takes no loop: its first four values, and its last four.
+        if let (4, count @ 4..=CODES_PER_WORD) = (self.bits, values.len()) {
+            let word = self.word_at(4 * first);
+            for start in [0, count - 4] {
+                let codes = (word >> (4 * start)) as usize;
+                values[start..start + 4]
+                    .copy_from_slice(&[0, 4, 8, 12].map(|bit| self.palette[codes >> bit & 15]));
+            }
+        } else {
+            self.read_any(first, values);
+        }
+    }
+
+    #[inline]
+    fn word_at(&self, bit: usize) -> u64 {
+        u64::from_le_bytes(*self.codes[bit / 8..].first_chunk().expect("the codes are padded")) >> (bit % 8)
+    }
+
+    fn read_any(&self, first: usize, values: &mut [u8]) {
         let bits = self.bits;
         if bits == 8 {
             return values.copy_from_slice(&self.codes[first..][..values.len()]);
         }
         let mask = ((1 << bits) - 1) % self.palette.len();
         for (nth, group) in values.chunks_mut(CODES_PER_WORD).enumerate() {
-            let bit = (first + nth * CODES_PER_WORD) * bits;
-            let word = self.codes[bit / 8..].first_chunk().expect("the codes are padded");
-            let word = u64::from_le_bytes(*word) >> (bit % 8);
+            let word = self.word_at((first + nth * CODES_PER_WORD) * bits);
             for (at, value) in (0..CODES_PER_WORD).zip(group) {
                 *value = self.palette[(word >> (at * bits)) as usize & mask];
             }
@@ -108,8 +125,10 @@ mod tests {
             assert_eq!(unpack(file.clone(), values.len()).unwrap(), values);
             assert_eq!(unpack(file.slice(..file.len() - 1), values.len()), None);
             let packed = Packed::from_bytes(file, values.len()).unwrap();
-            for (first, expected) in values.windows(19).enumerate() {
-                let mut read = [0; 19];
+            for (first, expected) in
+                [3, 4, 7, 8, 19].into_iter().flat_map(|it| values.windows(it).enumerate())
+            {
+                let mut read = vec![0; expected.len()];
                 packed.read(first, &mut read);
                 assert_eq!(read, expected);
             }

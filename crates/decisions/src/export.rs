@@ -15,7 +15,7 @@ use parquet::{
 use crate::{
     Coverage, columns,
     opened::Opened,
-    pages::{self, Chunk, Column},
+    pages::{self, Chunk, Column, Compressor},
 };
 
 /// The key, in an export's metadata, of its [`Coverage`] as JSON.
@@ -58,7 +58,7 @@ impl Share {
 
 fn decision_ids(file: &Opened) -> Result<Chunk> {
     let schema = ArrowSchemaConverter::new().convert(&columns::users_schema())?;
-    let (mut ids, mut zstd) = (Column::new(schema.column(schema.num_columns() - 1)), pages::compressor()?);
+    let (mut ids, mut zstd) = (Column::new(schema.column(schema.num_columns() - 1)), Compressor::new()?);
     for table in file.columns(&columns::IDENTIFYING)? {
         columns::decision_ids(&table)?.for_each(|id| ids.optional(id.map(|id| id.text()), Column::bytes));
         ids.end_page(table.num_rows(), &mut zstd)?;

@@ -20,7 +20,6 @@ use parquet::{
     },
     schema::types::ColumnDescPtr,
 };
-use zstd::bulk::Compressor;
 
 use crate::record::put_number;
 
@@ -50,8 +49,23 @@ pub struct Chunk {
     pub offset_index: Option<OffsetIndexMetaData>,
 }
 
-pub fn compressor() -> Result<Compressor<'static>> {
-    Ok(Compressor::new(1)?)
+pub struct Compressor {
+    zstd: zstd::bulk::Compressor<'static>,
+    /// Has room for a page that does not shrink. If each page kept that much, a file would take four times its size.
+    scratch: Vec<u8>,
+}
+
+impl Compressor {
+    pub fn new() -> Result<Self> {
+        Ok(Self { zstd: zstd::bulk::Compressor::new(1)?, scratch: Vec::new() })
+    }
+
+    fn compress(&mut self, page: &[u8]) -> Result<Bytes> {
+        self.scratch.clear();
+        self.scratch.reserve(zstd::zstd_safe::compress_bound(page.len()));
+        self.zstd.compress_to_buffer(page, &mut self.scratch)?;
+        Ok(Bytes::copy_from_slice(&self.scratch))
+    }
 }
 
 impl<'a> Column<'a> {
@@ -79,7 +93,12 @@ impl<'a> Column<'a> {
     /// Text that goes in the dictionary. A column has either this or [`Self::bytes`].
     #[inline]
     pub fn word(&mut self, word: &'a str) {
-        match self.words.iter().take(FIRST_WORDS).position(|&known| known == word) {
+        match self
+            .words
+            .iter()
+            .take(FIRST_WORDS)
+            .position(|&known| std::ptr::eq(known, word) || known == word)
+        {
             Some(code) => self.code(code),
             None => self.later_word(word),
         }
@@ -123,7 +142,7 @@ impl<'a> Column<'a> {
     }
 
     /// A row of a list or a map. With no items it is null if it can be, and otherwise empty.
-    #[inline]
+    #[inline(always)]
     pub fn list<T>(&mut self, items: impl IntoIterator<Item = Option<T>>, put: impl Fn(&mut Self, T)) {
         let mut repeats = 0;
         for item in items {
@@ -171,7 +190,7 @@ impl<'a> Column<'a> {
         self.codes.clear();
         self.plain.clear();
         let data = Page::DataPage {
-            buf: zstd.compress(&page)?.into(),
+            buf: zstd.compress(&page)?,
             num_values,
             encoding,
             def_level_encoding: Encoding::RLE,
@@ -190,7 +209,7 @@ impl<'a> Column<'a> {
         if self.pages.iter().any(|(page, _)| page.encoding() == Encoding::RLE_DICTIONARY) {
             let num_values = self.words.len() as u32;
             std::mem::take(&mut self.words).into_iter().for_each(|word| self.bytes(word));
-            let buf = zstd.compress(&self.plain)?.into();
+            let buf = zstd.compress(&self.plain)?;
             let page = Page::DictionaryPage { buf, num_values, encoding: Encoding::PLAIN, is_sorted: false };
             let written = writer.write_page(CompressedPage::new(page, self.plain.len()))?;
             (uncompressed, data_offset) = (written.uncompressed_size, written.bytes_written);

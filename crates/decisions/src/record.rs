@@ -135,11 +135,12 @@ impl<'a> Decision<'a> {
         out[start + 1..start + HEADER_BYTES].copy_from_slice(&length[..HEADER_BYTES - 1]);
     }
 
-    /// Takes one record, of this release or an earlier one, from the front.
-    pub(crate) fn decode(records: &mut &'a [u8]) -> Result<Self> {
+    /// Takes one record, of this release or an earlier one, from the front. It is lent, since moving it takes as long as
+    /// reading it.
+    pub(crate) fn decode(records: &mut &'a [u8], take: impl FnOnce(&Self)) -> Result<()> {
         let decoded = match Reader::of_next(records) {
-            Some(reader) => reader.decision(),
-            None => former::decode(records),
+            Some(reader) => reader.decision(take),
+            None => former::decode(records).as_ref().map(take),
         };
         decoded.context("a decision's record is malformed")
     }
@@ -210,7 +211,7 @@ impl<'a> Reader<'a> {
         Some((self.bytes()?, Some(self.bytes()?).filter(|_| has_application_id)))
     }
 
-    fn decision(mut self) -> Option<Decision<'a>> {
+    fn decision(mut self, take: impl FnOnce(&Decision<'a>)) -> Option<()> {
         let [has_id, has_cutoff, has_outcome, no_record, incomplete, out_of_range, positions_are_cursors, _] =
             self.flags()?;
         let (customer_id, application_id, token) = (self.text()?, self.text()?, self.text()?);
@@ -245,9 +246,11 @@ impl<'a> Reader<'a> {
         decision.cutoff = if has_cutoff { Some(self.float()?) } else { None };
         decision.outcome = if has_outcome { Ok(self.outcome()?) } else { Err(self.text()?) };
         decision.contributions = self.0;
-        Some(decision)
+        take(&decision);
+        Some(())
     }
 
+    #[inline(always)]
     fn outcome(&mut self) -> Option<Outcome> {
         let [declines, within_grace, is_anchored, ..] = self.flags()?;
         let [status, action, could_flip, holds_against] = self.array()?;
@@ -278,7 +281,7 @@ impl<'a> Reader<'a> {
         self.array().map(f64::from_le_bytes)
     }
 
-    #[inline]
+    #[inline(always)]
     fn number(&mut self) -> Option<u64> {
         let mut number = 0;
         for seventh in 0..u64::BITS.div_ceil(7) {
@@ -291,13 +294,13 @@ impl<'a> Reader<'a> {
         None
     }
 
-    #[inline]
+    #[inline(always)]
     fn bytes(&mut self) -> Option<&'a [u8]> {
         let length = self.number()?;
         self.0.split_off(..length as usize)
     }
 
-    #[inline]
+    #[inline(always)]
     fn text(&mut self) -> Option<&'a str> {
         str::from_utf8(self.bytes()?).ok()
     }

@@ -12,6 +12,7 @@ use crate::{Decision, DecisionId};
 
 /// A piece of a group passes this by one decision at most, which leaves it well within a mirror's quota.
 pub const PIECE_BYTES: usize = 32 << 10;
+const USUAL_RECORD_BYTES: usize = 192;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the decision log cannot be written")]
@@ -41,6 +42,10 @@ pub struct Group {
 }
 
 impl Records {
+    pub fn with_room_for(rows: usize) -> Self {
+        Self { bytes: Vec::with_capacity(rows * USUAL_RECORD_BYTES), ..Self::default() }
+    }
+
     pub fn push(&mut self, decision: &Decision) {
         if self.bytes.len() >= self.cuts.last().map_or(0, |&(_, bytes)| bytes) + PIECE_BYTES {
             self.cuts.push((self.rows, self.bytes.len()));

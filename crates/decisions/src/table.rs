@@ -11,7 +11,7 @@ use parquet::{
 
 use crate::{
     Decision, Origin, Status, Stream, columns,
-    pages::{self, Column},
+    pages::{self, Column, Compressor},
 };
 
 /// A page of every column stays in the processor's cache.
@@ -30,13 +30,13 @@ pub fn write<'a>(
     metadata: KeyValue,
 ) -> Result<Vec<u8>> {
     let (mut writer, _) = columns::writer(Vec::new(), columns::schema())?;
-    let (stream, mut zstd, mut times) = (stream.to_string(), pages::compressor()?, Vec::new());
+    let (stream, mut zstd, mut times) = (stream.to_string(), Compressor::new()?, Vec::new());
     let mut table = Table::new(writer.schema_descr(), &stream, origin);
     let mut end_pages =
         |table: &mut Table, rows| table.0.iter_mut().try_for_each(|column| column.end_page(rows, &mut zstd));
     for (unix_us, rows, mut records) in groups {
         for _ in 0..rows {
-            table.add(&Decision::decode(&mut records)?, &origin.members);
+            Decision::decode(&mut records, |decision| table.add(decision, &origin.members))?;
             times.push(unix_us);
             if times.len() % PAGE_ROWS == 0 {
                 end_pages(&mut table, PAGE_ROWS)?;

@@ -85,8 +85,8 @@ impl Log {
     /// An answer with no version was refused before its customer was looked up, as in an overload. It
     /// decides nothing and must stay cheap, so it is counted in the metrics but not logged.
     pub fn record(&self, mut judged: Judged, token: &str) -> impl Future<Output = Judged> + use<> {
-        let mut records = Records::default();
-        judged.decisions(token, &self.members).for_each(|decision| records.push(&decision));
+        let mut records = Records::with_room_for(judged.records as usize);
+        judged.each_decision(token, &self.members, |decision| records.push(decision));
         let ticket = (records.rows() > 0).then(|| self.log.append(&records));
         async move {
             if let Some(ticket) = ticket {

@@ -98,19 +98,15 @@ impl Judged {
     }
 
     /// What the decision log keeps of each answer that has a version. `usual` are the members in the gateway's charter.
-    pub fn decisions<'a>(
-        &'a self,
-        token: &'a str,
-        usual: &[String],
-    ) -> impl Iterator<Item = Decision<'a>> + use<'a> {
+    pub fn each_decision(&self, token: &str, usual: &[String], mut take: impl FnMut(&Decision)) {
         let members = self.view.iter().flat_map(|view| &view.charter().members).map(|it| it.name.as_str());
         let (count, width) =
             (members.clone().count(), self.snapshot().map_or(0, Snapshot::contribution_bytes));
-        let members = if members.clone().eq(usual) { ArrayVec::new() } else { members.collect() };
-        self.all().enumerate().filter_map(move |(at, answer)| {
-            let Terms { version, revision, charter, .. } = answer.terms()?;
+        let members = if members.clone().eq(usual) { Vec::new() } else { members.collect() };
+        for (at, answer) in self.all().enumerate() {
+            let Some(Terms { version, revision, charter, .. }) = answer.terms() else { continue };
             let (asked, verdict, alerts) = (answer.asked, answer.verdict(), answer.alerts());
-            Some(Decision {
+            let mut decision = Decision {
                 token,
                 application_id: asked.id.as_deref(),
                 customer_id: asked.customer.as_str(),
@@ -122,14 +118,19 @@ impl Judged {
                 },
                 missing: answer.outcome.missing,
                 alerts,
-                application: asked.field_values(charter).named(charter).collect(),
+                application: ArrayVec::new(),
                 contributions: verdict.map_or(&[], |_| &self.contributions[at * width..][..width]),
-                positions: self.positions[at * count..][..count].iter().copied().collect(),
+                positions: ArrayVec::new(),
                 positions_are_cursors: false,
                 cutoff: asked.cutoff,
-                members: members.clone(),
-            })
-        })
+                members: ArrayVec::new(),
+            };
+            // The lists are filled in place, since even an empty one takes hundreds of bytes to move.
+            decision.application.extend(asked.field_values(charter).named(charter));
+            decision.positions.extend(self.positions[at * count..][..count].iter().copied());
+            decision.members.extend(members.iter().copied());
+            take(&decision);
+        }
     }
 
     fn score(&mut self, view: Arc<View>) {

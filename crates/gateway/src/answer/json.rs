@@ -111,12 +111,18 @@ impl Answer<'_> {
             return;
         };
         let [low, high] = verdict.risk_bounds;
-        out.raw(r#"","risk":"#).number(verdict.risk);
+        let start = out.raw(r#"","risk":"#).0.len();
+        let digits = start..out.number(verdict.risk).0.len();
         out.raw(r#","risk_bounds":["#).number(low).raw(",").number(high).raw("]");
         if let Some(members) = verdict.holds_against {
             out.raw(r#","holds_against":"#).count(members.into());
         }
-        out.raw(r#","offer":{"risk":"#).number(offer.risk).raw(r#","limit":"#).number(offer.limit).raw("}");
+        out.raw(r#","offer":{"risk":"#);
+        match offer.risk.to_bits() == verdict.risk.to_bits() {
+            true => out.0.extend_from_within(digits),
+            false => _ = out.number(offer.risk),
+        }
+        out.raw(r#","limit":"#).number(offer.limit).raw("}");
     }
 
     fn write_names(&self, members: MemberSet, out: &mut Json) {
