@@ -36,8 +36,9 @@ use crate::{
 
 const PARALLEL_STREAMS: usize = 16;
 const PARALLEL_FILES: usize = 8;
-/// A look-up keeps next to nothing of each file.
-const PARALLEL_FILES_OF_A_LOOK_UP: usize = 32;
+/// A look-up keeps next to nothing of each file. But fresh memory for so many large ones takes longer than reading them.
+const PARALLEL_SMALL_FILES_OF_A_LOOK_UP: usize = 32;
+const SMALL_FILE_ROWS: u64 = 1 << 16;
 
 /// Which decisions are wanted. They come stream by stream, in the order in which the streams began.
 #[derive(Clone, Default)]
@@ -256,7 +257,9 @@ impl Search {
             anyhow::Ok(blocking(move || filter.read(file?, wanted, make).ok()).await)
         };
         let parts = plans.iter().flat_map(|(plan, _)| plan.parts().map(move |part| (plan, part)));
-        let at_once = if self.clue().is_some() { PARALLEL_FILES_OF_A_LOOK_UP } else { PARALLEL_FILES };
+        let is_small = |Part { rows, .. }: &Part| rows.end - rows.start <= SMALL_FILE_ROWS;
+        let is_light = self.clue().is_some() && plans.iter().all(|(plan, _)| plan.parts().all(is_small));
+        let at_once = if is_light { PARALLEL_SMALL_FILES_OF_A_LOOK_UP } else { PARALLEL_FILES };
         let mut files = stream::iter(parts).map(read).buffered(at_once);
 
         let mut coverage = Coverage::default();
