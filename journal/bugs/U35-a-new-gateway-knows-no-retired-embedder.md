@@ -16,5 +16,6 @@ Keeping an embedder with unserved updates listed for two hours would bring back 
 **Cost.** `EnlistRequest` has a new field, and the ledger one more key for each member. An embedder that is stopping stays listed for up to 2 s longer, while its intake drains.
 The member is missing at a new gateway even if that last update was collected, as it is at the others. An embedder that the ledger forgets without its leave is [R18](R18-a-new-gateway-knows-no-forgotten-embedder.md).
 
-**The process test was wrong since the log of batches.** It failed in two whole runs. If the coordinator collects the update before its embedder leaves, the gateway serves the new row, and its cursor tells the peer of that batch. The member is then rightly present.
-Waiting 9 s before the leave made that happen, at revision 1. The test now refuses any gateway's full answer with the old row, where it had required that some gateway lack the member.
+**We wrongly blamed the process test once.** It failed in two whole runs. If the coordinator collects the update before its embedder leaves, the gateway serves the new row, and its cursor tells the peer of that batch. The member is then rightly present.
+Waiting 9 s before the leave made that happen, at revision 1. The test was changed to refuse any gateway's full answer with the old row, where it had required that some gateway lack the member.
+That hid most cases of [U142](U142-an-embedder-vouched-for-a-batch-that-it-had-not-read.md). It now requires that no gateway counts the member as present.

@@ -114,13 +114,13 @@ impl Home {
         }
     }
 
-    /// The whole log, and its gaps. Each is signed again only once it has changed.
+    /// What the reply vouches for, and its gaps. Each is signed again only once it has changed.
     fn signed_cursors(&self) -> [SignedCursor; 2] {
         let present = {
             let index = self.log.index();
             // A folder that is not mounted lacks all that the peers write, and a gateway never forgets a loss.
             let lost = if self.lack.lasted().is_some() { LogCursor::EMPTY } else { index.gap_cursor() };
-            [index.cursor(), &lost].map(|it| index.shorten(it))
+            [&index.examined(), &lost].map(|it| index.shorten(it))
         };
         let mut signed = self.last_signed.lock();
         for (signed, present) in signed.iter_mut().zip(present) {

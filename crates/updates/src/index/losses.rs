@@ -113,6 +113,12 @@ impl Index {
         Some(Loss { first: if self.losses.lacks_names { after_held().unwrap_or(1) } else { first }, last })
     }
 
+    /// Every batch that has been read, or looked for in vain. [`Self::waited`] speaks for these, and not for one that has
+    /// only been named.
+    pub fn examined(&self) -> LogCursor {
+        self.held.cursor().union(&self.losses.absent.cursor()).union(&self.losses.written_off.cursor())
+    }
+
     /// The least exact cursor that covers the gaps.
     pub fn gap_cursor(&self) -> LogCursor {
         self.gaps().cursor()

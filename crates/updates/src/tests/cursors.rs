@@ -95,3 +95,26 @@ async fn no_cursor_passes_a_loss_before_it_has_the_repair() {
     assert!(before.flat_map(|(_, customers)| customers).any(|it| *it == key("ann")));
     assert_eq!(replies.last().unwrap().0, cursor(&log));
 }
+
+/// U142.
+#[tokio::test]
+async fn an_embedder_vouches_for_a_batch_only_once_it_has_looked_for_it() {
+    let member = Member::default();
+    let (log, peer) = (member.embedder().await, member.embedder().await);
+    for is_lost in [false, true] {
+        let (before, backup) = (peer.index().examined(), member.backup());
+        send(&log, rows(&format!("ann,{is_lost}"))).await;
+        peer.show(&cursor(&log));
+        *member.store.is_unreadable.lock() = true;
+        peer.look().await.unwrap_err();
+        *member.store.is_unreadable.lock() = false;
+        assert_eq!(cursor(&peer), cursor(&log));
+        assert_eq!(peer.index().examined(), before);
+        if is_lost {
+            member.restore(&backup);
+        }
+        peer.look().await.unwrap();
+        assert_eq!(peer.index().examined(), cursor(&log));
+        assert!(peer.waited(&before).is_some());
+    }
+}

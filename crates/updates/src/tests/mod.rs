@@ -37,6 +37,7 @@ struct TestStore {
     objects: PretendStore,
     calls: Mutex<Vec<String>>,
     is_held: Mutex<bool>,
+    is_unreadable: Mutex<bool>,
     /// After so many more puts and deletes, all of them fail.
     writes_left: Mutex<Option<usize>>,
     /// The puts that failed, which may yet land.
@@ -77,6 +78,9 @@ impl Objects for TestStore {
     }
 
     fn list<'a>(&'a self, folder: &'a str) -> BoxFuture<'a, Result<Vec<String>>> {
+        if *self.is_unreadable.lock() {
+            return async { bail!("the store is away") }.boxed();
+        }
         self.calls.lock().push(format!("list {folder}"));
         match self.listings.lock().as_mut().filter(|_| folder == shelf::LOG).and_then(Vec::pop) {
             Some(names) => async { Ok(names) }.boxed(),

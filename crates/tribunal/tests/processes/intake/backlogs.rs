@@ -295,10 +295,11 @@ async fn a_new_gateway_does_not_trust_an_embedder_that_has_seen_less_than_one_th
     })
     .await;
     tokio::time::sleep(2 * PRESENCE).await;
-    // On a busy machine the coordinator may have collected the update before its embedder left.
     for answer in consortium.ask_each(changed).await {
-        let is_stale = answer.missing.is_empty() && answer.panels == old.panels;
-        assert!(!is_stale, "payroll is present on the word of one that saw less");
+        assert!(
+            answer.risk.is_none() || answer.missing.iter().any(|it| it == "payroll"),
+            "payroll is present on the word of one that saw less: {answer:?}"
+        );
     }
     outage.end().unwrap();
     eventually("payroll is back with the new row", async || {
