@@ -31,6 +31,9 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.json as pj
 import pyarrow.parquet as pq
 
 HOSTS = {"north": "127.0.1.1", "south": "127.0.2.1", "third": "127.0.3.1"}
@@ -193,17 +196,27 @@ class Record:
 
 
 def misses(history: Path, began_unix: float) -> dict[str, Any]:
-    """Counts the requests before the fault and since, and says in which of its seconds any were missed."""
-    counts, seconds = Counter[str](), Counter[int]()
-    with history.open() as lines:
-        for line in map(json.loads, lines):
-            since = line["started_unix"] + line["due"] - began_unix
-            status = "unknown" if line["http_status"] == 404 else (line["answer"] or {}).get("status", "unanswered")
-            if status in ("certified", "anchored", "flagged", "unknown"):
-                status = "on time" if line["received"] - line["due"] <= DEADLINE_S else "late"
-            counts[f"control {status}" if since < -DEADLINE_S else status] += 1
-            seconds[int(since // 1)] += status != "on time"
-    return {**counts, "worst seconds": dict(sorted((+seconds).most_common(8)))}
+    """Counts the requests before the fault and since, and says when and why any were missed."""
+    times = [(name, pa.float64()) for name in ("started_unix", "due", "sent", "received")]
+    outcome = [("gateway", pa.int64()), ("http_status", pa.int64()), ("error", pa.string())]
+    schema = pa.schema([*times, *outcome, ("answer", pa.struct([("status", pa.string())]))])
+    options = pj.ParseOptions(explicit_schema=schema, unexpected_field_behavior="ignore")
+    lines = pj.read_json(history, parse_options=options).flatten()
+    is_full = pc.field("answer.status").isin(["certified", "anchored", "flagged"]) | pc.field("http_status").isin([404])
+    is_missed = ~is_full | (pc.field("received") - pc.field("due") > DEADLINE_S)
+    is_control = pc.field("started_unix") + pc.field("due") < began_unix - DEADLINE_S
+    control, struck = lines.filter(is_control), lines.filter(~is_control)
+    causes, seconds = Counter[str](), Counter[int]()
+    for line in struck.filter(is_missed).to_pylist():
+        seconds[int((line["started_unix"] + line["due"] - began_unix) // 1)] += 1
+        delay = ", sent late" * (line["sent"] - line["due"] > DEADLINE_S / 3)
+        causes[f"gateway {line['gateway']}: {line['answer.status'] or line['error']}{delay}"] += 1
+    return {
+        "control": f"missed {control.filter(is_missed).num_rows} of {control.num_rows}",
+        "fault": f"missed {seconds.total()} of {struck.num_rows}",
+        "worst seconds": dict(sorted(seconds.most_common(8))),
+        "causes": dict(causes.most_common(6)),
+    }
 
 
 def strike(trial: Trial, record: Record, fault: str, rate: int, hold_s: int) -> bool:
