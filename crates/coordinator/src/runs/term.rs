@@ -211,12 +211,12 @@ async fn served(leader: &Leader, record: &Record) -> Result<Served, RunError> {
 async fn require_bundle(leader: &Leader) -> Result<(), RunError> {
     let candidate = leader.record().active_run().and_then(|run| run.candidate.clone());
     let Candidate { manifest, heads } = candidate.expect("a candidate is nominated before it is signed");
-    let folder = bundle::folder(manifest.contents.run);
-    for part in bundle::parts(&manifest, heads.digest) {
-        let store = leader.hub.store();
-        for piece in leader.promptly(store.pieces(&folder, part)).await.map_err(RunError::irreplaceable)? {
-            leader.promptly(store.load(&folder, piece)).await.map_err(RunError::irreplaceable)?;
-        }
+    let (store, folder) = (leader.hub.store(), &bundle::folder(manifest.contents.run));
+    let lists = bundle::parts(&manifest, heads.digest).into_iter().map(|part| store.pieces(folder, part));
+    let lists = leader.promptly(try_join_all(lists)).await.map_err(RunError::irreplaceable)?;
+    for pieces in lists.concat().chunks(cluster::shards::AT_ONCE) {
+        let loads = pieces.iter().map(|&piece| store.load(folder, piece).map_ok(drop));
+        leader.promptly(try_join_all(loads)).await.map_err(RunError::irreplaceable)?;
     }
     Ok(())
 }
