@@ -7,7 +7,8 @@ use std::{
     collections::{BTreeMap, VecDeque},
     fmt,
     io::Write,
-    path::PathBuf,
+    path::{Path, PathBuf},
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
@@ -184,13 +185,42 @@ pub fn watch_disk(folder: PathBuf) {
     thread::spawn(move || {
         loop {
             let timer = Timer::start(Cause::Disk);
-            // Whatever needs the disk reports its errors.
-            _ = tempfile::tempfile_in(&folder)
-                .and_then(|mut it| it.write_all(&[0]).and_then(|()| it.sync_all()));
+            probe(&folder);
             drop(timer);
             thread::sleep(PROBE_EVERY);
         }
     });
+}
+
+/// The same for a trainer, whose own work may keep its disk busy for hours, and which is therefore not called slow.
+/// It holds how long the last probe took, and when the one under way began.
+pub struct DiskProbe(Arc<Mutex<(Duration, Option<Instant>)>>);
+
+impl DiskProbe {
+    pub fn start(folder: PathBuf) -> Self {
+        let times = Arc::new(Mutex::new((Duration::ZERO, None)));
+        let shared = Arc::downgrade(&times);
+        thread::spawn(move || {
+            while let Some(times) = shared.upgrade() {
+                let began = Instant::now();
+                times.lock().1 = Some(began);
+                probe(&folder);
+                *times.lock() = (began.elapsed(), None);
+                thread::sleep(PROBE_EVERY);
+            }
+        });
+        Self(times)
+    }
+
+    pub fn wait(&self) -> Duration {
+        let (last, began) = *self.0.lock();
+        last.max(began.map_or(Duration::ZERO, |it| it.elapsed()))
+    }
+}
+
+/// Whatever needs the disk reports its errors.
+fn probe(folder: &Path) {
+    _ = tempfile::tempfile_in(folder).and_then(|mut it| it.write_all(&[0]).and_then(|()| it.sync_all()));
 }
 
 pub async fn watch_processor() {

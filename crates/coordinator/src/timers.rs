@@ -97,6 +97,11 @@ pub const PING_EVERY: Duration = Duration::from_millis(200);
 pub const TRAINER_SILENT_AFTER: Duration = Duration::from_millis(400);
 /// After this much longer, the term ends so that a standby can take the seat.
 pub const TRAINER_GONE_AFTER: Duration = Duration::from_secs(4);
+/// A trainer whose disk takes this long over a sync gives up its seat, if a standby's disk is prompt. Only a rollback
+/// has no work to lose by that, and none that could keep a sound disk so busy.
+pub const HUNG_DISK: Duration = Duration::from_secs(120);
+pub const HUNG_DISK_IN_A_ROLLBACK: Duration = Duration::from_secs(2);
+pub const PROMPT_DISK: Duration = Duration::from_millis(500);
 /// Long enough for a standby trainer to take a failed one's place.
 pub const EXCUSED_AFTER: Duration = Duration::from_secs(6);
 /// A run that makes no step in this long is reported as paused.

@@ -1,5 +1,7 @@
 //! Small calls that show whether the bank's store and the members' nodes answer this coordinator.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use charter::{MemberId, MemberSet, Role, RunId};
 use cluster::{
@@ -49,6 +51,19 @@ pub async fn embedders_answering(hub: &Hub, addresses: Vec<Vec<String>>) -> Memb
 pub async fn store(hub: &Hub) -> Result<(), StoreError> {
     hub.store().put(PROBE, Bytes::from_static(&PROBE_BYTES)).await?;
     hub.store().delete(PROBE).await
+}
+
+/// Whether any trainer of this member says that its disk syncs within this time.
+pub async fn has_a_prompt_disk(hub: &Hub, member: MemberId, prompt: Duration) -> bool {
+    let Ok(addresses) = hub.directory.addresses(Role::Trainer).await else { return false };
+    let disk = async |address: &String| {
+        let request = wire::PingRequest { chain_json: wire::json(&Chain::default()) };
+        let reply = trainer(hub, member, address).ok()?.ping(request).await.ok()?;
+        Some(Duration::from_millis(reply.get_ref().disk_ms))
+    };
+    let disks = FuturesUnordered::from_iter(addresses[member.index()].iter().map(disk));
+    let found = disks.any(|disk| std::future::ready(disk.is_some_and(|it| it < prompt)));
+    timeout(timers::PROBE_TIMEOUT, found).await.unwrap_or(false)
 }
 
 /// The members that have a trainer which answers, given each one's addresses.

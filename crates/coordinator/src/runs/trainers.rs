@@ -8,7 +8,7 @@ use cluster::{
     quota::Resource,
     wire::{self, trainer_client::TrainerClient},
 };
-use commit::Chain;
+use commit::{Chain, Job};
 use futures::{
     FutureExt,
     future::{join_all, select_all, try_join_all},
@@ -333,8 +333,13 @@ impl<'a> Trainers<'a> {
     }
 
     async fn watch_one(&self, member: MemberId, client: Client) -> RunError {
-        let Err(status) = watch(self.leader, member, client, &self.busy).await;
-        RunError::TrainerGone(status)
+        let disk = watch::Sender::new(Duration::ZERO);
+        RunError::TrainerGone(tokio::select! {
+            Err(status) = watch(self.leader, member, client, &self.busy, &disk) => status,
+            () = until_a_standby_has_a_better_disk(self.leader, member, disk.subscribe()) => {
+                Status::unavailable("its trainer's disk hangs")
+            }
+        })
     }
 
     fn iter(&self) -> impl Iterator<Item = (MemberId, Client)> {
@@ -348,11 +353,30 @@ async fn until_two_have_answered(members: MemberSet, working: &mut watch::Receiv
     working.wait_for(|working| working.len() <= due).await.ok();
 }
 
+async fn until_a_standby_has_a_better_disk(
+    leader: &Leader,
+    member: MemberId,
+    mut disk: watch::Receiver<Duration>,
+) {
+    let is_rollback = leader.record().active_run().is_some_and(|run| matches!(run.job, Job::Rollback { .. }));
+    let patience = if is_rollback { timers::HUNG_DISK_IN_A_ROLLBACK } else { timers::HUNG_DISK };
+    loop {
+        disk.wait_for(|&it| it > patience).map(drop).await;
+        let has_one = probes::has_a_prompt_disk(&leader.hub, member, timers::PROMPT_DISK).await;
+        // That may have been the seated trainer's own, if it has just recovered.
+        sleep(2 * timers::PING_EVERY).await;
+        if has_one && *disk.borrow() > patience {
+            return;
+        }
+    }
+}
+
 async fn watch(
     leader: &Leader,
     member: MemberId,
     client: Client,
     busy: &watch::Sender<MemberSet>,
+    disk: &watch::Sender<Duration>,
 ) -> Result<Infallible, Status> {
     loop {
         let mut answer =
@@ -361,7 +385,7 @@ async fn watch(
         while prompt.is_err() && leader.progress.is_taking_an_input(member) {
             prompt = timeout(timers::TRAINER_SILENT_AFTER, &mut answer).await;
         }
-        let is_busy = match prompt {
+        let reply = match prompt {
             Ok(answer) => answer?,
             Err(_) => {
                 let _hold = silence(leader, member);
@@ -370,7 +394,8 @@ async fn watch(
                     .map_err(|_| Status::unavailable("its trainer has stopped answering"))??
             }
         };
-        set(busy, member, is_busy);
+        set(busy, member, reply.busy);
+        disk.send_replace(Duration::from_millis(reply.disk_ms));
         sleep(timers::PING_EVERY).await;
     }
 }
@@ -385,9 +410,8 @@ fn silence(leader: &Leader, member: MemberId) -> Hold {
     leader.progress.hold(MemberSet::only(member), reason)
 }
 
-/// Returns whether the trainer says that it is at work.
-pub async fn ping(mut client: Client, chain: Chain) -> Result<bool, Status> {
-    client.ping(wire::PingRequest { chain_json: wire::json(&chain) }).await.map(|reply| reply.get_ref().busy)
+async fn ping(mut client: Client, chain: Chain) -> Result<wire::PingReply, Status> {
+    client.ping(wire::PingRequest { chain_json: wire::json(&chain) }).await.map(|reply| reply.into_inner())
 }
 
 /// Tells the standbys too, since they have disks of their own. Those that are down miss nothing.

@@ -33,6 +33,7 @@ use cluster::{
     LastRun, Node,
     cache::Cache,
     config::{self, Consent, TrainerConfig},
+    delays::DiskProbe,
     folders::Retirement,
     identity::Peer,
     net, on_own_thread,
@@ -116,6 +117,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
     let (archive, (kept, told)) =
         (Archive { store, member, days: node.charter.explain_days }, watch::channel(None));
     let trainer = Trainer {
+        disk: DiskProbe::start(node.data_dir.clone()),
         kept,
         home: Arc::new(home),
         witness,
@@ -232,6 +234,7 @@ impl Session {
 struct Trainer {
     home: Arc<Home>,
     witness: Witness,
+    disk: DiskProbe,
     last_run: Arc<LastRun>,
     kept: watch::Sender<Option<Kept>>,
     session: Mutex<Option<Arc<Session>>>,
@@ -284,7 +287,11 @@ impl trainer_server::Trainer for Trainer {
 
     async fn ping(&self, request: Request<wire::PingRequest>) -> Reply<wire::PingReply> {
         self.witness.note(wire::document(&request.get_ref().chain_json)?);
-        Ok(Response::new(wire::PingReply { busy: self.home.is_busy(), last_run: self.last_run.get().0 }))
+        Ok(Response::new(wire::PingReply {
+            busy: self.home.is_busy(),
+            last_run: self.last_run.get().0,
+            disk_ms: self.disk.wait().as_millis() as u64,
+        }))
     }
 
     async fn prepare(&self, request: Request<wire::PrepareRequest>) -> Reply<wire::Empty> {

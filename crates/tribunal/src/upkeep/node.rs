@@ -82,7 +82,7 @@ async fn serve(config: NodeConfig) -> anyhow::Result<()> {
     tokio::spawn(cluster::vital(node.clone().serve_metrics(net::listen(config.metrics)?)));
     tokio::spawn(cluster::vital(node.clone().renew_certificates(config.clone())));
     tokio::spawn(cluster::delays::watch_processor());
-    // A coordinator has a probe of its own, and no answer waits for the other roles' disks.
+    // Coordinators and trainers have probes of their own, and no answer waits for the other roles' disks.
     if matches!(config.role, RoleConfig::Gateway(_) | RoleConfig::Embedder(_)) {
         cluster::delays::watch_disk(data_dir.clone());
     }

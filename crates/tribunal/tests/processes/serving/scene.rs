@@ -23,7 +23,7 @@ const LAST_REQUESTS: usize = 20;
 pub struct Scene {
     consortium: Consortium,
     pub operator: Operator,
-    archive: Archive,
+    pub archive: Archive,
     histories: Vec<PathBuf>,
 }
 

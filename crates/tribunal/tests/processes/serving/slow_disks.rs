@@ -7,7 +7,7 @@ use control::operator::SlowNode;
 use rustix::fs::{CWD, Mode, mkfifoat};
 
 use super::scene::{BOTH, Scene};
-use crate::support::{Consortium, eventually, success};
+use crate::support::{Consortium, eventually, success, text};
 
 /// Whoever opens this file to write it waits for ever.
 fn hang(file: &Path) {
@@ -36,6 +36,56 @@ async fn a_leader_whose_disk_hangs_gives_way_and_such_a_gateway_says_that_it_can
     scene.assert_rolls_back_and_erases(&[0]).await;
     eventually("it is not ready", async || gateway.metric("tribunal_ready").await == Some(0.0)).await;
     assert_eq!(scene.sample(&[1]).await.versions(), [0; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_trainer_and_a_mirror_whose_disks_hang_hold_up_no_rollback() {
+    const HANG: &str = r#"
+        #define _GNU_SOURCE
+        #include <dlfcn.h>
+        #include <stdlib.h>
+        #include <string.h>
+        #include <unistd.h>
+
+        static void hang(const char *path) {
+            while (strstr(path, getenv("DISK")) && !access(getenv("HUNG"), F_OK)) usleep(10000);
+        }
+
+        void *opendir(const char *path) {
+            hang(path);
+            return ((void *(*)(const char *))dlsym(RTLD_NEXT, "opendir"))(path);
+        }
+
+        int open64(const char *path, int flags, int mode) {
+            hang(path);
+            return ((int (*)(const char *, int, int))dlsym(RTLD_NEXT, "open64"))(path, flags, mode);
+        }
+    "#;
+    let mut scene = Scene::up().await;
+    let (preload, hung) = (scene.preload("hang", HANG), scene.cluster.dir.join("hung"));
+    for name in ["bank-trainer-0", "bank-embedder-1"] {
+        let disk = format!("DISK={}", text(&scene.nodes(name)[0].data_dir));
+        scene.stop(name).await;
+        scene.run_under(name, &["env", &preload, &disk, &format!("HUNG={}", text(&hung))]);
+        scene.start(name);
+        scene.ready(name).await;
+    }
+    scene.stop("bank-trainer-1").await;
+    std::fs::write(&hung, "").unwrap();
+    let rollback = tokio::spawn(scene.command(&["rollback", "--to", "1"]));
+    eventually("the rollback waits for the seated trainer", async || {
+        let training = scene.status().await.training;
+        training.waiting_for == ["bank"]
+            && training.reason.is_some_and(|it| it.contains("far longer to answer"))
+    })
+    .await;
+    scene.start("bank-trainer-1");
+    eventually("it ends", async || rollback.is_finished()).await;
+    success(rollback.await.unwrap());
+    scene.archive.preserve().await.unwrap();
+    success(scene.command(&["erase", scene.world.customer(1).as_str()]).await);
+    scene.settle(BOTH).await;
+    assert_eq!(scene.sample(BOTH).await.versions(), [2]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
