@@ -20,7 +20,7 @@ use cluster::{
     store::Store,
     wire::mirror::{Entry, Synced, mirror_client::MirrorClient},
 };
-use decisions::{Decision, Log, Origin, Outcome, Records, Search, Settings, Status};
+use decisions::{Decision, DecisionLog, Origin, Outcome, Records, Search, Settings, Status};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use model::{
     alerts::Alerts,
@@ -95,7 +95,7 @@ async fn record(store: Store, seed: u64) -> Result<Vec<Entry>> {
         clock: || std::time::SystemTime::now().into(),
         counts: Default::default(),
     };
-    let (log, recording) = (Log::open(settings, store).await?, Arc::new(Mutex::new(Vec::new())));
+    let (log, recording) = (DecisionLog::open(settings, store).await?, Arc::new(Mutex::new(Vec::new())));
     let (lines, kept) = (log.lines(), recording.clone());
     let call = move |entries: decisions::Entries| {
         let numbers = entries.inspect(move |entry| kept.lock().push(entry.clone())).map(|entry| entry.number);

@@ -4,7 +4,7 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use cluster::{
-    ledger::{LedgerError, Revision},
+    ledger::{LedgerError, LedgerRevision},
     wire,
 };
 use commit::{Moment, UnchangedTimer};
@@ -35,7 +35,7 @@ pub async fn stand(hub: Arc<Hub>) -> Infallible {
 }
 
 /// Returns the revision of the leader's key, once that names this coordinator.
-async fn win(hub: &Hub, last_seat: Option<Revision>, unseatings: &mut Unseatings) -> Revision {
+async fn win(hub: &Hub, last_seat: Option<LedgerRevision>, unseatings: &mut Unseatings) -> LedgerRevision {
     let mut watch = Watch::default();
     loop {
         match watch.try_for_seat(hub, last_seat, unseatings).await {
@@ -62,17 +62,17 @@ impl Unseatings {
 /// What a standby has seen of the leader.
 #[derive(Default)]
 struct Watch {
-    pulse: UnchangedTimer<(Revision, Revision)>,
-    outreached: UnchangedTimer<(Revision, bool)>,
+    pulse: UnchangedTimer<(LedgerRevision, LedgerRevision)>,
+    outreached: UnchangedTimer<(LedgerRevision, bool)>,
 }
 
 impl Watch {
     async fn try_for_seat(
         &mut self,
         hub: &Hub,
-        last_seat: Option<Revision>,
+        last_seat: Option<LedgerRevision>,
         unseatings: &mut Unseatings,
-    ) -> Result<Option<Revision>, LedgerError> {
+    ) -> Result<Option<LedgerRevision>, LedgerError> {
         let (leader, pulse) = tokio::try_join!(hub.ledger.get(LEADER), hub.ledger.get(PULSE))?;
         hub.node.note_contact();
         // A coordinator that finds its own name as leader has restarted, and takes over at once. Once it has led, the
@@ -86,7 +86,7 @@ impl Watch {
         // That has lasted a while already, and no member can bring it about.
         let is_hung = its_reach.is_some_and(|it| !it.disk) && own_reach.is_some_and(|it| it.disk);
         let [leader, pulse] =
-            [leader, pulse].map(|entry| entry.map_or(Revision::ABSENT, |entry| entry.revision));
+            [leader, pulse].map(|entry| entry.map_or(LedgerRevision::ABSENT, |entry| entry.revision));
 
         let now = clock::now();
         let silent = self.pulse.observe((leader, pulse), now) >= timers::TAKE_OVER_AFTER;
@@ -107,7 +107,7 @@ impl Watch {
     }
 }
 
-async fn lead(hub: &Arc<Hub>, seat: Revision) {
+async fn lead(hub: &Arc<Hub>, seat: LedgerRevision) {
     let written = keys::record_as_stored(&hub.ledger)
         .await
         .inspect_err(|error| tracing::warn!(%error, "cannot read the record"));

@@ -55,7 +55,7 @@ pub use gaps::{Coverage, Gap, Loss};
 pub use id::DecisionId;
 pub use joiner::Joiner;
 pub use lines::{Entries, Lines, Progress};
-pub use log::{Log, Settings};
+pub use log::{DecisionLog, Settings};
 pub use mirror::Mirror;
 pub use outbox::Counts;
 pub use record::{Decision, Outcome, Status};

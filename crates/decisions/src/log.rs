@@ -55,7 +55,7 @@ pub struct Settings {
     pub counts: Counts,
 }
 
-pub struct Log {
+pub struct DecisionLog {
     own: OwnDisk,
     latest: watch::Receiver<Option<Stream>>,
     converter: Converter,
@@ -72,7 +72,7 @@ struct OwnDisk {
     segment_finished: Arc<Notify>,
 }
 
-impl Log {
+impl DecisionLog {
     /// Nothing is recorded until one of its [`Self::lines`] is fed, and nothing reaches the store unless
     /// [`Self::ship`] is running.
     pub async fn open(settings: Settings, store: Store) -> anyhow::Result<Self> {
@@ -165,7 +165,7 @@ impl Log {
     }
 }
 
-impl Drop for Log {
+impl Drop for DecisionLog {
     fn drop(&mut self) {
         self.own.lines.abandon();
     }

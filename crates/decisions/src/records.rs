@@ -18,7 +18,7 @@ const USUAL_RECORD_BYTES: usize = 192;
 #[error("the decision log cannot be written")]
 pub struct Unavailable;
 
-/// Encoded decisions, to be [appended](crate::Log::append) together. It can be cleared and used again.
+/// Encoded decisions, to be [appended](crate::DecisionLog::append) together. It can be cleared and used again.
 #[derive(Default)]
 pub struct Records {
     rows: u32,

@@ -11,7 +11,7 @@ use std::{
 use cluster::{
     Node,
     config::Limits,
-    ledger::{Ledger, LedgerError, Revision},
+    ledger::{Ledger, LedgerError, LedgerRevision},
     store::{Store, StoreConfig},
 };
 use control::ledger::{
@@ -24,7 +24,7 @@ use tokio::{task::JoinHandle, time::timeout};
 use crate::{answer::Refusal, limits, scorer::Judged};
 
 pub struct Log {
-    log: Arc<decisions::Log>,
+    log: Arc<decisions::DecisionLog>,
     gateway: String,
     members: Vec<String>,
     store: Store,
@@ -51,7 +51,7 @@ impl Log {
                 syncs: node.register("decision_syncs", "Syncs that have released answers", syncs),
             },
         };
-        let log = Arc::new(decisions::Log::open(settings, store.clone()).await?);
+        let log = Arc::new(decisions::DecisionLog::open(settings, store.clone()).await?);
         let (checked, shipped) = (log.clone(), log.clone());
         node.ready_only_while(move || checked.is_writable());
         let shipping = tokio::spawn(cluster::vital(async move { shipped.ship().await }));
@@ -181,7 +181,7 @@ impl Log {
             (BTreeSet::from_iter(leaving.iter().map(|it| it.day)), streams::lists(ledger).await?);
         for day in days {
             let (earlier, at) =
-                lists.get(&day).map_or((None, Revision::ABSENT), |&(list, at)| (Some(list), at));
+                lists.get(&day).map_or((None, LedgerRevision::ABSENT), |&(list, at)| (Some(list), at));
             let list = decisions::index::extend_list(&self.store, day, earlier, &leaving).await?;
             if Some(list) != earlier && !streams::enter_list(ledger, day, list, at).await? {
                 // Another gateway is at the same work.

@@ -60,14 +60,14 @@ const MAX_REPLY_BYTES: usize = 64 << 20;
 
 /// When a key was last written. Revisions rise across the whole ledger, and only a restore takes them back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Revision(pub i64);
+pub struct LedgerRevision(pub i64);
 
-impl Revision {
+impl LedgerRevision {
     /// The revision of a key that does not exist.
     pub const ABSENT: Self = Self(0);
 }
 
-impl fmt::Display for Revision {
+impl fmt::Display for LedgerRevision {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
     }
@@ -77,7 +77,7 @@ impl fmt::Display for Revision {
 pub struct Entry {
     pub key: String,
     pub value: Bytes,
-    pub revision: Revision,
+    pub revision: LedgerRevision,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -164,8 +164,8 @@ impl Ledger {
         &self,
         key: &str,
         value: Bytes,
-        unchanged: &[(&str, Revision)],
-    ) -> Result<Option<Revision>, LedgerError> {
+        unchanged: &[(&str, LedgerRevision)],
+    ) -> Result<Option<LedgerRevision>, LedgerError> {
         self.put_while(key, value, unchanged, None).await
     }
 
@@ -174,9 +174,9 @@ impl Ledger {
         &self,
         key: &str,
         value: Bytes,
-        unchanged: &[(&str, Revision)],
+        unchanged: &[(&str, LedgerRevision)],
         exact: Option<&Entry>,
-    ) -> Result<Option<Revision>, LedgerError> {
+    ) -> Result<Option<LedgerRevision>, LedgerError> {
         if value.len() > MAX_VALUE_BYTES {
             return Err(LedgerError::TooLarge { key: key.to_owned(), bytes: value.len() });
         }
@@ -184,7 +184,7 @@ impl Ledger {
     }
 
     /// Returns whether the conditions held, even if `key` was already absent.
-    pub async fn delete(&self, key: &str, unchanged: &[(&str, Revision)]) -> Result<bool, LedgerError> {
+    pub async fn delete(&self, key: &str, unchanged: &[(&str, LedgerRevision)]) -> Result<bool, LedgerError> {
         let change = Change::DeleteRange(etcd::DeleteRangeRequest { key: self.full_key(key) });
         Ok(self.write(change, unchanged, None).await?.is_some())
     }
@@ -215,7 +215,7 @@ impl Ledger {
         let entry = |found: etcd::KeyValue| Entry {
             key: String::from_utf8_lossy(found.key.get(self.prefix.len()..).unwrap_or_default()).into_owned(),
             value: found.value,
-            revision: Revision(found.mod_revision),
+            revision: LedgerRevision(found.mod_revision),
         };
         Ok(found.into_iter().map(entry).collect())
     }
@@ -224,22 +224,23 @@ impl Ledger {
     async fn write(
         &self,
         change: Change,
-        unchanged: &[(&str, Revision)],
+        unchanged: &[(&str, LedgerRevision)],
         exact: Option<&Entry>,
-    ) -> Result<Option<Revision>, LedgerError> {
-        let at = |(key, revision): (&str, Revision)| etcd::Compare {
+    ) -> Result<Option<LedgerRevision>, LedgerError> {
+        let at = |(key, revision): (&str, LedgerRevision)| etcd::Compare {
             target: etcd::compare::Target::Mod.into(),
             key: self.full_key(key),
             mod_revision: Some(revision.0),
             value: None,
         };
         // No value equals that of an absent key.
-        let holding = exact.filter(|entry| entry.revision != Revision::ABSENT).map(|entry| etcd::Compare {
-            target: etcd::compare::Target::Value.into(),
-            key: self.full_key(&entry.key),
-            mod_revision: None,
-            value: Some(entry.value.clone()),
-        });
+        let holding =
+            exact.filter(|entry| entry.revision != LedgerRevision::ABSENT).map(|entry| etcd::Compare {
+                target: etcd::compare::Target::Value.into(),
+                key: self.full_key(&entry.key),
+                mod_revision: None,
+                value: Some(entry.value.clone()),
+            });
         let revisions = unchanged.iter().copied().chain(exact.map(|entry| (&entry.key[..], entry.revision)));
         let request = etcd::TxnRequest {
             compare: revisions.map(at).chain(holding).collect(),
@@ -257,7 +258,7 @@ impl Ledger {
         let patience = if self.servers.all().len() == 1 { LONE_WRITE_TIMEOUT } else { Duration::ZERO };
         let _timer = Timer::start(Cause::Ledger);
         let reply = self.clone().patient(patience.max(self.patience)).ask(1, call).await?;
-        Ok(reply.succeeded.then_some(Revision(reply.header.unwrap_or_default().revision)))
+        Ok(reply.succeeded.then_some(LedgerRevision(reply.header.unwrap_or_default().revision)))
     }
 
     /// Tries up to `most` servers, each once, and takes the first answer. Later calls begin at the one that gave it.

@@ -7,7 +7,7 @@ use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use tempfile::NamedTempFile;
 
 use super::{
-    Revision,
+    LedgerRevision,
     etcd::{self, request_op::Request as Change},
 };
 
@@ -120,7 +120,7 @@ fn all_hold(
         let found = entries.get(&condition.key[..])?;
         let holds = match condition.target() {
             etcd::compare::Target::Value => found.is_some_and(|found| found.value().1 == condition.value()),
-            _ => found.map_or(Revision::ABSENT.0, |found| found.value().0) == condition.mod_revision(),
+            _ => found.map_or(LedgerRevision::ABSENT.0, |found| found.value().0) == condition.mod_revision(),
         };
         if !holds {
             return Ok(false);

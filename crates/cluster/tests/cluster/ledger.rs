@@ -12,7 +12,7 @@ use bytes::Bytes;
 use charter::Role;
 use cluster::{
     identity::Peer,
-    ledger::{Entry, Ledger, LedgerConfig, LedgerError, MAX_VALUE_BYTES, Revision, serve_embedded},
+    ledger::{Entry, Ledger, LedgerConfig, LedgerError, LedgerRevision, MAX_VALUE_BYTES, serve_embedded},
     net,
 };
 use futures::future::{join_all, try_join_all};
@@ -39,15 +39,15 @@ async fn conforms(ledger: &Ledger) {
 }
 
 async fn writes_hold_only_while_their_conditions_do(ledger: &Ledger) {
-    let put = async |key, value: &'static str, unchanged: &[(&str, Revision)]| {
+    let put = async |key, value: &'static str, unchanged: &[(&str, LedgerRevision)]| {
         ledger.put(key, value.into(), unchanged).await.unwrap()
     };
     assert_eq!(ledger.get("term").await.unwrap(), None);
-    let first = put("term", "1", &[("term", Revision::ABSENT)]).await.unwrap();
-    assert_eq!(put("term", "again", &[("term", Revision::ABSENT)]).await, None);
-    let commit = put("commit", "", &[("term", first), ("commit", Revision::ABSENT)]).await.unwrap();
+    let first = put("term", "1", &[("term", LedgerRevision::ABSENT)]).await.unwrap();
+    assert_eq!(put("term", "again", &[("term", LedgerRevision::ABSENT)]).await, None);
+    let commit = put("commit", "", &[("term", first), ("commit", LedgerRevision::ABSENT)]).await.unwrap();
     let second = put("term", "2", &[("term", first)]).await.unwrap();
-    assert!(Revision::ABSENT < first && first < commit && commit < second);
+    assert!(LedgerRevision::ABSENT < first && first < commit && commit < second);
 
     assert_eq!(put("commit", "deposed", &[("commit", commit), ("term", first)]).await, None);
     assert!(!ledger.delete("commit", &[("term", first)]).await.unwrap());
@@ -57,12 +57,12 @@ async fn writes_hold_only_while_their_conditions_do(ledger: &Ledger) {
     assert!(ledger.delete("term", &[("term", second)]).await.unwrap());
     assert!(ledger.delete("term", &[]).await.unwrap());
     assert_eq!(put("term", "3", &[("term", second)]).await, None);
-    assert!(put("term", "3", &[("term", Revision::ABSENT)]).await.unwrap() > second);
+    assert!(put("term", "3", &[("term", LedgerRevision::ABSENT)]).await.unwrap() > second);
 }
 
 async fn an_exact_condition_needs_the_revision_and_the_bytes(ledger: &Ledger) {
     let put = async |exact| ledger.put_while("record", "new".into(), &[], Some(&exact)).await.unwrap();
-    let absent = Entry { key: "record".into(), value: Bytes::new(), revision: Revision::ABSENT };
+    let absent = Entry { key: "record".into(), value: Bytes::new(), revision: LedgerRevision::ABSENT };
     let first = Entry { revision: put(absent.clone()).await.unwrap(), value: "new".into(), ..absent.clone() };
     let second = Entry { revision: put(first.clone()).await.unwrap(), ..first.clone() };
     for stale in [absent, first, Entry { value: "other".into(), ..second.clone() }] {
@@ -122,7 +122,7 @@ async fn a_watcher_is_woken_by_each_change(ledger: &Ledger) {
 async fn append(ledger: &Ledger, key: &str, byte: u8) -> Result<bool, LedgerError> {
     let found = ledger.get(key).await?;
     let (value, revision) =
-        found.map_or((Bytes::new(), Revision::ABSENT), |entry| (entry.value, entry.revision));
+        found.map_or((Bytes::new(), LedgerRevision::ABSENT), |entry| (entry.value, entry.revision));
     Ok(ledger.put(key, [&value[..], &[byte]].concat().into(), &[(key, revision)]).await?.is_some())
 }
 

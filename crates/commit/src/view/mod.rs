@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     ledger::{Need, Read},
     members::{Heard, HeldBacklog, Ping, Told},
-    outlook::{Hold, Outlook, Partly, View},
+    outlook::{Hold, Outlook, PartialPresence, View},
     versions::{LoadId, Loaded, Progress},
 };
 use self::{members::Member, versions::Tracked};

@@ -12,7 +12,7 @@ pub struct View<S> {
     pub snapshot: Arc<S>,
     /// By place in the version.
     pub missing: MemberSet,
-    pub partly: Vec<Partly>,
+    pub partly: Vec<PartialPresence>,
     /// Whether every missing member was present within the charter's grace.
     pub recently_present: bool,
     /// No answer may name the version. Anyone's erasure may be overdue, or none of the bank's embedders, which keep the
@@ -21,7 +21,7 @@ pub struct View<S> {
 }
 
 /// A member that is present at most for the customers outside its backlog.
-pub struct Partly {
+pub struct PartialPresence {
     /// Its place in the version.
     pub member: MemberId,
     pub backlog: Arc<Backlog>,
@@ -166,7 +166,7 @@ impl<S: Loaded> Viewer<S> {
             }
             // What a missing member had listed still holds, until it has been applied.
             if listed.is_some() || is_absent && seat.backlog.listed(applied).is_some() {
-                partly.push(Partly { member: place, backlog: seat.backlog.clone() });
+                partly.push(PartialPresence { member: place, backlog: seat.backlog.clone() });
             }
         }
 

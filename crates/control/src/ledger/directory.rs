@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use charter::{Charter, MemberId, Role};
 use cluster::{
     identity::Peer,
-    ledger::{Entry, Ledger, LedgerError, Revision},
+    ledger::{Entry, Ledger, LedgerError, LedgerRevision},
     wire,
 };
 use commit::presence::Stays;
@@ -92,7 +92,7 @@ impl Directory {
             let before: V = read(&key, entry.as_slice());
             let mut after = before.clone();
             let outcome = change(&mut after);
-            let unchanged = [(key.as_str(), entry.map_or(Revision::ABSENT, |entry| entry.revision))];
+            let unchanged = [(key.as_str(), entry.map_or(LedgerRevision::ABSENT, |entry| entry.revision))];
             if after == before || self.ledger.put(&key, wire::json(&after), &unchanged).await?.is_some() {
                 return Ok(outcome);
             }

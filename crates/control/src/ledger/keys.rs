@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use charter::{Charter, MemberSet, RunId, Step, Version};
 use cluster::{
-    ledger::{Entry, Ledger, LedgerError, Revision},
+    ledger::{Entry, Ledger, LedgerError, LedgerRevision},
     release::{Incompatible, Release},
 };
 pub use commit::view::GatewayStatus;
@@ -145,13 +145,13 @@ pub enum ReadError {
 pub async fn read<T: DeserializeOwned>(
     ledger: &Ledger,
     key: &'static str,
-) -> Result<(Option<T>, Revision), ReadError> {
-    let Some(entry) = ledger.get(key).await? else { return Ok((None, Revision::ABSENT)) };
+) -> Result<(Option<T>, LedgerRevision), ReadError> {
+    let Some(entry) = ledger.get(key).await? else { return Ok((None, LedgerRevision::ABSENT)) };
     let value = serde_json::from_slice(&entry.value).map_err(|error| ReadError::Malformed(key, error))?;
     Ok((Some(value), entry.revision))
 }
 
-pub async fn record(ledger: &Ledger) -> Result<(commit::Record, Revision), ReadError> {
+pub async fn record(ledger: &Ledger) -> Result<(commit::Record, LedgerRevision), ReadError> {
     record_as_stored(ledger).await.map(|(record, entry)| (record, entry.revision))
 }
 
@@ -161,7 +161,7 @@ pub async fn record_as_stored(
 ) -> Result<(commit::Record, cluster::ledger::Entry), ReadError> {
     let Some(entry) = ledger.get(RECORD).await? else {
         let (key, value) = (RECORD.to_owned(), bytes::Bytes::new());
-        return Ok((<_>::default(), cluster::ledger::Entry { key, value, revision: Revision::ABSENT }));
+        return Ok((<_>::default(), cluster::ledger::Entry { key, value, revision: LedgerRevision::ABSENT }));
     };
     // The release is read by itself, since the rest may have changed its form.
     #[derive(Deserialize)]
@@ -173,11 +173,11 @@ pub async fn record_as_stored(
     Ok((serde_json::from_slice(&entry.value).map_err(|error| ReadError::Malformed(RECORD, error))?, entry))
 }
 
-pub async fn overlay(ledger: &Ledger) -> Result<(commit::overlay::Head, Revision), ReadError> {
+pub async fn overlay(ledger: &Ledger) -> Result<(commit::overlay::Head, LedgerRevision), ReadError> {
     read(ledger, OVERLAY).await.map(|(head, revision)| (head.unwrap_or_default(), revision))
 }
 
-pub async fn served(ledger: &Ledger) -> Result<(Served, Revision), ReadError> {
+pub async fn served(ledger: &Ledger) -> Result<(Served, LedgerRevision), ReadError> {
     read(ledger, SERVED).await.map(|(served, revision)| (served.unwrap_or_default(), revision))
 }
 
@@ -198,7 +198,7 @@ pub async fn remember(ledger: &Ledger, version: Version) -> Result<Version, Read
 
 /// Asks the leader to read the entries of updates afresh, and to make them again if it cannot.
 pub async fn report_lost_entries(ledger: &Ledger) {
-    ledger.put(LOST_ENTRIES, bytes::Bytes::new(), &[(LOST_ENTRIES, Revision::ABSENT)]).await.ok();
+    ledger.put(LOST_ENTRIES, bytes::Bytes::new(), &[(LOST_ENTRIES, LedgerRevision::ABSENT)]).await.ok();
 }
 
 /// The members that no gateway finds present for the version. If only some cannot, the fault may be the bank's.

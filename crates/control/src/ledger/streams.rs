@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 use charter::{Digest, Role};
 use chrono::NaiveDate;
 use cluster::{
-    ledger::{Entry, Ledger, LedgerError, Revision},
+    ledger::{Entry, Ledger, LedgerError, LedgerRevision},
     wire,
 };
 use serde::{Deserialize, Serialize};
@@ -110,7 +110,7 @@ pub async fn remove(ledger: &Ledger, stream: &str) -> Result<(), LedgerError> {
 }
 
 /// The digest of each day's list, with the revision of its entry.
-pub async fn lists(ledger: &Ledger) -> Result<BTreeMap<NaiveDate, (Digest, Revision)>, LedgerError> {
+pub async fn lists(ledger: &Ledger) -> Result<BTreeMap<NaiveDate, (Digest, LedgerRevision)>, LedgerError> {
     let read = |entry: &Entry| {
         Some((
             entry.key[LOG_DAYS.len()..].parse().ok()?,
@@ -125,7 +125,7 @@ pub async fn enter_list(
     ledger: &Ledger,
     day: NaiveDate,
     list: Digest,
-    at: Revision,
+    at: LedgerRevision,
 ) -> Result<bool, LedgerError> {
     let key = format!("{LOG_DAYS}{day}");
     Ok(ledger.put(&key, wire::json(&list), &[(&key, at)]).await?.is_some())

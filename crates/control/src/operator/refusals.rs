@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cluster::ledger::{LedgerError, Revision};
+use cluster::ledger::{LedgerError, LedgerRevision};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -16,7 +16,7 @@ use crate::ledger::{
 
 /// One gateway's last heartbeat.
 struct Beat {
-    revision: Revision,
+    revision: LedgerRevision,
     is_recent: bool,
     refusal: Option<String>,
     log_warning: Option<String>,

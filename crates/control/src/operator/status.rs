@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use charter::{Digest, LabelPrivacy, MemberId, MemberSet, Night, RunId, Step, Version};
 use cluster::{
-    ledger::{Entry, Revision},
+    ledger::{Entry, LedgerRevision},
     quota::Breach,
     work::Headcount,
 };
@@ -126,7 +126,7 @@ impl Status {
 
 /// The revisions at which a reader that keeps looking has lately seen the heartbeats that look old.
 #[derive(Default)]
-pub struct Glances(Vec<(Instant, String, Revision)>);
+pub struct Glances(Vec<(Instant, String, LedgerRevision)>);
 
 impl Glances {
     /// Whether this heartbeat has lately been written again.
@@ -324,8 +324,8 @@ impl Operator {
 
 /// Believes a pulse that looks old only once two more have followed it, since the first may have been
 /// on its way since long before we looked.
-async fn pause_now<F: Future<Output = Result<(Option<Pulse>, Revision), ReadError>>>(
-    (mut pulse, mut beat): (Pulse, Revision),
+async fn pause_now<F: Future<Output = Result<(Option<Pulse>, LedgerRevision), ReadError>>>(
+    (mut pulse, mut beat): (Pulse, LedgerRevision),
     read: impl Fn() -> F,
     bank: MemberId,
 ) -> Result<Option<Pause>, ReadError> {
@@ -351,7 +351,7 @@ async fn pause_now<F: Future<Output = Result<(Option<Pulse>, Revision), ReadErro
 pub(super) struct Seen {
     pub record: Record,
     pub order: Option<Order>,
-    pub order_revision: Revision,
+    pub order_revision: LedgerRevision,
     pub refusal: Option<String>,
     /// A version that gateways remember to have been served, and that the record has not reached.
     pub forgotten: Option<Version>,
@@ -386,9 +386,9 @@ mod tests {
         let beat = Cell::new(0);
         let read = async || {
             beat.set(more_pulses.min(beat.get() + 1));
-            Ok((Some(Pulse::default()), Revision(beat.get())))
+            Ok((Some(Pulse::default()), LedgerRevision(beat.get())))
         };
-        pause_now((Pulse::default(), Revision(0)), read, MemberId(0)).await.unwrap()
+        pause_now((Pulse::default(), LedgerRevision(0)), read, MemberId(0)).await.unwrap()
     }
 
     #[tokio::test(start_paused = true)]

@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use charter::{MemberSet, RunId, Secret, Step};
 use cluster::{
-    ledger::{Entry, LedgerError, Revision},
+    ledger::{Entry, LedgerError, LedgerRevision},
     store::StoreError,
     wire,
 };
@@ -39,7 +39,7 @@ pub struct Leader {
     pub sequencing: Sequencing,
     /// Random. The coins of noisy labels and the nonces of runs derive from it.
     pub coin_key: Secret,
-    seat: Revision,
+    seat: LedgerRevision,
     /// The record as the ledger has it. The lock is held across each write, which that entry fences. Writes of other
     /// keys share it, and so can share a sync of the ledger's disk.
     written: Arc<RwLock<(Record, Entry)>>,
@@ -57,7 +57,7 @@ pub struct Leader {
 
 impl Leader {
     /// `seat` is the revision at which the ledger came to name this coordinator, and `written` its record.
-    pub fn new(hub: Arc<Hub>, seat: Revision, written: (Record, Entry), coin_key: Secret) -> Self {
+    pub fn new(hub: Arc<Hub>, seat: LedgerRevision, written: (Record, Entry), coin_key: Secret) -> Self {
         Self {
             progress: Progress::new(hub.charter()),
             sequencing: Sequencing::default(),
@@ -110,7 +110,12 @@ impl Leader {
     }
 
     /// One try at writing another key than the record, if that is still at this revision.
-    pub async fn put(&self, key: &str, value: Bytes, at: Revision) -> Result<Option<Revision>, LedgerError> {
+    pub async fn put(
+        &self,
+        key: &str,
+        value: Bytes,
+        at: LedgerRevision,
+    ) -> Result<Option<LedgerRevision>, LedgerError> {
         let written = self.written.read().await;
         self.hub.ledger.put_while(key, value, &[(LEADER, self.seat), (key, at)], Some(&written.1)).await
     }

@@ -7,7 +7,7 @@ use std::{convert::Infallible, sync::Arc};
 use bytes::Bytes;
 use charter::{Charter, MemberSet, Version};
 use cluster::{
-    ledger::{Entry, LedgerError, Revision},
+    ledger::{Entry, LedgerError, LedgerRevision},
     wire,
 };
 use commit::{
@@ -198,8 +198,9 @@ impl Gateways {
         rollout.write_time = *leader.write_time.lock();
         let sightings = entries.iter().map(sighting).collect();
         for expired in rollout.observe(sightings, unbroken_since, clock::now()) {
-            let is_it =
-                |entry: &&Entry| entry.key == expired.gateway && entry.revision == Revision(expired.revision);
+            let is_it = |entry: &&Entry| {
+                entry.key == expired.gateway && entry.revision == LedgerRevision(expired.revision)
+            };
             if let Some(entry) = entries.iter().find(is_it) {
                 ledger.delete_exactly(entry).await?;
             }

@@ -8,7 +8,7 @@ use bundle::{
 };
 use charter::{Charter, Contents, PublicKey};
 use cluster::{
-    ledger::Revision,
+    ledger::LedgerRevision,
     quota::{Rate, TokenBucket},
     retry,
     store::unless_lost,
@@ -193,7 +193,7 @@ impl<'a> Session<'a> {
 
     /// Writes the head to the ledger. `looked` holds the time of the last read and the revision of the head's key, or
     /// `None` while a write is in doubt.
-    async fn announce(&self, looked: &mut Option<(Instant, Revision)>) -> Result<(), Setback> {
+    async fn announce(&self, looked: &mut Option<(Instant, LedgerRevision)>) -> Result<(), Setback> {
         let ledger = &self.leader.hub.ledger;
         if looked.is_none_or(|(at, _)| at.elapsed() > timers::LEDGER_REREAD) {
             let Ok((announced, revision)) = keys::overlay(ledger).await else { return Ok(()) };

@@ -26,8 +26,8 @@ use cluster::{
     wire::mirror::Synced,
 };
 use decisions::{
-    Counts, Decision, Log, Loss, Origin, Outcome, Progress, Search, Settings, Status, Stream, Unavailable,
-    Witnessed, recent,
+    Counts, Decision, DecisionLog, Loss, Origin, Outcome, Progress, Search, Settings, Status, Stream,
+    Unavailable, Witnessed, recent,
 };
 use futures::StreamExt;
 use model::{
@@ -81,8 +81,8 @@ impl Site {
 
     /// A log that has recorded these groups of customers, and shipped nothing. Its mirror keeps nothing, as if
     /// its disk were lost each time, so that the gateway's own copy has to do.
-    async fn start(&self, groups: &[Range<u64>]) -> Log {
-        let log = Log::open(self.settings.clone(), self.store.clone()).await.unwrap();
+    async fn start(&self, groups: &[Range<u64>]) -> DecisionLog {
+        let log = DecisionLog::open(self.settings.clone(), self.store.clone()).await.unwrap();
         let lines = log.lines();
         let forgetful = |entries: decisions::Entries| {
             let numbers = futures::stream::iter([0]).chain(entries.map(|entry| entry.number));
@@ -168,7 +168,7 @@ trait Record {
     fn record<'a>(&self, decisions: impl Iterator<Item = Decision<'a>>) -> decisions::Ticket;
 }
 
-impl Record for Log {
+impl Record for DecisionLog {
     fn record<'a>(&self, decisions: impl Iterator<Item = Decision<'a>>) -> decisions::Ticket {
         let mut records = decisions::Records::default();
         decisions.for_each(|decision| records.push(&decision));
@@ -176,24 +176,24 @@ impl Record for Log {
     }
 }
 
-async fn record(log: &Log, customers: Range<u64>) -> Result<(), Unavailable> {
+async fn record(log: &DecisionLog, customers: Range<u64>) -> Result<(), Unavailable> {
     let customers: Vec<_> = customers.map(|customer| customer.to_string()).collect();
     log.record(customers.iter().map(|customer| decision(customer))).await.map(drop)
 }
 
-async fn stop(log: Log) {
+async fn stop(log: DecisionLog) {
     log.close();
     log.ship().await;
 }
 
 /// The writer ends without closing its stream.
-async fn crash(log: Log) {
+async fn crash(log: DecisionLog) {
     let mut stream = log.stream();
     drop(log);
     while stream.changed().await.is_ok() {}
 }
 
-fn stream_of(log: &Log) -> Stream {
+fn stream_of(log: &DecisionLog) -> Stream {
     log.stream().borrow().clone().unwrap()
 }
 

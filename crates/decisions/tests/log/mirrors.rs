@@ -23,11 +23,11 @@ impl Site {
     }
 
     /// Returns once the mirror holds the open stream.
-    async fn join(&self, log: &Log, disk: &str) -> Joined {
+    async fn join(&self, log: &DecisionLog, disk: &str) -> Joined {
         self.join_or_be_cut(log, disk, false).await
     }
 
-    async fn join_or_be_cut(&self, log: &Log, disk: &str, is_cut: bool) -> Joined {
+    async fn join_or_be_cut(&self, log: &DecisionLog, disk: &str, is_cut: bool) -> Joined {
         let (stopping, (is_frozen, frozen)) = (CancellationToken::new(), watch::channel(false));
         let (mirror, before) = (self.mirror(disk, stopping.clone()).await, log.lines().mirrors());
         let (lines, called) = (log.lines(), mirror.clone());
@@ -52,8 +52,8 @@ impl Site {
         Joined { mirror, stopping, is_frozen, is_cut, call }
     }
 
-    async fn unmirrored(&self) -> Log {
-        Log::open(self.settings.clone(), self.store.clone()).await.unwrap()
+    async fn unmirrored(&self) -> DecisionLog {
+        DecisionLog::open(self.settings.clone(), self.store.clone()).await.unwrap()
     }
 }
 

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use charter::{Charter, Role};
-use cluster::ledger::{LedgerError, Revision};
+use cluster::ledger::{LedgerError, LedgerRevision};
 use commit::Moment;
 use control::{
     clock,
@@ -55,14 +55,14 @@ pub struct Roll {
 /// One node's heartbeat, as this gateway has watched it.
 struct Heart {
     beat: Heartbeat,
-    revision: Revision,
+    revision: LedgerRevision,
     /// When this revision was first seen.
     since: Moment,
     has_moved: bool,
 }
 
 impl Heart {
-    fn after(earlier: Option<&Self>, beat: Heartbeat, revision: Revision, now: Moment) -> Self {
+    fn after(earlier: Option<&Self>, beat: Heartbeat, revision: LedgerRevision, now: Moment) -> Self {
         match earlier {
             Some(earlier) if earlier.revision == revision => Self { beat, ..*earlier },
             _ => Self { beat, revision, since: now, has_moved: earlier.is_some() },
@@ -199,7 +199,7 @@ mod tests {
             };
             let look = |(second, revision)| {
                 let now = Moment(Duration::from_secs(second));
-                let next = Heart::after(heart.as_ref(), beat.clone(), Revision(revision), now);
+                let next = Heart::after(heart.as_ref(), beat.clone(), LedgerRevision(revision), now);
                 heart.insert(next).condition(now)
             };
             (0..).zip(revisions).map(look).collect::<Vec<_>>()

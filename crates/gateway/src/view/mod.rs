@@ -19,7 +19,7 @@ use commit::{
     Moment,
     overlay::Head,
     presence::Timers,
-    view::{GatewayStatus, Hold, Partly},
+    view::{GatewayStatus, Hold, PartialPresence},
 };
 use control::clock;
 use parking_lot::Mutex;
@@ -39,7 +39,7 @@ type Outlook = commit::view::Outlook<Snapshot, View>;
 pub struct View {
     pub snapshot: Arc<Snapshot>,
     pub missing: MemberSet,
-    pub partly: Vec<Partly>,
+    pub partly: Vec<PartialPresence>,
     pub recently_present: bool,
     pub is_withheld: bool,
 }

@@ -25,7 +25,7 @@ pub async fn is_mounted(store: &Store) -> Result<bool, StoreError> {
 }
 
 #[derive(Default)]
-pub struct Lack(Mutex<Seen>);
+pub struct StoreCheck(Mutex<Seen>);
 
 #[derive(Default)]
 struct Seen {
@@ -34,7 +34,7 @@ struct Seen {
     since: Option<Instant>,
 }
 
-impl Lack {
+impl StoreCheck {
     /// Asks the store, and returns whether it lacks this version. Before the first is signed, every store does.
     pub async fn look(&self, store: &Store, served: Version) -> Result<bool, StoreError> {
         let signed = signed::versions(store).await?;
@@ -70,7 +70,8 @@ mod tests {
     #[tokio::test]
     async fn a_later_version_does_not_stand_in_for_the_served_one() {
         let folder = tempfile::tempdir().unwrap();
-        let (store, lack) = (Store::open(&StoreConfig::folder(folder.path())).unwrap(), Lack::default());
+        let (store, lack) =
+            (Store::open(&StoreConfig::folder(folder.path())).unwrap(), StoreCheck::default());
         assert!(lack.look(&store, Version(1)).await.unwrap() && lack.lasted().is_some());
         signed::claim(&store, Version(2), &Manifest::default()).await.unwrap();
         assert!(lack.look(&store, Version(1)).await.unwrap(), "it would give out positions");

@@ -39,7 +39,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tonic::{Request, Response, Status, service::Routes};
 use updates::{Index, UpdateLog};
 
-use self::{changes::Told, gateways::Gateways, lack::Lack, sealed::Versions, stay::StayState};
+use self::{changes::Told, gateways::Gateways, lack::StoreCheck, sealed::Versions, stay::StayState};
 use crate::{enlist::Enlistment, witness};
 
 /// How often the member's memory of the ledger is read from its store. It is longer than a gateway
@@ -72,7 +72,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         floor.remember(&stored);
     }
     floor.take_if_later(declared);
-    let lack = Lack::default();
+    let lack = StoreCheck::default();
     let stay = loop {
         match tokio::try_join!(
             lack.look(cache.store(), floor.version),
@@ -186,7 +186,7 @@ struct Home {
     last_signed: Mutex<[SignedCursor; 2]>,
     store: Store,
     log: UpdateLog,
-    lack: Lack,
+    lack: StoreCheck,
     stay: Mutex<StayState>,
     versions: Versions,
     gateways: Mutex<Gateways>,
