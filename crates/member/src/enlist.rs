@@ -1,6 +1,6 @@
 //! How a trainer or an embedder tells the bank where it is.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc};
 
 use bytes::Bytes;
 use charter::Role;
@@ -14,11 +14,7 @@ use cluster::{
 use futures::future::select_ok;
 use tokio::time::{sleep, timeout};
 
-const PATIENCE: Duration = Duration::from_secs(2);
-/// For each kilobyte of the request, so that a member's embedders stay within its quota of bytes.
-const RETRY: Duration = Duration::from_millis(100);
-/// Repeated so that a ledger that has lost the entry gets it back, and as a sign of life.
-const REMINDER: Duration = Duration::from_secs(2);
+use crate::timers;
 
 pub struct Enlistment {
     name: String,
@@ -58,7 +54,7 @@ impl Enlistment {
         let mut failing = false;
         loop {
             let stays_json = stays_json();
-            let retry = RETRY * (1 + stays_json.len() as u32 / 1024);
+            let retry = timers::ENLIST_RETRY * (1 + stays_json.len() as u32 / 1024);
             match self.tell(false, stays_json).await {
                 Ok(reply) => {
                     failing = false;
@@ -69,7 +65,7 @@ impl Enlistment {
                 }
                 Err(_) => {}
             }
-            sleep(if failing { retry } else { REMINDER }).await;
+            sleep(if failing { retry } else { timers::ENLIST_EVERY }).await;
         }
     }
 
@@ -94,7 +90,7 @@ impl Enlistment {
             };
             Box::pin(async move { coordinator.enlist(request).await })
         });
-        let first = timeout(PATIENCE, select_ok(calls)).await.map_err(|_| "no answer")?;
+        let first = timeout(timers::ENLIST_TIMEOUT, select_ok(calls)).await.map_err(|_| "no answer")?;
         first.map(|(reply, _)| reply.into_inner()).map_err(|status| cluster::explain(&status))
     }
 }

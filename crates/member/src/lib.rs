@@ -18,6 +18,7 @@ mod share;
 mod signed;
 mod strangers;
 pub mod tables;
+mod timers;
 pub mod trainer;
 mod upgrade;
 mod waiting;

@@ -1,7 +1,7 @@
 //! What the gateways' pings say: which version is served, and how far this member's log is. It is how a member learns
 //! that an update is served, without any word with the ledger.
 
-use std::{convert::Infallible, time::Duration};
+use std::convert::Infallible;
 
 use charter::{CursorSet, Revision, SignedVersion, Version};
 use cluster::{
@@ -15,10 +15,8 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-/// However often the floor rises, the bank can make this node's disk take no more writes than this allows.
-const FLOOR_WRITE_SPACING: Duration = Duration::from_millis(200);
-/// The same for the member's store, and how long a write that it has refused is put off.
-const STORE_WRITE_SPACING: Duration = Duration::from_secs(1);
+use crate::timers;
+
 /// A series of floors in the member's store, numbered by version. It outlasts the loss of every disk.
 const SERVED: &str = "served";
 /// A series of the bank's declarations in the member's store, numbered by [`number_of`]. Through it an
@@ -169,7 +167,7 @@ impl Gateways {
                     let proven = newest.signed_version().map(|it| it.version).unwrap_or_default();
                     kept.send_replace((proven, newest.last_declared().1));
                 }
-                sleep(FLOOR_WRITE_SPACING).await;
+                sleep(timers::FLOOR_WRITE_SPACING).await;
             }
         }
     }
@@ -193,7 +191,7 @@ impl Gateways {
                     Ok(()) => stored = newest.version,
                     Err(error) => tracing::debug!("cannot store the served version yet: {error}"),
                 }
-                sleep(STORE_WRITE_SPACING).await;
+                sleep(timers::STORE_WRITE_SPACING).await;
             }
         }
     }
@@ -217,10 +215,10 @@ impl Gateways {
                 };
                 let shared =
                     share.await.inspect_err(|error| tracing::debug!("cannot share the floor: {error}"));
-                sleep(STORE_WRITE_SPACING).await;
+                sleep(timers::STORE_WRITE_SPACING).await;
                 if let Ok(shared) = shared {
                     let news = floors.wait_for(|it| is_news(it.declaration.as_ref(), shared.as_ref(), &bank));
-                    timeout(super::RECALL_EVERY - STORE_WRITE_SPACING, news).await.ok();
+                    timeout(timers::RECALL_EVERY - timers::STORE_WRITE_SPACING, news).await.ok();
                 }
             }
         }
@@ -229,6 +227,8 @@ impl Gateways {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     fn floor(version: u64, revision: u64, position: u64) -> Floor {

@@ -1,6 +1,6 @@
 //! The bank's embedders also keep the second copy of its gateways' decisions. No other member's serve this call.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use charter::Role;
 use cluster::{
@@ -17,8 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use tokio::time::sleep;
 use tonic::{Request, Response, Status, Streaming, service::Routes};
 
-/// How long an embedder that is stopping tries to store the decisions that it holds.
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+use crate::timers;
 
 #[derive(Clone)]
 struct Mirror {
@@ -48,7 +47,7 @@ async fn ship(mirror: Option<Mirror>) -> anyhow::Result<()> {
     let Some(Mirror { node, log }) = mirror else { return Ok(()) };
     let out_of_time = async {
         node.stopping.cancelled().await;
-        sleep(FLUSH_TIMEOUT).await;
+        sleep(timers::FLUSH_TIMEOUT).await;
     };
     tokio::select! {
         () = log.ship() => {}

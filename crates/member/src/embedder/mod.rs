@@ -40,13 +40,8 @@ use tonic::{Request, Response, Status, service::Routes};
 use updates::{Index, UpdateLog};
 
 use self::{changes::Told, gateways::Gateways, lack::StoreCheck, sealed::Versions, stay::StayState};
-use crate::{enlist::Enlistment, witness};
+use crate::{enlist::Enlistment, timers, witness};
 
-/// How often the member's memory of the ledger is read from its store. It is longer than a gateway
-/// takes to read the ledger again, so that the gateway catches up with each head.
-const RECALL_EVERY: Duration = Duration::from_secs(3);
-/// An embedder that has had no word from its store for this long may lack what the others have taken.
-const FOLLOWED_WITHIN: Duration = Duration::from_secs(5);
 /// Pings need the log's index too, so longer work lets go of it after this many customers.
 const CUSTOMERS_PER_LOCK: usize = 512;
 /// A call names the active version, and the next one during a roll-out.
@@ -81,7 +76,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
             Ok((_, stored)) => break StayState::begin(&config.enlist.advertise, stored.stays)?,
             Err(error) => tracing::warn!("not answering until the member's store does: {error}"),
         }
-        if node.stopping.run_until_cancelled(sleep(RECALL_EVERY / 3)).await.is_none() {
+        if node.stopping.run_until_cancelled(sleep(timers::START_RETRY)).await.is_none() {
             return Ok(());
         }
     };
@@ -158,12 +153,12 @@ async fn recall(store: Store) -> (watch::Receiver<Link>, Floor, Option<Declarati
             Ok(all) => break all,
             Err(error) => tracing::warn!("not answering until the member's store does: {error}"),
         }
-        sleep(RECALL_EVERY / 3).await;
+        sleep(timers::START_RETRY).await;
     };
     let (latest, head) = watch::channel(first);
     let recalling = tokio::spawn(cluster::vital(async move {
         loop {
-            sleep(RECALL_EVERY).await;
+            sleep(timers::RECALL_EVERY).await;
             if let Ok(link) = witness::remembered(&store).await {
                 latest.send_replace(link);
             }
@@ -254,7 +249,7 @@ impl Home {
     }
 
     fn follows_log(&self) -> bool {
-        self.log.unfollowed_for().is_some_and(|it| it < FOLLOWED_WITHIN)
+        self.log.unfollowed_for().is_some_and(|it| it < timers::FOLLOWED_WITHIN)
     }
 
     /// For how long another embedder's batches may have gone unseen. With the wrong store, any of them may be overdue.

@@ -1,7 +1,5 @@
 //! Drives this embedder's [`OwnStay`], and keeps the copy in its member's store.
 
-use std::time::Duration;
-
 use anyhow::{Result, ensure};
 use charter::{LogCursor, Version};
 use cluster::{StoredStays, clock, store::StoreError, wire};
@@ -11,12 +9,8 @@ use commit::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{FOLLOWED_WITHIN, Home};
-use crate::enlist::Enlistment;
-
-const READ_EVERY: Duration = Duration::from_secs(1);
-/// How long an embedder that is stopping waits for its store to take its leave.
-const PATIENCE_FOR_THE_STORE: Duration = Duration::from_secs(2);
+use super::Home;
+use crate::{enlist::Enlistment, timers};
 
 pub struct StayState {
     pub own: OwnStay,
@@ -62,7 +56,7 @@ impl Home {
                 if let Err(error) = self.follow_stays().await {
                     tracing::debug!("cannot follow this member's other embedders: {error}");
                 }
-                sleep(READ_EVERY).await;
+                sleep(timers::READ_STAYS_EVERY).await;
             }
         };
         let enlist = enlistment.keep(|| wire::json(&self.stays()), on_enlisted);
@@ -78,13 +72,13 @@ impl Home {
             Ok::<_, StoreError>(())
         };
         let tell_the_bank = enlistment.leave(wire::json(&self.stays()));
-        _ = tokio::join!(tell_the_bank, timeout(PATIENCE_FOR_THE_STORE, tell_the_store));
+        _ = tokio::join!(tell_the_bank, timeout(timers::LEAVE_TIMEOUT, tell_the_store));
     }
 
     /// The bank may lose its copies, so nothing is acknowledged until the peers can learn of this stay from the store.
     pub async fn require_stay_in_store(&self) -> Result<()> {
         self.renew_stay_if_doubtful();
-        let is_fresh = self.stay.lock().stored.1.elapsed() < FOLLOWED_WITHIN;
+        let is_fresh = self.stay.lock().stored.1.elapsed() < timers::FOLLOWED_WITHIN;
         if !is_fresh || !self.stay.lock().is_stored() {
             self.store_stays(self.read_stays().await?).await?;
         }

@@ -1,6 +1,6 @@
 //! Tells the log what the kept versions need of it, so that it can let go of the rest.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use anyhow::Result;
 use charter::{Contents, LogCursor};
@@ -8,9 +8,8 @@ use tokio::time::{Instant, sleep};
 use updates::{Needs, tables, version_table::VersionTable};
 
 use super::{Home, gateways::stored_floor};
-use crate::signed;
+use crate::{signed, timers};
 
-const ASK_EVERY: Duration = Duration::from_secs(2);
 /// After a tidying, the next waits this many times as long as it took.
 const REST: u32 = 20;
 
@@ -20,10 +19,10 @@ impl Home {
             let began = Instant::now();
             if let Err(error) = self.tidy_if_due().await {
                 tracing::warn!("cannot compact the log of updates yet: {error:#}");
-                sleep(ASK_EVERY * REST).await;
+                sleep(timers::TIDY_EVERY * REST).await;
                 continue;
             }
-            sleep(ASK_EVERY.max(began.elapsed() * REST)).await;
+            sleep(timers::TIDY_EVERY.max(began.elapsed() * REST)).await;
         }
     }
 

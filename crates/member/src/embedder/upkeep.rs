@@ -9,16 +9,11 @@ use futures::TryFutureExt;
 use tokio::time::{sleep, timeout};
 use updates::{Settings, Surroundings, UpdateLog};
 
-use super::{Home, RECALL_EVERY, lack::is_mounted};
+use super::{Home, lack::is_mounted};
+use crate::timers;
 
 /// How long the journal keeps a batch, unless the charter lets members keep old rows for fewer days.
 const JOURNAL_DAYS: u32 = 7;
-/// How often the store is asked for the other embedders' batches, unless a ping names one first. A store wakes nobody,
-/// and embedders do not call each other. So it is asked more often for a while after it has had one.
-const LOOK_EVERY: Duration = Duration::from_millis(200);
-const BUSY_LOOK_EVERY: Duration = Duration::from_millis(20);
-const BUSY_FOR: Duration = Duration::from_secs(1);
-const TEND_EVERY: Duration = Duration::from_secs(2);
 
 /// An embedder that had not read the log could not tell whether a gateway lacks an update.
 pub async fn open_log(node: &Node, store: &Store, secret: &Secret) -> UpdateLog {
@@ -45,7 +40,7 @@ pub async fn open_log(node: &Node, store: &Store, secret: &Secret) -> UpdateLog 
     };
     let warn =
         |error: &anyhow::Error| tracing::warn!("not answering until the log of updates is read: {error:#}");
-    retry::until_ok(RECALL_EVERY / 3, || open().inspect_err(warn)).await
+    retry::until_ok(timers::START_RETRY, || open().inspect_err(warn)).await
 }
 
 /// Does some work for ever, with a pause before each time. Only the first of several failures in a row is logged.
@@ -64,8 +59,13 @@ async fn repeat<F: Future<Output = Result<()>>>(pause: Duration, what: &str, mut
 impl Home {
     pub async fn follow_log(self: Arc<Self>) {
         let look = async || {
-            if self.log.since_a_peers_batch() > BUSY_FOR {
-                timeout(LOOK_EVERY - BUSY_LOOK_EVERY, self.log.until_shown_more()).await.ok();
+            if self.log.since_a_peers_batch() > timers::BUSY_FOR {
+                timeout(
+                    timers::LOOK_FOR_BATCHES_EVERY - timers::BUSY_LOOK_EVERY,
+                    self.log.until_shown_more(),
+                )
+                .await
+                .ok();
             }
             if self.lack.is_seen() {
                 self.store_lacks_version().await?;
@@ -74,8 +74,8 @@ impl Home {
         };
         let check_store = async || Ok(self.store_lacks_version().await.map(drop)?);
         tokio::join!(
-            repeat(BUSY_LOOK_EVERY, "follow the log of updates", look),
-            repeat(TEND_EVERY, "tell whether the store has the served version", check_store),
+            repeat(timers::BUSY_LOOK_EVERY, "follow the log of updates", look),
+            repeat(timers::TEND_EVERY, "tell whether the store has the served version", check_store),
             self.report_on_log(),
         );
     }
@@ -90,13 +90,13 @@ impl Home {
                 tracing::error!("{}: {loss}", self.node.identity.name());
             }
             self.metrics.position.set(self.log.index().cursor().position() as i64);
-            sleep(LOOK_EVERY).await;
+            sleep(timers::LOOK_FOR_BATCHES_EVERY).await;
         }
     }
 
     pub async fn tend_log(self: Arc<Self>) {
         tokio::join!(
-            repeat(TEND_EVERY, "compact the log of updates yet", || self.log.tend()),
+            repeat(timers::TEND_EVERY, "compact the log of updates yet", || self.log.tend()),
             self.keep_log_tidy()
         );
     }
@@ -106,7 +106,7 @@ impl Home {
     pub async fn load_ahead(self: Arc<Self>, takes_updates: bool) {
         let mut numbered_above = None;
         loop {
-            sleep(TEND_EVERY).await;
+            sleep(timers::TEND_EVERY).await;
             let has_updates = !self.log.index().cursor().is_empty();
             let served = self.served_version().filter(|_| takes_updates || has_updates);
             let next = self.gateways().next_version.take().filter(|_| has_updates);

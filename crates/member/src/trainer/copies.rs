@@ -1,15 +1,12 @@
 //! A trainer's copy of all that its member's audit lists, from which it fills a store that was restored.
 
-use std::{convert::Infallible, time::Duration};
+use std::convert::Infallible;
 
 use anyhow::Result;
 use cluster::{config::Trainings, folders::SIGNATURES};
 
 use super::Home;
-use crate::{audit::PARTS, notes::Notes, signed, strangers::given};
-
-/// How soon a trainer's disk learns of a note, and a restored store gets it back.
-const LEVEL_EVERY: Duration = Duration::from_secs(10);
+use crate::{audit::PARTS, notes::Notes, signed, strangers::given, timers};
 
 impl Home {
     pub async fn keep_copying_notes(&self) -> Infallible {
@@ -19,7 +16,7 @@ impl Home {
             if let Err(error) = tokio::try_join!(trainings, self.level_the_rest()) {
                 tracing::debug!("cannot compare this disk's notes with the store's yet: {error:#}");
             }
-            tokio::time::sleep(LEVEL_EVERY).await;
+            tokio::time::sleep(timers::LEVEL_NOTES_EVERY).await;
         }
     }
 

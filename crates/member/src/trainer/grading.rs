@@ -3,18 +3,14 @@
 //! A run goes on with the table that it has pinned, and it is the bank that says when a run is over. So a table that is
 //! stored already is refused too, or the bank could train on the raw columns for ever.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use cluster::blocking;
 use data::{GRADE_COLUMN, Preprocessing};
 use tokio::time::{sleep, timeout};
 
 use super::session::Session;
-use crate::error::TrainerError;
-
-const LOOK_EVERY: Duration = Duration::from_secs(5);
-/// A run that has its table needs no file, so one that hangs holds it up for no longer than this.
-const PATIENCE: Duration = Duration::from_secs(10);
+use crate::{error::TrainerError, timers};
 
 pub fn is_raw(bins: &Preprocessing) -> bool {
     bins.columns().any(|column| column != GRADE_COLUMN)
@@ -26,7 +22,8 @@ impl Session {
         if !self.home.consent.covers(bins.columns()) {
             return Err(TrainerError::NoConsent);
         }
-        let is_graded = is_raw(bins) && timeout(PATIENCE, self.file_is_graded()).await == Ok(true);
+        let is_graded =
+            is_raw(bins) && timeout(timers::COLUMNS_TIMEOUT, self.file_is_graded()).await == Ok(true);
         if is_graded { Err(TrainerError::NowGraded) } else { Ok(()) }
     }
 
@@ -37,7 +34,9 @@ impl Session {
             let Ok(file) = cluster::tables::find(&home.data, home.node.identity.name()) else { return false };
             !home.consent.covers(file.features(false).into_iter().filter(|it| !home.node.charter.bans(it)))
         };
-        if !self.home.consent.raw_columns && timeout(PATIENCE, blocking(is_refused)).await == Ok(true) {
+        if !self.home.consent.raw_columns
+            && timeout(timers::COLUMNS_TIMEOUT, blocking(is_refused)).await == Ok(true)
+        {
             return Err(TrainerError::NoConsent);
         }
         Ok(())
@@ -50,9 +49,9 @@ impl Session {
         }
         let session = self.clone();
         let watch = async move {
-            sleep(LOOK_EVERY).await;
+            sleep(timers::READ_COLUMNS_EVERY).await;
             while !session.file_is_graded().await {
-                sleep(LOOK_EVERY).await;
+                sleep(timers::READ_COLUMNS_EVERY).await;
             }
             session.ended.cancel();
         };

@@ -3,7 +3,7 @@
 //! The sums are exact, so it makes no difference to any bit who holds which rows. A worker that is lost ends the
 //! term, and the next one deals the rows among those that are left.
 
-use std::{collections::HashMap, time::Duration};
+use std::collections::HashMap;
 
 use bytes::Bytes;
 use charter::{Row, RunId};
@@ -26,10 +26,9 @@ use super::session::{Rows, Session};
 use crate::{
     error::TrainerError,
     share::{Line, Opening, READY},
+    timers,
 };
 
-/// For a shard to be loaded, or for half a step. A dead or paused worker is noticed far sooner, by its connection.
-const WORKER_SILENCE: Duration = Duration::from_mins(1);
 /// A worker that has ended so many of a run's terms gets no more of its rows, or it could end every one.
 const MAX_LOSSES: u32 = 3;
 
@@ -207,5 +206,7 @@ impl Holder {
 }
 
 async fn in_time<T>(call: impl Future<Output = Result<T, Status>>) -> Result<T, Status> {
-    timeout(WORKER_SILENCE, call).await.map_err(|_| Status::deadline_exceeded("it has not answered"))?
+    timeout(timers::WORKER_SILENCE, call)
+        .await
+        .map_err(|_| Status::deadline_exceeded("it has not answered"))?
 }

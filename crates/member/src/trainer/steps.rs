@@ -1,6 +1,6 @@
 //! Drives the trainer's state machine with a real socket, store and clock.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{mem, sync::Arc};
 
 use bytes::Bytes;
 use charter::{Digest, Row, Step};
@@ -23,9 +23,8 @@ use super::{
     session::{Material, Session},
     shares::{LostWorker, Shares},
 };
-use crate::{error::TrainerError, tables::vouch};
+use crate::{error::TrainerError, tables::vouch, timers};
 
-const REPEAT_AFTER: Duration = Duration::from_millis(500);
 /// A step with fewer bytes of gradients is done sooner than the pool's threads could wake.
 const POOLED_BYTES: usize = 4096;
 
@@ -110,7 +109,7 @@ async fn drive(
                 let Some(message) = message? else { return Ok(()) };
                 trainer.receive(message.try_into()?)?
             }
-            () = sleep(REPEAT_AFTER) => trainer.repeat(),
+            () = sleep(timers::REPEAT_AFTER) => trainer.repeat(),
         };
     }
 }

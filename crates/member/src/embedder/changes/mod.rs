@@ -10,7 +10,7 @@ mod signing;
 mod told;
 mod values;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use charter::LogCursor;
@@ -30,12 +30,8 @@ use updates::{
 use self::told::{Followed, Question};
 pub use self::{roster_changes::MAX_ROSTER_CHANGES, told::Told, values::Contribution};
 use super::{Home, lack::LACKS_THE_VERSION, sealed::Sealed};
-use crate::waiting::Absent;
+use crate::{timers, waiting::Absent};
 
-/// How long a question waits for news, or for a look at the store.
-const NEWS_PATIENCE: Duration = Duration::from_secs(1);
-/// How long a question waits for a version to load. The version that is served shares the reply, and must not wait.
-const LOAD_PATIENCE: Duration = Duration::from_millis(300);
 /// A reply takes no further submission once it has this many rows, or this many bytes of embeddings.
 const REPLY_ROWS: usize = 32_768;
 const REPLY_BYTES: usize = 1 << 20;
@@ -99,7 +95,7 @@ impl Home {
             Ok::<_, Status>(home.answer(told, is_read).await)
         })
         .await?;
-        if is_idle && timeout(NEWS_PATIENCE, news.changed()).await.is_ok() {
+        if is_idle && timeout(timers::NEWS_AWAITED_FOR, news.changed()).await.is_ok() {
             let told = self.told.clone().lock_owned().await;
             // Otherwise a later question has taken this one's place.
             if told.asked_at == Some(asked_at) {
@@ -116,7 +112,7 @@ impl Home {
             questions.iter().all(|it| index.accounts_for(&it.since.log))
                 && index.register().digest().0 == register
         };
-        is_level || matches!(timeout(NEWS_PATIENCE, self.log.look()).await, Ok(Ok(())))
+        is_level || matches!(timeout(timers::NEWS_AWAITED_FOR, self.log.look()).await, Ok(Ok(())))
     }
 
     /// Also returns whether the reply says nothing new.
@@ -208,7 +204,7 @@ impl Home {
         let (home, signed) = (self.clone(), followed.signed.clone());
         let load = async move { home.versions.with_table(&signed).await };
         let loading = followed.loading.get_or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(load)));
-        let loaded = timeout(LOAD_PATIENCE, loading).await.ok().context("it is still loading")?;
+        let loaded = timeout(timers::LOAD_AWAITED_FOR, loading).await.ok().context("it is still loading")?;
         followed.loading = None;
         loaded?.map_err(|error| match error.downcast_ref::<StoreError>() {
             Some(cause) if cause.is_lost() => Barred::Lost(cause.to_string()).into(),

@@ -1,6 +1,6 @@
 //! What the coordinator has told this embedder of the versions that it asks about.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use anyhow::Result;
 use bundle::changes::MAX_ROWS;
@@ -13,10 +13,7 @@ use tonic::Status;
 use updates::version_table::VersionTable;
 
 use super::roster_changes::{MAX_ROSTER_CHANGES, RosterChanges};
-use crate::embedder::sealed::Sealed;
-
-/// An embedder that has had no question for this long is not the one that the coordinator asks.
-const ASKED_WITHIN: Duration = Duration::from_secs(3);
+use crate::{embedder::sealed::Sealed, timers};
 
 type Loading = AbortOnDropHandle<Result<(Arc<Sealed>, Arc<VersionTable>)>>;
 
@@ -68,7 +65,7 @@ impl Question {
 impl Told {
     /// The active version, if the coordinator is asking this embedder, and has sent it the roster changes.
     pub fn active(&self) -> Option<&Followed> {
-        let is_asked = self.asked_at.is_some_and(|at| at.elapsed() < ASKED_WITHIN);
+        let is_asked = self.asked_at.is_some_and(|at| at.elapsed() < timers::ASKED_WITHIN);
         self.versions
             .first()
             .filter(|it| is_asked && it.roster_changes.len() as u64 >= it.since.roster_changes)

@@ -1,6 +1,6 @@
 //! `POST /v1/erasures`: the bank signs an erasure, which says where it falls in each member's log.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use axum::http::StatusCode;
 use bundle::entries::Shelf;
@@ -17,9 +17,7 @@ use super::{
     repairs::ToErase,
     request::{Posted, Refusal, malformed},
 };
-
-/// How long an erasure waits for the next ping, which says what was served before it.
-const PING_PATIENCE: Duration = Duration::from_secs(1);
+use crate::timers;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -94,7 +92,7 @@ impl Intake {
     /// the newest entry in the bank's store counts too. Only a fresh ping shows that nothing further was served.
     async fn bounds_of_members(&self) -> BTreeMap<String, ErasureBounds> {
         let mut furthest = self.home.gateways().furthest.subscribe();
-        let is_pinged = timeout(PING_PATIENCE, furthest.changed()).await.is_ok();
+        let is_pinged = timeout(timers::PING_AWAITED_FOR, furthest.changed()).await.is_ok();
         let (shelf, keys) = (Shelf(self.home.store.clone()), std::slice::from_ref(&self.home.key));
         let stored = shelf.later_than(Head::default(), keys).await.unwrap_or_default().summary;
         let pinged = furthest.borrow();

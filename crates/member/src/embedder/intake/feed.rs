@@ -2,7 +2,7 @@
 //!
 //! This only saves work. Whatever is out of the ordinary is handed back, and is then taken or refused by itself.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use charter::Digest;
 use cluster::blocking;
@@ -19,10 +19,9 @@ use super::{
     Intake,
     request::{Posted, Refusal},
 };
+use crate::timers;
 
 const MAX_GROUP: usize = 2048;
-/// A group costs a few milliseconds of work however small it is, so groups begin at least this far apart.
-const SPACING: Duration = Duration::from_millis(15);
 /// A group that cannot be read together is halved, but only so often, since the next one is waiting.
 const MAX_HALVINGS: usize = 16;
 
@@ -72,7 +71,7 @@ impl Intake {
                 // The next group is read while this one is being stored.
                 tokio::spawn(self.clone().commit_group(read));
             }
-            sleep_until(began + SPACING).await;
+            sleep_until(began + timers::GROUP_SPACING).await;
         }
     }
 

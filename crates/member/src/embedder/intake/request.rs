@@ -1,7 +1,5 @@
 //! What every call to the intake shares: its token, its headers, its body, and how it is refused.
 
-use std::time::Duration;
-
 use axum::{
     body::Body,
     http::{Request, StatusCode, header},
@@ -20,6 +18,7 @@ use tokio::{
 };
 
 use super::Intake;
+use crate::timers;
 
 const MAX_BODY_BYTES: usize = 256 << 20;
 /// The most bytes of bodies in memory at once. Each body counts as at least [`LEAST_BODY_BYTES`].
@@ -27,10 +26,6 @@ pub const BUFFER_BYTES: usize = 2 * MAX_BODY_BYTES;
 const LEAST_BODY_BYTES: usize = 2 << 20;
 /// Once a body is known to be plain text, it need count only as so many times its length.
 const TEXT_GROWTH: usize = 16;
-/// For so long after the file has shown a token to be good, it is not read again for that one.
-const TOKEN_TRUSTED_FOR: Duration = Duration::from_millis(250);
-/// How long a body may stay silent.
-const BODY_SILENCE: Duration = Duration::from_secs(10);
 
 pub struct Refusal(pub StatusCode, pub String);
 
@@ -64,7 +59,7 @@ impl Intake {
         if self
             .good_token
             .lock()
-            .is_some_and(|(good, read)| good == shown && read.elapsed() < TOKEN_TRUSTED_FOR)
+            .is_some_and(|(good, read)| good == shown && read.elapsed() < timers::TOKEN_TRUSTED_FOR)
         {
             return Ok(());
         }
@@ -116,7 +111,7 @@ impl Intake {
         let (mut chunks, mut body) =
             (request.into_body().into_data_stream(), Vec::with_capacity(announced.unwrap_or(0)));
         while let Some(chunk) =
-            timeout(BODY_SILENCE, chunks.next()).await.map_err(|_| unavailable("the body stalled"))?
+            timeout(timers::BODY_SILENCE, chunks.next()).await.map_err(|_| unavailable("the body stalled"))?
         {
             let chunk = chunk.map_err(malformed)?;
             caller.note_read(chunk.len());

@@ -1,6 +1,6 @@
 //! `POST /v1/updates`: checks a member's rows against the served version, and commits them.
 
-use std::{path::Path, time::Duration};
+use std::path::Path;
 
 use charter::{Digest, SignedVersion};
 use cluster::blocking;
@@ -14,13 +14,8 @@ use super::{
     request::{Posted, Refusal, malformed, unavailable},
     served::Outcome,
 };
-use crate::signed;
+use crate::{signed, timers};
 
-/// How long a refusal waits for a ping to name a newer version, and how often it looks.
-const SWITCH_PATIENCE: Duration = Duration::from_secs(2);
-const SWITCH_POLL: Duration = Duration::from_millis(20);
-/// How long an acknowledgement waits to say what has become of its rows, as while the roster is being loaded.
-const OUTCOME_PATIENCE: Duration = Duration::from_millis(100);
 const EXPORT_AFRESH: &str =
     "if the store has lost the served version, export the table afresh, repair with no files, and train";
 
@@ -64,7 +59,7 @@ impl Intake {
     }
 
     pub(super) async fn outcome_at_once(&self, position: u64, sent: Vec<Rows>) -> Option<Outcome> {
-        timeout(OUTCOME_PATIENCE, self.outcome(position, Some(sent))).await.ok()?.ok()
+        timeout(timers::OUTCOME_AWAITED_FOR, self.outcome(position, Some(sent))).await.ok()?.ok()
     }
 
     /// Gives the body's digest, its rows in pieces that each fit one reply to the coordinator, and warnings about them.
@@ -120,10 +115,10 @@ impl Intake {
         let highest = signed::highest(&self.home.store).await.ok();
         let replaced = async {
             while self.home.served_version().as_ref() == Some(version) {
-                sleep(SWITCH_POLL).await;
+                sleep(timers::SWITCH_POLL).await;
             }
         };
-        highest > Some(version.version) && timeout(SWITCH_PATIENCE, replaced).await.is_ok()
+        highest > Some(version.version) && timeout(timers::SWITCH_AWAITED_FOR, replaced).await.is_ok()
     }
 }
 

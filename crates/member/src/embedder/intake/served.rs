@@ -1,9 +1,6 @@
 //! What has become of a submission: whether the gateways serve it, and which of its rows reach nobody.
 
-use std::{
-    collections::{BTreeMap, HashSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Context, Result};
 use axum::http::StatusCode;
@@ -23,10 +20,11 @@ use super::{
     Intake,
     request::{Refusal, unavailable},
 };
-use crate::embedder::{Home, changes::Contribution};
+use crate::{
+    embedder::{Home, changes::Contribution},
+    timers,
+};
 
-/// How long one call waits for the gateways.
-const SERVED_PATIENCE: Duration = Duration::from_secs(2);
 /// A reply names at most this many customers whose rows are withheld.
 const NAMED_WITHHELD: usize = 1000;
 
@@ -87,7 +85,7 @@ impl Intake {
                 }
             }
         };
-        let Ok(revision) = timeout(SERVED_PATIENCE, served).await else {
+        let Ok(revision) = timeout(timers::GATEWAYS_AWAITED_FOR, served).await else {
             return Ok(json!({ "revision": null }));
         };
         let mut reply = json!(self.outcome(own_position, None).await.map_err(unavailable)?);

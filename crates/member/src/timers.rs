@@ -1,0 +1,75 @@
+//! The timers of a member's trainers and embedders.
+
+use std::time::Duration;
+
+// Enlisting.
+
+pub const ENLIST_TIMEOUT: Duration = Duration::from_secs(2);
+/// For each kilobyte of the request, so that a member's embedders stay within its quota of bytes.
+pub const ENLIST_RETRY: Duration = Duration::from_millis(100);
+/// Repeated so that a ledger that has lost the entry gets it back, and as a sign of life.
+pub const ENLIST_EVERY: Duration = Duration::from_secs(2);
+
+// A trainer.
+
+/// How soon a trainer's disk learns of a note, and a restored store gets it back.
+pub const LEVEL_NOTES_EVERY: Duration = Duration::from_secs(10);
+pub const READ_COLUMNS_EVERY: Duration = Duration::from_secs(5);
+/// A run that has its table needs no file, so one that hangs holds it up for no longer than this.
+pub const COLUMNS_TIMEOUT: Duration = Duration::from_secs(10);
+/// For a shard to be loaded, or for half a step. A dead or paused worker is noticed far sooner, by its connection.
+pub const WORKER_SILENCE: Duration = Duration::from_mins(1);
+pub const REPEAT_AFTER: Duration = Duration::from_millis(500);
+
+// An embedder and its store.
+
+/// How soon an embedder that is starting asks its store again.
+pub const START_RETRY: Duration = Duration::from_secs(1);
+/// How often the member's memory of the ledger is read from its store. It is longer than a gateway
+/// takes to read the ledger again, so that the gateway catches up with each head.
+pub const RECALL_EVERY: Duration = Duration::from_secs(3);
+/// An embedder that has had no word from its store for this long may lack what the others have taken.
+pub const FOLLOWED_WITHIN: Duration = Duration::from_secs(5);
+/// How often the store is asked for the other embedders' batches, unless a ping names one first. A store wakes nobody,
+/// and embedders do not call each other. So it is asked more often for a while after it has had one.
+pub const LOOK_FOR_BATCHES_EVERY: Duration = Duration::from_millis(200);
+pub const BUSY_LOOK_EVERY: Duration = Duration::from_millis(20);
+pub const BUSY_FOR: Duration = Duration::from_secs(1);
+pub const TEND_EVERY: Duration = Duration::from_secs(2);
+pub const TIDY_EVERY: Duration = Duration::from_secs(2);
+pub const READ_STAYS_EVERY: Duration = Duration::from_secs(1);
+/// How long an embedder that is stopping waits for its store to take its leave.
+pub const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long an embedder that is stopping tries to store the decisions that it holds.
+pub const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+
+// What the bank asks of an embedder.
+
+/// However often the floor rises, the bank can make this node's disk take no more writes than this allows.
+pub const FLOOR_WRITE_SPACING: Duration = Duration::from_millis(200);
+/// The same for the member's store, and how long a write that it has refused is put off.
+pub const STORE_WRITE_SPACING: Duration = Duration::from_secs(1);
+/// How long a question waits for news, or for a look at the store.
+pub const NEWS_AWAITED_FOR: Duration = Duration::from_secs(1);
+/// How long a question waits for a version to load. The version that is served shares the reply, and must not wait.
+pub const LOAD_AWAITED_FOR: Duration = Duration::from_millis(300);
+/// An embedder that has had no question for this long is not the one that the coordinator asks.
+pub const ASKED_WITHIN: Duration = Duration::from_secs(3);
+
+// The intake of updates.
+
+/// For so long after the file has shown a token to be good, it is not read again for that one.
+pub const TOKEN_TRUSTED_FOR: Duration = Duration::from_millis(250);
+/// How long a body may stay silent.
+pub const BODY_SILENCE: Duration = Duration::from_secs(10);
+/// A group costs a few milliseconds of work however small it is, so groups begin at least this far apart.
+pub const GROUP_SPACING: Duration = Duration::from_millis(15);
+/// How long a refusal waits for a ping to name a newer version, and how often it looks.
+pub const SWITCH_AWAITED_FOR: Duration = Duration::from_secs(2);
+pub const SWITCH_POLL: Duration = Duration::from_millis(20);
+/// How long an acknowledgement waits to say what has become of its rows, as while the roster is being loaded.
+pub const OUTCOME_AWAITED_FOR: Duration = Duration::from_millis(100);
+/// How long an erasure waits for the next ping, which says what was served before it.
+pub const PING_AWAITED_FOR: Duration = Duration::from_secs(1);
+/// How long one call waits for the gateways.
+pub const GATEWAYS_AWAITED_FOR: Duration = Duration::from_secs(2);
