@@ -95,6 +95,7 @@ early model in PyTorch, whose figures are marked as such.
 - [The client and the load generator](load-generator.md): failing over in time, without making overload worse.
 - [Serving under faults](serving-faults.md): the bugs found, and what clients see.
 - [One view](one-view.md): a machine that decides what a gateway answers from.
+- [A plainer coordinator](a-plainer-coordinator.md): its parts, how it follows the ledger, and what an idle cluster costs.
 - [The lean core](lean-core.md): what each change to a request's path gained.
 - [The plain path](plain-path.md): HTTP/1.1 without hyper, for one request.
 - [One list of embedders](one-list-of-embedders.md): copies that merge by union.

@@ -16,4 +16,4 @@ To wait longer at the second step would have been as short, but gateways have gi
 
 **Cost.** An update that comes during a switch waits for it, and at most 3 s longer.
 
-**Test.** None of its own, since the switch did end in time by chance, and only a timed test could tell the two apart.
+**Test.** `u140_a_feed_that_never_rests_waits_from_one_step_of_a_switch_to_the_next_and_no_longer`, in `commit/src/overlay/sequencer.rs`, which fails without the fix. On real processes only a timed test could tell the two apart, so the rule lives in that state machine.
