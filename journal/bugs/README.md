@@ -140,6 +140,7 @@ These have no test, or have not been tried:
 - [U130](U130-a-feed-of-strangers-looked-like-a-backlog.md). A feed of strangers' rows looked like a backlog.
 - [U141](U141-a-restarted-gateway-forgot-unserved-updates.md). A gateway that restarted forgot the updates that had yet to be served.
 - [U142](U142-an-embedder-vouched-for-a-batch-that-it-had-not-read.md). An embedder vouched for a batch that it had not read.
+- [U143](U143-a-gateway-remembers-a-readmitted-members-old-log.md). Open. A gateway remembers the old log of a member that was admitted anew.
 - [U140](U140-a-slow-store-starved-a-switch.md). A slow store and feeds that never rest starved a switch.
 - [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
 - [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.

@@ -578,3 +578,24 @@ async fn a_row_that_came_after_an_erasure_waits_although_its_customer_is_on_ever
         "the row is lost"
     );
 }
+
+/// U143, which is open.
+#[tokio::test]
+#[should_panic(expected = "the old log is reported as lost")]
+async fn a_gateway_that_was_away_while_a_member_was_admitted_anew_asks_for_nothing_of_its_old_log() {
+    let mut consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let customer = consortium.customers()[0];
+    consortium.update_with("payroll", customer, customer).await;
+    let (away, charter) = (consortium.nodes("gateway").remove(1), consortium.operator().charter);
+    let file = cluster::FloorFile::of_heard(&away.data_dir, &charter);
+    let has_heard = async || file.read().cursors.get("payroll").is_some_and(|it| it.position() > 0);
+    eventually("it is on the gateway's disk", has_heard).await;
+    consortium.kill(&away.name).await;
+    consortium.readmit_payroll(true, &[]).await;
+
+    consortium.start(&away.name);
+    consortium.ready(&away.name).await;
+    let loss = tokio::time::timeout(4 * LEASE, consortium.noticed_loss("payroll")).await;
+    assert!(loss.is_err(), "the old log is reported as lost");
+}
