@@ -147,6 +147,8 @@ pub const MAX_BACKLOG_REPLY_BYTES: usize = 50 << 10;
 pub const LONGEST_DRAIN: Duration = Duration::from_secs(15);
 /// It waits this long for a sign of one.
 pub const DRAIN_SILENCE: Duration = Duration::from_secs(1);
+/// And this long if one last said that it was starting, since loading may delay its renewals.
+pub const STARTING_SILENCE: Duration = Duration::from_secs(5);
 pub const DRAIN_POLL: Duration = Duration::from_millis(25);
 
 // The decision log.

@@ -21,12 +21,24 @@ impl Views {
 
     /// Returns once another gateway serves, or none is starting, or the ledger cannot say.
     async fn until_relieved(&self) -> Option<()> {
-        let list = async || timeout(limits::DRAIN_SILENCE, self.ledger.list(keys::GATEWAYS)).await.ok()?.ok();
-        let mut before = list().await?;
+        // A renewal of its own that was under way may still say that it serves.
+        let own = format!("{}{}/", keys::GATEWAYS, self.node.name);
+        let list = async |patience| {
+            let mut entries = timeout(patience, self.ledger.list(keys::GATEWAYS)).await.ok()?.ok()?;
+            entries.retain(|it| !it.key.starts_with(&own));
+            Some(entries)
+        };
+        let mut before = list(limits::DRAIN_SILENCE).await?;
         let mut last_sign = clock::now();
-        while clock::now().since(last_sign) < limits::DRAIN_SILENCE {
+        loop {
+            let is_one_starting =
+                before.iter().any(|it| matches!(keys::gateway_status(it).service, Service::Starting));
+            let patience = if is_one_starting { limits::STARTING_SILENCE } else { limits::DRAIN_SILENCE };
+            if clock::now().since(last_sign) >= patience {
+                return Some(());
+            }
             sleep(limits::DRAIN_POLL).await;
-            let entries = list().await?;
+            let entries = list(patience).await?;
             // A gateway that has died leaves its registration behind, so only renewals count.
             for renewal in entries.iter().filter(|it| !before.contains(it)) {
                 match keys::gateway_status(renewal).service {
@@ -37,6 +49,5 @@ impl Views {
             }
             before = entries;
         }
-        Some(())
     }
 }
