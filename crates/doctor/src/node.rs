@@ -50,7 +50,7 @@ pub(crate) fn on_disk(file: &Path, findings: &mut Vec<Finding>) -> Option<(NodeC
             stores::can_write(&file.with_file_name("."))?;
         }
         if let RoleConfig::Trainer(config::TrainerConfig { reason_codes: Some(consent), .. }) = &config.role {
-            config::read::<member::reasons::Codebook>(&consent.codes)?;
+            config::read::<member::reasons::Codebook>(&file.with_file_name("").join(&consent.codes))?;
         }
         stores::can_write(&config.data_dir)
     };
