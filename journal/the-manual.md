@@ -6,7 +6,7 @@ Each fix had added its exception to a page. `docs/` grew to 45,000 words, and th
 |---|---|
 | Tighten each sentence, and keep every fact | Rejected. Many sentences already made sense only to someone who knew the protocol. |
 | A short guide beside the old pages, as a reference | Rejected. Each rule would stand twice, and the two would drift apart. |
-| Rewrite each page for one task, and move out what its reader does not act on | Chosen. `docs/` has about 26,000 words, which misses our aim of 25,000, and the README about 1,000. |
+| Rewrite each page for one task, and move out what its reader does not act on | Chosen. `docs/` has about 26,000 words, which misses our aim of 25,000, and the README about 1,100. |
 
 Pages kept their names, since errors, alert rules and samples cite them. Only `start.md` went, into the README's table.
 
