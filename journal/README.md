@@ -59,6 +59,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Ingest in stretches](ingest-in-stretches.md): by row group, and merged by ranges of keys.
 - [Workers](workers.md): one scheduler, and an ingest whose sorted runs pass through the store.
 - [A night in shards](a-night-in-shards.md): the roster, the draw and the alerts a shard at a time, and what memory still grows.
+- [A night's waits](a-nights-waits.md): a timeline of every process, five waits that it showed, and what still limits workers.
 - [Disk and memory at full size](disk-and-memory-at-full-size.md): one copy of each large object, and each role measured at 16 and 64 million customers.
 
 ## Training, the ledger and the stores
