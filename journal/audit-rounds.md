@@ -313,7 +313,7 @@ That makes 40 checks, and one more on two sites. These runs used test builds, on
 | 5407 | the same, cut down to an outage of etcd and the loss of south with all its disks | Nothing was lost or wrong in 920,329 replies, and north scored and trained throughout. One check failed for want of any silent member to judge, and eight more were not put to the test. |
 | 5408 | the same, whole | Ended before most of its faults: at a load of 220, the first 15 orders took longer than the script waits. |
 
-So **no whole run on two sites has finished**, and random faults have not met them. Only 5405 to 5408 had the examination by shards.
+So none of these runs on two sites was whole. Only 5405 to 5408 had the examination by shards.
 
 ### With shards, workers and two sites
 
@@ -329,3 +329,15 @@ Each break of P8 was a training that outlasted the witness's patience, or an ord
 
 An independent recorder struck nine clusters on real etcd and Garage, with every member's store on S3: seeds 4601 to 4609, with 857,000 answers, 29,500 updates and 910 erasures.
 Seed 4608 found U141. Seed 4606 ended with one `unclosed` stream after a site was wiped, and lacked no answer. The others were clean. A tenth hung, probably in the recorder.
+
+### A whole run on two sites
+
+The script had no fault. On two sites it keeps about five cores busy, and each of its trainings makes up to 135 commits in a row through Garage and etcd. With a smaller share of the machine, it runs into its own waits of 300 s.
+`nice` had not helped, since Linux's autogroups share the processor evenly among terminals first. No limit was changed. All of these had their disks in memory.
+
+| seed | build | cores | result |
+|---|---|---|---|
+| 5601 | `38859476`, test | shared, at a load of 300 | The first training had not ended in 300 s. |
+| 5602 | the same | at a high priority for 13 minutes, and then shared | It came through every fault up to the expulsion. The next training had not ended in 300 s, and the record was not checked. |
+| 5603, 5604 | `38859476`, release | shared | Only 5 and about 11 of the first 15 orders came in time. |
+| 5605 | `c4c8529b`, release | five of its own | **All 41 checks held**, over 2.9 million answers, 6,087 updates, 390 erasures and 64 faults, in 15 minutes. |
