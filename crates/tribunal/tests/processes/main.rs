@@ -42,9 +42,3 @@ mod tables;
 mod training;
 mod true_records;
 mod written_files;
-
-/// Tests start in the order of their names, and this is by far the longest.
-#[tokio::test]
-async fn all_crash_with_the_bank_at_step_91_200_and_the_telecom_at_91_180() {
-    training::long_run::crash_and_resume().await;
-}

@@ -5,7 +5,8 @@ use lab::proxy::Call;
 
 use super::{damage::Backup, trap::Trap, trial::*};
 
-pub async fn crash_and_resume() {
+#[tokio::test]
+async fn all_crash_with_the_bank_at_step_91_200_and_the_telecom_at_91_180() {
     let shape = Shape {
         world: synth::Settings { customers: 1000, features: 6, members: 3, ..Default::default() },
         amendments: &[

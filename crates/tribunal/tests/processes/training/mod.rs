@@ -13,7 +13,7 @@ mod inputs;
 mod labels;
 mod lessons;
 mod liars;
-pub mod long_run;
+mod long_run;
 mod nights;
 mod old_ledger;
 mod orders;
