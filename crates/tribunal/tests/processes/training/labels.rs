@@ -90,6 +90,9 @@ impl Bank {
         let result = act(&self.consortium);
         STATEFUL_NODES.iter().for_each(|part| self.consortium.start(part));
         self.consortium.ready("coordinator").await;
+        // A kill would miss a node that has yet to write its process ID.
+        let is_running = |part: &&str| self.consortium.nodes(part).iter().all(|it| it.running().is_some());
+        eventually("they are running", async || STATEFUL_NODES.iter().all(is_running)).await;
         result
     }
 
