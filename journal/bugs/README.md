@@ -7,7 +7,9 @@ what an independent attempt to break the fix found, and what the fix cost. A *ca
 
 These leads were read from the code, or seen only in passing, and nobody has followed them:
 
-- `what_release_1_stored_gives_the_same_answers` failed once at a load of 700, and its message was not kept.
+- When Garage servers are killed, embedders [take stored batches for lost](../the-last-attempt-to-break-it.md), and put them back. If a listing can be short, `backup` could miss an object in silence. Garage alone did not show it.
+- `amend` failed three times of three in a trial with one replica and an embedder down.
+- At 250 million customers, [the second of a switch](../the-number-at-the-target.md) missed 29,945 requests, and a returning mirror was dropped again and again for two minutes.
 - A word for null that is shaped like a date may count as one (D58).
 - After an upgrade, `reasons` may say that an unchanged file has changed.
 - A put of a run's list that failed may land after a run that wrote none (S7).
