@@ -100,6 +100,7 @@ early model in PyTorch, whose figures are marked as such.
 - [A plainer coordinator](a-plainer-coordinator.md): its parts, how it follows the ledger, and what an idle cluster costs.
 - [The lean core](lean-core.md): what each change to a request's path gained.
 - [The plain path](plain-path.md): HTTP/1.1 without hyper, for one request.
+- [What stops a gateway](serving-limits.md): the release beside 4.0.0, and what each layer of a request costs.
 - [One list of embedders](one-list-of-embedders.md): copies that merge by union.
 
 ## Updates and erasure
