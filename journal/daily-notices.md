@@ -47,3 +47,22 @@ From `bench/daily.py --customers 20000 400000 --features 100`, once, with a deve
 | 100 of `decisions --receipt` | 0.38 s | 0.34 s |
 
 Nine tenths of the larger day's time goes on the members' weighing their columns, since a repeat skips only that. It grows with the columns, and was not measured at 400 a member.
+
+A release build then ran once, on eight cores of a machine at a load of 30, with `--customers 20000 1000000`:
+
+| | 20,000 customers | 1 million |
+|---|---|---|
+| `score --all` | 0.06 s | 0.52 s, and 2.27 processor-seconds |
+| `monitor --challenger` | 0.14 s | 0.46 s |
+| `approve` | 0.13 s | 0.36 s |
+| `update`, as NDJSON | 1,000 rows in 0.13 s | 50,000 in 1.42 s |
+| `notice write --day` | 17 notices in 0.17 s | 2,961 in 4.05 s |
+| `audit` | 0.01 s | 0.05 s |
+| 100 of `decisions --receipt` | 0.18 s | 0.29 s |
+
+## An audit that stays whole
+
+At first `audit` took the signed versions from their manifests, which expire, and a restore of the store silently dropped later runs and additions.
+Each signature now gets a short note that stays, and each trainer levels all the notes between its disk and the store every 10 s. So a restore can still lose the last 10 s of runs, signatures and additions.
+
+Writing the disk's copy before each act would close that gap, but a hung disk would then block a rollback. For the same reason the notes of signatures count with the records, and not with the runs, in the store's quota.

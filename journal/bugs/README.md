@@ -8,6 +8,8 @@ what an independent attempt to break the fix found, and what the fix cost. A *ca
 These leads were read from the code, or seen only in passing, and nobody has followed them:
 
 - When Garage servers are killed, embedders [take stored batches for lost](../the-last-attempt-to-break-it.md), and put them back. If a listing can be short, `backup` could miss an object in silence. Garage alone did not show it.
+- A gateway's memory [grew for 53 minutes](../serving-limits.md#memory-has-not-been-seen-to-level-off).
+- A ledger that takes over a second to answer ends a gateway's drain at once.
 - `amend` failed three times of three in a trial with one replica and an embedder down.
 - At 250 million customers, [the second of a switch](../the-number-at-the-target.md) missed 29,945 requests, and a returning mirror was dropped again and again for two minutes.
 - A word for null that is shaped like a date may count as one (D58).
@@ -32,7 +34,7 @@ These have no test, or have not been tried:
 
 - The intake's 503 while a restore fills an empty store.
 - Withholding a stranger's row under a version that lacks a loss which was repaired with `--in-table`.
-- Two sites under load, a trainer whose disk hangs, and a rolling restart of etcd.
+- The container image and the systemd units, as installed.
 - The fence and seniority in the simulator.
 
 ## Updates and restores
