@@ -29,7 +29,13 @@ We did not time hyper alone again. It was 0.36 of nginx, against a target of 0.7
 | the first night, s | 19.7; 13.8; 15.1 | 13.1; 12.7; 12.5 |
 
 `check` recomputed all 17.9 million answers, bit for bit. No run reached the new version.
-**These are worse than the 0, 181 and 0 late of `b74f6df2`.** Only these runs wrote a history, and the retrain is now quicker and so denser. We did not tell those two from a regression.
+**These are worse than the 0, 181 and 0 late of `b74f6df2`.** Only these runs wrote a history, and the retrain is now quicker and so denser. So we ran both builds in turns with no history, on the machine that builds them, while it did nothing else. That shows no regression.
+
+| | `38859476` | `0ad0b2d4` |
+|---|---|---|
+| late or unanswered, of 6 million | 632; 0; 106 | 0; 0; 64 |
+| p99, ms | 33; 33; 30 | 36; 49; 23 |
+| the first night, s | 18.8; 13.6; 14.7 | 8.9; 10.7; 9.6 |
 
 ## Taking the layers away
 

@@ -1,0 +1,53 @@
+# The last check of 5.0.0
+
+## The suite
+
+The first whole run on `0ad0b2d4`, at a load of 300, failed three tests.
+
+- **A stopping gateway left early.** It could take its own last renewal for another gateway's, and it gave a starting one only a second between renewals. We changed both, and do not know which had struck. The test is unchanged.
+- **A test of the labels** killed a trainer that had yet to write its process ID, so the trainer lived. It now waits for that.
+- **The test of step 91,200 ran out of its 600 s.** We had made it start first, to shorten the suite, and so it ran beside everything else. That was a mistake, and it is back in its place.
+  In the next run we read its committed step every 20 s. It rose by 600 to 850 a second at a load of 85 to 140, and by 1,100 to 1,400 at a load of 35 to 60. We have no such reading from the run that failed.
+
+The next whole run passed in 20 minutes, beside the other checks. Earlier runs of part of the suite had found [U142](bugs/U142-an-embedder-vouched-for-a-batch-that-it-had-not-read.md), and a backup's lock that outlived its backup, probably in a child process that was being started.
+
+## The promises
+
+On release builds of `0ad0b2d4`, 132 of the cases held, none broke, and one was not put to the test.
+
+The witness was clean on all-stores 560002, no-coordinator 560003, ledger-and-store 560004, bank-store 560005, plain 560006, expel 560007, gateway-disk 560008, log-disks 560009, gateway-cut 560010 and ledger 560011.
+
+**It reported P41 broken on member-store 560001**, for 31 answers about one customer, and blamed the insurer. The decision log shows the insurer's latest position and bytes in each.
+Payroll was missing, and so named, after a rollback to a version that its store had lost. The twin has no answer for a member's stand-in, and these figures happened to equal those of another combination of rows. An independent reader came to the same view. We did not run that family again.
+
+## The targets
+
+| | target | measured |
+|---|---|---|
+| customers | 250 million | 250 million, with 40 columns |
+| on time a second, in the worst 10 s | 100,000 | **95,562** |
+| late through one fault | none | **0.04% and 0.14%** |
+| p99 | 25 ms | **64 and 73 ms** |
+| referred under `offer` | 5% | 1.0% |
+| the brief's case: 30,000 a second, p99 | 150 ms | 40 ms |
+| a changed row is served, at p99 | 1 s | 0.2 s on one machine, and **2 to 14 s** on S3 |
+| memory at 250 million, without mapped files | 16 GB, and 24 for a gateway | 9.4 and 14.8 |
+| a gateway's memory levels off | shown | **not shown** |
+| over nginx: HTTP/1.1, hyper alone, HTTP/2 | 1.0, 0.7, 1.4 | **0.63, 0.36, 1.11** |
+| over 4.0.0: batches, processor time, median wait, KServe | 4, 6, 3, 3.6 | **1.87, 2.47, 2.12, 1.71** |
+| late at 150,000 a second on one machine, of 6 million | none | **0 to 131,818** |
+| one customer among 100 million decisions | 1 s | **not measured** since the last change; 0.18 s among 20 million |
+| the idle cluster | less than half a core | 0.36 |
+| 8 workers over 1: refit, training | 6, 4.5 | **2.5, 2.1** |
+| 8 cores over 1 | 5 | **3.0** to 6.1 |
+| training, over PyTorch | 2 | **1.05** |
+| ingest, over pyarrow | 3 at most | 1.7 to 2.6 if wide, and **7.7** if narrow |
+| 40 million × 400 with four workers: training, refit | 180 and 100 s | **768 and 582 s** |
+| a bundle's bytes a customer | 42 and 36 | 36.6 and 31.7 |
+| `score --all` | 2 million a second | 3.6 million at 2 million customers, and **1.9** at 1 million |
+| the share of the pooled gain | 60%, and an aim of 80% | 69% to 76% |
+| the log of updates, in lines | about 4,000 | **6,100** |
+| the suite, and a release build's processor time | 12 and 28 minutes | **20 and 45** |
+| the README and the manual, in words | about 1,000 and 25,000 | 1,130 and **28,100** |
+
+[The entry on two sites](two-sites.md) has the slow faults' figures. The suite has not been run whole on two cores, and the container image was not built.
