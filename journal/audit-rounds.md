@@ -341,3 +341,4 @@ The script had no fault. On two sites it keeps about five cores busy, and each o
 | 5602 | the same | at a high priority for 13 minutes, and then shared | It came through every fault up to the expulsion. The next training had not ended in 300 s, and the record was not checked. |
 | 5603, 5604 | `38859476`, release | shared | Only 5 and about 11 of the first 15 orders came in time. |
 | 5605 | `c4c8529b`, release | five of its own | **All 41 checks held**, over 2.9 million answers, 6,087 updates, 390 erasures and 64 faults, in 15 minutes. |
+| 5606 | `0ad0b2d4`, release | the same five, beside the whole suite | **All 41 held**, over 2.6 million answers, 5,638 updates, 372 erasures and 60 faults. |

@@ -83,3 +83,38 @@ Taking away a trial's only ledger, its only store, or both, for 75 s, cost 12% t
 
 **Overload.** A release build's gateway had one core. Offered three times its best rate, our Rust client kept 82%, 74% and 96% of that over HTTP/1.1, and 100%, 85% and 79% over HTTP/2.
 An earlier try gave 92% to 136%, because its search for the best rate stopped too soon. The Python client was not measured.
+
+## The release, on an idle machine
+
+A release build of `0ad0b2d4`, with its disks in memory, one run each. The first column had 20 cores. The second had 8, shared by all nodes, the client and one nginx worker, while three other trials ran on the rest of the machine.
+What the control missed is in brackets, where it missed any.
+
+| fault | client | a second | 20 cores | 8 cores |
+|---|---|---|---|---|
+| the bank's disks sync in 20 ms; both mirrors in 30 ms; the only mirror is 40 ms away | ours | 30,000 | 0; 0; 0 | |
+| the same, with 15 ms for the first | ours | 15,000 | | 0; 0; 0 |
+| a gateway syncs in 100 ms | `deploy/nginx.conf` | 15,000 | 0 | |
+| it is 300 ms away | the same | | 0 (0.06%) | |
+| it is 100 ms away | | | | **0.75%** (0.34%) |
+| its disk hangs; it stutters; it freezes | | | | 0 (0.9%); 0; 0.02% |
+| gateways restart 1 s apart | | | 0 | |
+| twice over, with no pause | | | | **0.96%**, all late (0.36%) |
+| all nodes restart, with pauses; each once the last is ready | | | | 0.005%; **0.76%**, all late |
+| the bank's disks sync in 15 ms | | | **0.31%** | |
+| both mirrors in 30 ms; the only mirror is 40 ms away | | | | **8.9%; 11.6%** |
+| a gateway syncs in 100 ms; it is 300 ms away | 4.0.0's nginx.conf | 15,000 | | 0; 0.82% |
+| the bank's disks sync in 15 ms; gateways restart 1 s apart | the same | | | 0.43% (2.3%); 0.06% (0.04%) |
+
+With slow mirrors, many of the misses were 429s. Our guess is `limit_conn tokens 1024`, which 15,000 a second fill once replies take 68 ms, with the second tries that begin at 80 ms. That was not tested.
+
+### The frozen Garage server again
+
+Each of the three servers was frozen for 70 s, on four cores for each trial. With the three earlier runs, that makes six for each build.
+
+| | a rollback, s | the slowest update until durable, s | runs that degraded or refused answers after 60 s |
+|---|---|---|---|
+| without the race | 75, 79, and four that had not ended | 4, 5, 7, 9, 23, 72 | 1, with 5.9% of its requests |
+| with it | 3.4, 4.3, 4.8, 73, and two that had not ended | 0.6, 38, 66, 68, 72, 72 | 4, with 3.4% to 5.8% |
+
+**So the race may be a trade, and not only a gain.** Six runs each cannot settle that. Our guess is that all calls go to the quick survivor, whose pings then slow down, until it too takes the frozen peer for its nearest.
+A cure must probably come from Garage, by counting a frozen peer as down sooner.

@@ -49,6 +49,25 @@ The first row is a release build on a quiet machine of 32 cores. The others are 
 | north cut from both others, but not from clients | 1,000 | 50 | 0 | 80,597 | 51 |
 | north lost, back with empty disks | 5,000 | 300 | 6.5%, where the stretch before it missed 68% | 1,656,196 | 66 |
 
-**Five minutes at 30,000 a second has not been run.** A lost gateway costs an erasure its lease of 60 s, as it must.
+A lost gateway costs an erasure its lease of 60 s, as it must.
 Three earlier runs on the saturated disk were as clean, but missed requests before any fault. In two of them a cut held an erasure up for 70 s.
 Those had a timeout of 1 s, or began just after a restart of everything, when old leases must be waited out. The script now waits for that first.
+
+## Five minutes at 30,000 a second
+
+`bench/sites.py` with its defaults, on a release build of `0ad0b2d4`, one run each. The traffic's seed is 0. Each trial had eight cores of an otherwise idle AMD EPYC with 32, four trials at a time, and its disks in memory.
+In all of them its own record was clean, the log was whole, `check` passed, and the stretch before the fault missed nothing.
+
+| fault | missed, of 9.9 million | longest erasure, s | a refresh meanwhile, s |
+|---|---|---|---|
+| north lost, back with old disks | **131**, all late, in one second of its return | 77 | 7.8 |
+| north lost, back with empty disks | 0 | 77 | 7.6 |
+| south lost, back with old disks | 0 | 67 | 7.2 |
+| south lost, back with empty disks | 0 | 80 | 6.7 |
+| the link cut both ways | 0 | 2.3 | 5.6 |
+| from north to south | 0 | 1.6 | 9.7 |
+| from south to north | 0 | 1.6 | 5.2 |
+
+The 131 came from the surviving gateway, about when the returning nodes started on the same cores. We did not show that this was the cause.
+The 6.5% above did not recur, so it very likely came from the load. The first fault also ran on a test build, with a high priority at a load of 300. Nothing was lost, and it missed 2 requests while north was away, and 21,298 in five seconds of its return.
+Three more runs on that machine were stopped by hand. A cut of 6 s at 1,000 a second, to try the script, was clean.
