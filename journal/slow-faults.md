@@ -32,7 +32,7 @@ Each process gave a silent server 10 s in each lane. Worse, a Garage server whos
 |---|---|
 | A shorter timeout | Not built. It cannot tell a silent server from a large object or a busy store. |
 | Send a slow call to a second server too | Not built. It doubles large transfers just when the store is busy. |
-| **After 250 ms, race the servers to read an absent name, and leave one that loses by far** | Chosen. Calls share a race. Only a call's first round is raced, so a slow server that alone can answer still does. |
+| **After 250 ms, race the servers to read an absent name, and leave one that loses by far** | Built in `7ea94fb3`, and then taken out. Calls share a race. Only a call's first round is raced, so a slow server that alone can answer still does. |
 
 | frozen | a rollback | the slowest update that was served | not yet served at the end |
 |---|---|---|---|
@@ -117,4 +117,4 @@ Each of the three servers was frozen for 70 s, on four cores for each trial. Wit
 | with it | 3.4, 4.3, 4.8, 73, and two that had not ended | 0.6, 38, 66, 68, 72, 72 | 4, with 3.4% to 5.8% |
 
 **So the race may be a trade, and not only a gain.** Six runs each cannot settle that. Our guess is that all calls go to the quick survivor, whose pings then slow down, until it too takes the frozen peer for its nearest.
-A cure must probably come from Garage, by counting a frozen peer as down sooner.
+We took it out, since scoring matters more than a quick rollback. A cure must probably come from Garage, by counting a frozen peer as down sooner.

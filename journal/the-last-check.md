@@ -27,6 +27,9 @@ Payroll was missing, and so named, after a rollback to a version that its store 
 | customers | 250 million | 250 million, with 40 columns |
 | on time a second, in the worst 10 s | 100,000 | **95,562** |
 | late through one fault | none | **0.04% and 0.14%** |
+| late through a fault of a site, at 30,000 a second on one machine | none | none in six faults, and **131** in one |
+| missed behind nginx | under 0.1% | none on 20 cores, and **up to 1%** on 8 |
+| a rollback beside one slow disk | 10 s | 4.4 s, but **13.5 and 20 s** for a member's store and the ledger |
 | p99 | 25 ms | **64 and 73 ms** |
 | referred under `offer` | 5% | 1.0% |
 | the brief's case: 30,000 a second, p99 | 150 ms | 40 ms |
@@ -50,4 +53,4 @@ Payroll was missing, and so named, after a rollback to a version that its store 
 | the suite, and a release build's processor time | 12 and 28 minutes | **20 and 45** |
 | the README and the manual, in words | about 1,000 and 25,000 | 1,130 and **28,100** |
 
-[The entry on two sites](two-sites.md) has the slow faults' figures. The suite has not been run whole on two cores, and the container image was not built.
+After those runs came the change to the drain, a path in `doctor`, and the removal of [the race of S3 servers](slow-faults.md). The suite has not been run whole on two cores, and the container image was not built.
