@@ -125,7 +125,11 @@ impl LocalCluster {
         write(&note, &Vec::from_iter(nodes.iter().map(|node| node.name.as_str())).join("\n"))?;
         self.save()?;
         self.stop(nodes).await?;
-        self.start_together(nodes, lifetime).await?;
+        // A member's nodes are ready only while they hear from one of the bank's, which may have been stopped.
+        let is_down = |role| !self.nodes.iter().any(|node| node.role == role && node.running().is_some());
+        let needs = [(Role::Embedder, Role::Gateway), (Role::Trainer, Role::Coordinator)];
+        let unready = Vec::from_iter(needs.into_iter().filter(|it| is_down(it.1)).map(|it| it.0));
+        self.start_together(nodes, &unready, lifetime).await?;
         Ok(fs::remove_file(note)?)
     }
 

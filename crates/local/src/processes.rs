@@ -122,13 +122,14 @@ impl LocalCluster {
         ensure!(down.len() + servers.len() > 0, "no node of this cluster is down on {host}");
         down.iter().try_for_each(LocalNode::consent_unless_stated)?;
         self.start_servers(&servers, lifetime).await?;
-        self.start_together(&down, lifetime).await
+        self.start_together(&down, &[], lifetime).await
     }
 
-    /// Waits until they are ready.
+    /// Waits until they are ready, or only until they run if their role is among the `unready`.
     pub(crate) async fn start_together(
         &mut self,
         nodes: &[LocalNode],
+        unready: &[Role],
         lifetime: Lifetime,
     ) -> anyhow::Result<()> {
         let mut started = Vec::new();
@@ -141,7 +142,8 @@ impl LocalCluster {
         self.save()?;
         let began = Instant::now();
         for waited in &started {
-            while !waited.is_ready().await {
+            let page = if unready.contains(&waited.role) { "/healthz" } else { "/readyz" };
+            while waited.fetch(page).await.is_none() {
                 self.reap();
                 if let Some(dead) =
                     started.iter().find(|node| !self.children.iter().any(|child| child.id() == node.pid))

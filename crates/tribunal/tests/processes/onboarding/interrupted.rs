@@ -51,6 +51,19 @@ async fn the_next_amendment_mends_the_files_that_the_last_one_left_half_replaced
 }
 
 #[tokio::test]
+async fn an_amendment_ends_although_no_gateway_or_coordinator_is_running() {
+    let mut consortium = Consortium::up_with(small_world(), |settings| settings.replicas = 1).await;
+    for role in ["gateway", "coordinator"] {
+        consortium.kill(role).await;
+    }
+    consortium.cluster.amend(&cutoff(0.1), Lifetime::Tethered).await.unwrap();
+    for role in ["gateway", "coordinator"] {
+        consortium.start(role);
+    }
+    consortium.train().await;
+}
+
+#[tokio::test]
 async fn an_amendment_is_refused_while_another_is_at_work() {
     let mut consortium = Consortium::up_with(small_world(), |settings| settings.replicas = 1).await;
     let mut rival = local::LocalCluster::open(&consortium.cluster.dir).unwrap();
