@@ -10,7 +10,6 @@ These leads were read from the code, or seen only in passing, and nobody has fol
 - When Garage servers are killed, embedders [take stored batches for lost](../the-last-attempt-to-break-it.md), and put them back. If a listing can be short, `backup` could miss an object in silence. Garage alone did not show it.
 - A gateway's memory [grew for 53 minutes](../serving-limits.md#memory-has-not-been-seen-to-level-off).
 - A ledger that takes over a second to answer ends a gateway's drain at once.
-- `amend` failed three times of three in a trial with one replica and an embedder down.
 - At 250 million customers, [the second of a switch](../the-number-at-the-target.md) missed 29,945 requests, and a returning mirror was dropped again and again for two minutes.
 - A word for null that is shaped like a date may count as one (D58).
 - After an upgrade, `reasons` may say that an unchanged file has changed.
@@ -144,7 +143,7 @@ These have no test, or have not been tried:
 - [U130](U130-a-feed-of-strangers-looked-like-a-backlog.md). A feed of strangers' rows looked like a backlog.
 - [U141](U141-a-restarted-gateway-forgot-unserved-updates.md). A gateway that restarted forgot the updates that had yet to be served.
 - [U142](U142-an-embedder-vouched-for-a-batch-that-it-had-not-read.md). An embedder vouched for a batch that it had not read.
-- [U143](U143-a-gateway-remembers-a-readmitted-members-old-log.md). Open. A gateway remembers the old log of a member that was admitted anew.
+- [U143](U143-a-gateway-remembers-a-readmitted-members-old-log.md). A gateway remembered the old log of a member that was admitted anew.
 - [U140](U140-a-slow-store-starved-a-switch.md). A slow store and feeds that never rest starved a switch.
 - [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
 - [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.

@@ -269,8 +269,13 @@ pub struct Floors {
     shared: Floor,
     /// What each member that has replied remembers beyond what it was told.
     heard: BTreeMap<MemberId, Floor>,
-    /// Until the record has been read, the floor from the disk may hold the cursors of former members.
+    /// The record has been read since the gateway started, or was last away. Until then the floors may hold the cursors of
+    /// a member's former log, and only their version can show that. So nothing else may raise it.
     has_read: bool,
+    /// The highest version that a coordinator remembers.
+    pulsed: Version,
+    /// The latest declaration that waits for the record.
+    unheeded: Option<Declaration>,
     keys: PresentKeys,
     /// The latest declarations, oldest first.
     declared: VecDeque<Declaration>,
@@ -290,6 +295,15 @@ impl Floors {
     /// it from them has already reached it, unless the ledger has gone back.
     pub fn shared(&self) -> &Floor {
         &self.shared
+    }
+
+    pub fn has_read(&self) -> bool {
+        self.has_read
+    }
+
+    /// The gateway may have missed any number of versions.
+    pub fn on_away(&mut self) {
+        self.has_read = false;
     }
 
     /// How far this member's log is known to have come.
@@ -325,13 +339,12 @@ impl Floors {
     pub fn on_record(&mut self, serving: &Serving, bank: &str) {
         let (own, mut proof) = (&mut self.own, None);
         if let Some(active) = serving.active.as_ref().filter(|active| own.admits(active)) {
-            // A member that any version since has lacked may have come back with a new log. The bank never leaves.
-            let knows_all_since = serving.kept().any(|it| it.version <= own.version);
-            let since = serving.past.iter().filter(|it| it.version > own.version);
-            let has_stayed = |member: &str| {
-                member == bank
-                    || knows_all_since && since.clone().all(|it| it.manifest.contents.place(member).is_some())
-            };
+            // Records from before 5.0.0 show only the admissions among the kept versions. The bank never leaves.
+            let since = own.version;
+            let knows_all_since = serving.kept().any(|it| it.version <= since);
+            let has_stayed =
+                |member: &str| member == bank || knows_all_since && serving.has_stayed(member, since);
+            self.shared.cursors.retain(|member, _| serving.has_stayed(member, since));
             let is_switch = active.version > own.version;
             let standing = |member: &String| {
                 let stands = |it: &&_| has_stayed(member) && (!is_switch || self.keys.counts(member, it));
@@ -351,6 +364,10 @@ impl Floors {
             shared.retain(|it| self.keys.counts(member, it) || own.of(member).iter().any(|own| own == it));
         }
         self.has_read = true;
+        if let Some(declaration) = self.unheeded.take() {
+            self.on_declared(declaration);
+        }
+        self.on_pulse(self.pulsed);
         self.heed_the_members();
     }
 
@@ -370,6 +387,11 @@ impl Floors {
 
     /// Takes in a declaration whose signature has been checked.
     pub fn on_declared(&mut self, declaration: Declaration) {
+        if !self.has_read {
+            self.unheeded =
+                self.unheeded.take().into_iter().chain([declaration]).max_by_key(Declaration::rank);
+            return;
+        }
         let Declaration { version, revision, ref cursors, .. } = declaration;
         self.raise(&Floor { version, revision, cursors: cursors.clone(), ..Floor::default() });
         if self.declared.back().is_none_or(|last| last.revision < revision) {
@@ -383,6 +405,7 @@ impl Floors {
 
     /// A coordinator remembers that this version was served.
     pub fn on_pulse(&mut self, version: Version) {
+        self.pulsed = self.pulsed.max(version);
         if self.has_read {
             self.raise(&Floor { version, ..Floor::default() });
         }

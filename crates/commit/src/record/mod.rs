@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 mod approval;
 mod draws;
@@ -92,6 +92,9 @@ pub struct Serving {
     /// If no past version is kept, the one that has just been replaced, until what it served last has been filed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub departed: Option<Publication>,
+    /// For each member that is not a founder, or has been expelled since, the version that last brought it in.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub admitted: BTreeMap<String, Version>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -143,6 +146,13 @@ impl Serving {
         };
         let mut crossed = self.past.iter().chain([active]).filter(|it| it.version >= since);
         if crossed.all(|it| it.has_members_of(charter)) { Ok(()) } else { Err(Impasse::OtherMembers(since)) }
+    }
+
+    /// Whether the member has been in every version after this one. If not, it may have come back with a new log.
+    pub fn has_stayed(&self, member: &str, since: Version) -> bool {
+        let mut later = self.past.iter().chain(&self.active).filter(|it| it.version > since);
+        later.all(|it| it.manifest.contents.place(member).is_some())
+            && self.admitted.get(member).is_none_or(|&at| at <= since)
     }
 
     /// The versions whose objects the stores must keep, oldest first.
@@ -261,7 +271,10 @@ impl Record {
         self.serving.longest_lease = Some(longest_lease);
         let next = self.serving.next.take().expect("a version was announced").publication;
         self.chain.push(Digest::of_json(&next));
-        if let Some(previous) = self.serving.active.replace(next) {
+        if let Some(previous) = self.serving.active.replace(next.clone()) {
+            let is_new = |it: &String| previous.manifest.contents.place(it).is_none();
+            let admitted = next.manifest.contents.members.into_iter().filter(is_new);
+            self.serving.admitted.extend(admitted.map(|it| (it, next.version)));
             self.serving.departed = (keep_versions == 0).then(|| previous.clone());
             push_bounded(&mut self.serving.past, previous, keep_versions);
         }

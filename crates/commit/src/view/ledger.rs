@@ -145,10 +145,10 @@ impl<S: Loaded> Viewer<S> {
     }
 
     /// The ledger says that the leader has declared this head served.
-    pub fn on_served(&mut self, head: &Head, declaration: Option<Declaration>) {
+    pub fn on_served(&mut self, head: &Head, declaration: Option<Declaration>, now: Moment) {
         self.floors.on_served(head);
         if let Some(declaration) = declaration.filter(|it| it.is_by_the_bank(&self.charter)) {
-            self.floors.on_declared(declaration);
+            self.floors_at(now).on_declared(declaration);
         }
     }
 
@@ -159,8 +159,9 @@ impl<S: Loaded> Viewer<S> {
         remembered: Version,
         began: Moment,
         unbroken_since: Moment,
+        now: Moment,
     ) {
-        self.floors.on_pulse(remembered);
+        self.floors_at(now).on_pulse(remembered);
         // The floors take in nothing until a record has been accepted.
         if self.tenure.read.is_some() && began >= self.tenure.returned {
             self.tenure.leader_wait.on_look(pulse, began, unbroken_since);

@@ -37,6 +37,8 @@ pub(super) struct Member {
 /// the loss of a later update, if the member's store and disks go together.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Heard {
+    /// The newest version that the gateway had seen active.
+    pub version: Version,
     /// By the member's name, which outlasts an amendment.
     pub cursors: BTreeMap<String, CursorSet>,
 }
@@ -95,11 +97,13 @@ impl Member {
 impl<S: Loaded> Viewer<S> {
     pub fn heard(&self) -> Heard {
         let members = self.charter.members.iter().zip(&self.members);
-        Heard { cursors: members.map(|(card, member)| (card.name.clone(), member.heard.clone())).collect() }
+        let cursors = members.map(|(card, member)| (card.name.clone(), member.heard.clone())).collect();
+        Heard { version: self.heard_under, cursors }
     }
 
     /// Takes in what the gateway had heard before it restarted, by the same rule as if it were told so now.
     pub fn recall(&mut self, heard: &Heard) {
+        self.heard_under = heard.version;
         for (card, member) in self.charter.members.iter().zip(&mut self.members) {
             for cursor in heard.cursors.get(&card.name).into_iter().flat_map(CursorSet::iter) {
                 member.hear(&Told { cursor: cursor.clone(), ..Told::default() }, &card.public_key);
@@ -161,7 +165,11 @@ impl<S: Loaded> Viewer<S> {
             let revision = Revision(Declaration::kept_by_enough(kept.collect()));
             (self.floors.own().clone(), self.floors.declared_by(revision, name).clone())
         });
-        let mut ping = Ping { is_serving, shown: [served, heard.clone()], for_the_bank, ..Ping::default() };
+        let mut ping = Ping { is_serving, for_the_bank, ..Ping::default() };
+        // Only the record can say that these are not of a former log, which the member would take for a loss.
+        if self.floors.has_read() && !self.tenure.has_been_away(now) {
+            ping.shown = [served, heard.clone()];
+        }
         for (&number, version) in &self.versions {
             let Some(((place, seat), snapshot)) = version.place_of(member).zip(version.snapshot.as_ref())
             else {
@@ -181,7 +189,7 @@ impl<S: Loaded> Viewer<S> {
     pub fn on_reply(&mut self, member: MemberId, address: &str, told: Told, reply: &Reply, now: Moment) {
         self.members[member.index()].hear(&told, &self.charter.members[member.index()].public_key);
         let floor = told.floor.map(|floor| self.checked(floor));
-        self.floors.on_reply(member, floor.as_ref());
+        self.floors_at(now).on_reply(member, floor.as_ref());
         self.presence.on_reply(member, address, reply, now);
         self.offer_versions(now);
     }

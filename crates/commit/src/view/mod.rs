@@ -60,6 +60,8 @@ pub struct Viewer<S> {
     presence: Presence,
     /// By place in the gateway's charter.
     members: Vec<Member>,
+    /// See [`Heard::version`].
+    heard_under: Version,
     /// How far the members' logs had come, as the ledger last announced it.
     announced_cursors: BTreeMap<String, CursorSet>,
     first_ready: Option<Moment>,
@@ -164,6 +166,7 @@ impl<S: Loaded> Viewer<S> {
             last_load: LoadId::default(),
             presence: Presence::new(charter.members.len(), timers),
             members: charter.members.iter().map(|_| Member::default()).collect(),
+            heard_under: Version(0),
             announced_cursors: BTreeMap::new(),
             first_ready: None,
             is_stopping: false,
@@ -173,6 +176,14 @@ impl<S: Loaded> Viewer<S> {
 
     pub fn floors(&self) -> &Floors {
         &self.floors
+    }
+
+    /// For whatever may raise their version without a record.
+    fn floors_at(&mut self, now: Moment) -> &mut Floors {
+        if self.tenure.has_been_away(now) {
+            self.floors.on_away();
+        }
+        &mut self.floors
     }
 
     pub fn presence(&self) -> &Presence {

@@ -167,10 +167,13 @@ impl<S: Loaded> Viewer<S> {
         // A member that is admitted anew may come with a new log.
         for (card, member) in self.charter.members.iter().zip(&mut self.members) {
             let lacks = |it: &Publication| it.manifest.contents.place(&card.name).is_none();
-            if !self.versions.is_empty() && record.serving.wanted().all(lacks) {
+            if !self.versions.is_empty() && record.serving.wanted().all(lacks)
+                || !record.serving.has_stayed(&card.name, self.heard_under)
+            {
                 member.forget_its_log();
             }
         }
+        self.heard_under = self.heard_under.max(record.serving.version().unwrap_or_default());
         let active = record.serving.version().and_then(|version| self.versions.get(&version));
         self.presence.on_seated(active.map_or(self.charter.everyone(), |it| it.needed));
         self.presence.on_ledger(

@@ -119,6 +119,52 @@ fn a_member_that_left_while_the_gateway_was_down_is_not_held_to_its_former_log()
 }
 
 #[test]
+fn word_of_a_later_version_does_not_pass_a_former_log_off_as_the_new_one() {
+    let after = |between: &[&str], has_restarted: bool| {
+        let mut floors = having_served(1, &head(9, 4));
+        match has_restarted {
+            true => floors = Floors::new(floors.own().clone(), PresentKeys::default()),
+            false => floors.on_away(),
+        }
+        let (version, revision) = (Version(3), Revision(12));
+        floors.on_declared(Declaration {
+            version,
+            revision,
+            cursors: [].into(),
+            signature: Signature([7; 64]),
+        });
+        floors.on_pulse(version);
+        for member in [0, 1] {
+            floors.on_reply(MemberId(member), Some(having_served(3, &head(11, 0)).shared()));
+        }
+        assert!(floors.shared().version < version, "the members would store its cursors");
+        let past = vec![publication(1, BOTH), publication(2, between)];
+        floors.on_record(&Serving { past, ..serving(3) }, "bank");
+        assert_eq!(floors.own().revision, revision);
+        assert!(floors.own().of("payroll").covers_all(floors.shared().of("payroll")));
+        floors.of("payroll").position()
+    };
+    for has_restarted in [true, false] {
+        assert_eq!([after(BOTH, has_restarted), after(&["bank"], has_restarted)], [4, 0]);
+    }
+}
+
+#[test]
+fn a_version_that_a_gateway_heard_of_while_it_was_away_forbids_an_old_ledger() {
+    let mut floors = having_served(1, &head(9, 4));
+    floors.on_away();
+    floors.on_pulse(Version(2));
+    floors.on_record(&serving(1), "bank");
+    assert!(floors.own().is_above(&serving(1)));
+}
+
+#[test]
+fn an_admission_is_remembered_beyond_the_kept_versions() {
+    let serving = Serving { admitted: [("payroll".into(), Version(3))].into(), ..serving(9) };
+    assert_eq!([2, 3].map(|since| serving.has_stayed("payroll", Version(since))), [false, true]);
+}
+
+#[test]
 fn the_leader_goes_on_above_a_floor_from_entries_that_it_has_lost() {
     let (floor, active): (Floor, _) = (having_served(1, &head(9, 4)).own().clone(), publication(1, BOTH));
     let lift = |revision, payroll| floor.lift(&head(revision, payroll), &active, &PresentKeys::default());

@@ -180,7 +180,7 @@ impl Views {
                 let head = self.read_head().await?;
                 if self.viewer.lock().floors().awaits_a_declaration(&head) {
                     let (keys::Served { head, declaration }, _) = keys::served(&self.ledger).await?;
-                    self.tell(|viewer, _| viewer.on_served(&head, declaration));
+                    self.tell(|viewer, now| viewer.on_served(&head, declaration, now));
                 }
                 anyhow::Ok(())
             };
@@ -217,7 +217,7 @@ impl Views {
         let anyones = word.and_then(|it| wire::document(&it.value).ok());
         let remembered = leaders.map(|it| it.remembered).max(anyones).unwrap_or_default();
         let pulse = pulse.map(|it| it.revision.0);
-        self.tell(|viewer, _| viewer.on_pulse(pulse, remembered, began, self.ledger.unbroken_since()));
+        self.tell(|viewer, now| viewer.on_pulse(pulse, remembered, began, self.ledger.unbroken_since(), now));
         Ok(())
     }
 }

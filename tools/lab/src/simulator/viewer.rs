@@ -82,7 +82,7 @@ impl Gateway {
         read.stored_head = Some((Head::default(), start));
         viewer.on_record(&read, record, start, start).expect("the read has all that it can need");
         viewer.on_floor_written(Some(VERSION));
-        [1, 2].into_iter().for_each(|pulse| viewer.on_pulse(Some(pulse), VERSION, start, start));
+        [1, 2].into_iter().for_each(|pulse| viewer.on_pulse(Some(pulse), VERSION, start, start, start));
         charter.everyone().iter().for_each(|member| viewer.on_stored_stays(member, &Stays::default(), start));
         let mut gateway = Self { viewer, record, last_told: start, published: None };
         gateway.apply(Snapshot::default(), &Head::default(), start);
@@ -175,6 +175,6 @@ fn what_a_gateway_has_heard_outlasts_an_amendment_but_not_a_new_key() {
     charter.members.remove(1);
     let timers = Timers::new(&charter.serving);
     let mut viewer = Viewer::<Snapshot>::new(charter.into(), timers, Floor::default(), Moment::default());
-    viewer.recall(&commit::view::Heard { cursors });
+    viewer.recall(&commit::view::Heard { version: VERSION, cursors });
     assert_eq!(Vec::from_iter(viewer.heard().cursors.values().map(CursorSet::position)), [9, 0, 9, 9]);
 }

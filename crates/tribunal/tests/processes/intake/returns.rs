@@ -579,9 +579,8 @@ async fn a_row_that_came_after_an_erasure_waits_although_its_customer_is_on_ever
     );
 }
 
-/// U143, which is open.
+/// U143.
 #[tokio::test]
-#[should_panic(expected = "the old log is reported as lost")]
 async fn a_gateway_that_was_away_while_a_member_was_admitted_anew_asks_for_nothing_of_its_old_log() {
     let mut consortium = Consortium::up_with(world(), |_| ()).await;
     consortium.train().await;
@@ -593,6 +592,8 @@ async fn a_gateway_that_was_away_while_a_member_was_admitted_anew_asks_for_nothi
     eventually("it is on the gateway's disk", has_heard).await;
     consortium.kill(&away.name).await;
     consortium.readmit_payroll(true, &[]).await;
+    // So the ledger has a declaration under the new version, which the gateway may read before the record.
+    consortium.update_with("payroll", customer, customer).await;
 
     consortium.start(&away.name);
     consortium.ready(&away.name).await;
