@@ -215,12 +215,16 @@ impl Register {
 
     /// One item for each of the customer's erasures. Of an erasure's copies, the lowest positions count.
     pub fn bounds(&self, customer: &CustomerKey, member: &str) -> Vec<ErasureBounds> {
+        self.bounds_by_name(customer, member).into_values().collect()
+    }
+
+    pub fn bounds_by_name(&self, customer: &CustomerKey, member: &str) -> BTreeMap<Digest, ErasureBounds> {
         let mut by_name = BTreeMap::<Digest, ErasureBounds>::new();
         for erasure in self.of(customer) {
             let bounds = erasure.bounds_at(member);
             by_name.entry(erasure.name).and_modify(|it| *it = it.lowest(bounds)).or_insert(bounds);
         }
-        by_name.into_values().collect()
+        by_name
     }
 
     /// Of the records in the exchange. It is all zeros if there are none.

@@ -11,10 +11,12 @@
 //! | is another member's than the bank's, and was numbered after the erasure | good | likewise, even if that member was cut off |
 //! | had been served when the erasure was made, or is the bank's and was numbered before it | ended | the member has no record |
 //! | crossed the erasure, so that nobody can tell which came first | withheld | the member is missing, or at the bank the customer is unknown |
+//!
+//! With several erasures, a row is good if one of the first two lines fits for each.
 
 use std::ops::RangeInclusive;
 
-use charter::{BatchId, CustomerKey, ErasureBounds, Life, LogCursor, Register, StreamId, StreamMark};
+use charter::{BatchId, CustomerKey, Digest, ErasureBounds, Life, LogCursor, Register, StreamId, StreamMark};
 use serde::{Deserialize, Serialize};
 
 /// One of a customer's rows in the log, without its cells.
@@ -132,7 +134,8 @@ pub struct History<'a, R> {
     rows: Vec<&'a R>,
     batches: &'a (dyn Batches + Sync),
     life: Life,
-    erasures: Vec<ErasureBounds>,
+    /// With their names. Those that a row can follow by its position come last, in that order.
+    erasures: Vec<(Digest, ErasureBounds)>,
 }
 
 impl<'a, R: Logged> History<'a, R> {
@@ -146,7 +149,9 @@ impl<'a, R: Logged> History<'a, R> {
     ) -> Self {
         let mut rows = Vec::from_iter(rows);
         rows.sort_by_key(|row| (row.position(), row.batch()));
-        Self { rows, batches, life: register.life(customer), erasures: register.bounds(customer, member) }
+        let mut erasures = Vec::from_iter(register.bounds_by_name(customer, member));
+        erasures.sort_by_key(|(_, bounds)| bounds.after);
+        Self { rows, batches, life: register.life(customer), erasures }
     }
 
     pub fn life(&self) -> Life {
@@ -178,19 +183,33 @@ impl<'a, R: Logged> History<'a, R> {
 
     /// It judges the submission, so every copy gets the same verdict.
     pub fn judge(&self, row: &R) -> Verdict {
-        let follows = |copy: &R, erasure: &ErasureBounds| {
-            copy.undated_from().is_none() && erasure.after.is_some_and(|after| copy.position() > after)
-        };
-        let follows_all = |copy| self.erasures.iter().all(|erasure| follows(copy, erasure));
-        if self.copies(row).all(|copy| copy.life() == self.life)
-            || !self.erasures.is_empty() && self.copies(row).all(follows_all)
-        {
+        if self.follows_the_erasures(row) {
             if self.standing(row) == Standing::Unknown { Verdict::Withheld } else { Verdict::Good }
-        } else if self.copies(row).any(|copy| self.erasures.iter().any(|it| copy.position() <= it.ends)) {
+        } else if self.copies(row).any(|copy| self.erasures.iter().any(|(_, it)| copy.position() <= it.ends))
+        {
             Verdict::Ended
         } else {
             Verdict::Withheld
         }
+    }
+
+    /// Whether every copy either knew of each erasure, or was numbered after it.
+    fn follows_the_erasures(&self, row: &R) -> bool {
+        let follows = |erasure: &ErasureBounds| {
+            let is_after = |copy: &R| erasure.after.is_some_and(|after| copy.position() > after);
+            self.copies(row).all(|copy| copy.undated_from().is_none() && is_after(copy))
+        };
+        let (mut known, mut followed) = (Vec::new(), Vec::new());
+        for (name, bounds) in &self.erasures {
+            if follows(bounds) { &mut followed } else { &mut known }.push(*name);
+        }
+        // A life is only a digest, so this tries those that the embedder would have passed through.
+        let knew = |copy: &R| {
+            copy.life() == self.life
+                || (0..followed.len())
+                    .any(|also| copy.life() == Life::of(known.iter().chain(&followed[..also]).copied()))
+        };
+        known.is_empty() && !followed.is_empty() || self.copies(row).all(knew)
     }
 
     /// Whether the table contains this row's submission, by any of its copies.
@@ -262,7 +281,7 @@ impl<'a, R: Logged> History<'a, R> {
 
 #[cfg(test)]
 mod tests {
-    use charter::{Digest, Erasure, Secret};
+    use charter::{Erasure, Secret};
 
     use super::*;
 
@@ -375,6 +394,18 @@ mod tests {
         assert_eq!(payroll.gives(&retried, 0, Hold::Nothing), "NoRecord");
         payroll.erase(600, None);
         assert_eq!(payroll.gives(&[Sent { life, ..sent('A', 900) }], 0, Hold::Nothing), "Withheld");
+    }
+
+    /// U144.
+    #[test]
+    fn a_row_may_know_of_one_erasure_and_follow_another() {
+        let mut payroll = Payroll::default();
+        let lives = [Life::EMPTY, payroll.erase(100, None), payroll.erase(200, Some(200))];
+        payroll.erase(300, Some(400));
+        let gives = |at| lives.map(|life| payroll.gives(&[Sent { life, ..sent('A', at) }], 0, Hold::Nothing));
+        assert_eq!(gives(401), ["Withheld", "A", "A"]);
+        assert_eq!(gives(400), ["Withheld"; 3]);
+        assert_eq!(gives(300), ["NoRecord"; 3]);
     }
 
     /// The loss is from 100 to 900. A small letter is a repair's copy of the file with that capital.
