@@ -144,7 +144,7 @@ def main() -> None:
             results.append([ingest(program, folder, options.threads) for program in options.programs])
         print(f"{name}, {path.stat().st_size >> 20} MB, load {os.getloadavg()[0]:.0f}: pyarrow {span(limits)}")
         for program, runs in zip(options.programs, zip(*results, strict=True), strict=True):
-            seconds = np.array([[run["stages"][stage] for stage in STAGES] for run in runs])
+            seconds = np.array([[run["stages"].get(stage, [0, 0]) for stage in STAGES] for run in runs])
             clock, processor = seconds.sum(1).min(0) / np.min(limits, 0)
             stages = ", ".join(f"{stage} {a:.2f}/{b:.2f}" for stage, (a, b) in zip(STAGES, seconds.min(0), strict=True))
             peak = max(run["peak_mb"] for run in runs)

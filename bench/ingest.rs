@@ -80,7 +80,8 @@ async fn main() -> Result<()> {
     let source = watched::find(&data, &member)?;
     let bins = Preprocessing::fit(&source, false)?;
     watch.lap("fit")?;
-    let mut sorted = SortedFile::read(&source, &bins, scratch.path(), &AtomicBool::default())?;
+    let (mut sorted, _) =
+        SortedFile::read_with_digest(&source, &bins, scratch.path(), &AtomicBool::default())?;
     watch.lap("bin")?;
     if env::var_os("COMPARE").is_some() {
         for (stage, one_cell_in) in [("compare_few", 20), ("compare_all", 1)] {
@@ -90,8 +91,6 @@ async fn main() -> Result<()> {
             watch.lap(stage)?;
         }
     }
-    source.digest()?;
-    watch.lap("digest")?;
 
     let store = Store::open(&StoreConfig::folder(&scratch.path().join("store")))?;
     let cache = &Cache::open(&scratch.path().join("cache"), store)?.for_shards(&bins);

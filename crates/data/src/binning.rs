@@ -2,6 +2,7 @@
 
 use std::{path::Path, sync::atomic::AtomicBool};
 
+use charter::Digest;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +13,7 @@ use crate::{
     ingest::carry_on,
     preprocessing::{Binner, ColumnBinner, Learnt},
     profile::Counts,
-    source::{first_error, slab_rows},
+    source::{Leaves, first_error, slab_rows},
     spill::{Entry, Run, Spill},
     transpose::transpose,
 };
@@ -21,6 +22,7 @@ use crate::{
 #[derive(Serialize, Deserialize)]
 pub struct Binning {
     runs: Vec<Run>,
+    leaves: Vec<Leaves>,
     counts: Counts,
     learnt: Learnt,
     stretches: usize,
@@ -45,6 +47,7 @@ impl Binning {
         let width = preprocessing.columns().len();
         Self {
             runs: Vec::new(),
+            leaves: Vec::new(),
             counts: Counts::new(width),
             learnt: Learnt::new(width),
             stretches: 0,
@@ -67,24 +70,25 @@ impl Binning {
         };
         self.stretches += next.stretches;
         self.runs.extend(next.runs);
+        self.leaves.extend(next.leaves);
         self.counts.join(&next.counts);
         self.learnt.join(next.learnt);
         true
     }
 
-    pub fn finish(
-        self,
-        source: &Source,
-        bins: &RowBinner,
-        spill: &Spill,
-    ) -> Result<UncheckedFile, DataError> {
+    /// Gives [`Source::digest`] without reading the stretches again.
+    pub fn digest(&self, source: &Source) -> Result<Digest, DataError> {
+        source.digest_from(&self.leaves)
+    }
+
+    pub fn finish(self, source: &Source, bins: &RowBinner) -> Result<UncheckedFile, DataError> {
         source.require_unchanged()?;
         let preprocessing = &bins.preprocessing;
         let doubts = Binner::resume(bins, self.learnt).finish(&source.id_column());
         let mut doubts = doubts.map_err(|problem| source.error(problem))?;
         let unread = preprocessing.unread(&source.features(true));
         doubts.extend(Doubt::merge(unread.into_iter().map(|name| Concern::NewColumn.about(name))));
-        let rows = spill.whole(self.runs, preprocessing.columns().len());
+        let rows = KeyRange::whole(self.runs, preprocessing.columns().len());
         Ok(UncheckedFile(SortedFile { rows, profile: Profile::of(preprocessing, &self.counts), doubts }))
     }
 }
@@ -108,10 +112,13 @@ impl BinStretch {
         (source, bins, spill): (&Source, &RowBinner, &Spill),
         cancelled: &AtomicBool,
     ) -> Result<Binning, DataError> {
+        let held = source.hold(&self.stretch);
+        let leaves = held.fetch(|| carry_on(cancelled))?;
         let mut binner = Binner::resume(bins, self.known.clone());
         let names = Vec::from_iter(bins.preprocessing.columns());
         let (mut runs, mut counts) = (Vec::new(), Counts::new(names.len()));
         let mut write = |entries: &mut Vec<Entry>, columns: &mut [ColumnBinner]| {
+            held.give_way();
             let bytes = Vec::from_iter(columns.iter().map(|column| &column.bytes[..]));
             let cells = transpose(&bytes, entries.len());
             let sort = || spill.write(entries, &cells, names.len());
@@ -152,7 +159,14 @@ impl BinStretch {
         if !entries.is_empty() {
             write(&mut entries, &mut binner.columns)?;
         }
-        Ok(Binning { runs, counts, learnt: binner.into_learnt(), stretches: 1, is_in_turn: self.is_in_turn })
+        Ok(Binning {
+            runs,
+            leaves,
+            counts,
+            learnt: binner.into_learnt(),
+            stretches: 1,
+            is_in_turn: self.is_in_turn,
+        })
     }
 }
 
@@ -176,6 +190,16 @@ impl SortedFile {
         scratch: &Path,
         cancelled: &AtomicBool,
     ) -> Result<Self, DataError> {
+        Ok(Self::read_with_digest(source, preprocessing, scratch, cancelled)?.0)
+    }
+
+    /// The same, with [`Source::digest`].
+    pub fn read_with_digest(
+        source: &Source,
+        preprocessing: &Preprocessing,
+        scratch: &Path,
+        cancelled: &AtomicBool,
+    ) -> Result<(Self, Digest), DataError> {
         let (bins, spill) = (RowBinner::new(preprocessing.clone()), Spill::on_disk(scratch)?);
         let run = |task: BinStretch| task.run((source, &bins, &spill), cancelled);
         let mut all = Binning::new(preprocessing);
@@ -187,8 +211,8 @@ impl SortedFile {
                 }
             }
         }
-        let file = all.finish(source, &bins, &spill)?;
+        let (digest, file) = (all.digest(source)?, all.finish(source, &bins)?);
         let repeats = first_error(file.ranges().par_iter().map(KeyRange::repeated_rows))?;
-        file.check(source, repeats)
+        Ok((file.check(source, repeats)?, digest))
     }
 }

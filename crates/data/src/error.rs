@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use charter::InvalidId;
+use charter::{Digest, InvalidId};
 
 pub(crate) const NOTATION_ADVICE: &str = "write them all alike, and say how in the table's TOML file, with \
     `csv = { decimal = \",\" }` or \".\", or `csv = { dates = \"day-first\" }` or \"month-first\". In Parquet, give the column a type";
@@ -30,6 +30,8 @@ pub enum DataError {
     Disk { path: PathBuf, cause: io::Error },
     #[error("cannot keep what was read: {0}")]
     Emit(io::Error),
+    #[error("cannot read its sorted rows back: {cause}")]
+    RunLost { run: Digest, cause: io::Error },
     #[error("the ingest was cancelled")]
     Cancelled,
 }

@@ -5,7 +5,10 @@ use std::{
     collections::{HashMap, HashSet},
     io,
     ops::Range,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use bytes::Bytes;
@@ -14,7 +17,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DataError, Doubt, KeyRange, MISSING, Preprocessing, Profile, Roster, SHARD_ROWS, Search, Sifted,
+    DataError, Doubt, KeyRange, MISSING, Preprocessing, Profile, Roster, SHARD_ROWS, Search, Shelf, Sifted,
     has_record,
     source::{ROWS_PER_TASK, first_error},
     spill::{Entry, PARTS, part_of},
@@ -48,6 +51,11 @@ pub struct Merge {
 }
 
 impl SortedFile {
+    /// See [`KeyRange::find_on`].
+    pub fn find_on(&mut self, shelf: Arc<dyn Shelf>) {
+        self.rows.find_on(shelf);
+    }
+
     /// Each is one task's share.
     pub fn ranges(&self) -> Vec<KeyRange> {
         self.rows.split()

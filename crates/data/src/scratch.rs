@@ -1,14 +1,14 @@
 //! Working room for something that has an entry for every customer.
 
 use std::{
-    io,
+    io::{self, Write},
     ops::{Deref, DerefMut},
     path::{Path, PathBuf},
     sync::OnceLock,
 };
 
 use bytes::Bytes;
-use memmap2::MmapMut;
+use memmap2::{Mmap, MmapMut};
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
 /// Nameless files leave so much of a disk free, for what a node cannot keep in memory instead.
@@ -46,6 +46,15 @@ impl Scratch {
         let has_room =
             disk.f_bavail.saturating_mul(disk.f_frsize) >= RESERVE_BYTES.saturating_add(bytes as u64);
         if has_room { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+    }
+
+    /// A copy in a nameless file, which takes no descriptor.
+    #[expect(unsafe_code, reason = "what may be larger than memory is read in place")]
+    pub(crate) fn file_of(bytes: &[u8]) -> io::Result<Bytes> {
+        let mut file = tempfile::tempfile_in(Self::folder())?;
+        file.write_all(bytes)?;
+        // SAFETY: the file has no name, and this is its last handle.
+        unsafe { Mmap::map(&file) }.map(Bytes::from_owner)
     }
 
     pub fn zeros(bytes: usize) -> Self {

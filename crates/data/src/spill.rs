@@ -11,7 +11,7 @@ use std::{
     io,
     ops::Range,
     os::unix::fs::FileExt,
-    path::{Path, PathBuf},
+    path::Path,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -34,14 +34,13 @@ const PARTS_PER_FILE: usize = 64;
 const IN_MEMORY_BYTES: u64 = 64 << 20;
 /// A task reads twice from every run on a shelf, however few its rows. So it takes up to this many bytes of them,
 /// as long as that leaves so many tasks to share out.
-const SHELVED_TASK_BYTES: usize = 128 << 20;
+const SHELVED_TASK_BYTES: usize = 64 << 20;
 const SHELVED_TASKS: usize = 128;
 
-/// Objects that all of a member's machines can reach. Its calls block.
+/// Runs that all of a member's machines can reach.
 pub trait Shelf: Send + Sync {
-    fn put(&self, object: Bytes) -> io::Result<Digest>;
-    /// Those bytes of those objects, in order.
-    fn read(&self, pieces: Vec<(Digest, Range<u64>)>) -> Box<dyn Iterator<Item = io::Result<Bytes>> + '_>;
+    /// Those bytes of those runs, in order. It blocks.
+    fn read(&self, slices: Vec<(Digest, Range<u64>)>) -> Result<Vec<Bytes>, DataError>;
 }
 
 /// Where runs are written.
@@ -51,14 +50,13 @@ pub struct Spill {
     bytes: AtomicU64,
 }
 
-#[derive(Clone, Default)]
 enum Home {
-    /// A range has just come from another machine.
-    #[default]
-    Unknown,
-    Disk(PathBuf),
-    Shelf(Arc<dyn Shelf>),
+    Disk(Arc<Path>),
+    Shelf(Box<Put>),
 }
+
+/// Takes a run's name, which follows from its contents, and those in parts.
+type Put = dyn Fn(Digest, Vec<Bytes>) -> io::Result<()> + Send + Sync;
 
 #[derive(Default)]
 struct ScratchFile {
@@ -86,7 +84,7 @@ pub struct KeyRange {
     /// For each file that has any of the parts, every run's segment.
     files: Vec<Arc<Vec<Segment>>>,
     #[serde(skip)]
-    home: Home,
+    shelf: Option<Arc<dyn Shelf>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,7 +108,7 @@ enum Place {
     #[serde(skip)]
     Memory(Vec<u8>),
     #[serde(skip)]
-    Disk(Arc<File>, u64),
+    Disk(Arc<File>, u64, Arc<Path>),
 }
 
 impl Entry {
@@ -144,8 +142,8 @@ impl Spill {
         Ok(Self { home: Home::Disk(scratch.into()), files, bytes: 0.into() })
     }
 
-    pub fn on_shelf(shelf: Arc<dyn Shelf>) -> Self {
-        Self { home: Home::Shelf(shelf), files: Vec::new(), bytes: 0.into() }
+    pub fn on_shelf(put: impl Fn(Digest, Vec<Bytes>) -> io::Result<()> + Send + Sync + 'static) -> Self {
+        Self { home: Home::Shelf(Box::new(put)), files: Vec::new(), bytes: 0.into() }
     }
 
     /// Sorts some rows. A run for a shelf stays in memory until [`Self::shelve`].
@@ -173,11 +171,10 @@ impl Spill {
             let entries = block(bytemuck::cast_slice(entries), size_of::<Entry>())?;
             Ok(Segment { entries, cells: block(cells, columns)?, starts })
         };
-        let segments: io::Result<_> = (0..FILES).into_par_iter().map(segment).collect();
-        segments.map(Run).map_err(|cause| self.home.error(cause))
+        (0..FILES).into_par_iter().map(segment).collect::<Result<_, _>>().map(Run)
     }
 
-    fn keep(&self, file: usize, bytes: Vec<u8>) -> io::Result<Place> {
+    fn keep(&self, file: usize, bytes: Vec<u8>) -> Result<Place, DataError> {
         let (Home::Disk(scratch), size) = (&self.home, bytes.len() as u64) else {
             return Ok(Place::Memory(bytes));
         };
@@ -187,59 +184,47 @@ impl Spill {
         let ScratchFile { file, len } = &self.files[file];
         let file = match file.get() {
             Some(file) => file,
-            None => tempfile::tempfile_in(scratch).map(|new| file.get_or_init(|| new.into()))?,
+            None => tempfile::tempfile_in(scratch)
+                .map(|new| file.get_or_init(|| new.into()))
+                .map_err(DataError::disk(&**scratch))?,
         };
         let offset = len.fetch_add(size, Relaxed);
-        file.write_all_at(&bytes, offset).map(|()| Place::Disk(file.clone(), offset))
+        file.write_all_at(&bytes, offset)
+            .map(|()| Place::Disk(file.clone(), offset, scratch.clone()))
+            .map_err(DataError::disk(&**scratch))
     }
 
     /// Makes one object of a run, if there is a shelf. It waits for that, so it is best not called on rayon's threads.
     pub(crate) fn shelve(&self, mut run: Run) -> Result<Run, DataError> {
-        let Home::Shelf(shelf) = &self.home else { return Ok(run) };
-        let mut blocks = Vec::from_iter(run.0.iter_mut().flat_map(|it| [&mut it.entries, &mut it.cells]));
-        let held =
-            blocks.iter().map(|it| if let Place::Memory(bytes) = &it.place { &bytes[..] } else { &[] });
-        let held = Vec::from_iter(held);
-        let lengths = Vec::from_iter(held.iter().map(|bytes| bytes.len() as u64));
-        let (object, mut offset) = (shelf.put(held.concat().into()).map_err(DataError::Emit)?, 0);
-        for (block, length) in blocks.iter_mut().zip(lengths) {
-            block.place = Place::Shelf(object, offset);
-            offset += length;
+        let Home::Shelf(put) = &self.home else { return Ok(run) };
+        let blocks = Vec::from_iter(run.0.iter_mut().flat_map(|it| [&mut it.entries, &mut it.cells]));
+        let checksums = blocks.iter().flat_map(|it| &it.checksums).flat_map(|it| it.to_le_bytes());
+        let (name, mut offset, mut parts) = (Digest::of(&Vec::from_iter(checksums)), 0, Vec::new());
+        for block in blocks {
+            if let Place::Memory(bytes) = std::mem::replace(&mut block.place, Place::Shelf(name, offset)) {
+                offset += bytes.len() as u64;
+                parts.push(bytes.into());
+            }
         }
-        Ok(run)
-    }
-
-    /// All the rows of these runs.
-    pub(crate) fn whole(&self, runs: Vec<Run>, columns: usize) -> KeyRange {
-        let mut files = Vec::from_iter((0..FILES).map(|_| Vec::with_capacity(runs.len())));
-        runs.into_iter().for_each(|run| files.iter_mut().zip(run.0).for_each(|(file, it)| file.push(it)));
-        KeyRange {
-            columns,
-            parts: 0..PARTS,
-            files: files.into_iter().map(Arc::new).collect(),
-            home: self.home.clone(),
-        }
-    }
-}
-
-impl Home {
-    fn error(&self, cause: io::Error) -> DataError {
-        if let Self::Disk(scratch) = self { DataError::disk(scratch)(cause) } else { DataError::Emit(cause) }
+        put(name, parts).map(|()| run).map_err(DataError::Emit)
     }
 }
 
 impl KeyRange {
-    /// Tells a range that has come from another machine where its rows are.
-    #[must_use]
-    pub fn or_on(mut self, shelf: Arc<dyn Shelf>) -> Self {
-        if let Home::Unknown = self.home {
-            self.home = Home::Shelf(shelf);
-        }
-        self
+    /// All the rows of these runs.
+    pub(crate) fn whole(runs: Vec<Run>, columns: usize) -> Self {
+        let mut files = Vec::from_iter((0..FILES).map(|_| Vec::with_capacity(runs.len())));
+        runs.into_iter().for_each(|run| files.iter_mut().zip(run.0).for_each(|(file, it)| file.push(it)));
+        Self { columns, parts: 0..PARTS, files: files.into_iter().map(Arc::new).collect(), shelf: None }
     }
 
-    pub fn is_shelved(&self) -> bool {
-        !matches!(self.home, Home::Disk(_))
+    /// Says where to read any runs that were shelved.
+    pub fn find_on(&mut self, shelf: Arc<dyn Shelf>) {
+        self.shelf = Some(shelf);
+    }
+
+    fn is_shelved(&self) -> bool {
+        self.files[0].first().is_some_and(|it| matches!(it.entries.place, Place::Shelf(..)))
     }
 
     pub fn covers(&self, key: &CustomerKey) -> bool {
@@ -251,7 +236,7 @@ impl KeyRange {
         let first = self.parts.start / PARTS_PER_FILE;
         let files =
             &self.files[parts.start / PARTS_PER_FILE - first..parts.end.div_ceil(PARTS_PER_FILE) - first];
-        Self { columns: self.columns, parts, files: files.into(), home: self.home.clone() }
+        Self { columns: self.columns, parts, files: files.into(), shelf: self.shelf.clone() }
     }
 
     /// How many shards' worth of rows one task should take, among so many rows.
@@ -273,7 +258,7 @@ impl KeyRange {
     pub(crate) fn entries(&self) -> Result<Vec<Entry>, DataError> {
         let mut entries = Vec::new();
         let take = |bytes: &[u8]| entries.extend_from_slice(bytemuck::cast_slice(bytes));
-        self.read(|segment| &segment.entries, size_of::<Entry>(), take).map_err(|it| self.home.error(it))?;
+        self.read(|segment| &segment.entries, size_of::<Entry>(), take)?;
         Ok(entries)
     }
 
@@ -283,7 +268,7 @@ impl KeyRange {
         let take = |bytes: &[u8]| {
             bytes.chunks_exact(self.columns.max(1)).zip(&mut positions).for_each(|(row, at)| visit(at, row));
         };
-        self.read(|segment| &segment.cells, self.columns, take).map_err(|it| self.home.error(it))
+        self.read(|segment| &segment.cells, self.columns, take)
     }
 
     fn read(
@@ -291,7 +276,7 @@ impl KeyRange {
         block: fn(&Segment) -> &Block,
         width: usize,
         mut visit: impl FnMut(&[u8]),
-    ) -> io::Result<()> {
+    ) -> Result<(), DataError> {
         let firsts = (self.parts.start / PARTS_PER_FILE..).map(|file| file * PARTS_PER_FILE);
         let slices = self.files.iter().zip(firsts).flat_map(|(segments, first)| {
             let parts = self.parts.start.saturating_sub(first)..PARTS_PER_FILE.min(self.parts.end - first);
@@ -302,26 +287,31 @@ impl KeyRange {
             Place::Shelf(object, at) => Some((object, at + all.start as u64..at + all.end as u64)),
             _ => None,
         });
-        let mut fetched = match &self.home {
-            Home::Shelf(shelf) => shelf.read(shelved.collect()),
-            _ => Box::new(std::iter::empty()),
+        let mut fetched = match self.shelf.as_ref().filter(|_| self.is_shelved()) {
+            Some(shelf) => shelf.read(shelved.collect())?.into_iter(),
+            None => Vec::new().into_iter(),
         };
         let mut buffer = Vec::new();
         for (segment, mut parts, all) in slices {
             let Block { place: kept, checksums } = block(segment);
+            let blame = |cause| match kept {
+                &Place::Shelf(run, _) => DataError::RunLost { run, cause },
+                Place::Disk(.., scratch) => DataError::disk(&**scratch)(cause),
+                Place::Memory(_) => DataError::Emit(cause),
+            };
             let piece;
             let bytes = match kept {
                 Place::Memory(bytes) => {
                     visit(&bytes[all]);
                     continue;
                 }
-                Place::Disk(file, offset) => {
+                Place::Disk(file, offset, _) => {
                     buffer.resize(buffer.len().max(all.len()), 0);
-                    file.read_exact_at(&mut buffer[..all.len()], offset + all.start as u64)?;
+                    file.read_exact_at(&mut buffer[..all.len()], offset + all.start as u64).map_err(blame)?;
                     &buffer[..all.len()]
                 }
                 Place::Shelf(..) => {
-                    piece = fetched.next().ok_or(io::ErrorKind::NotFound)??;
+                    piece = fetched.next().unwrap_or_default();
                     &piece[..]
                 }
             };
@@ -330,7 +320,10 @@ impl KeyRange {
                 checksum(&bytes[part.start - all.start..][..part.len()]) == checksums[at]
             };
             if bytes.len() != all.len() || !parts.all(is_intact) {
-                return Err(io::Error::new(io::ErrorKind::InvalidData, "what was written there has changed"));
+                return Err(blame(io::Error::new(
+                    io::ErrorKind::InvalidData,
+                    "what was written there has changed",
+                )));
             }
             visit(bytes);
         }
@@ -351,7 +344,7 @@ fn checksum(bytes: &[u8]) -> u32 {
 fn keys_and_cells_that_change_on_the_disk_are_refused() {
     let scratch = tempfile::tempdir().unwrap();
     let spill = Spill { bytes: IN_MEMORY_BYTES.into(), ..Spill::on_disk(scratch.path()).unwrap() };
-    let rows = spill.whole(vec![spill.write(&[Entry::zeroed(); 2], &[1; 100], 50).unwrap()], 50);
+    let rows = KeyRange::whole(vec![spill.write(&[Entry::zeroed(); 2], &[1; 100], 50).unwrap()], 50);
     let are_read = || [rows.entries().is_ok(), rows.for_each_row(|_, _| {}).is_ok()];
     assert_eq!(are_read(), [true, true]);
     for (offset, expected) in [(100, [true, false]), (7, [false, false])] {

@@ -27,8 +27,8 @@ mod witness;
 
 use std::sync::Arc;
 
-use cluster::work::{Kinds, Workshop};
-use tonic::service::Routes;
+use cluster::work::{Kinds, Workshop, from_an_employer};
+use tonic::service::{Routes, interceptor::InterceptedService};
 
 pub use archive::check_patches;
 pub use signed::exactly as signed_manifest;
@@ -44,5 +44,5 @@ pub fn tasks(kinds: Kinds) -> Kinds {
 
 /// What a worker serves to its trainer beside those.
 pub fn worker_routes(shop: Arc<Workshop>) -> Routes {
-    Routes::new(share::Service::server(shop))
+    Routes::new(InterceptedService::new(share::Service::server(shop), from_an_employer))
 }

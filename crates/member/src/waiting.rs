@@ -34,7 +34,7 @@ const FORMAT: u8 = 4;
 const LISTED_STRANGERS: usize = 1 << 20;
 
 /// The [hint](updates::version_table::hint) of each of a table's customers who are not on the roster, until there are too many to list.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Hints(Vec<u32>);
 
 impl Hints {

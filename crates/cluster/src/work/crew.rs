@@ -56,13 +56,14 @@ const LEAST_LAG: Duration = Duration::from_secs(1);
 /// What is taken to be usual until a task of the kind has ended.
 const FIRST_GUESS: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// How far [`Crew::run_all`] gets ahead of the output that is awaited.
-const WINDOW: usize = 256;
 
 #[derive(Clone)]
 pub struct Crew {
     shared: Arc<Shared>,
     is_alone: bool,
+    /// Workers' addresses.
+    left_out: Arc<[String]>,
+    preferred: Option<String>,
 }
 
 struct Shared {
@@ -84,6 +85,7 @@ struct Shared {
 #[derive(Clone)]
 pub struct Worker {
     pub name: String,
+    pub address: String,
     pub threads: usize,
     pub channel: Channel,
 }
@@ -101,6 +103,8 @@ struct Hand {
     /// `None` for the employer.
     worker: Option<Worker>,
     running: AtomicUsize,
+    /// Held by the next of the tasks that prefer it.
+    queue: tokio::sync::Mutex<()>,
     heard: Mutex<Instant>,
     rests_until: Mutex<Instant>,
 }
@@ -110,6 +114,7 @@ impl Hand {
         Arc::new(Self {
             worker,
             running: 0.into(),
+            queue: <_>::default(),
             heard: Instant::now().into(),
             rests_until: Instant::now().into(),
         })
@@ -143,6 +148,9 @@ impl Drop for Slot {
 }
 
 impl Crew {
+    /// How far [`Self::run_all`] gets ahead of the output that is awaited.
+    pub const WINDOW: usize = 256;
+
     pub fn new(shop: Arc<Workshop>) -> Self {
         let node = shop.node.clone();
         let help = "Tasks that were begun again, because a worker failed or lagged";
@@ -154,17 +162,46 @@ impl Crew {
         let shared =
             Arc::new(Shared { shop, own, workers, queue, room, usual, retired, repeated, delegated });
         let counted = Arc::downgrade(&shared);
-        let count = move || {
-            counted.upgrade().map_or(0, |shared| Self { shared, is_alone: false }.headcount().up) as f64
-        };
+        let count = move || counted.upgrade().map_or(0, |shared| Self::whole(shared).headcount().up) as f64;
         node.register("workers", "The workers that this node hears from", Reading::new(count));
-        Self { shared, is_alone: false }
+        Self::whole(shared)
+    }
+
+    fn whole(shared: Arc<Shared>) -> Self {
+        Self { shared, is_alone: false, left_out: [].into(), preferred: None }
+    }
+
+    /// The same crew without the workers at these addresses.
+    #[must_use]
+    pub fn without(&self, addresses: impl Iterator<Item = String>) -> Self {
+        Self { left_out: addresses.collect(), ..self.clone() }
+    }
+
+    /// The same crew, whose tasks wait for the worker at this address while it takes tasks and no other is idle.
+    #[must_use]
+    pub fn preferring(&self, address: Option<String>) -> Self {
+        Self { preferred: address, ..self.clone() }
+    }
+
+    /// The same for the worker that gets an item, when so many are dealt out in stretches, by the workers' threads.
+    #[must_use]
+    pub fn near(&self, item: usize, items: usize) -> Self {
+        let workers = self.workers();
+        let threads =
+            Vec::from_iter(workers.iter().flat_map(|it| std::iter::repeat_n(it, it.threads.clamp(1, 1024))));
+        self.preferring(
+            threads.get((2 * item + 1) * threads.len() / (2 * items)).map(|it| it.address.clone()),
+        )
     }
 
     /// The same crew without its workers, for tasks that need what only the employer has.
     #[must_use]
     pub fn alone(&self) -> Self {
         Self { is_alone: true, ..self.clone() }
+    }
+
+    pub fn is_alone(&self) -> bool {
+        self.is_alone
     }
 
     /// What the employer must serve, to those that [`Self::admits`].
@@ -189,6 +226,7 @@ impl Crew {
         let all = self.shared.workers.lock();
         let mut workers =
             Vec::from_iter(all.values().filter(|it| it.takes_tasks()).filter_map(|it| it.worker.clone()));
+        workers.retain(|it| !self.left_out.contains(&it.address));
         workers.sort_by(|a, b| a.name.cmp(&b.name));
         workers
     }
@@ -205,6 +243,7 @@ impl Crew {
         let mut retired = self.shared.retired.lock();
         *retired = OfferReply { ended_run: through.0, retirements: retired.retirements + 1 };
         self.shared.shop.kept.lock().clear();
+        self.shared.shop.piles.drop_through(through);
     }
 
     /// How many tasks like this one could run at once just now. It is at least 1.
@@ -218,7 +257,7 @@ impl Crew {
         tasks: I,
     ) -> impl Stream<Item = Result<T::Output, T::Error>> + use<T, I> {
         let crew = self.clone();
-        stream::iter(tasks).map(move |task| crew.run(task)).buffered(WINDOW)
+        stream::iter(tasks).map(move |task| crew.run(task)).buffered(Self::WINDOW)
     }
 
     /// Dropping the future ends every attempt.
@@ -264,6 +303,11 @@ impl Crew {
     }
 
     async fn wait_for_slot<T: Task>(&self, task: &T, tried: &[(Arc<Hand>, Instant)]) -> Slot {
+        if tried.is_empty()
+            && let Some(slot) = self.preferred_slot(task).await
+        {
+            return slot;
+        }
         let _turn = self.shared.queue.lock().await;
         loop {
             let mut room = pin!(self.shared.room.notified());
@@ -274,6 +318,36 @@ impl Crew {
             // A worker may also fall silent, or end its rest.
             timeout(LOOK_EVERY, room).await.ok();
         }
+    }
+
+    async fn preferred_slot<T: Task>(&self, task: &T) -> Option<Slot> {
+        let hand = self.shared.workers.lock().get(self.preferred.as_ref()?)?.clone();
+        let (began, _turn) = (Instant::now(), hand.queue.lock().await);
+        loop {
+            let mut room = pin!(self.shared.room.notified());
+            room.as_mut().enable();
+            let hands = self.hands(|_| true);
+            if let Some(slot) =
+                self.slot_at(hands.iter().find(|it| Arc::ptr_eq(it, &hand))?, hand.room_for(task))
+            {
+                return Some(slot);
+            }
+            // At first another is idle only because its own tasks have yet to be made.
+            let mut free =
+                hands.iter().filter(|it| began.elapsed() >= LOOK_EVERY && it.queue.try_lock().is_ok());
+            if let Some(slot) = free.find_map(|other| self.slot_at(other, 1)) {
+                return Some(slot);
+            }
+            timeout(LOOK_EVERY, room).await.ok();
+        }
+    }
+
+    /// `None` if so many tasks are running there.
+    fn slot_at(&self, hand: &Arc<Hand>, most: usize) -> Option<Slot> {
+        hand.running
+            .fetch_update(Relaxed, Relaxed, |running| (running < most).then_some(running + 1))
+            .ok()?;
+        Some(Slot(self.clone(), hand.clone()))
     }
 
     /// Waits until the latest attempt lags, and there is room that no other task wants.
@@ -304,8 +378,7 @@ impl Crew {
         let mut hands = self.hands(|hand| tried.len() < WORKERS_PER_TASK && is_new(hand));
         hands.retain(|hand| hand.running.load(Relaxed) < hand.room_for(task));
         let hand = hands.into_iter().min_by_key(|hand| hand.running.load(Relaxed))?;
-        hand.running.fetch_add(1, Relaxed);
-        Some(Slot(self.clone(), hand))
+        self.slot_at(&hand, hand.room_for(task))
     }
 
     /// The chosen workers that take tasks, or else the employer.
@@ -383,7 +456,7 @@ impl Employer for Crew {
                 let channel = net::channel(&node.identity, &address, self.workers_peer())
                     .map_err(|error| Status::invalid_argument(error.to_string()))?;
                 tracing::info!(worker = name, address, threads, "a worker has joined");
-                Hand::new(Some(Worker { name, threads, channel }))
+                Hand::new(Some(Worker { name, address: address.clone(), threads, channel }))
             }
         };
         *hand.heard.lock() = Instant::now();

@@ -1,9 +1,10 @@
 //! Spreading a member's work over its workers.
 //!
 //! An employer, which is a trainer or a coordinator, cuts its work into [`Task`]s and gives them to its [`Crew`].
-//! A worker keeps nothing but copies, and takes no part in any commit. So its loss costs only time.
+//! A worker keeps nothing that cannot be made again, and takes no part in any commit. So its loss costs only time.
 
 mod crew;
+mod piles;
 mod worker;
 
 use std::{any::Any, collections::VecDeque, fmt, path::PathBuf, sync::Arc};
@@ -18,7 +19,8 @@ use tonic::Status;
 
 pub use self::{
     crew::{Crew, Headcount, MAX_WORKERS, Worker},
-    worker::{Kinds, run},
+    piles::{ObjectSlice, PileId},
+    worker::{Kinds, from_an_employer, run},
 };
 use crate::{Node, cache::Cache, wire::worker::Piece};
 
@@ -49,13 +51,20 @@ pub struct Workshop {
     pub cache: Cache,
     /// The folder with the member's file.
     pub data: PathBuf,
+    /// Where a worker is reached. An employer has none.
+    pub address: Option<String>,
+    piles: piles::Piles,
     /// The one that was used last is at the back.
     kept: Mutex<VecDeque<(Digest, Arc<dyn Any + Send + Sync>)>>,
 }
 
 impl Workshop {
     pub fn new(node: Arc<Node>, cache: Cache, data: PathBuf) -> Arc<Self> {
-        Arc::new(Self { node, cache, data, kept: Mutex::default() })
+        Self::at(None, node, cache, data)
+    }
+
+    fn at(address: Option<String>, node: Arc<Node>, cache: Cache, data: PathBuf) -> Arc<Self> {
+        Arc::new(Self { node, cache, data, address, piles: <_>::default(), kept: Mutex::default() })
     }
 
     /// Makes a value that many tasks need, unless one of this type has been made lately under the same key.
@@ -80,6 +89,7 @@ impl Workshop {
     /// Drops what it keeps of the runs up to this one.
     async fn tidy(&self, through: RunId) {
         self.kept.lock().clear();
+        self.piles.drop_through(through);
         let ended = crate::folders::Retirement { through, kept: Vec::new() };
         self.cache.retain(|folder| ended.has_ended(folder).is_none()).await;
     }

@@ -17,7 +17,7 @@ use tokio::{
 };
 use tonic::{Request, Response, Status, Streaming, service::Routes};
 
-use super::{Task, Workshop, decode, encode, pieces};
+use super::{Task, Workshop, decode, encode, pieces, piles};
 use crate::{
     Node,
     config::WorkerConfig,
@@ -28,7 +28,10 @@ use crate::{
     store::Store,
     wire::{
         self,
-        worker::{OfferReply, OfferRequest, Piece, employer_client::EmployerClient, worker_server},
+        worker::{
+            OfferReply, OfferRequest, Piece, employer_client::EmployerClient, piles_server::PilesServer,
+            worker_server,
+        },
     },
 };
 
@@ -75,13 +78,18 @@ pub async fn run(
     // Each of the trainer's tasks brings its quota, which covers the whole store, whoever writes to it.
     let bank = node.identity.accounts().of(node.charter.bank()).clone();
     let cache = node.cache_of(Store::open(&config.store)?.with_quota(u64::MAX / 2, bank))?;
-    let shop = Workshop::new(node.clone(), cache, config.data.clone());
+    let shop = Workshop::at(Some(config.advertise.clone()), node.clone(), cache, config.data.clone());
     let done = node.register("worker_tasks", "The tasks that this worker has done", Counter::default());
-    let service = worker_server::WorkerServer::new(Service { shop: shop.clone(), kinds, done });
+    let service = worker_server::WorkerServer::with_interceptor(
+        Service { shop: shop.clone(), kinds, done },
+        from_an_employer,
+    );
     // Only the bank's authority can vouch for a coordinator that is of our own member.
-    let admit =
-        move |peer: Peer| peer.member == own && matches!(peer.role, Role::Trainer | Role::Coordinator);
-    let routes = routes(shop.clone()).add_service(service);
+    let admit = move |peer: Peer| {
+        peer.member == own && matches!(peer.role, Role::Trainer | Role::Coordinator | Role::Worker)
+    };
+    let routes =
+        routes(shop.clone()).add_service(service).add_service(PilesServer::new(piles::Service(shop.clone())));
     let serve = net::serve(listener, &node.identity, admit, routes, node.stopping.clone());
 
     let offer = OfferRequest {
@@ -101,6 +109,14 @@ pub async fn run(
         Ok(())
     };
     Ok(tokio::try_join!(serve, stay).map(drop)?)
+}
+
+/// Refuses a call from another worker, which may connect only to fetch.
+pub fn from_an_employer<T>(request: Request<T>) -> Result<Request<T>, Status> {
+    match Peer::of(&request)?.role {
+        Role::Worker => Err(Status::permission_denied("a worker may not make this call")),
+        _ => Ok(request),
+    }
 }
 
 async fn keep_offering(

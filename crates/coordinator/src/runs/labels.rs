@@ -250,7 +250,8 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
             .map(|_| Book::of(table.customers()?.without(&erased.gone, &mut Vec::<()>::new()), &secret));
         let current = current.transpose()?;
         let history = history.map(|folder| watched::find(&folder, &bank)).transpose()?;
-        let sources = data::digest_of_both((&table, digest), history.as_ref())?;
+        let past = history.as_ref().map(|it| it.digest().map(|bytes| (it, bytes))).transpose()?;
+        let sources = data::digest_of_both((&table, digest), past);
         let source = history.unwrap_or(table);
         let (customers, mut outcomes) = source.labels()?;
         let book = Book::of(customers.without(&erased.gone, &mut outcomes), &secret)?;

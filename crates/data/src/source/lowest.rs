@@ -1,12 +1,13 @@
 //! Samples of a file's customers: those whose keys are lowest, who are the same in any order of its rows.
 
+use bytes::{Buf, BufMut};
 use charter::CustomerKey;
 use rayon::prelude::*;
 
 use super::{Misfit, Source, Stretch, first_error, id_form::without_fraction};
 use crate::{DataError, LABEL_COLUMN, Problem};
 
-struct Lowest {
+pub(super) struct Lowest {
     /// Each with the number of its row, and any label.
     kept: Vec<(CustomerKey, u64, bool)>,
     most: usize,
@@ -17,6 +18,30 @@ struct Lowest {
 }
 
 impl Lowest {
+    pub fn new(most: usize, highest: u64) -> Self {
+        Self { kept: Vec::new(), most, highest, has_fractions: false }
+    }
+
+    /// It leaves out the labels.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = vec![self.has_fractions.into()];
+        bytes.put_u64(self.highest);
+        for (key, row, _) in &self.kept {
+            bytes.put_u64(*row);
+            bytes.put_slice(&key.0);
+        }
+        bytes
+    }
+
+    pub fn from_bytes(most: usize, mut bytes: &[u8]) -> Option<Self> {
+        let has_fractions = bytes.try_get_u8().ok()? == 1;
+        let mut found = Self { has_fractions, ..Self::new(most, bytes.try_get_u64().ok()?) };
+        while let Ok(row) = bytes.try_get_u64() {
+            found.kept.push((CustomerKey(bytes.split_off(..32)?.try_into().ok()?), row, false));
+        }
+        Some(found)
+    }
+
     fn trim(&mut self) {
         if self.kept.len() > self.most + self.most / 2 {
             self.highest = self.kept.select_nth_unstable(self.most).1.0.prefix();
@@ -46,16 +71,13 @@ impl Source {
 
     /// `label` is empty, or names the column of labels.
     fn lowest(&self, label: &[&str], most: usize) -> Result<Lowest, DataError> {
-        let mut all = Lowest { kept: Vec::new(), most, highest: u64::MAX, has_fractions: false };
-        self.unless_changed(self.waves(label.len()).iter().try_for_each(|wave| {
-            for found in first_error(wave.par_iter().map(|stretch| self.lowest_in(stretch, label, &all)))? {
-                all.highest = all.highest.min(found.highest);
-                all.kept.extend(found.kept.into_iter().filter(|it| it.0.prefix() <= all.highest));
-                all.has_fractions |= found.has_fractions;
-                all.trim();
-            }
-            Ok(())
-        }))?;
+        // Keys are spread evenly, so the number of rows all but settles how high the sample reaches.
+        let rows = if label.is_empty() { self.stretches().iter().map(Stretch::rows).sum() } else { 0 };
+        let likely = (u64::MAX / rows.max(1)).saturating_mul((most + most / 8 + 100) as u64);
+        let mut all = self.lowest_up_to(label, most, likely)?;
+        if all.kept.len() < most && likely < u64::MAX {
+            all = self.lowest_up_to(label, most, u64::MAX)?;
+        }
         all.kept.par_sort_unstable();
         all.kept.truncate(most);
         if let Some(&[(_, first, _), (_, row, _)]) = all.kept.windows(2).find(|pair| pair[0].0 == pair[1].0) {
@@ -64,7 +86,32 @@ impl Source {
         Ok(all)
     }
 
-    fn lowest_in(&self, stretch: &Stretch, label: &[&str], earlier: &Lowest) -> Result<Lowest, DataError> {
+    fn lowest_up_to(&self, label: &[&str], most: usize, highest: u64) -> Result<Lowest, DataError> {
+        let (mut all, waves) = (Lowest::new(most, highest), self.waves(label.len()));
+        let asked = waves.iter().flatten().filter(|it| label.is_empty() && !it.is_uncut());
+        let mut answers = self.ask_for_lowest(asked, (most, highest));
+        self.unless_changed(waves.iter().try_for_each(|wave| {
+            let answered = Vec::from_iter(wave.iter().zip(&mut answers)).into_par_iter();
+            let found =
+                answered.map(|(it, answer)| answer.map_or_else(|| self.lowest_in(it, label, &all), Ok));
+            for found in first_error(found)? {
+                all.highest = all.highest.min(found.highest);
+                all.kept.extend(found.kept.into_iter().filter(|it| it.0.prefix() <= all.highest));
+                all.has_fractions |= found.has_fractions;
+                all.trim();
+            }
+            Ok(())
+        }))?;
+        Ok(all)
+    }
+
+    pub(super) fn lowest_in(
+        &self,
+        stretch: &Stretch,
+        label: &[&str],
+        earlier: &Lowest,
+    ) -> Result<Lowest, DataError> {
+        self.fetch_ahead(stretch)?;
         let (mut found, mut labels) =
             (Lowest { kept: Vec::new(), ..*earlier }, vec![Vec::new(); label.len()]);
         self.scan_stretch(

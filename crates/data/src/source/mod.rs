@@ -8,6 +8,8 @@ mod dates;
 mod deletions;
 mod description;
 mod feed;
+mod fetched;
+mod hashing;
 mod header;
 mod helpers;
 mod hybrid;
@@ -26,7 +28,7 @@ mod survey;
 mod world;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},
     fs, io,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
@@ -34,12 +36,14 @@ use std::{
 };
 
 use charter::{CustomerKey, Digest, Row};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 
 pub(crate) use self::{
     cells::{Cells, Misfit, Numbers},
     coded::{Coded, Stored},
     deletions::may_mark_deletions,
+    hashing::Leaves,
     ids::{FileIds, Ids, Positions, ROWS_PER_TASK},
     names::find_columns,
     notation::{DecimalMark, NO_NUMBER, Notation, Value, unless_null},
@@ -56,6 +60,7 @@ pub use self::{
 use self::{
     deletions::marks_deletions,
     description::ContainsUpdates,
+    fetched::Fetched,
     parts::{Format, Header, Part, Schema},
 };
 use crate::{CustomerList, DataError, HISTORY, ID_COLUMN, Kind, LABEL_COLUMN, Problem, Roster};
@@ -82,17 +87,24 @@ pub struct Source {
     files: Vec<Entry>,
     /// The header of a table that is one file. Those of a folder may be too many to keep.
     header: OnceLock<Header>,
+    /// Those that were read last, by the number of the file.
+    recent_headers: Arc<Mutex<VecDeque<RecentHeader>>>,
     /// For each file. A CSV file's is known once it has been read.
     rows: Vec<OnceLock<u64>>,
-    /// For each file of Parquet, the rows in each of its row groups.
-    groups: Arc<[Option<Vec<u64>>]>,
+    /// For each file of Parquet, the rows in each of its row groups, and where its bytes begin.
+    groups: Arc<[Option<RowGroups>]>,
     /// The name that each column has here, with the name that it has in the files.
     columns: BTreeMap<String, String>,
     ignored: BTreeSet<String>,
     /// Whether its files give their IDs different types.
     mixes_ids: bool,
     helpers: Option<Arc<dyn Helpers>>,
+    /// If there is any, it is also the `storage`.
+    fetched: Option<Arc<Fetched>>,
 }
+
+type RecentHeader = (usize, Arc<OnceLock<Header>>);
+type RowGroups = Vec<(u64, u64)>;
 
 trait Reader: Send {
     /// The chosen columns of the next rows, or `None` after the last.
@@ -132,14 +144,11 @@ impl Batch {
     }
 }
 
-/// One digest for a table, given that of its bytes, and for the history beside it. It also covers how each is read, so
+/// One digest for a table and for the history beside it, given those of their bytes. It also covers how each is read, so
 /// two readers can compare what they read by it.
-pub fn digest_of_both(
-    (table, bytes): (&Source, Digest),
-    history: Option<&Source>,
-) -> Result<Digest, DataError> {
-    let history = history.map(|it| it.digest().map(|bytes| (bytes, it.description.reading()))).transpose()?;
-    Ok(Digest::of_json(&(bytes, table.description.reading(), history)))
+pub fn digest_of_both((table, bytes): (&Source, Digest), history: Option<(&Source, Digest)>) -> Digest {
+    let history = history.map(|(history, bytes)| (bytes, history.description.reading()));
+    Digest::of_json(&(bytes, table.description.reading(), history))
 }
 
 impl Source {
@@ -172,6 +181,8 @@ impl Source {
             ignored,
             mixes_ids: false,
             helpers: None,
+            fetched: None,
+            recent_headers: Arc::default(),
         };
         let schema = source.unless_changed(source.schema())?;
         source.groups = schema.groups.into();
@@ -200,7 +211,9 @@ impl Source {
             let parts: Vec<_> = files.par_iter().map(|&file| self.part(file)).collect();
             for (&file, part) in files.iter().zip(parts) {
                 let part = part?;
-                schema.groups.push(part.footer().ok().map(|footer| footer.groups().collect()));
+                schema.groups.push(
+                    part.footer().ok().map(|footer| footer.groups().zip(footer.group_starts()).collect()),
+                );
                 if part.rows().is_none_or(|rows| *self.rows[file].get_or_init(|| rows) > 0) {
                     schema.admit(&self.description, &part).map_err(|problem| self.error_in(file, problem))?;
                 }
@@ -210,9 +223,19 @@ impl Source {
     }
 
     fn part(&self, file: usize) -> Result<Part, DataError> {
-        let known = if self.files.len() == 1 { &self.header } else { &OnceLock::new() };
+        let known = if self.files.len() == 1 { &self.header } else { &*self.recent_header(file) };
         let part = Part::open(&self.description, &self.storage, &self.files[file], known);
         part.map_err(|problem| self.error_in(file, problem))
+    }
+
+    fn recent_header(&self, file: usize) -> Arc<OnceLock<Header>> {
+        let mut recent = self.recent_headers.lock();
+        let at = recent.iter().position(|it| it.0 == file).unwrap_or_else(|| {
+            recent.truncate(PARALLEL_HEADERS - 1);
+            recent.push_front((file, Arc::default()));
+            0
+        });
+        recent[at].1.clone()
     }
 
     /// The files that may have rows.
@@ -237,12 +260,6 @@ impl Source {
     /// The date of its newest file. It proves nothing, and is only good for raising a doubt.
     pub fn written(&self) -> SystemTime {
         self.files.iter().map(|file| file.written).max().unwrap_or(SystemTime::UNIX_EPOCH)
-    }
-
-    /// A digest of its files' bytes, and of their names within its folder, which a copy shares.
-    pub fn digest(&self) -> Result<Digest, DataError> {
-        let hashed = self.hash_pieces();
-        self.unless_changed(hashed.map(|it| Digest::of_json(&it)).map_err(|problem| self.error(problem)))
     }
 
     /// Another machine's table is cut into the same stretches, and read in the same way, if this is the same.

@@ -95,6 +95,14 @@ impl Footer {
         self.0.metadata().row_groups().iter().map(|group| group.num_rows() as u64)
     }
 
+    /// Where each row group's bytes begin. They rise, whatever the file says.
+    pub fn group_starts(&self) -> impl Iterator<Item = u64> {
+        self.0.metadata().row_groups().iter().scan(0, |start, group| {
+            *start = group.columns().iter().map(|chunk| place(chunk).start).min().unwrap_or(0).max(*start);
+            Some(*start)
+        })
+    }
+
     pub fn all_groups(&self) -> Range<usize> {
         0..self.0.metadata().num_row_groups()
     }
@@ -108,11 +116,9 @@ impl Footer {
         let wanted = ProjectionMask::roots(self.0.parquet_schema(), columns.iter().copied());
         let groups = self.0.metadata().row_groups().get(groups.clone()).ok_or(Problem::Changed)?;
         let chunks = groups.iter().flat_map(|group| group.columns().iter().enumerate());
-        let place = |(_, chunk): (_, &ColumnChunkMetaData)| {
-            let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
-            start as u64..start.saturating_add(chunk.compressed_size()) as u64
-        };
-        file.for_chunks(chunks.filter(|&(leaf, _)| wanted.leaf_included(leaf)).map(place).collect())
+        file.for_chunks(
+            chunks.filter(|&(leaf, _)| wanted.leaf_included(leaf)).map(|it| place(it.1)).collect(),
+        )
     }
 
     pub fn readers(
@@ -157,6 +163,11 @@ impl Footer {
         };
         first_error(columns.par_iter().map(pick))
     }
+}
+
+fn place(chunk: &ColumnChunkMetaData) -> Range<u64> {
+    let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
+    start as u64..start.saturating_add(chunk.compressed_size()) as u64
 }
 
 /// One column of some row groups.

@@ -287,7 +287,7 @@ fn as_described<'a>(table: &Description, names: impl Iterator<Item = &'a String>
 #[derive(Default)]
 pub(super) struct Schema {
     pub kinds: BTreeMap<String, Kind>,
-    pub groups: Vec<Option<Vec<u64>>>,
+    pub groups: Vec<Option<Vec<(u64, u64)>>>,
     pub id_types: BTreeSet<Option<DataType>>,
 }
 
@@ -318,8 +318,9 @@ impl Schema {
 /// The format goes by the file's first bytes, unless its extension promises Parquet.
 fn header(table: &Description, path: &Path, file: &Window) -> Result<(Vec<String>, Format), Problem> {
     let (mut magic, extension) = (Vec::new(), extension(path).unwrap_or_default());
-    file.cursor(0).take(4).read_to_end(&mut magic)?;
-    if magic == b"PAR1" || PARQUET_EXTENSIONS.contains(&extension.as_str()) {
+    let is_promised = PARQUET_EXTENSIONS.contains(&extension.as_str());
+    file.cursor(0).take(if is_promised { 0 } else { 4 }).read_to_end(&mut magic)?;
+    if is_promised || magic == b"PAR1" {
         return Footer::read(file).map(|footer| (footer.names(), Format::Parquet(footer)));
     }
     match magic[..] {

@@ -39,6 +39,10 @@ pub trait Storage: Send + Sync {
     fn is_remote(&self) -> bool {
         false
     }
+    /// The same for one place in a file.
+    fn is_remote_at(&self, _file: &Entry, _offset: u64) -> bool {
+        self.is_remote()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -179,7 +183,8 @@ impl Window {
         chunks.retain(|chunk| chunk.start < chunk.end && chunk.end <= self.len());
         chunks.sort_unstable_by_key(|chunk| chunk.end);
         let size = |ranges: &[Range<u64>]| ranges.iter().map(|it| it.end - it.start).sum::<u64>();
-        let (is_remote, mut spans) = (self.storage.is_remote(), Vec::<Range<u64>>::new());
+        let is_remote = chunks.iter().any(|chunk| self.storage.is_remote_at(&self.file, chunk.start));
+        let mut spans = Vec::<Range<u64>>::new();
         let call = COST_OF_A_CALL[usize::from(is_remote)];
         for chunk in &chunks {
             match spans.last_mut() {
@@ -231,7 +236,8 @@ impl Window {
                 return Err(io::ErrorKind::Other.into());
             }
             let stop = self.stops.get(self.stops.partition_point(|&stop| stop < end));
-            let ahead = start + READ_AHEAD[usize::from(self.storage.is_remote())].max(wanted as u64);
+            let ahead = start
+                + READ_AHEAD[usize::from(self.storage.is_remote_at(&self.file, start))].max(wanted as u64);
             let range = start..ahead.min(*stop.unwrap_or(&u64::MAX)).min(self.len());
             let bytes = self.storage.read(&self.file, range).map_err(|problem| {
                 *self.failure.lock() = Some(problem);

@@ -30,10 +30,10 @@ const PAGES_IN_CELLS: u64 = 1 << 20;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Stretch {
     /// Counted from 0.
-    pub(crate) number: usize,
+    pub number: usize,
     pub(crate) first_row: u64,
     /// There are none if the table is not Parquet, and the stretch is then all of it.
-    pieces: Vec<Piece>,
+    pub(super) pieces: Vec<Piece>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -45,7 +45,7 @@ pub(super) struct Piece {
 }
 
 impl Stretch {
-    fn rows(&self) -> u64 {
+    pub(super) fn rows(&self) -> u64 {
         self.pieces.last().map_or(0, |last| last.rows.end - self.first_row)
     }
 
@@ -76,7 +76,7 @@ impl Source {
             return all;
         }
         for (file, groups) in self.groups.iter().flatten().enumerate() {
-            for (group, &count) in groups.iter().enumerate().filter(|it| *it.1 > 0) {
+            for (group, &(count, _)) in groups.iter().enumerate().filter(|it| it.1.0 > 0) {
                 if all.last().is_some_and(|last| last.rows() >= MIN_STRETCH_ROWS) {
                     all.push(Stretch { number: all.len(), first_row: next_row, pieces: Vec::new() });
                 }
@@ -92,6 +92,20 @@ impl Source {
             }
         }
         all
+    }
+
+    /// Where a stretch's bytes are, by the number of the file. A file's first and last stretch reach to its ends.
+    pub(super) fn spans(&self, stretch: &Stretch) -> Vec<(usize, Range<u64>)> {
+        if stretch.is_uncut() {
+            return self.files.iter().map(|file| 0..file.len).enumerate().collect();
+        }
+        let span = |&Piece { file, ref groups, .. }| {
+            let (all, len) = (self.groups[file].as_deref().unwrap_or_default(), self.files[file].len);
+            let start =
+                |group: usize| if group == 0 { 0 } else { all.get(group).map_or(len, |it| len.min(it.1)) };
+            (file, start(groups.start)..start(groups.end))
+        };
+        stretch.pieces.iter().map(span).collect()
     }
 
     /// Every stretch in order, in groups that may be read at once.
@@ -208,9 +222,11 @@ impl Source {
             });
         }
         let waves = self.waves(names.len());
-        let mut answers = self.ask_to_pick(waves.iter().flatten().flat_map(|it| &it.pieces), &in_files, rows);
+        let mut answers = self.ask_to_pick(waves.iter().flatten(), &in_files, rows);
         self.unless_changed(waves.iter().try_for_each(|wave| {
-            let pieces = Vec::from_iter(wave.iter().flat_map(|stretch| &stretch.pieces).zip(&mut answers));
+            let answered = wave.iter().zip(&mut answers);
+            let pieces =
+                Vec::from_iter(answered.flat_map(|(stretch, answer)| stretch.pieces.iter().zip(answer)));
             let pick = |(piece, answer): (&Piece, Option<_>)| {
                 let columns = answer.map_or_else(|| self.pick_in(piece, &in_files, rows), Ok)?;
                 Ok((columns, piece.own_among(rows).len()))

@@ -211,7 +211,7 @@ fn two_readings_of_the_same_bytes_differ_if_their_descriptions_give_other_cells(
         let export = with_codes(description, ["0", "1"]);
         let source = export.source().unwrap();
         let bytes = source.digest().unwrap();
-        [None, Some(&source)].map(|history| data::digest_of_both((&source, bytes), history).unwrap())
+        [None, Some((&source, bytes))].map(|history| data::digest_of_both((&source, bytes), history))
     };
     let plain = digest("");
     assert_eq!(digest("id = 'customer_id'\ncontains_updates = 7\nlabel = { column = 'default' }"), plain);

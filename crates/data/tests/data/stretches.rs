@@ -1,13 +1,22 @@
 //! A table that is read in pieces, and by its pages' codes, gives what reading it row after row does.
 
-use std::{collections::HashMap, fmt::Write, sync::Arc};
+use std::{
+    collections::HashMap,
+    fmt::Write,
+    ops::Range,
+    path::Path,
+    sync::{Arc, Mutex},
+};
 
 use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use arrow_cast::cast;
 use arrow_schema::{DataType, TimeUnit};
 use bytes::Bytes;
-use charter::CustomerId;
-use data::{DataError, Doubt, Helpers, Preprocessing, Question, SortedFile, Source, Table};
+use charter::{CustomerId, Digest};
+use data::{
+    DataError, Description, Doubt, Entry, Helpers, Preprocessing, Problem, Question, SortedFile, Source,
+    Storage, Table,
+};
 use parquet::{
     arrow::ArrowWriter,
     basic::Compression,
@@ -209,6 +218,55 @@ fn a_sample_and_a_digest_from_another_machine_are_the_same() {
     let helped = source.clone().helped_by(Arc::new(Machine(source.clone())));
     assert_eq!(Preprocessing::fit(&helped, true).unwrap(), export.fit().unwrap());
     assert_eq!(helped.digest().unwrap(), source.digest().unwrap());
+}
+
+#[test]
+fn a_remote_table_is_fetched_once_and_has_the_digest_of_its_pieces() {
+    struct Remote(Bytes, Mutex<Vec<u64>>);
+    impl Storage for Remote {
+        fn list(&self) -> Result<Vec<Entry>, Problem> {
+            self.0.list()
+        }
+
+        fn read(&self, file: &Entry, range: Range<u64>) -> Result<Bytes, Problem> {
+            self.1.lock().unwrap().push(range.end - range.start);
+            self.0.read(file, range)
+        }
+
+        fn is_remote(&self) -> bool {
+            true
+        }
+    }
+    let numbers = |seed| {
+        Int64Array::from_iter_values(
+            (0..LONG).map(move |row| (xxh3_64_with_seed(&row.to_le_bytes(), seed) >> 1) as i64),
+        )
+    };
+    let columns = (0..5).map(|at| column(["a", "b", "c", "d", "e"][at], numbers(at as u64)));
+    let parquet = parquet_bytes([ids(0..LONG)].into_iter().chain(columns).collect(), 100_000);
+    // The last piece is a short leaf, a whole one, or a byte more.
+    let csv = |bytes: usize| format!("{:\n<bytes$}", "customer_id,x\n1,2\n2,3\n").into_bytes();
+    let longer = |more: usize| [csv(65_535), vec![b'\n'; more]].concat();
+    for file in [parquet, csv(100), longer(1), longer(2)] {
+        let pieces = Vec::from_iter(file.chunks(8 << 20).map(|piece| ("", Digest::of(piece))));
+        let (remote, scratch) =
+            (Arc::new(Remote(file.into(), Mutex::default())), tempfile::tempdir().unwrap());
+        let source = Description::at(Path::new("table")).unwrap().open_in(remote.clone()).unwrap();
+        let expected = Preprocessing::fit(&source, true).unwrap();
+        assert_eq!(source.digest().unwrap(), Digest::of_json(&pieces));
+
+        remote.1.lock().unwrap().clear();
+        let source = source.fetched_once();
+        assert_eq!(Preprocessing::fit(&source, true).unwrap(), expected);
+        let (_, digest) =
+            SortedFile::read_with_digest(&source, &expected, scratch.path(), &false.into()).unwrap();
+        assert_eq!(digest, Digest::of_json(&pieces));
+        let reads = remote.1.lock().unwrap();
+        assert!(
+            reads.len() <= 3 && reads.iter().sum::<u64>() <= remote.0.len() as u64 * 102 / 100,
+            "{reads:?}"
+        );
+    }
 }
 
 #[test]

@@ -98,8 +98,8 @@ impl Session {
         for (file, earlier) in
             [Some((&mut files.current, &earlier.current)), history].into_iter().flatten().collect::<Vec<_>>()
         {
-            if let Some(search) = file.search(earlier, bins) {
-                binning::seek(&self.home, self.run, file, search).await?;
+            if let Some(search) = file.file.search(earlier, bins) {
+                binning::seek(&self.home, file, search).await?;
             }
         }
         Ok(files)

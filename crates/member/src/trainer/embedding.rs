@@ -8,7 +8,7 @@ use cluster::{
     work::{Blob, Task, Workshop},
 };
 use data::{SHARD_ROWS, Table};
-use futures::TryStreamExt;
+use futures::{TryFutureExt, future::try_join_all};
 use model::Towers;
 use serde::{Deserialize, Serialize};
 
@@ -78,8 +78,11 @@ impl Session {
             table: material.training().stored.part(shard_of(&group[0])..shard_of(&group[0]) + 1),
             rows: group.iter().map(|&at| rows[at].0 % SHARD_ROWS as u32).collect(),
         };
-        let outputs = self.home.crew.run_all(Vec::from_iter(groups.iter().map(task)));
-        let outputs: Vec<_> = outputs.inspect_ok(|_| self.home.note_headway()).try_collect().await?;
+        let embed = |group: &&[usize]| {
+            let crew = self.home.crew.near(shard_of(&group[0]), material.training().stored.shards.len());
+            crew.run(task(group)).inspect_ok(|_| self.home.note_headway())
+        };
+        let outputs = try_join_all(Vec::from_iter(groups.iter().map(embed))).await?;
 
         let width = self.layout.embedding_bytes(self.member());
         let mut values = vec![0; digest.map_or(0, |_| rows.len() * width)];

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use charter::{Digest, Lives, RunId};
 use cluster::{blocking, folders, store::unless_lost, wire};
 use commit::Ingested;
-use data::{Doubt, HISTORY, Labelled, Preprocessing, SortedFile};
+use data::{Doubt, HISTORY, Labelled, Preprocessing};
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
@@ -21,9 +21,9 @@ use updates::{
 };
 
 use super::{
+    binning::Sorted,
     reading::{Files, Wanted},
     session::{Material, Rows, Session},
-    shelf::StoreShelf,
 };
 use crate::{
     archive::TableId,
@@ -225,14 +225,14 @@ impl Session {
         let files = async { self.seek_former_rows(self.home.read(wanted).await?, order).await };
         // The roster goes to the store while the files are still being read.
         let (files, _) = tokio::try_join!(files, roster)?;
-        let Files { preprocessing, current, source, history, sources, contains, warning } = files;
+        let Files { preprocessing, current, history, sources, contains, warning } = files;
+        let source = current.digest;
         // A table that is pinned already is compared with its pin instead.
         if order.pinned.is_none() && order.sources.is_some_and(|read| Some(read) != sources) {
             return Err(TrainerError::TwoReadings);
         }
         let log = self.home.read_log().await?;
         self.require_readable_updates(order, &preprocessing, &log, &contains).await?;
-        let is_shelved = current.ranges()[0].is_shelved();
         let preprocessing = save("preprocessing", wire::json(&preprocessing)).await?;
         let erased = self.keeps_strangers().then(|| log.clone());
         let erased = blocking(move || erased.map(|log| log.ever_erased())).await;
@@ -250,9 +250,6 @@ impl Session {
             }
             None => None,
         };
-        if is_shelved {
-            StoreShelf::of(self.store(), self.run).clear().await?;
-        }
         let salt = Digest(*self.home.secret.derive("listings' salt").expose());
         let tags = match order.tags {
             Some(digest) => Some(self.keep_with_version("roster", digest).await?),
@@ -324,24 +321,24 @@ impl Session {
     /// differ, a customer whom the bank has added could be neither on the roster nor among the later updates.
     async fn waiting(
         &self,
-        file: SortedFile,
+        Sorted { file, runs, digest }: Sorted,
         order: &Order,
         log: MembersLog,
         (table, hints): (Contains, Hints),
-    ) -> Result<(SortedFile, Waiting), TrainerError> {
+    ) -> Result<(Sorted, Waiting), TrainerError> {
         let (roster, lives) = (self.roster(order.roster).await?, self.keep_lives(order).await?);
         let must_agree =
             self.member() == self.charter().bank() && (table != Contains::NOTHING || !lives.is_empty());
         let keeps_strangers = self.keeps_strangers();
-        blocking(move || {
-            let agrees = || log.agrees_with(&roster, &lives, &file, &table).map_err(TableError::Lost);
+        let read = runs.read(file, move |file| {
+            let agrees = || log.agrees_with(&roster, &lives, file, &table).map_err(TableError::Lost);
             if must_agree && !agrees()?? {
                 return Err(TrainerError::TwoReadings);
             }
-            let waiting = Waiting::of(&log, &file, table, &roster, &lives, (hints, keeps_strangers))?;
-            Ok((file, waiting))
-        })
-        .await
+            Ok(Waiting::of(&log, file, table.clone(), &roster, &lives, (hints.clone(), keeps_strangers))?)
+        });
+        let (file, waiting) = read.await?;
+        Ok((Sorted { file, runs, digest }, waiting))
     }
 
     /// The bank's table is the roster, less those who are erased.

@@ -1,4 +1,4 @@
-//! The tasks that store a [`SortedFile`]'s rows: the roster's customers' as shards, and the strangers' as volumes.
+//! The tasks that store a [`Sorted`] file's rows: the roster's customers' as shards, and the strangers' as volumes.
 
 use std::{collections::HashSet, sync::Arc};
 
@@ -6,18 +6,18 @@ use charter::{CustomerKey, Digest, RunId};
 use cluster::{
     folders, in_background,
     shards::Source,
-    work::{Task, Workshop},
+    work::{Crew, Task, Workshop},
 };
-use data::{Doubt, KeyRange, Merge, Roster, SortedFile};
-use futures::{StreamExt, TryStreamExt};
+use data::{Doubt, KeyRange, Merge, Roster};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use updates::version_table::hint;
 
 use super::{
-    binning::{crew_for, ranges_at_once},
+    binning::{Sorted, ranges_at_once},
     session::Session,
-    shelf::StoreShelf,
+    shelf::OnKeys,
 };
 use crate::{
     error::TrainerError,
@@ -63,14 +63,13 @@ impl Session {
     /// who are not in it.
     pub async fn strangers(
         &self,
-        file: &SortedFile,
+        Sorted { file, runs, .. }: &Sorted,
         (roster, preprocessing): (Digest, Digest),
         erased: Option<&HashSet<CustomerKey>>,
     ) -> Result<(Hints, Volumes), TrainerError> {
         let ((basis, _), ranges) = (self.basis(roster, preprocessing).await?, file.ranges());
         let mut erased = erased.map(|all| Vec::from_iter(all.iter().copied()));
         erased.iter_mut().for_each(|all| all.sort_unstable_by_key(CustomerKey::prefix));
-        let crew = crew_for(&self.home.crew, &ranges[0]);
         let task = move |keys: KeyRange| {
             // The ranges rise too.
             let erased = erased
@@ -79,7 +78,7 @@ impl Session {
             StoreStrangers { basis: basis.clone(), keys, erased }
         };
         let (mut found, mut all) =
-            (crew.run_all(ranges.into_iter().map(task)).boxed(), <(Hints, Volumes)>::default());
+            (runs.run_all(ranges.into_iter().map(task)).boxed(), <(Hints, Volumes)>::default());
         while let Some((hints, volumes)) = found.try_next().await? {
             all.0.extend(hints);
             all.1.extend(volumes);
@@ -91,21 +90,28 @@ impl Session {
     /// Stores a file's rows in a roster's order.
     pub async fn shard(
         &self,
-        file: SortedFile,
+        Sorted { file, runs, .. }: Sorted,
         (roster, preprocessing): (Digest, Digest),
         folder: String,
     ) -> Result<(Part, Vec<Doubt>), TrainerError> {
         let (basis, order) = self.basis(roster, preprocessing).await?;
         let (merges, profile, doubts) = cluster::blocking(move || file.into_merges(&order)).await?;
-        let crew = crew_for(&self.home.crew, &merges[0].keys);
-        let task = move |merge| StoreShards { basis: basis.clone(), merge, folder: folder.clone() };
-        let mut stored = crew.run_all(merges.into_iter().map(task)).boxed();
-        let mut part = Part { roster, shards: Vec::new(), records: 0, profile };
-        while let Some((shards, records)) = stored.try_next().await? {
-            part.shards.extend(shards);
-            part.records += records;
+        // Each worker makes the shards that it will train on, and so has them on its disk. All begin at once.
+        let (count, mut merges) = (merges.len(), Vec::from_iter(merges.into_iter().enumerate()));
+        let share =
+            if runs.crew().is_alone() { count } else { count.div_ceil(runs.crew().workers().len().max(1)) };
+        merges.sort_by_key(|(at, _)| at % share);
+        let store = move |(at, merge)| {
+            let task = StoreShards { basis: basis.clone(), merge, folder: folder.clone() };
+            runs.clone().run(task, move |crew| crew.near(at, count)).map_ok(move |stored| (at, stored))
+        };
+        let mut stored = stream::iter(merges).map(store).buffer_unordered(Crew::WINDOW).boxed();
+        let (mut shards, mut records) = (vec![Vec::new(); count], 0);
+        while let Some((at, (digests, more))) = stored.try_next().await? {
+            (shards[at], records) = (digests, records + more);
             self.home.note_headway();
         }
+        let part = Part { roster, shards: shards.concat(), records, profile };
         Ok((part, doubts))
     }
 }
@@ -115,6 +121,12 @@ pub struct StoreStrangers {
     basis: Basis,
     keys: KeyRange,
     erased: Option<HashSet<CustomerKey>>,
+}
+
+impl OnKeys for StoreStrangers {
+    fn keys(&mut self) -> &mut KeyRange {
+        &mut self.keys
+    }
 }
 
 impl Task for StoreStrangers {
@@ -129,7 +141,7 @@ impl Task for StoreStrangers {
 
     async fn run(self, shop: Arc<Workshop>) -> Result<Self::Output, TrainerError> {
         let (Self { basis, keys, erased }, store) = (self, shop.cache.store());
-        let (roster, keys) = (basis.roster(&shop).await?, keys.or_on(StoreShelf::of(store, basis.run)));
+        let roster = basis.roster(&shop).await?;
         let pick =
             move || keys.strangers(&roster, |it| erased.as_ref().is_some_and(|erased| !erased.contains(it)));
         let (all, rows) = in_background(pick).await?;
@@ -145,6 +157,12 @@ pub struct StoreShards {
     folder: String,
 }
 
+impl OnKeys for StoreShards {
+    fn keys(&mut self) -> &mut KeyRange {
+        &mut self.merge.keys
+    }
+}
+
 impl Task for StoreShards {
     const KIND: &str = "store shards";
     /// With the number of their rows that have a record.
@@ -157,8 +175,7 @@ impl Task for StoreShards {
     }
 
     async fn run(self, shop: Arc<Workshop>) -> Result<Self::Output, TrainerError> {
-        let Self { basis, mut merge, folder } = self;
-        merge.keys = merge.keys.or_on(StoreShelf::of(shop.cache.store(), basis.run));
+        let Self { basis, merge, folder } = self;
         let roster = basis.roster(&shop).await?;
         let (shards, records) = in_background(move || merge.run(&roster)).await?;
         let cache =

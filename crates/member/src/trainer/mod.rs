@@ -59,6 +59,7 @@ use self::{
     reading::{Reader, Wanted},
     session::Session,
     shares::Losses,
+    shelf::Placed,
 };
 use crate::{
     archive::{Archive, Kept},
@@ -76,8 +77,12 @@ use crate::{
 const MAX_LONG_REPLIES: usize = 2;
 
 pub(crate) fn ingest_tasks(kinds: Kinds) -> Kinds {
-    let kinds = kinds.with::<binning::Bin>().with::<binning::FindRepeats>().with::<binning::Sift>();
-    kinds.with::<table::Ask>().with::<merging::StoreStrangers>().with::<merging::StoreShards>()
+    let kinds =
+        kinds.with::<binning::Bin>().with::<Placed<binning::FindRepeats>>().with::<Placed<binning::Sift>>();
+    kinds
+        .with::<table::Ask>()
+        .with::<Placed<merging::StoreStrangers>>()
+        .with::<Placed<merging::StoreShards>>()
 }
 
 pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) -> anyhow::Result<()> {

@@ -6,8 +6,8 @@ use std::sync::{
 };
 
 use charter::{CursorSet, Digest, RunId};
-use cluster::{blocking, folders, wire};
-use data::{Preprocessing, RowBinner, SortedFile, Spill};
+use cluster::{blocking, folders, wire, work::PileId};
+use data::{Preprocessing, RowBinner, Spill};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 use updates::{
@@ -15,7 +15,11 @@ use updates::{
     tables::{self, Found, MembersLog, Table},
 };
 
-use super::{Home, binning::Reading, shelf::StoreShelf, table};
+use super::{
+    Home,
+    binning::{Reading, Sorted},
+    table,
+};
 use crate::{described, error::TrainerError, signed, waiting};
 
 /// What a run wants read.
@@ -29,10 +33,8 @@ pub struct Wanted {
 
 pub struct Files {
     pub preprocessing: Preprocessing,
-    pub current: SortedFile,
-    /// The digest of the bytes that `current` was read from.
-    pub source: Digest,
-    pub history: Option<SortedFile>,
+    pub current: Sorted,
+    pub history: Option<Sorted>,
     /// At the bank, a digest of both tables' bytes, and of how they are read.
     pub sources: Option<Digest>,
     /// The updates that `current` contains.
@@ -116,7 +118,7 @@ impl Home {
         };
         let (turn, current, history, bins) = blocking(fit).await?;
 
-        // Without workers the rows need not pass through the store. Any that join later help from the next stage on.
+        // Without workers the rows stay on this disk. Any that join later help from the next stage on.
         let stored_bins = match self.crew.workers().is_empty() {
             true => None,
             false => {
@@ -124,56 +126,36 @@ impl Home {
                 Some(store.save(&folder, wire::json(&bins.preprocessing)).await?)
             }
         };
-        let begin = async |(source, sought)| {
-            let (scratch, run) = (self.node.data_dir.clone(), wanted.run);
-            let spill = match stored_bins {
-                Some(_) => Spill::on_shelf(StoreShelf::of(&store, run)),
-                None => blocking(move || Spill::on_disk(&scratch)).await?,
-            };
-            let (bins, digest, _turn) = (bins.clone(), Default::default(), turn.clone());
-            Ok::<_, TrainerError>(Arc::new(Reading {
-                source,
-                sought,
-                bins,
-                stored_bins,
-                spill,
-                digest,
-                _turn,
-            }))
+        let sort = async |(source, sought)| {
+            let scratch = self.node.data_dir.clone();
+            let spill = blocking(move || stored_bins.is_none().then(|| Spill::on_disk(&scratch)))
+                .await
+                .transpose()?;
+            let (pile, turns) = (PileId::new(wanted.run), (Arc::downgrade(&turn), self.reader.turn.clone()));
+            let reading = Reading { source, sought, bins: bins.clone(), stored_bins, spill, pile, turns };
+            Arc::new(reading).sort(&self.crew).await
         };
-        let reading = begin(current.clone()).await?;
-        let (sorted, digest) = tokio::try_join!(reading.sort(&self.crew), reading.digest())?;
-        let table = Arc::new(Table {
-            source: current.0,
-            digest,
-            preprocessing: bins.preprocessing.clone(),
-            is_label_holder,
-        });
-        let (current, both) = (sorted, (table.clone(), history.clone(), turn.clone()));
-        drop(reading);
-        let sources = blocking(move || {
-            let (table, history, _turn) = both;
-            is_label_holder
-                .then(|| data::digest_of_both((&table.source, digest), history.as_ref().map(|it| &it.0)))
-                .transpose()
-        });
-        let sources = sources.await?;
-        let history = match history {
-            Some(source) => Some(begin(source).await?.sort(&self.crew).await?),
-            None => None,
+        let (source, current) = (current.0.clone(), sort(current).await?);
+        let (past, history) = match history {
+            Some(history) => (Some(history.0.clone()), Some(sort(history).await?)),
+            None => (None, None),
         };
+        let past = past.as_ref().zip(history.as_ref().map(|it| it.digest));
+        let sources = is_label_holder.then(|| data::digest_of_both((&source, current.digest), past));
+        let preprocessing = bins.preprocessing.clone();
+        let table = Arc::new(Table { source, digest: current.digest, preprocessing, is_label_holder });
         if table.source.needs_description() {
             described::mark(&store, wanted.run).await?;
         }
         described::note_shape(&store, wanted.run, table.source.shape()).await?;
         // This may read the table again, so it keeps the turn until it has ended, even if nobody waits for it.
-        let (preprocessing, source) = (table.preprocessing.clone(), table.digest);
+        let preprocessing = table.preprocessing.clone();
         let find = async move {
             let _turn = turn;
             tables::find(&log, table, signed.as_ref()).await
         };
         let Found { contains, warning } = tokio::spawn(find).await??;
-        Ok(Files { preprocessing, current, source, history, sources, contains, warning })
+        Ok(Files { preprocessing, current, history, sources, contains, warning })
     }
 
     pub async fn convert_log(&self) -> anyhow::Result<()> {

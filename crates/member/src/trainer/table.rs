@@ -1,6 +1,7 @@
 //! Opening one of the member's files, and how a worker finds the one that its trainer has opened.
 
 use std::{
+    collections::HashMap,
     convert::Infallible,
     path::Path,
     sync::{Arc, OnceLock},
@@ -13,8 +14,9 @@ use cluster::{
     tables::watched,
     work::{Blob, Crew, Task, Workshop},
 };
-use data::{DataError, HISTORY, Helpers, Question, Source};
-use futures::StreamExt;
+use data::{DataError, HISTORY, Helpers, Question, Source, Stretch};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{runtime::Handle, sync::mpsc};
 
@@ -27,13 +29,14 @@ fn open(node: &Node, data: &Path, is_history: bool) -> Result<Source, DataError>
     let is_left_out =
         |column: &str| (name == charter.label_holder && charter.has_field(column)) || charter.bans(column);
     let folder = if is_history { &data.join(HISTORY) } else { data };
-    Ok(watched::find(folder, name)?.without(is_left_out))
+    Ok(watched::find(folder, name)?.without(is_left_out).fetched_once())
 }
 
 /// The same, with any workers as its helpers.
 pub fn open_with(crew: &Crew, run: RunId, is_history: bool) -> Result<(Source, Sought), DataError> {
     let source = open(&crew.shop().node, &crew.shop().data, is_history)?;
-    let table = Sought { run, is_history, outline: source.outline(), stamp: source.stamp() };
+    let table =
+        Sought { run, is_history, outline: source.outline(), stamp: source.stamp(), readers: Arc::default() };
     let asker = Asker { crew: crew.clone(), table: table.clone(), runtime: Handle::current() };
     Ok((source.helped_by(Arc::new(asker)), table))
 }
@@ -44,6 +47,9 @@ pub struct Sought {
     is_history: bool,
     outline: Digest,
     stamp: Digest,
+    /// At the trainer, the address of the worker that last read each stretch.
+    #[serde(skip)]
+    readers: Arc<Mutex<HashMap<usize, String>>>,
 }
 
 /// The table at a worker.
@@ -55,6 +61,11 @@ pub struct Found {
 }
 
 impl Sought {
+    /// The same crew, preferring the worker that has a stretch's bytes.
+    pub fn near(&self, crew: &Crew, stretch: &Stretch) -> Crew {
+        crew.preferring(self.readers.lock().get(&stretch.number).cloned())
+    }
+
     pub async fn find(self, shop: &Arc<Workshop>) -> Result<Arc<Found>, TrainerError> {
         let (key, own) = (Digest::of_json(&self), shop.clone());
         let open = blocking(move || match open(&own.node, &own.data, self.is_history)? {
@@ -84,12 +95,21 @@ impl Helpers for Asker {
         if self.crew.workers().is_empty() {
             return Box::new(std::iter::empty());
         }
-        let (table, (sender, mut answered)) = (self.table.clone(), mpsc::channel(1));
-        let task = move |question| Ask { table: table.clone(), question, is_at_home: true };
-        let mut answers = self.crew.run_all(questions.into_iter().map(task)).boxed();
+        let (table, crew, (sender, mut answered)) = (self.table.clone(), self.crew.clone(), mpsc::channel(1));
+        let ask = move |question: Question| {
+            let (table, crew, stretch) =
+                (table.clone(), table.near(&crew, &question.stretch), question.stretch.number);
+            async move {
+                let Ok(answer) = crew.run(Ask { table: table.clone(), question }).await;
+                let (Blob(bytes), reader) = answer?;
+                table.readers.lock().insert(stretch, reader);
+                Some(bytes)
+            }
+        };
+        let mut answers = stream::iter(questions).map(ask).buffered(Crew::WINDOW).boxed();
         self.runtime.spawn(async move {
-            while let Some(Ok(answer)) = answers.next().await
-                && sender.send(answer.map(|Blob(bytes)| bytes)).await.is_ok()
+            while let Some(answer) = answers.next().await
+                && sender.send(answer).await.is_ok()
             {}
         });
         Box::new(std::iter::from_fn(move || answered.blocking_recv()))
@@ -100,19 +120,22 @@ impl Helpers for Asker {
 pub struct Ask {
     table: Sought,
     question: Question,
-    /// The trainer answers for itself, from the file that it has open, when it is told nothing.
-    #[serde(skip)]
-    is_at_home: bool,
 }
 
 impl Task for Ask {
     const KIND: &str = "read table";
-    type Output = Option<Blob>;
+    /// With the worker's address.
+    type Output = Option<(Blob, String)>;
     type Error = Infallible;
 
-    async fn run(self, shop: Arc<Workshop>) -> Result<Option<Blob>, Infallible> {
-        let found = if self.is_at_home { None } else { self.table.find(&shop).await.ok() };
-        let Some(found) = found.filter(|found| !found.is_copy) else { return Ok(None) };
-        Ok(in_background(move || found.source.answer(&self.question).map(Blob)).await)
+    fn at_once(&self, _: usize) -> usize {
+        3
+    }
+
+    async fn run(self, shop: Arc<Workshop>) -> Result<Self::Output, Infallible> {
+        // The trainer answers for itself, from the file that it has open, when it is told nothing.
+        let Some(address) = shop.address.clone() else { return Ok(None) };
+        let Some(found) = self.table.find(&shop).await.ok().filter(|it| !it.is_copy) else { return Ok(None) };
+        Ok(in_background(move || found.source.answer(&self.question).map(|it| (Blob(it), address))).await)
     }
 }

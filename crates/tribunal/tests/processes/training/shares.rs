@@ -12,7 +12,7 @@ use super::{damage::corrupt, trap::Trap, trial::*};
 use crate::support::*;
 
 /// Three members with one trainer each, which has heard from all of its workers.
-async fn with_workers(
+pub async fn with_workers(
     customers: u64,
     amendments: &'static [&'static str],
     commit_steps: u64,
@@ -27,7 +27,7 @@ async fn with_workers(
     trial
 }
 
-async fn until_it_has(trainer: &LocalNode, workers: usize) {
+pub async fn until_it_has(trainer: &LocalNode, workers: usize) {
     let has = async || trainer.metric("tribunal_workers").await == Some(workers as f64);
     eventually(&format!("{} has {workers} workers", trainer.name), has).await;
 }

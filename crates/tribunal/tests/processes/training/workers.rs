@@ -1,13 +1,18 @@
 //! Workers change how long a run takes, and nothing else.
 
-use std::fs;
+use std::{fs, os::unix::fs::FileExt, path::PathBuf, time::Duration};
 
 use charter::Digest;
 use cluster::{config::RoleConfig, work::Headcount};
 use data::synth;
+use lab::proxy::Call;
 use local::LocalNode;
 use rustix::process::Signal;
 
+use super::{
+    shares::{until_it_has, with_workers},
+    trap::Trap,
+};
 use crate::support::*;
 
 /// A task that fails at the workers is done by their employer, so only a count can show that they have worked.
@@ -125,5 +130,61 @@ async fn the_model_and_the_answers_are_the_same_with_any_workers_whatever_befall
     .await;
     for kind in KINDS {
         assert!(delegated(&trainers, kind).await > 0.0, "no worker has done a task of the kind `{kind}`");
+    }
+}
+
+/// The nameless files in which a worker keeps its sorted rows.
+fn piles(worker: &LocalNode) -> Vec<PathBuf> {
+    let pid = fs::read_to_string(config_of(worker).pid_file.unwrap()).unwrap();
+    let open =
+        fs::read_dir(format!("/proc/{}/fd", pid.trim())).into_iter().flatten().map(|it| it.unwrap().path());
+    let folder = worker.data_dir.canonicalize().unwrap();
+    let is_pile = |file: PathBuf| file.parent() == Some(&folder) && text(&file).ends_with("(deleted)");
+    open.filter(|link| fs::read_link(link).is_ok_and(is_pile)).collect()
+}
+
+#[tokio::test]
+async fn sorted_rows_that_a_worker_loses_or_damages_are_binned_again() {
+    let mut trial = with_workers(30_000, &["learning = { step_rows = 4000, epochs = 1 }"], 20, 2).await;
+    let (trainer, workers) = (trial.nodes("telecom-trainer"), trial.nodes("telecom-worker"));
+    for fault in ["damaged", "restarted", "paused", "all dead"] {
+        until_it_has(&trainer[0], 2).await;
+        // Workers that are starved of time just as the table is opened get none of it.
+        let (train, holder) = loop {
+            let checked = delegated(&trainer, "find repeats").await;
+            trial.set(Trap::Call(Call::Ingest));
+            let train = trial.order();
+            trial.sprung().await;
+            let has_sorted = async || delegated(&trainer, "find repeats").await > checked;
+            if tokio::time::timeout(Duration::from_mins(1), eventually("the table is sorted", has_sorted))
+                .await
+                .is_ok()
+            {
+                break (train, Vec::from_iter(workers.iter().filter(|it| !piles(it).is_empty())));
+            }
+            trial.finish(train).await;
+        };
+        let log = || fs::read_to_string(trainer[0].config.with_extension("log")).unwrap();
+        let mended = log().matches("are binned again").count();
+        for worker in holder {
+            match fault {
+                "damaged" => piles(worker).iter().for_each(|pile| {
+                    fs::File::options().write(true).open(pile).unwrap().write_all_at(b"rot", 100).unwrap()
+                }),
+                "restarted" => {
+                    trial.kill(&worker.name).await;
+                    trial.start(&worker.name);
+                }
+                "paused" => worker.signal(Signal::STOP),
+                _ => trial.kill("telecom-worker").await,
+            }
+        }
+        trial.finish(train).await;
+        assert!(log().matches("are binned again").count() > mended, "{fault}");
+        if fault != "all dead" {
+            trial.signal("telecom-worker", Signal::CONT);
+            eventually("the sorted rows have gone", async || workers.iter().all(|it| piles(it).is_empty()))
+                .await;
+        }
     }
 }
