@@ -5,9 +5,9 @@ use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 use charter::{RunId, Version};
 use commit::presence::Stays;
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::{sync::watch, time::sleep};
+use tokio::sync::watch;
 
-use crate::{FloorFile, Node};
+use crate::{FloorFile, Node, retry};
 
 const RETRY: Duration = Duration::from_secs(5);
 
@@ -35,14 +35,11 @@ impl<T: Clone + Default + PartialEq + Serialize + DeserializeOwned> Remembered<T
         let (mut values, mut written) = (self.value.subscribe(), self.file.read());
         loop {
             values.wait_for(|value| *value != written).await.ok();
-            let value = self.get();
-            match self.file.write(&value).await {
-                Ok(()) => written = value,
-                Err(error) => {
-                    tracing::warn!("{error:#}");
-                    sleep(RETRY).await;
-                }
-            }
+            let write = async || {
+                let value = self.get();
+                self.file.write(&value).await.map(|()| value)
+            };
+            written = retry::until_ok_warning("cannot write to this node's disk yet", RETRY, write).await;
         }
     }
 }

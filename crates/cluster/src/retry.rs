@@ -1,9 +1,10 @@
 //! Trying again. What a node cannot do without is tried for ever at a steady pace, so that it resumes as soon as it can.
-//! A wait grows only where each try costs somebody something.
+//! What it can do without is tried for a while. A wait grows only where each try costs somebody something, and the log
+//! has only the first of several failures in a row.
 
-use std::time::Duration;
+use std::{fmt::Display, time::Duration};
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 pub async fn until_ok<T, E, F: Future<Output = Result<T, E>>>(
     pause: Duration,
@@ -14,6 +15,70 @@ pub async fn until_ok<T, E, F: Future<Output = Result<T, E>>>(
             return done;
         }
         sleep(pause).await;
+    }
+}
+
+/// The same, with this warning in the log.
+pub async fn until_ok_warning<T, E: Display, F: Future<Output = Result<T, E>>>(
+    warning: &str,
+    pause: Duration,
+    mut attempt: impl FnMut() -> F,
+) -> T {
+    if let Some(done) = Failures::default().note(attempt().await, warning) {
+        return done;
+    }
+    sleep(pause).await;
+    until_ok(pause, attempt).await
+}
+
+/// Gives up at the first failure after `patience`. No attempt is cut short.
+pub async fn within<T, E, F: Future<Output = Result<T, E>>>(
+    patience: Duration,
+    pause: Duration,
+    mut attempt: impl FnMut() -> F,
+) -> Result<T, E> {
+    let began = Instant::now();
+    loop {
+        match attempt().await {
+            Err(_) if began.elapsed() < patience => {}
+            outcome => return outcome,
+        }
+        sleep(pause).await;
+    }
+}
+
+/// The same for a thread that may block.
+pub fn blocking_within<T, E>(
+    patience: Duration,
+    pause: Duration,
+    mut attempt: impl FnMut() -> Result<T, E>,
+) -> Result<T, E> {
+    let began = std::time::Instant::now();
+    loop {
+        match attempt() {
+            Err(_) if began.elapsed() < patience => std::thread::sleep(pause),
+            outcome => return outcome,
+        }
+    }
+}
+
+/// The failures of a duty that comes round again whether or not it has failed.
+#[derive(Default)]
+pub struct Failures {
+    is_failing: bool,
+}
+
+impl Failures {
+    pub fn note<T>(&mut self, outcome: Result<T, impl Display>, warning: impl Display) -> Option<T> {
+        if let (Err(error), false) = (&outcome, self.is_failing) {
+            tracing::warn!("{warning}: {error:#}");
+        }
+        self.is_failing = outcome.is_err();
+        outcome.ok()
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.is_failing
     }
 }
 

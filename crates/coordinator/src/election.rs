@@ -1,10 +1,11 @@
 //! Becoming the leader. The ledger refuses every write of a deposed leader, so the timing here only
 //! decides how soon work resumes.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc};
 
 use cluster::{
     ledger::{LedgerError, LedgerRevision},
+    retry::Backoff,
     wire,
 };
 use commit::{Moment, UnchangedTimer};
@@ -50,12 +51,13 @@ async fn win(hub: &Hub, last_seat: Option<LedgerRevision>, unseatings: &mut Unse
 
 /// When this coordinator last unseated a live leader, and how long it had waited to.
 #[derive(Default)]
-struct Unseatings(Option<(Moment, Duration)>);
+struct Unseatings(Option<(Moment, Backoff)>);
 
 impl Unseatings {
-    fn wait(&self, now: Moment) -> Duration {
+    fn next(&self, now: Moment) -> Backoff {
         let recent = self.0.filter(|&(at, _)| now.since(at) < 3 * timers::LONGEST_UNSEATING_WAIT);
-        recent.map_or(timers::TAKE_OVER_AFTER, |(_, waited)| timers::LONGEST_UNSEATING_WAIT.min(2 * waited))
+        let first = Backoff::new(timers::TAKE_OVER_AFTER, timers::LONGEST_UNSEATING_WAIT);
+        recent.map_or(first, |(_, waited)| waited.doubled())
     }
 }
 
@@ -90,7 +92,7 @@ impl Watch {
 
         let now = clock::now();
         let silent = self.pulse.observe((leader, pulse), now) >= timers::TAKE_OVER_AFTER;
-        let has_waited = self.outreached.observe((leader, outreached), now) >= unseatings.wait(now);
+        let has_waited = self.outreached.observe((leader, outreached), now) >= unseatings.next(now).wait();
         let unfit = outreached && (has_waited || is_hung);
         let unchanged: &[_] = if vacant || unfit {
             &[(LEADER, leader)]
@@ -101,7 +103,7 @@ impl Watch {
         };
         let seat = hub.ledger.put(LEADER, hub.node.name.clone().into(), unchanged).await?;
         if seat.is_some() && unfit {
-            unseatings.0 = Some((now, unseatings.wait(now)));
+            unseatings.0 = Some((now, unseatings.next(now)));
         }
         Ok(seat)
     }

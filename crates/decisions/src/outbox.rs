@@ -68,20 +68,18 @@ impl Outbox {
     /// Returns once the file is durable: on the disk, or if that will not take it, in the store.
     pub async fn post(&self, file: File) {
         let rows = file::rows(&file.name);
-        loop {
-            match self.disk.put(&file.name, file.bytes.clone()).await {
-                Ok(()) => {
-                    self.counts.waiting.inc_by(rows.into());
-                    return self.posted.notify_one();
-                }
-                Err(error) => tracing::warn!(%error, "cannot put decisions in this node's outbox"),
+        let post = || async {
+            if let Err(error) = self.disk.put(&file.name, file.bytes.clone()).await {
+                tracing::warn!(%error, "cannot put decisions in this node's outbox");
+                let complain =
+                    |error: &_| tracing::error!(%error, "neither the outbox nor the store takes files");
+                return self.store(&file).await.inspect_err(complain);
             }
-            match self.store(&file).await {
-                Ok(()) => return,
-                Err(error) => tracing::error!(%error, "neither the outbox nor the store takes files"),
-            }
-            sleep(RETRY).await;
-        }
+            self.counts.waiting.inc_by(rows.into());
+            self.posted.notify_one();
+            Ok(())
+        };
+        cluster::retry::until_ok(RETRY, post).await;
     }
 
     /// Sends files as they are posted, and once `posting` has ended, offers the store what is left.

@@ -14,13 +14,13 @@ mod report;
 mod sites;
 mod stores;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use cluster::retry;
 pub use consortium::consortium;
 pub use data_files::table;
 pub use node::node;
 pub use report::{Check, Finding, Report, Severity};
-use tokio::time::sleep;
 
 /// A node that has only just started, or whose machine is busy, gets this long to come right.
 const GRACE: Duration = Duration::from_secs(4);
@@ -28,12 +28,9 @@ const RETRY: Duration = Duration::from_millis(200);
 
 /// Repeats a check that fails, for as long as [`GRACE`].
 async fn with_grace(check: impl AsyncFn() -> Finding) -> Finding {
-    let began = Instant::now();
-    loop {
+    let passed = || async {
         let finding = check().await;
-        if finding.severity != Severity::Failed || began.elapsed() > GRACE {
-            return finding;
-        }
-        sleep(RETRY).await;
-    }
+        if finding.severity == Severity::Failed { Err(finding) } else { Ok(finding) }
+    };
+    retry::within(GRACE, RETRY, passed).await.unwrap_or_else(|failed| failed)
 }

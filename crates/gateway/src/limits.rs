@@ -184,5 +184,4 @@ pub const HEARTBEAT_PIN_TIMEOUT: Duration = Duration::from_millis(400);
 pub const NODE_DOWN_AFTER: Duration = Duration::from_secs(3);
 pub const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A report that was lost may be restored, so the store is asked for its headline again, ever less often.
-pub const HEADLINES_FIRST_RETRY: Duration = Duration::from_secs(1);
-pub const HEADLINES_LONGEST_RETRY: Duration = Duration::from_secs(600);
+pub const HEADLINES_RETRY: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(600));

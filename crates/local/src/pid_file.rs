@@ -2,11 +2,11 @@ use std::{
     fs::{File, TryLockError},
     io::{Read, Write},
     path::Path,
-    thread::sleep,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, bail};
+use cluster::retry;
 use rustix::process::Pid;
 
 /// A node that was killed a moment ago may still be giving back its memory and its ports.
@@ -20,13 +20,10 @@ pub struct PidFile {
 impl PidFile {
     pub fn claim(path: &Path) -> anyhow::Result<Self> {
         let file = File::options().write(true).create(true).truncate(false).open(path);
-        let (mut file, began) =
-            (file.with_context(|| format!("cannot open {}", path.display()))?, Instant::now());
-        while file.try_lock().is_err() {
-            if began.elapsed() > FORERUNNER_PATIENCE {
-                bail!("this node is already running; its process ID is in {}", path.display());
-            }
-            sleep(Duration::from_millis(10));
+        let mut file = file.with_context(|| format!("cannot open {}", path.display()))?;
+        if retry::blocking_within(FORERUNNER_PATIENCE, Duration::from_millis(10), || file.try_lock()).is_err()
+        {
+            bail!("this node is already running; its process ID is in {}", path.display());
         }
         file.set_len(0)?;
         writeln!(file, "{}", std::process::id())?;

@@ -8,6 +8,7 @@ use cluster::{
     LastRun, Node, clock,
     config::EnlistConfig,
     net::{self, Channel},
+    retry::Failures,
     wire::{EnlistReply, EnlistRequest, directory_client::DirectoryClient},
     work::Crew,
 };
@@ -51,21 +52,13 @@ impl Enlistment {
         stays_json: impl Fn() -> Bytes,
         on_enlisted: impl Fn(EnlistReply),
     ) -> Infallible {
-        let mut failing = false;
+        let mut failures = Failures::default();
         loop {
             let stays_json = stays_json();
             let retry = timers::ENLIST_RETRY * (1 + stays_json.len() as u32 / 1024);
-            match self.tell(false, stays_json).await {
-                Ok(reply) => {
-                    failing = false;
-                    on_enlisted(reply);
-                }
-                Err(error) if !std::mem::replace(&mut failing, true) => {
-                    tracing::warn!(error, "cannot enlist with any coordinator yet");
-                }
-                Err(_) => {}
-            }
-            sleep(if failing { retry } else { timers::ENLIST_EVERY }).await;
+            let enlisted = self.tell(false, stays_json).await.map(&on_enlisted);
+            failures.note(enlisted, "cannot enlist with any coordinator yet");
+            sleep(if failures.is_failing() { retry } else { timers::ENLIST_EVERY }).await;
         }
     }
 

@@ -14,7 +14,7 @@ mod process;
 mod python;
 mod s3;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 pub use browser::Browser;
@@ -31,14 +31,9 @@ pub const SERVERS: usize = 3;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Repeats `attempt` until it succeeds.
-fn wait_for<T>(what: &str, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
-    let began = Instant::now();
-    loop {
-        match attempt() {
-            Err(_) if began.elapsed() < PATIENCE => std::thread::sleep(Duration::from_millis(100)),
-            outcome => return outcome.with_context(|| format!("gave up waiting for {what}")),
-        }
-    }
+fn wait_for<T>(what: &str, attempt: impl FnMut() -> Result<T>) -> Result<T> {
+    cluster::retry::blocking_within(PATIENCE, Duration::from_millis(100), attempt)
+        .with_context(|| format!("gave up waiting for {what}"))
 }
 
 fn comma_separated(items: impl IntoIterator<Item = String>) -> String {

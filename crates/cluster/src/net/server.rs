@@ -51,13 +51,12 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
         socket.bind(address)?;
         socket.listen(BACKLOG)
     };
-    let (began, mut bound) = (Instant::now(), bind());
-    while bound.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse)
-        && began.elapsed() < FORERUNNER_PATIENCE
-    {
-        std::thread::sleep(Duration::from_millis(10));
-        bound = bind();
-    }
+    let unless_in_use = || match bind() {
+        Err(error) if io::Error::kind(&error) == io::ErrorKind::AddrInUse => Err(error),
+        settled => Ok(settled),
+    };
+    let bound = crate::retry::blocking_within(FORERUNNER_PATIENCE, Duration::from_millis(10), unless_in_use)
+        .flatten();
     bound.map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
 }
 

@@ -149,13 +149,10 @@ impl Operator {
 
     /// Waits out an outage of the ledger. It fails only if the leader refuses to work.
     pub(super) async fn look_patiently(&self, report: impl Fn(Progress)) -> anyhow::Result<(Status, Seen)> {
-        loop {
-            match self.look().await {
-                Err(error) => report(Err(&error)),
-                Ok((_, Seen { refusal: Some(refusal), .. })) => bail!(refusal),
-                Ok(looked) => return Ok(looked),
-            }
-            sleep(POLL).await;
+        let look = async || self.look().await.inspect_err(|error| report(Err(error)));
+        match cluster::retry::until_ok(POLL, look).await {
+            (_, Seen { refusal: Some(refusal), .. }) => bail!(refusal),
+            looked => Ok(looked),
         }
     }
 

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use charter::{MemberSet, RunId, Secret, Step};
 use cluster::{
     ledger::{Entry, LedgerError, LedgerRevision},
+    retry,
     store::StoreError,
     wire,
 };
@@ -24,6 +25,7 @@ use control::{
         mirror,
     },
 };
+use futures::TryFutureExt;
 use tokio::{
     sync::{Mutex, OwnedRwLockWriteGuard, RwLock, watch},
     time::{sleep, timeout},
@@ -244,17 +246,9 @@ impl Leader {
         &self,
         attempt: impl Fn() -> F,
     ) -> T {
-        let mut held = None;
-        loop {
-            match self.promptly(attempt()).await {
-                Ok(result) => return result,
-                Err(error) => {
-                    let bank = self.hub.charter().bank();
-                    held.get_or_insert_with(|| self.progress.hold(MemberSet::only(bank), error.to_string()));
-                }
-            }
-            sleep(timers::BEAT).await;
-        }
+        let (held, bank) = (std::sync::OnceLock::new(), MemberSet::only(self.hub.charter().bank()));
+        let hold = |error: &StoreError| _ = held.get_or_init(|| self.progress.hold(bank, error.to_string()));
+        retry::until_ok(timers::BEAT, || self.promptly(attempt()).inspect_err(hold)).await
     }
 
     pub async fn beat(self: Arc<Self>) {

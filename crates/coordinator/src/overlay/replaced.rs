@@ -11,7 +11,7 @@ use commit::{
     Job, Record,
     overlay::{Head, Origin},
 };
-use futures::{FutureExt, TryFutureExt, future::BoxFuture};
+use futures::{FutureExt, future::BoxFuture};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -94,13 +94,13 @@ impl Replaced {
                     (take_track(publication.version), publication.clone(), head.clone());
                 let read = async move {
                     let track = track.await;
-                    let read = || {
-                        peaks_of((&cache, &charter, &folder), (&publication, &head), track.clone())
-                            .inspect_err(
-                                |error| tracing::warn!(%error, "cannot read a replaced version's alerts yet"),
-                            )
-                    };
-                    retry::until_ok(timers::LOAD_RETRY, read).await
+                    let read = || peaks_of((&cache, &charter, &folder), (&publication, &head), track.clone());
+                    retry::until_ok_warning(
+                        "cannot read a replaced version's alerts yet",
+                        timers::LOAD_RETRY,
+                        read,
+                    )
+                    .await
                 };
                 Some((Instant::now(), AbortOnDropHandle::new(tokio::spawn(read))))
             });

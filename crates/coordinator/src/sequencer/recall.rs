@@ -4,10 +4,11 @@
 use std::time::Duration;
 
 use charter::{Charter, MemberId, Revision, Role};
+use cluster::retry;
 use commit::Floor;
 use control::ledger::keys;
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::{
     hub::{Hub, probes},
@@ -17,27 +18,16 @@ use crate::{
 /// The highest revision that the gateways or the members remember. It waits for all members but one, as a gateway does
 /// before it answers, or for a gateway that has heard them.
 pub async fn highest_revision(hub: &Hub) -> Revision {
-    let from_the_members = async {
-        let mut patience = timers::RECALL_TIMEOUT;
-        loop {
-            if let Some(revision) = believed(hub.charter(), &ask_everyone(hub, patience.wait()).await) {
-                return revision;
-            }
-            patience = patience.doubled();
-            sleep(timers::BEAT).await;
-        }
-    };
-    let from_the_gateways = async {
-        loop {
-            if hub.vouches()
-                && let Ok(floors) = keys::floors(&hub.ledger).await
-                && let Some(revision) = floors.iter().map(|floor| floor.revision).max()
-            {
-                return revision;
-            }
-            sleep(timers::BEAT / 4).await;
-        }
-    };
+    let mut patience = timers::RECALL_TIMEOUT;
+    let from_the_members = retry::until_ok(timers::BEAT, move || {
+        let replies = ask_everyone(hub, patience.wait());
+        patience = patience.doubled();
+        async move { believed(hub.charter(), &replies.await).ok_or(()) }
+    });
+    let from_the_gateways = retry::until_ok(timers::BEAT / 4, || async {
+        let floors = if hub.vouches() { keys::floors(&hub.ledger).await.ok() } else { None };
+        floors.iter().flatten().map(|floor| floor.revision).max().ok_or(())
+    });
     tokio::select! {
         revision = from_the_members => revision,
         revision = from_the_gateways => revision,

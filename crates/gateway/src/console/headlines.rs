@@ -1,8 +1,7 @@
 //! The latest reports' headlines. They are in the bank's store, which may be slow or away.
 
-use std::time::Duration;
-
 use charter::RunId;
+use cluster::retry::Backoff;
 use commit::Record;
 use control::reports::{Headline, Reports};
 use futures::FutureExt;
@@ -18,7 +17,7 @@ pub struct Headlines {
     known: Vec<Headline>,
     last_ended: Option<RunId>,
     due: Instant,
-    rest: Duration,
+    rest: Backoff,
     listing: Option<AbortOnDropHandle<Option<Vec<Headline>>>>,
 }
 
@@ -29,7 +28,7 @@ impl Headlines {
             known: Vec::new(),
             last_ended: None,
             due: Instant::now(),
-            rest: limits::HEADLINES_FIRST_RETRY,
+            rest: limits::HEADLINES_RETRY,
             listing: None,
         }
     }
@@ -40,13 +39,13 @@ impl Headlines {
             self.listing = None;
             if let Ok(Some(headlines)) = listed {
                 self.known = headlines.into_iter().take(MAX_SHOWN).collect();
-                self.rest = limits::HEADLINES_LONGEST_RETRY.min(2 * self.rest);
+                self.rest = self.rest.doubled();
             }
-            self.due = Instant::now() + self.rest;
+            self.due = Instant::now() + self.rest.wait();
         }
         let last_ended = record.runs.iter().rfind(|run| run.outcome.is_some()).map(|run| run.id);
         if std::mem::replace(&mut self.last_ended, last_ended) != last_ended {
-            (self.due, self.rest, self.listing) = (Instant::now(), limits::HEADLINES_FIRST_RETRY, None);
+            (self.due, self.rest, self.listing) = (Instant::now(), limits::HEADLINES_RETRY, None);
         }
         if self.listing.is_none() && self.due <= Instant::now() {
             let reports = self.reports.clone();

@@ -14,6 +14,7 @@ use charter::{LogCursor, MemberId, Role, Row, Version};
 use cluster::{
     identity::Peer,
     net,
+    retry::Failures,
     wire::{self, BacklogReply, BacklogRequest, MAX_ASKED_CUSTOMERS, embedder_client::EmbedderClient},
 };
 use commit::{
@@ -79,26 +80,23 @@ pub async fn keep_listing(
     address: &str,
     waiting: &watch::Sender<Option<Waiting>>,
 ) -> Infallible {
-    let (mut replies, mut failing) = (waiting.subscribe(), false);
+    let (mut replies, mut failures) = (waiting.subscribe(), Failures::default());
+    let warning = format!(
+        "cannot learn which customers the waiting updates of {} are for",
+        views.node.charter.name(member)
+    );
     loop {
         replies.changed().await.ok();
         // The member's other embedders wait, and may then find that the work is done.
         let mut lister = views.allowances[member.index()].listings.lock().await;
         loop {
             let Some(waiting) = replies.borrow_and_update().clone() else { break };
-            match lister.ask(views, member, address, waiting).await {
-                Ok(true) => failing = false,
+            let asked = match lister.ask(views, member, address, waiting).await {
                 Ok(false) => break,
-                Err(error) => {
-                    if !std::mem::replace(&mut failing, true) {
-                        let (member, error) =
-                            (views.node.charter.name(member), cluster::quote(format!("{error:#}")));
-                        tracing::warn!(
-                            "cannot learn which customers the waiting updates of {member} are for: {error}"
-                        );
-                    }
-                    break;
-                }
+                asked => asked.map_err(|error| cluster::quote(format!("{error:#}"))),
+            };
+            if failures.note(asked, &warning).is_none() {
+                break;
             }
         }
     }

@@ -6,6 +6,7 @@ use std::{convert::Infallible, pin::pin, sync::Arc};
 use cluster::{
     Node,
     ledger::{LedgerError, RETRY},
+    retry::Failures,
     store::StoreError,
     wire,
 };
@@ -138,24 +139,15 @@ impl Views {
         let mut outlooks = self.outlook.subscribe();
         let mut statuses = self.status.subscribe();
         let mut began = None;
-        let mut is_failing = false;
+        let mut failures = Failures::default();
         loop {
             outlooks.wait_for(|it| it.read > began).await.ok();
             began = Some(clock::now());
-            let written = self.register().await;
-            match &written {
-                Ok(status) => {
-                    timeout(RENEWAL, statuses.wait_for(|it| it != status)).await.ok();
-                }
-                Err(error) => {
-                    if !is_failing {
-                        tracing::warn!("cannot write to the ledger: {error:#}");
-                    }
-                    sleep(RETRY).await;
-                }
+            match failures.note(self.register().await, "cannot write to the ledger") {
+                Some(status) => _ = timeout(RENEWAL, statuses.wait_for(|it| *it != status)).await,
+                None => sleep(RETRY).await,
             }
             self.read_wanted.notify_one();
-            is_failing = written.is_err();
         }
     }
 

@@ -13,7 +13,8 @@ use std::{collections::BTreeMap, convert::Infallible, pin::pin, sync::Arc, time:
 use bundle::Snapshot;
 use charter::{MemberSet, Version};
 use cluster::{
-    FloorFile, Node, cache::Cache, config::Limits, ledger::Ledger, metrics::Reading, store::Store,
+    FloorFile, Node, cache::Cache, config::Limits, ledger::Ledger, metrics::Reading, retry::Failures,
+    store::Store,
 };
 use commit::{
     Moment,
@@ -206,19 +207,16 @@ impl Views {
     /// No answer waits for this.
     async fn keep_what_was_heard(&self) -> Infallible {
         let file = FloorFile::of_heard(&self.node.data_dir, &self.node.charter);
-        let (mut written, mut is_failing) = (self.viewer.lock().heard(), false);
+        let (mut written, mut failures) = (self.viewer.lock().heard(), Failures::default());
         loop {
             sleep(limits::HEARD_WRITTEN_EVERY).await;
             let heard = self.viewer.lock().heard();
             if heard == written {
                 continue;
             }
-            match file.write(&heard).await {
-                Ok(()) => (written, is_failing) = (heard, false),
-                Err(_) if std::mem::replace(&mut is_failing, true) => {}
-                Err(error) => {
-                    tracing::warn!("cannot remember how far the members' logs have come: {error:#}")
-                }
+            let outcome = file.write(&heard).await;
+            if failures.note(outcome, "cannot remember how far the members' logs have come").is_some() {
+                written = heard;
             }
         }
     }
@@ -226,7 +224,7 @@ impl Views {
     /// Writes the floor to the disk whenever it has risen.
     async fn keep_the_floor(&self) -> Infallible {
         let mut status = self.status.subscribe();
-        let mut is_failing = false;
+        let mut failures = Failures::default();
         loop {
             let floor = status.borrow().floor.clone();
             let mut write = pin!(self.floor_file.write(&floor));
@@ -238,16 +236,10 @@ impl Views {
                 }
             };
             self.tell(|viewer, _| viewer.on_floor_written(written.is_ok().then_some(floor.version)));
-            match &written {
-                Ok(()) => drop(status.wait_for(|it| it.floor != floor).await),
-                Err(error) => {
-                    if !is_failing {
-                        tracing::warn!("cannot remember what has been served: {error:#}");
-                    }
-                    sleep(limits::FLOOR_RETRY).await;
-                }
+            match failures.note(written, "cannot remember what has been served") {
+                Some(()) => drop(status.wait_for(|it| it.floor != floor).await),
+                None => sleep(limits::FLOOR_RETRY).await,
             }
-            is_failing = written.is_err();
         }
     }
 

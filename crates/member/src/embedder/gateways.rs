@@ -6,6 +6,7 @@ use std::convert::Infallible;
 use charter::{CursorSet, Revision, SignedVersion, Version};
 use cluster::{
     FloorFile,
+    retry::Failures,
     store::{Store, StoreError},
     wire,
 };
@@ -146,7 +147,7 @@ impl Gateways {
 
     /// Writes the floor to the disk whenever it has risen.
     pub fn keep_floor(&self, file: FloorFile) -> impl Future<Output = Infallible> + use<> {
-        let (mut floor, mut failing) = (self.floor.subscribe(), false);
+        let (mut floor, mut failures) = (self.floor.subscribe(), Failures::default());
         let kept = self.kept.clone();
         // The declaration may have come from the store, and not be on this disk yet.
         if *floor.borrow() != Floor::default() {
@@ -154,16 +155,12 @@ impl Gateways {
         }
         async move {
             loop {
-                if !failing {
+                if !failures.is_failing() {
                     floor.changed().await.ok();
                 }
                 let newest = floor.borrow_and_update().clone();
-                let written = file.write(&newest).await;
-                if let (Err(error), false) = (&written, failing) {
-                    tracing::warn!("cannot remember what has been served: {error:#}");
-                }
-                failing = written.is_err();
-                if !failing {
+                if failures.note(file.write(&newest).await, "cannot remember what has been served").is_some()
+                {
                     let proven = newest.signed_version().map(|it| it.version).unwrap_or_default();
                     kept.send_replace((proven, newest.last_declared().1));
                 }

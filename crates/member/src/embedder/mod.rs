@@ -27,11 +27,12 @@ use cluster::{
     FloorFile, Node, StoredStays,
     config::{self, EmbedderConfig},
     identity::Peer,
-    net, on_own_thread,
+    net, on_own_thread, retry,
     store::{Store, StoreError},
     wire::{self, PresenceReply, PresenceRequest, embedder_server},
 };
 use commit::{Declaration, Floor, Link};
+use futures::future::{try_join, try_join3};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::{net::TcpListener, sync::watch, time::sleep};
@@ -68,18 +69,14 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     }
     floor.take_if_later(declared);
     let lack = StoreCheck::default();
-    let stay = loop {
-        match tokio::try_join!(
+    let read = retry::until_ok_warning(AWAITING_THE_STORE, timers::START_RETRY, || {
+        try_join(
             lack.look(cache.store(), floor.version),
-            StoredStays::read(cache.store(), node.identity.name())
-        ) {
-            Ok((_, stored)) => break StayState::begin(&config.enlist.advertise, stored.stays)?,
-            Err(error) => tracing::warn!("not answering until the member's store does: {error}"),
-        }
-        if node.stopping.run_until_cancelled(sleep(timers::START_RETRY)).await.is_none() {
-            return Ok(());
-        }
-    };
+            StoredStays::read(cache.store(), node.identity.name()),
+        )
+    });
+    let Some((_, stored)) = node.stopping.run_until_cancelled(read).await else { return Ok(()) };
+    let stay = StayState::begin(&config.enlist.advertise, stored.stays)?;
     let gateways = Gateways::new(floor);
     let _sharing = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
         gateways.share_declarations(cache.store(), &node.charter.label_holder),
@@ -141,20 +138,20 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     tokio::try_join!(serve, enlist, take_in, tend, ship).map(drop)
 }
 
+const AWAITING_THE_STORE: &str = "not answering until the member's store does";
+
 /// Follows the member's memory of the ledger. It returns once it has read that and the stored floor, since an embedder that
 /// remembered nothing would stand by any old version. A store that goes down later does not make the member absent.
 async fn recall(store: Store) -> (watch::Receiver<Link>, Floor, Option<Declaration>, AbortOnDropHandle<()>) {
-    let (first, floor, declared) = loop {
-        match tokio::try_join!(
+    let read = || {
+        try_join3(
             witness::remembered(&store),
             gateways::stored_floor(&store),
-            gateways::stored_declaration(&store)
-        ) {
-            Ok(all) => break all,
-            Err(error) => tracing::warn!("not answering until the member's store does: {error}"),
-        }
-        sleep(timers::START_RETRY).await;
+            gateways::stored_declaration(&store),
+        )
     };
+    let (first, floor, declared) =
+        retry::until_ok_warning(AWAITING_THE_STORE, timers::START_RETRY, read).await;
     let (latest, head) = watch::channel(first);
     let recalling = tokio::spawn(cluster::vital(async move {
         loop {

@@ -38,21 +38,16 @@ pub async fn open_log(node: &Node, store: &Store, secret: &Secret) -> UpdateLog 
         updates::former::delete_journal(&journal)?;
         anyhow::Ok(log)
     };
-    let warn =
-        |error: &anyhow::Error| tracing::warn!("not answering until the log of updates is read: {error:#}");
-    retry::until_ok(timers::START_RETRY, || open().inspect_err(warn)).await
+    retry::until_ok_warning("not answering until the log of updates is read", timers::START_RETRY, open).await
 }
 
 /// Does some work for ever, with a pause before each time. Only the first of several failures in a row is logged.
 async fn repeat<F: Future<Output = Result<()>>>(pause: Duration, what: &str, mut work: impl FnMut() -> F) {
-    let mut was_failing = false;
+    let mut failures = retry::Failures::default();
     loop {
         sleep(pause).await;
         let done = work().await;
-        if let (Err(error), false) = (&done, was_failing) {
-            tracing::warn!("cannot {what}: {error:#}");
-        }
-        was_failing = done.is_err();
+        failures.note(done, format_args!("cannot {what}"));
     }
 }
 
