@@ -9,7 +9,6 @@ These leads were read from the code, or seen only in passing, and nobody has fol
 
 - When Garage servers are killed, embedders [take stored batches for lost](../the-last-attempt-to-break-it.md), and put them back. If a listing can be short, `backup` could miss an object in silence. Garage alone did not show it.
 - A gateway's memory [grew for 53 minutes](../serving-limits.md#memory-has-not-been-seen-to-level-off).
-- A ledger that takes over a second to answer ends a gateway's drain at once.
 - At 250 million customers, [the second of a switch](../the-number-at-the-target.md) missed 29,945 requests, and a returning mirror was dropped again and again for two minutes.
 - A word for null that is shaped like a date may count as one (D58).
 - After an upgrade, `reasons` may say that an unchanged file has changed.
@@ -18,7 +17,6 @@ These leads were read from the code, or seen only in passing, and nobody has fol
 - One paused SeaweedFS server stalls updates for 80 to 90 s.
 - One list of a day's streams that cannot be read may hold up the retiring of streams (L28).
 - A coordinator's `.owed` file may revive an alert that was cleared (N48).
-- A leave that meets a restart of the ledger is not tried again. A tester saw that once.
 - A read of the store that hangs may stall a journal in silence (U90). Submissions then wait too, since `copy_some` holds the journal's lock while it reads.
 - No standby may take over if only `overlay/` is read-only for the leader (V48).
 - A feed that leaves no gap between entries may delay a switch of version on a slow ledger.

@@ -150,6 +150,8 @@ pub const DRAIN_SILENCE: Duration = Duration::from_secs(1);
 /// And this long if one last said that it was starting, since loading may delay its renewals.
 pub const STARTING_SILENCE: Duration = Duration::from_secs(5);
 pub const DRAIN_POLL: Duration = Duration::from_millis(25);
+/// The ledger may be restarting too. It gets this long to show the others, and as long to take this gateway's leave.
+pub const LEDGER_AWAITED_FOR: Duration = Duration::from_secs(5);
 
 // The decision log.
 

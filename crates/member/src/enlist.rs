@@ -1,6 +1,6 @@
 //! How a trainer or an embedder tells the bank where it is.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use charter::Role;
@@ -8,7 +8,7 @@ use cluster::{
     LastRun, Node, clock,
     config::EnlistConfig,
     net::{self, Channel},
-    retry::Failures,
+    retry::{self, Failures},
     wire::{EnlistReply, EnlistRequest, directory_client::DirectoryClient},
     work::Crew,
 };
@@ -55,15 +55,17 @@ impl Enlistment {
         let mut failures = Failures::default();
         loop {
             let stays_json = stays_json();
-            let retry = timers::ENLIST_RETRY * (1 + stays_json.len() as u32 / 1024);
+            let retry = pause_after(&stays_json);
             let enlisted = self.tell(false, stays_json).await.map(&on_enlisted);
             failures.note(enlisted, "cannot enlist with any coordinator yet");
             sleep(if failures.is_failing() { retry } else { timers::ENLIST_EVERY }).await;
         }
     }
 
+    /// The coordinators or the ledger may be restarting too, so this tries for a while.
     pub async fn leave(self, stays_json: Bytes) {
-        if let Err(error) = self.tell(true, stays_json).await {
+        let tell = || self.tell(true, stays_json.clone());
+        if let Err(error) = retry::within(timers::LEAVE_TIMEOUT, pause_after(&stays_json), tell).await {
             tracing::info!(error, "leaving without telling the coordinators");
         }
     }
@@ -86,4 +88,9 @@ impl Enlistment {
         let first = timeout(timers::ENLIST_TIMEOUT, select_ok(calls)).await.map_err(|_| "no answer")?;
         first.map(|(reply, _)| reply.into_inner()).map_err(|status| cluster::explain(&status))
     }
+}
+
+/// A larger call is repeated more slowly, to keep within the member's quota of bytes.
+fn pause_after(stays_json: &[u8]) -> Duration {
+    timers::ENLIST_RETRY * (1 + stays_json.len() as u32 / 1024)
 }

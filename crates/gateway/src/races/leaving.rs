@@ -35,6 +35,19 @@ async fn a_write_under_way_at_sigterm_leaves_no_registration_for_a_roll_out_to_w
     .await;
 }
 
+#[tokio::test]
+async fn a_leave_that_meets_a_restart_of_the_ledger_is_tried_again() {
+    let gateway = &mut Gateway::new();
+    let views = views(gateway);
+    tokio::select! {
+        write = gateway.registrations.recv() => write.unwrap().land(),
+        never = views.keep() => match never {},
+    }
+    gateway.ledger_fails_once.store(true, std::sync::atomic::Ordering::Relaxed);
+    views.leave().await;
+    assert_eq!(gateway.ledger.clone().patient(super::PATIENCE).list(keys::GATEWAYS).await.unwrap(), []);
+}
+
 /// An expired entry is deleted by its revision and its bytes, and a restored ledger gives the revision out again.
 #[tokio::test]
 async fn no_two_renewals_have_the_same_bytes() {

@@ -1,6 +1,13 @@
 //! A ledger at which a gateway's registration lands only when the test says so.
 
-use std::{net::SocketAddr, path::Path, sync::Arc};
+use std::{
+    net::SocketAddr,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use cluster::{
     ledger::{
@@ -36,10 +43,12 @@ impl HeldWrite {
     }
 }
 
-pub fn serve(file: &Path) -> (SocketAddr, UnboundedReceiver<HeldWrite>) {
+/// While `fails_once` is set, the next write is refused.
+pub fn serve(file: &Path, fails_once: Arc<AtomicBool>) -> (SocketAddr, UnboundedReceiver<HeldWrite>) {
     let socket = net::listen(([127, 0, 0, 1], 0).into()).unwrap();
     let (address, (held, registrations)) = (socket.local_addr().unwrap(), mpsc::unbounded_channel());
-    let service = KvServer::new(Service { records: Arc::new(Records::open(file).unwrap()), held });
+    let service =
+        KvServer::new(Service { records: Arc::new(Records::open(file).unwrap()), held, fails_once });
     tokio::spawn(Server::builder().serve_with_incoming(service, TcpIncoming::from(socket)));
     (address, registrations)
 }
@@ -47,6 +56,7 @@ pub fn serve(file: &Path) -> (SocketAddr, UnboundedReceiver<HeldWrite>) {
 struct Service {
     records: Arc<Records>,
     held: UnboundedSender<HeldWrite>,
+    fails_once: Arc<AtomicBool>,
 }
 
 #[tonic::async_trait]
@@ -56,6 +66,9 @@ impl Kv for Service {
     }
 
     async fn txn(&self, request: Request<TxnRequest>) -> Result<Response<TxnResponse>, Status> {
+        if self.fails_once.swap(false, Relaxed) {
+            return Err(Status::unavailable("the ledger is stopping"));
+        }
         let (reply, landed) = oneshot::channel();
         let write = HeldWrite { records: self.records.clone(), request: request.into_inner(), reply };
         match &write.request.success[0].request {

@@ -7,7 +7,7 @@ mod ledger;
 use std::{
     fs,
     path::Path,
-    sync::{Arc, mpsc},
+    sync::{Arc, atomic::AtomicBool, mpsc},
     time::Duration,
 };
 
@@ -35,6 +35,7 @@ struct Gateway {
     metrics: Arc<Metrics>,
     ledger: Ledger,
     registrations: UnboundedReceiver<HeldWrite>,
+    ledger_fails_once: Arc<AtomicBool>,
     store: StoreConfig,
 
     _folder: TempDir,
@@ -44,7 +45,9 @@ impl Gateway {
     fn new() -> Self {
         let folder = tempfile::tempdir().unwrap();
         let identity = found(folder.path());
-        let (address, registrations) = ledger::serve(&folder.path().join("ledger"));
+        let ledger_fails_once = Arc::<AtomicBool>::default();
+        let (address, registrations) =
+            ledger::serve(&folder.path().join("ledger"), ledger_fails_once.clone());
         let ledger = LedgerConfig { urls: vec![format!("etcd://{address}")], tls: None, prefix: None };
         let store = StoreConfig::folder(&folder.path().join("store"));
         let unused = ([127, 0, 0, 1], 0).into();
@@ -68,7 +71,7 @@ impl Gateway {
         let node = node.unwrap();
         let metrics = Arc::new(Metrics::new(&node));
         let ledger = Ledger::connect(&ledger, &node.identity).unwrap();
-        Self { node, metrics, ledger, registrations, store, _folder: folder }
+        Self { node, metrics, ledger, registrations, ledger_fails_once, store, _folder: folder }
     }
 }
 

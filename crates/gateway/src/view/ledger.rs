@@ -6,7 +6,7 @@ use std::{convert::Infallible, pin::pin, sync::Arc};
 use cluster::{
     Node,
     ledger::{LedgerError, RETRY},
-    retry::Failures,
+    retry::{self, Failures},
     store::StoreError,
     wire,
 };
@@ -45,7 +45,10 @@ impl Views {
     pub async fn leave(&self) {
         self.tell(|viewer, _| viewer.leave());
         let key = self.key.lock().await;
-        self.ledger.delete(&key, &[]).await.ok();
+        let delete = || self.ledger.delete(&key, &[]);
+        if let Err(error) = retry::within(limits::LEDGER_AWAITED_FOR, RETRY, delete).await {
+            tracing::warn!("leaving without telling the ledger, so updates may wait for one lease: {error}");
+        }
     }
 
     /// Otherwise nobody might read the entry again, and the receipts that cite it would fail for the version's life.

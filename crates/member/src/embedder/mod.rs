@@ -75,8 +75,8 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
             StoredStays::read(cache.store(), node.identity.name()),
         )
     });
-    let Some((_, stored)) = node.stopping.run_until_cancelled(read).await else { return Ok(()) };
-    let stay = StayState::begin(&config.enlist.advertise, stored.stays)?;
+    let Some((_, listed)) = node.stopping.run_until_cancelled(read).await else { return Ok(()) };
+    let stay = StayState::begin(&config.enlist.advertise, listed.stays)?;
     let gateways = Gateways::new(floor);
     let _sharing = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
         gateways.share_declarations(cache.store(), &node.charter.label_holder),

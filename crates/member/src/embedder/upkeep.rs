@@ -5,7 +5,6 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Result;
 use charter::Secret;
 use cluster::{Node, retry, store::Store};
-use futures::TryFutureExt;
 use tokio::time::{sleep, timeout};
 use updates::{Settings, Surroundings, UpdateLog};
 
