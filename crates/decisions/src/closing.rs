@@ -77,8 +77,19 @@ impl Copies {
         }
     }
 
+    pub fn needing_both_sites(self, needs_both: bool) -> Self {
+        Self { far: if needs_both { self.far } else { 0 }, ..self }
+    }
+
     pub fn all(self) -> u32 {
         (1 << self.seats.min(Self::MAX_SEATS)) - 1
+    }
+}
+
+impl Seat {
+    /// A copy whose stream makes do with one site cannot close it with the help of its own site alone.
+    pub fn confirmed(self, needs_both_sites: bool) -> Standing {
+        Standing::Confirmed(Self { of: self.of.needing_both_sites(needs_both_sites), ..self })
     }
 }
 

@@ -16,7 +16,7 @@ use chrono::{DateTime, NaiveDate, NaiveTime, TimeDelta, Utc};
 use cluster::wire::mirror::{self, Entry, Synced, step::Kind};
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
@@ -79,6 +79,8 @@ pub struct World {
     /// Oldest first: the streams whose final counts have yet to be passed on, and then the open one.
     progress: Vec<Progress>,
     latest: Option<watch::Sender<Option<Stream>>>,
+    witness_needed: Arc<Notify>,
+    last_on_one_site: Option<Instant>,
     /// These are told once the lock has been let go, since waking another thread takes a system call.
     settled: Vec<(Group, Option<DecisionId>)>,
 }
@@ -101,8 +103,20 @@ impl Lines {
     pub(crate) fn new(settings: Settings, latest: watch::Sender<Option<Stream>>) -> Self {
         let sequencer = Sequencer::new(settings.timeout, settings.file_every);
         let (now, last_id, is_closed, own_disk, mirrors, progress, settled) = Default::default();
-        let latest = Some(latest);
-        let world = World { settings, now, last_id, is_closed, own_disk, mirrors, progress, latest, settled };
+        let (latest, witness_needed, last_on_one_site) = (Some(latest), Arc::default(), None);
+        let world = World {
+            settings,
+            now,
+            last_id,
+            is_closed,
+            own_disk,
+            mirrors,
+            progress,
+            latest,
+            witness_needed,
+            last_on_one_site,
+            settled,
+        };
         Self(Arc::new(Mutex::new(State { sequencer, world })))
     }
 
@@ -156,11 +170,21 @@ impl Lines {
         self.0.lock().sequencer.holders().any(|place| place == Place::OwnDisk)
     }
 
-    /// On how many sites each of its decisions is, of the gateway's and any other.
-    pub fn sites(&self) -> usize {
+    /// Whether the gateway has a site, and its answers do not wait for another.
+    pub fn are_on_one_site(&self) -> bool {
         let state = self.0.lock();
-        let has = |is_far| state.sequencer.holders().any(|place| (place == Place::OtherSite) == is_far);
-        usize::from(has(false)) + usize::from(has(true))
+        state.world.settings.site.is_some() && state.sequencer.is_on_one_site()
+    }
+
+    /// When such an answer last left.
+    pub fn last_on_one_site(&self) -> Option<Instant> {
+        self.0.lock().world.last_on_one_site
+    }
+
+    /// Returns once answers have left whose loss with one site would not show, unless the ledger is told of them.
+    pub async fn witness_needed(&self) {
+        let needed = self.0.lock().world.witness_needed.clone();
+        needed.notified().await;
     }
 
     /// Whether there is an open stream, which takes two working disks.
@@ -298,6 +322,7 @@ impl Effects<Named, Group> for World {
                 })
             }
             Step::Confirm => Kind::Confirm(true),
+            Step::NeedsBothSites(needs_both) => Kind::NeedsBothSites(needs_both),
             Step::Rotate => Kind::Rotate(true),
             Step::Release => Kind::Release(true),
             Step::Close => Kind::Close(true),
@@ -328,6 +353,16 @@ impl Effects<Named, Group> for World {
         }
         self.progress.push(Progress { stream: stream.clone(), logged, ended });
         self.latest.iter().for_each(|latest| _ = latest.send_replace(Some(stream.clone())));
+    }
+
+    fn on_one_site(&mut self, _: &Named, rows: u32, need_witness: bool) {
+        if self.settings.site.is_some() {
+            self.settings.counts.on_one_site.inc_by(rows.into());
+            self.last_on_one_site = Some(Instant::now());
+        }
+        if need_witness {
+            self.witness_needed.notify_one();
+        }
     }
 }
 

@@ -28,6 +28,8 @@ pub struct Counts {
     pub stored: Counter,
     /// In the outbox, and not yet in the store.
     pub waiting: Gauge,
+    /// Released while only one site had them, by a gateway that has a site.
+    pub on_one_site: Counter,
     /// This one counts files: those that were found damaged on the node's disk.
     pub damaged: Counter,
     /// This one counts the writes that decisions have waited for.

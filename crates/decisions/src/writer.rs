@@ -76,11 +76,8 @@ impl Writer {
         }
         let open = match (step, self.open.remove(&id)) {
             (Kind::Begin(begin), None) if self.open.len() < MAX_OPEN_STREAMS => self.begin(begin)?,
-            (Kind::Confirm(_), Some(mut open)) => {
-                open.header.standing = Standing::Confirmed(open.seat);
-                open.segment.add_standing(open.header.standing)?;
-                open
-            }
+            (Kind::Confirm(_), Some(open)) => open.confirmed(true)?,
+            (Kind::NeedsBothSites(needs_both), Some(open)) => open.confirmed(needs_both)?,
             (Kind::Rotate(_), Some(mut open)) if open.next > open.first && open.held_back.is_none() => {
                 self.disk.wait_for_room()?;
                 let segment = self.create(&open.header, open.next, Some(&mut open.segment))?;
@@ -148,6 +145,13 @@ impl Writer {
             self.segment_finished.notify_one();
         }
         Ok(())
+    }
+}
+
+impl OpenStream {
+    fn confirmed(mut self, needs_both_sites: bool) -> io::Result<Self> {
+        self.header.standing = self.seat.confirmed(needs_both_sites);
+        self.segment.add_standing(self.header.standing).map(|()| self)
     }
 }
 

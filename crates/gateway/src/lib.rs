@@ -134,5 +134,5 @@ async fn news(node: &Node, views: &Views, log: &Log, traffic: Traffic) -> News {
     };
     let ready = node.readiness().is_success();
     let unready = || (!ready).then(|| "a gateway is not ready, and its log says why".into());
-    News::Gateway { ready, traffic, refusal: refusal.or_else(unready), log_warning: log.warning(node) }
+    News::Gateway { ready, traffic, refusal: refusal.or_else(unready), log_warning: log.warning() }
 }

@@ -35,7 +35,7 @@ pub struct Log {
 impl Log {
     /// Also returns the task that moves the log to the store, which [`Self::close`] waits for.
     pub async fn open(node: &Node, limits: &Limits, store: Store) -> anyhow::Result<(Self, JoinHandle<()>)> {
-        let Counts { stored, waiting, damaged, syncs } = Counts::default();
+        let Counts { stored, waiting, on_one_site, damaged, syncs } = Counts::default();
         let settings = Settings {
             folder: node.data_dir.join("decisions"),
             outbox: node.data_dir.join("outbox"),
@@ -47,6 +47,11 @@ impl Log {
             counts: Counts {
                 stored: node.register("decisions_stored", "Answers logged in the bank's store", stored),
                 waiting: node.register("decisions_waiting", "Answers that wait in the outbox", waiting),
+                on_one_site: node.register(
+                    "decisions_on_one_site",
+                    "Answers that left before a second site had them",
+                    on_one_site,
+                ),
                 damaged: node.register("decision_files_damaged", "Log files damaged on this disk", damaged),
                 syncs: node.register("decision_syncs", "Syncs that have released answers", syncs),
             },
@@ -65,10 +70,14 @@ impl Log {
     }
 
     /// What the log lacks, although it goes on.
-    pub fn warning(&self, node: &Node) -> Option<String> {
+    pub fn warning(&self) -> Option<String> {
         let lines = self.log.lines();
+        let is_now = lines.are_on_one_site();
+        let was_lately =
+            lines.last_on_one_site().is_some_and(|at| at.elapsed() < limits::ONE_SITE_REMEMBERED);
         let lacks = [
-            (node.site.is_some() && lines.sites() == 1, "its decisions are on one site only"),
+            (is_now, "its decisions are on one site only"),
+            (was_lately && !is_now, "some of its last minute's decisions were on one site only"),
             (lines.are_enough() && !lines.have_own_disk(), "its own disk takes no decisions"),
         ];
         let lacks = Vec::from_iter(lacks.into_iter().filter_map(|(holds, words)| holds.then_some(words)));
@@ -113,18 +122,20 @@ impl Log {
         let mut begun = self.log.stream();
         let mut calls = ledger.changes(&[LOG_CALL]);
         let mut call = Call::default();
+        let lines = self.log.lines();
         loop {
             let (mut noted, began) = (BTreeMap::new(), Instant::now());
             while began.elapsed() < limits::ANNOUNCE_EVERY {
                 let last = streams::last_call(ledger).await.unwrap_or(call);
                 if std::mem::replace(&mut call, last) != call && call.is_hurried {
-                    self.log.lines().finish_segment();
+                    lines.finish_segment();
                 }
                 if let Err(error) = self.enter(ledger, call, &mut noted).await {
                     tracing::warn!("cannot tell the ledger how far the log has come: {error:#}");
                 }
                 tokio::select! {
                     Ok(()) = begun.changed() => {}
+                    () = lines.witness_needed() => {}
                     () = calls.wait(limits::ANNOUNCE_RETRY) => {}
                 }
             }

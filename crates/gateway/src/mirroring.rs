@@ -19,7 +19,7 @@ pub async fn keep(node: Arc<Node>, views: Arc<Views>, lines: Lines) -> Infallibl
     let count = node.register("decision_mirrors", help, Gauge::<i64>::default());
     let help = "Whether this gateway's own disk holds a copy of what it logs";
     let own_copy = node.register("decision_own_copy", help, Gauge::<i64>::default());
-    let help = "1 while this gateway has a `site`, and no copy of what it logs is on another";
+    let help = "1 while this gateway has a `site`, and its answers wait for no copy on another";
     let one_site = node.register("decision_one_site", help, Gauge::<i64>::default());
     let mut calls = BTreeMap::<String, AbortOnDropHandle<()>>::new();
     loop {
@@ -35,7 +35,7 @@ pub async fn keep(node: Arc<Node>, views: Arc<Views>, lines: Lines) -> Infallibl
             });
         }
         count.set(lines.mirrors() as i64);
-        one_site.set((node.site.is_some() && lines.sites() == 1).into());
+        one_site.set(lines.are_on_one_site().into());
         own_copy.set(lines.have_own_disk().into());
         sleep(limits::MIRRORS_REFRESH).await;
     }

@@ -6,9 +6,10 @@
 //!   speak of the stream, and one that was not knows that it is empty. [`crate::closing`] rests on both.
 //! - A group goes to all of the stream's copies at once, and is released when [enough](Copies::suffice) have it.
 //! - A line that comes or goes calls for another stream, so nothing ever has to catch up.
-//! - A stream with copies on two sites needs both. If one site falls silent, its lines are dropped, and the groups in
-//!   flight make do with any two copies, as those of the next stream will. Should their site be lost too, only the
-//!   ledger can show it, and it is told this stream's final count before the next one's name.
+//! - A stream with copies on two sites needs both. While one site is late, the stream makes do with any two copies.
+//!   That site is still sent everything, and is needed again as soon as it is no longer late. It must not vouch for
+//!   the stream's end meanwhile, so it is told, behind the groups that it owes. Until it has read that far, only the
+//!   ledger can show that it lacks answers, and so the ledger is told of those at once.
 
 #[cfg(test)]
 mod model;
@@ -21,7 +22,7 @@ use crate::closing::{Copies, Seat};
 
 /// While no stream serves, a beginning waits this long for its slowest copy, and is then made again without it.
 const HURRY: Duration = Duration::from_millis(100);
-/// A group that two copies of one site have waits this long for the other site, which leaves it within a deadline.
+/// A site is late while each of its lines has owed a step for this long, which leaves an answer within its deadline.
 const SITE_PATIENCE: Duration = Duration::from_millis(100);
 /// For this long after the last stream has ended, groups wait for another.
 const STREAM_PATIENCE: Duration = Duration::from_secs(2);
@@ -48,6 +49,9 @@ pub trait Effects<S, G> {
     fn settle(&mut self, group: G, place: Option<(&S, u64)>);
     /// The stream has released so many decisions. Once it has `ended` that is final, and only then is the next named.
     fn progress(&mut self, stream: &S, released: u64, ended: bool);
+    /// So many decisions are being released that only one site has. If they `need_witness`, the other site would not
+    /// miss them, so the ledger must hear of the stream's progress.
+    fn on_one_site(&mut self, stream: &S, rows: u32, need_witness: bool);
 }
 
 /// `mirror.proto` says what each means.
@@ -55,6 +59,7 @@ pub trait Effects<S, G> {
 pub enum Step<G> {
     Begin(Seat),
     Confirm,
+    NeedsBothSites(bool),
     Group(G),
     Rotate,
     Release,
@@ -112,6 +117,8 @@ struct Stream<S, G> {
     /// For each seat, its line and the last step that it has synced. That still counts once the line has gone.
     seats: Vec<(LineId, u64)>,
     is_serving: bool,
+    /// While it makes do with one of its two sites, how many decisions had been sent when that began.
+    on_one_site_after: Option<u64>,
     flying: Groups<G>,
     /// How many decisions have been sent, and how many released.
     sent: u64,
@@ -183,6 +190,11 @@ impl<S, G> Sequencer<S, G> {
         self.lines.all.iter().filter(holds).map(|line| line.place)
     }
 
+    /// Whether a stream serves, and releases decisions that only one site has.
+    pub fn is_on_one_site(&self) -> bool {
+        self.serving().is_some_and(|stream| stream.needed().far == 0)
+    }
+
     pub fn append(&mut self, group: G, rows: u32, bytes: u64, effects: &mut impl Effects<S, G>) {
         if self.waiting.bytes >= MAX_WAITING_BYTES {
             return effects.settle(group, None);
@@ -251,12 +263,6 @@ impl<S, G> Sequencer<S, G> {
             }
         }
         self.lines.drop_those(|line| line.owed.front().is_some_and(|owed| is_late(owed.1)), effects);
-        for stream in &self.streams {
-            let silent = stream.silent_site(now);
-            let is_silent =
-                |id| (0..).zip(&stream.seats).any(|(at, seat)| seat.0 == id && silent >> at & 1 == 1);
-            self.lines.drop_those(|line| is_silent(line.id), effects);
-        }
         self.advance(effects);
         if has_timed_out {
             self.lose_patience(effects);
@@ -276,13 +282,14 @@ impl<S, G> Sequencer<S, G> {
         let flying: u64 = self.streams.iter().map(|stream| stream.flying.bytes).sum();
         self.lines.drop_those(|line| line.owed_bytes > flying + MAX_LAG_BYTES, effects);
         let (today, soon) = effects.days();
-        let can_go_on = |it: &Stream<S, G>| it.day == today && it.copies.suffice(self.lines.staying(it));
+        let can_go_on = |it: &Stream<S, G>| it.day == today && self.lines.staying(it).count_ones() >= 2;
         if self.serving().is_some_and(|stream| !can_go_on(stream)) {
             self.end_serving(effects);
             self.patient_until = self.now + STREAM_PATIENCE;
         }
         self.advance_beginning(today, soon, effects);
         self.begin_if_called_for(today, soon, effects);
+        self.streams.iter_mut().for_each(|stream| stream.review_sites(&mut self.lines, self.now, effects));
         while let Some(oldest) = self.streams.front_mut() {
             oldest.release(&self.lines, effects);
             let has_ended = !oldest.is_serving && oldest.flying.all.is_empty();
@@ -356,6 +363,7 @@ impl<S, G> Sequencer<S, G> {
             copies: Copies { seats: seats.len() as u32, far: if has_one_site { 0 } else { far } },
             seats,
             is_serving: false,
+            on_one_site_after: None,
             flying: Groups::new(),
             sent: 0,
             released: 0,
@@ -455,12 +463,28 @@ impl<S, G> Stream<S, G> {
         set_of(self.seats.iter().map(|&(_, synced)| synced >= number))
     }
 
-    /// The seats of a site that alone is keeping a group waiting.
-    fn silent_site(&self, now: Duration) -> u32 {
-        let overdue = self.flying.all.front().filter(|oldest| now - oldest.since >= SITE_PATIENCE);
-        let (holders, far) = (overdue.map_or(0, |oldest| self.holders_of(oldest.number)), self.copies.far);
-        let mut sites = [far, self.copies.all() & !far].into_iter();
-        sites.find(|site| holders.count_ones() >= 2 && holders & site == 0).unwrap_or(0)
+    fn needed(&self) -> Copies {
+        self.copies.needing_both_sites(self.on_one_site_after.is_none())
+    }
+
+    /// Stops waiting for a site that has gone, or that is late and alone keeps a group waiting. Or waits for it again.
+    fn review_sites(&mut self, lines: &mut Lines, now: Duration, effects: &mut impl Effects<S, G>) {
+        if self.copies.far == 0 {
+            return;
+        }
+        let is_prompt = |line: &Line| line.owed.front().is_none_or(|owed| now - owed.1 < SITE_PATIENCE);
+        let lack_only_a_site = |seats: u32| seats.count_ones() >= 2 && !self.copies.suffice(seats);
+        let holders = self.flying.all.front().map_or(0, |oldest| self.holders_of(oldest.number));
+        let is_held_up = lack_only_a_site(holders) || lack_only_a_site(lines.seats_where(self, |_| true));
+        let needed_both = self.on_one_site_after.is_none();
+        let needs_both =
+            self.copies.suffice(lines.seats_where(self, is_prompt)) || (needed_both && !is_held_up);
+        if needs_both != needed_both {
+            self.on_one_site_after = (!needs_both).then_some(self.sent);
+            if self.is_serving {
+                lines.send(self, Step::NeedsBothSites(needs_both), (now, 0), effects);
+            }
+        }
     }
 
     /// Settles the groups that enough copies have, and those that they can no longer come to have. A refused group
@@ -469,10 +493,8 @@ impl<S, G> Stream<S, G> {
         while let Some(oldest) = self.flying.all.front() {
             let holders = self.holders_of(oldest.number);
             let possible = holders | lines.seats_where(self, |_| true);
-            let copies =
-                if self.copies.suffice(possible) { self.copies } else { Copies { far: 0, ..self.copies } };
-            let is_durable = copies.suffice(holders);
-            if !is_durable && copies.suffice(possible) {
+            let is_durable = self.needed().suffice(holders);
+            if !is_durable && possible.count_ones() >= 2 {
                 break;
             }
             let Some(Pending { group, rows, .. }) = self.flying.pop() else { break };
@@ -480,6 +502,10 @@ impl<S, G> Stream<S, G> {
                 effects.settle(group, is_durable.then_some((&self.name, self.released)));
             }
             if is_durable {
+                if self.copies.far == 0 || !self.copies.suffice(holders) {
+                    let need_witness = self.on_one_site_after.is_some_and(|sent| self.released <= sent);
+                    effects.on_one_site(&self.name, rows, need_witness);
+                }
                 self.released += u64::from(rows);
             }
         }

@@ -34,6 +34,8 @@ enum Flaw {
     OneCopyCloses,
     ShipsBeforeRelease,
     TornCopyIsSilent,
+    LateSiteIsNotTold,
+    LedgerIsNotTold,
 }
 
 #[derive(Debug, PartialEq)]
@@ -44,7 +46,7 @@ enum Broken {
     SilentLoss,
     /// The check fails, though only one disk, or one site, was harmed.
     FalseGap,
-    /// Two lines have synced all that they were sent, and yet nothing serves, or a group waits.
+    /// Two lines have synced all that they were sent, and yet nothing serves, a group waits, or a site is not needed.
     Stuck,
 }
 
@@ -69,6 +71,7 @@ struct State {
     lines: LineId,
     groups_left: u8,
     mishaps_left: u8,
+    stalls_left: u8,
 }
 
 #[derive(Clone, Default, Hash)]
@@ -77,6 +80,7 @@ struct World {
     hour: u64,
     streams: Vec<Written>,
     unsettled: u8,
+    needs_witness: bool,
 }
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
@@ -84,7 +88,10 @@ struct Written {
     copies: Vec<Copy>,
     released: u64,
     is_announced: bool,
-    has_lost_a_line: bool,
+    /// It has two sites, and one of its lines has gone or has been late.
+    has_missed_a_line: bool,
+    /// The count that the ledger was told at once.
+    witnessed: u64,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -123,6 +130,7 @@ impl Effects<usize, ()> for World {
                 Step::Begin(seat)
             }
             Step::Confirm => Step::Confirm,
+            Step::NeedsBothSites(needs_both) => Step::NeedsBothSites(needs_both),
             Step::Group(()) => Step::Group(()),
             Step::Rotate => Step::Rotate,
             Step::Release => Step::Release,
@@ -144,10 +152,30 @@ impl Effects<usize, ()> for World {
     fn progress(&mut self, &stream: &usize, released: u64, _: bool) {
         assert!(released >= self.streams[stream].released);
         (self.streams[stream].released, self.streams[stream].is_announced) = (released, true);
+        if std::mem::take(&mut self.needs_witness) {
+            self.streams[stream].witnessed = released;
+        }
+    }
+
+    fn on_one_site(&mut self, _: &usize, _: u32, need_witness: bool) {
+        self.needs_witness |= need_witness;
     }
 }
 
 impl State {
+    fn new(places: &[Place], groups_left: u8, mishaps_left: u8) -> Self {
+        let (sequencer, world) = (Sequencer::new(TIMEOUT, Duration::ZERO), World::default());
+        Self { sequencer, world, absent: places.into(), lines: 0, groups_left, mishaps_left, stalls_left: 0 }
+    }
+
+    /// A stream of one segment serves two sites, and nothing befalls it but stalls. That leaves room for more groups.
+    fn stalling(groups_left: u8, stalls_left: u8) -> Self {
+        let calm = std::iter::successors(Some(Self::new(&TWO_SITES, 0, 0)), |it| it.successors(None).pop());
+        let mut serving = calm.last().unwrap();
+        serving.sequencer.file_every = Duration::MAX;
+        Self { groups_left, stalls_left, ..serving }
+    }
+
     fn successors(&self, flaw: Option<Flaw>) -> Vec<Self> {
         let mut all = Vec::new();
         let mut add = |is_mishap: bool, change: &dyn Fn(&mut Self)| {
@@ -186,7 +214,24 @@ impl State {
             });
         }
         add(true, &|it| it.sequencer.close(&mut it.world));
+        if self.stalls_left > 0 {
+            add(false, &|it| {
+                it.stalls_left -= 1;
+                it.sequencer.tick(SITE_PATIENCE, &mut it.world);
+            });
+        }
+        all.iter_mut().for_each(Self::note_missed_lines);
         all
+    }
+
+    fn note_missed_lines(&mut self) {
+        let Sequencer { lines, now, .. } = &self.sequencer;
+        let is_prompt = |line: &Line| line.owed.iter().all(|owed| *now - owed.1 < SITE_PATIENCE);
+        let is_missed = |copy: &Copy| !lines.all.iter().any(|line| line.id == copy.line && is_prompt(line));
+        for stream in &mut self.world.streams {
+            stream.has_missed_a_line |=
+                stream.copies.iter().any(|copy| copy.seat.of.far != 0 && is_missed(copy));
+        }
     }
 
     fn sync(&mut self, line: LineId, number: u64, flaw: Option<Flaw>) {
@@ -213,7 +258,10 @@ impl State {
         let lines = &self.sequencer.lines.all;
         let is_at_rest =
             lines.len() >= 2 && lines.iter().all(|line| line.owed.is_empty() && !line.is_leaving);
-        is_at_rest && (!self.sequencer.is_serving() || self.world.unsettled > 0)
+        let has_two_sites = lines.iter().any(|line| line.place == Place::OtherSite);
+        // On the eve, a line that joins waits for the next day's stream.
+        let spurns_a_site = has_two_sites && self.sequencer.is_on_one_site() && self.sequencer.next.is_none();
+        is_at_rest && (!self.sequencer.is_serving() || self.world.unsettled > 0 || spurns_a_site)
     }
 }
 
@@ -224,6 +272,10 @@ impl Copy {
 
     fn last(&self, steps: usize, wanted: Step<()>) -> Option<usize> {
         self.steps[..steps].iter().rposition(|step| step.1 == wanted)
+    }
+
+    fn needs_both_sites(&self, steps: usize) -> bool {
+        self.last(steps, Step::NeedsBothSites(false)) <= self.last(steps, Step::NeedsBothSites(true))
     }
 
     fn all_remains(&self, flaw: Option<Flaw>) -> Vec<Remains> {
@@ -260,8 +312,9 @@ impl Copy {
             (Fate::Backup(steps), _) => (steps, End::Copied),
         };
         let end = self.last(steps, Step::Close).map_or(end, |_| End::Closed);
+        let needs_both = self.needs_both_sites(steps) || flaw == Some(Flaw::LateSiteIsNotTold);
         let standing =
-            self.last(steps, Step::Confirm).map_or(Standing::Begun, |_| Standing::Confirmed(self.seat));
+            self.last(steps, Step::Confirm).map_or(Standing::Begun, |_| self.seat.confirmed(needs_both));
         let stored = self.decisions(steps);
         let closing = Closing::of(standing, end, stored, None).filter(|_| steps > 0);
         let closing = match flaw {
@@ -302,18 +355,26 @@ impl Written {
         let (copies, harmed) =
             (self.copies[0].seat.of, set_of(remains.iter().map(|it| it.fate != Fate::Intact)));
         let holders = set_of(self.copies.iter().map(|copy| copy.decisions(copy.synced) >= self.released));
-        let had_lost_a_site = self.has_lost_a_line && copies.far != 0 && !copies.suffice(holders);
+        let had_lost_a_site = self.has_missed_a_line && !copies.suffice(holders);
         let spares = |site: u32| harmed & site == 0 && (!had_lost_a_site || holders & site != 0);
-        let is_one_site = copies.far != 0 && (spares(copies.far) || spares(!copies.far));
-        let is_one_fault = harmed.count_ones() <= 1 || is_one_site;
+        let is_one_fault = |is_far_in_reach: bool| {
+            harmed.count_ones() <= 1
+                || (copies.far != 0 && (spares(!copies.far) || (is_far_in_reach && spares(copies.far))))
+        };
+        // A far copy that has been told that it was late, and no more, cannot know that it lacks nothing.
+        let far = self.copies.last().unwrap();
+        let is_in_doubt =
+            self.has_missed_a_line && !(far.synced..=far.steps.len()).all(|it| far.needs_both_sites(it));
         // After an image or a lost site, only the ledger shows a second fault. Otherwise it may know nothing.
-        let needs_the_ledger = had_lost_a_site || remains.iter().any(|it| matches!(it.fate, Fate::Image(_)));
-        let logged = if needs_the_ledger { self.released } else { 0 };
-        if stored < self.released && is_one_fault {
+        let has_an_image = remains.iter().any(|it| matches!(it.fate, Fate::Image(_)));
+        let needs_the_ledger = had_lost_a_site || has_an_image;
+        let logged = if has_an_image { self.released } else { self.witnessed };
+        if stored < self.released && is_one_fault(true) {
             Err(Broken::Loss)
         } else if stored < self.released && passes(logged, needs_the_ledger || harmed == copies.all()) {
             Err(Broken::SilentLoss)
-        } else if is_one_fault && !(passes(0, self.is_announced) && passes(self.released, self.is_announced))
+        } else if is_one_fault(!is_in_doubt)
+            && !(passes(0, self.is_announced) && passes(self.released, self.is_announced))
         {
             Err(Broken::FalseGap)
         } else {
@@ -323,9 +384,7 @@ impl Written {
 }
 
 /// Returns how many states it has visited.
-fn explore(places: &[Place], groups_left: u8, mishaps_left: u8, flaw: Option<Flaw>) -> Result<usize, Broken> {
-    let (sequencer, world) = (Sequencer::new(TIMEOUT, Duration::ZERO), World::default());
-    let first = State { sequencer, world, absent: places.into(), lines: 0, groups_left, mishaps_left };
+fn explore(first: State, flaw: Option<Flaw>) -> Result<usize, Broken> {
     let (mut unvisited, mut seen, mut judged) = (vec![first], HashSet::new(), HashSet::new());
     while let Some(state) = unvisited.pop() {
         if state.is_stuck() {
@@ -333,9 +392,10 @@ fn explore(places: &[Place], groups_left: u8, mishaps_left: u8, flaw: Option<Fla
         }
         unvisited.extend(state.successors(flaw).into_iter().filter(|next| seen.insert(fingerprint(next))));
         for mut stream in state.world.streams {
+            if flaw == Some(Flaw::LedgerIsNotTold) {
+                stream.witnessed = 0;
+            }
             for copy in &mut stream.copies {
-                stream.has_lost_a_line |=
-                    copy.seat.of.far != 0 && state.sequencer.lines.all.iter().all(|it| it.id != copy.line);
                 copy.line = 0;
                 copy.steps.iter_mut().for_each(|step| step.0 = 0);
             }
@@ -357,7 +417,7 @@ fn fingerprint(value: &impl Hash) -> u64 {
 #[test]
 fn no_order_of_mishaps_loses_an_answer_hides_a_loss_or_states_a_false_gap() {
     for (places, groups, mishaps) in [(&ONE_SITE[..], 2, 1), (&ONE_SITE[..2], 2, 2), (&TWO_SITES, 1, 1)] {
-        let states = explore(places, groups, mishaps, None).unwrap();
+        let states = explore(State::new(places, groups, mishaps), None).unwrap();
         println!("{places:?}, {groups} groups, {mishaps} mishaps: {states} states");
     }
 }
@@ -376,6 +436,14 @@ fn every_planted_flaw_is_found() {
         (Flaw::ShipsBeforeRelease, Broken::FalseGap),
         (Flaw::TornCopyIsSilent, Broken::FalseGap),
     ] {
-        assert_eq!(explore(&ONE_SITE, 2, 0, Some(flaw)), Err(broken), "{flaw:?}");
+        assert_eq!(explore(State::new(&ONE_SITE, 2, 0), Some(flaw)), Err(broken), "{flaw:?}");
+    }
+}
+
+#[test]
+fn a_site_that_is_late_and_catches_up_hides_no_loss_if_both_it_and_the_ledger_are_told() {
+    println!("{} states", explore(State::stalling(3, 2), None).unwrap());
+    for flaw in [Flaw::LateSiteIsNotTold, Flaw::LedgerIsNotTold] {
+        assert_eq!(explore(State::stalling(3, 1), Some(flaw)), Err(Broken::SilentLoss), "{flaw:?}");
     }
 }
