@@ -18,7 +18,7 @@ use cluster::{
     config::{self, NodeConfig, RoleConfig},
     net,
     store::Store,
-    wire::mirror::{Entry, Synced, mirror_client::MirrorClient},
+    wire::mirror::{Entry, Synced},
 };
 use decisions::{Decision, DecisionLog, Origin, Outcome, Records, Search, Settings, Status};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
@@ -52,9 +52,9 @@ async fn main() -> Result<()> {
     };
     let (caller, called) = (gateway.identity.load()?.1, mirror.identity.load()?.1.peer());
     let play = async |entries: Result<Vec<Entry>>| {
-        let (entries, channel) = (entries?, net::channel(&caller, &mirror.listen.to_string(), called)?);
+        let (entries, address) = (entries?, mirror.listen.to_string());
         let last = entries.last().map(|entry| entry.number);
-        let replies = MirrorClient::new(channel).keep(stream::iter(entries)).await?.into_inner();
+        let replies = net::dial::<_, Synced>(&caller, &address, called, stream::iter(entries)).await?;
         let synced = replies.try_fold(None, |_, reply| ready(Ok(Some(reply.number)))).await?;
         ensure!(synced == last, "the mirror has not synced everything");
         Ok(())

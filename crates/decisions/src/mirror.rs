@@ -18,13 +18,12 @@ use cluster::{
     store::Store,
     wire::mirror::{Entry, Synced},
 };
-use futures::{StreamExt, TryStreamExt, future::ready, stream, stream::BoxStream};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, mpsc},
+    sync::Notify,
     time::{sleep, timeout},
 };
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tonic::Status;
 
 use crate::{
@@ -38,8 +37,6 @@ use crate::{
 
 /// Each has a thread. It is enough for 64 gateways, and the calls that they have abandoned across a cut.
 const MAX_CALLS: usize = 256;
-/// This many of a call's entries may wait for the disk, and are then synced together. Beyond that the call is not read.
-const MAX_WAITING: usize = 64;
 /// A mirror that is stopping waits this long for its gateways to end their calls.
 const PARTING: Duration = Duration::from_secs(2);
 const PARTING_POLL: Duration = Duration::from_millis(10);
@@ -76,11 +73,12 @@ impl Mirror {
         Ok(Self { folder: data_dir.join("decisions"), converter, calls: Arc::default(), stopping })
     }
 
-    /// Serves one gateway's call, and returns the replies.
+    /// Serves one gateway's call, on a thread of its own. Each of the `arrivals` is synced as a whole.
     pub fn keep(
         &self,
-        entries: impl futures::Stream<Item = Result<Entry, Status>> + Send + 'static,
-    ) -> Result<BoxStream<'static, Result<Synced, Status>>, Status> {
+        mut arrivals: impl Iterator<Item = Vec<Entry>> + Send + 'static,
+        reply: impl Fn(Result<Synced, Status>) + Clone + Send + 'static,
+    ) -> Result<(), Status> {
         let name = getrandom::u64().map_err(|error| Status::internal(error.to_string()))?;
         let folder = self.folder.join(format!("{name:016x}"));
         let mut live = self.calls.live.lock();
@@ -91,30 +89,24 @@ impl Mirror {
         drop(live);
 
         let (call, disk) = (Call { calls: self.calls.clone(), folder }, Disk::of_a_mirror(&self.folder));
-        let ((arrived, mut waiting), (reply, replies)) = (mpsc::channel(MAX_WAITING), mpsc::channel(1));
+        let (stopping, tell) = (self.stopping.clone(), reply.clone());
+        let parting = AbortOnDropHandle::new(tokio::spawn(async move {
+            stopping.cancelled().await;
+            tell(Ok(Synced { leaving: true, ..Synced::default() }));
+        }));
         thread::Builder::new().name("decision-mirror".into()).spawn(move || {
-            if let Err(error) = call.run(disk, &mut waiting, &reply) {
-                tracing::error!(%error, folder = %call.folder.display(), "cannot mirror a gateway's decisions");
-                drop(call);
-                reply.blocking_send(Err(Status::failed_precondition(error.to_string()))).ok();
+            let _parting = parting;
+            let ended =
+                call.run(disk, &mut arrivals, |number| reply(Ok(Synced { number, ..Synced::default() })));
+            let folder = call.folder.clone();
+            // The gateway hears of the end only once the copy has ended.
+            drop(call);
+            if let Err(error) = ended {
+                tracing::error!(%error, folder = %folder.display(), "cannot mirror a gateway's decisions");
+                reply(Err(Status::failed_precondition(error.to_string())));
             }
         })?;
-        tokio::spawn(async move {
-            let pass_on = entries.try_for_each(async |entry| {
-                arrived.send(entry).await.map_err(|_| Status::cancelled("the copy has ended"))
-            });
-            tokio::select! {
-                _ = pass_on => {}
-                () = arrived.closed() => {}
-            }
-        });
-
-        let replies = stream::unfold(replies, async |mut replies| Some((replies.recv().await?, replies)));
-        let leaving = stream::once(self.stopping.clone().cancelled_owned());
-        let leaving = leaving.map(|()| Some(Ok(Synced { leaving: true, ..Synced::default() })));
-        // The replies end with the copy, whether or not the mirror is stopping.
-        let both = stream::select(replies.map(Some).chain(stream::iter([None])), leaving);
-        Ok(both.scan((), |(), reply| ready(reply)).boxed())
+        Ok(())
     }
 
     /// Moves finished segments to the store, those of earlier processes too. Returns once the node is stopping,
@@ -165,19 +157,17 @@ impl Call {
     fn run(
         &self,
         disk: Disk,
-        waiting: &mut mpsc::Receiver<Entry>,
-        reply: &mpsc::Sender<Result<Synced, Status>>,
+        arrivals: impl Iterator<Item = Vec<Entry>>,
+        report_synced: impl Fn(u64),
     ) -> io::Result<()> {
         let mut writer = Writer::new(disk, self.folder.clone(), self.calls.segment_finished.clone())?;
-        let (mut entries, mut synced) = (Vec::new(), 0);
-        loop {
-            reply.blocking_send(Ok(Synced { number: synced, ..Synced::default() })).ok();
-            if waiting.blocking_recv_many(&mut entries, MAX_WAITING) == 0 {
-                return Ok(());
-            }
-            synced = entries.last().map_or(synced, |last| last.number);
-            writer.append(entries.drain(..).flat_map(|entry| entry.steps))?;
+        report_synced(0);
+        for entries in arrivals {
+            let last = entries.last().map_or(0, |last| last.number);
+            writer.append(entries.into_iter().flat_map(|entry| entry.steps))?;
+            report_synced(last);
         }
+        Ok(())
     }
 }
 

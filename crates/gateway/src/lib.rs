@@ -76,7 +76,11 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     )?);
     // This outlives the rest, so that the mirrors hear that the stream was closed.
     let mut mirroring =
-        AbortOnDropHandle::new(tokio::spawn(mirroring::keep(node.clone(), views.clone(), log.lines())));
+        AbortOnDropHandle::new(listener::own_thread("decision-lines")?.spawn(mirroring::keep(
+            node.clone(),
+            views.clone(),
+            log.lines(),
+        )));
 
     let console = Arc::new(Console::new(operator.reports()));
     let api = Api::new(Edge {

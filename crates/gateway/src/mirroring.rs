@@ -1,10 +1,10 @@
 //! Keeps a call open to each of the bank's embedders, which hold further copies of the decision log.
-//! It has a connection of its own, so that no ping waits behind decisions.
+//! They have connections and a thread of their own, so that no ping waits behind decisions, nor they behind other work.
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use charter::Role;
-use cluster::{Node, net, wire::mirror::mirror_client::MirrorClient};
+use cluster::{Node, net};
 use decisions::Lines;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -44,11 +44,8 @@ pub async fn keep(node: Arc<Node>, views: Arc<Views>, lines: Lines) -> Infallibl
 async fn keep_calling(node: Arc<Node>, address: String, lines: Lines) {
     let mut pause = limits::MIRROR_RETRY;
     loop {
-        let Ok(channel) = net::channel(&node.identity, &address, node.bank(Role::Embedder)) else {
-            return std::future::pending().await;
-        };
-        let (mut client, began) = (MirrorClient::new(channel), Instant::now());
-        let call = |entries| async move { Ok(client.keep(entries).await?.into_inner()) };
+        let began = Instant::now();
+        let call = |entries| net::dial(&node.identity, &address, node.bank(Role::Embedder), entries);
         let ended = lines.feed(call).await;
         if began.elapsed() > limits::MIRROR_TRUSTED_AFTER {
             pause = limits::MIRROR_RETRY;

@@ -64,7 +64,7 @@ impl LedgerConfig {
         match &self.tls {
             Some(files) => {
                 let tls = files.client().map_err(|error| invalid(format!("{error:#}")))?;
-                Ok(client::over_tls(endpoint, tls, host.trim_matches(['[', ']']), None)?)
+                Ok(client::Dialler::new(tls, host.trim_matches(['[', ']']))?.channel(endpoint))
             }
             None if net::is_loopback(&host) => Ok(client::in_the_clear(endpoint)),
             None => Err(invalid(format!("etcd at {address} is not on loopback, so it needs `tls`"))),

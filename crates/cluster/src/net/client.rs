@@ -11,7 +11,7 @@ use tokio::{
     sync::Semaphore,
     time::{sleep, timeout},
 };
-use tokio_rustls::TlsConnector;
+use tokio_rustls::{TlsConnector, client::TlsStream};
 use tokio_util::either::Either;
 use tonic::transport::Endpoint;
 use tower::util::MapResponse;
@@ -42,10 +42,7 @@ pub(crate) fn watched_channel(
     expected: Peer,
 ) -> Result<Watched, NetError> {
     let endpoint = endpoint(address)?.http2_keep_alive_interval(PING_INTERVAL).keep_alive_while_idle(true);
-    // Only its own member calls a ledger or a worker.
-    let account = (!matches!(expected.role, Role::Ledger | Role::Worker))
-        .then(|| identity.accounts().of(expected.member).clone());
-    over_tls(endpoint, identity.client_tls(expected.member)?, &role_name(expected.role), account)
+    Ok(Dialler::of_node(identity, expected)?.channel(endpoint))
 }
 
 pub(crate) fn endpoint(address: &str) -> Result<Endpoint, NetError> {
@@ -62,64 +59,86 @@ pub(crate) fn endpoint(address: &str) -> Result<Endpoint, NetError> {
         .http2_max_local_error_reset_streams(MAX_RESET_STREAMS))
 }
 
-/// Connects lazily to a server whose certificate is valid for `name`. The name look-ups, the
-/// handshakes and all that the server sends are charged to `account`.
-pub(crate) fn over_tls(
-    endpoint: Endpoint,
-    tls: ClientConfig,
-    name: &str,
+/// Makes the connections to one server.
+pub(crate) struct Dialler {
+    connector: TlsConnector,
+    name: ServerName<'static>,
+    /// Pays for the name look-ups, the handshakes and all that the server sends.
     account: Option<Arc<Account>>,
-) -> Result<Watched, NetError> {
-    let [is_for_pings, is_for_runs] = [Role::Embedder, Role::Trainer].map(|role| name == role_name(role));
-    let opener = if is_for_runs { Opener::ThisNodeToATrainer } else { Opener::ThisNode };
-    let name = ServerName::try_from(name.to_owned()).map_err(|_| NetError::Address(name.to_owned()))?;
-    let connector = TlsConnector::from(Arc::new(tls));
-    let (payer, connections) = (account.clone(), Arc::new(Semaphore::new(CONNECTIONS_PER_CHANNEL)));
-    let connect = tower::service_fn(move |uri: http::Uri| {
-        let (connector, name, account) = (connector.clone(), name.clone(), payer.clone());
-        let place = connections.clone().try_acquire_owned().ok();
-        async move {
-            let address = uri.authority().map_or("", Authority::as_str);
-            let connected = timeout(CONNECT_TIMEOUT, async {
-                if let Some(account) = &account {
-                    account.require(place.is_some(), Resource::Connections).map_err(io::Error::other)?;
-                }
-                let socket = match &account {
-                    Some(account) if is_for_pings => {
-                        connect_low_delay(account.resolve(address).await?).await?
-                    }
-                    Some(account) => TcpStream::connect(&account.resolve(address).await?[..]).await?,
-                    None => TcpStream::connect(address).await?,
-                };
-                socket.set_nodelay(true)?;
-                if account.as_ref().is_some_and(|account| !account.may_dial()) {
-                    return Err(io::Error::other("its member's addresses have been dialled too often"));
-                }
-                let mut stream = connector.connect(name, MeteredSocket::new(socket)).await?;
-                if stream.get_ref().1.alpn_protocol() == Some(release::INCOMPATIBLE) {
-                    let refusal = Incompatible(probe::stated_release(&mut stream).await?);
-                    tracing::warn!("will not talk to {address}: {refusal}; {}", Incompatible::FIX);
-                    sleep(REFUSAL_PAUSE).await;
-                    return Err(io::Error::other(refusal));
-                }
-                let is_a_member = account.is_some();
-                if let Some(account) = account {
-                    stream.get_mut().0.charge_to(account, opener, place);
-                }
-                Ok(TokioIo::new(if is_a_member {
-                    Either::Left(OneHeadEach::new(stream))
-                } else {
-                    Either::Right(stream)
+    connections: Arc<Semaphore>,
+}
+
+impl Dialler {
+    /// The server's certificate must be valid for `name`.
+    pub fn new(tls: ClientConfig, name: &str) -> Result<Self, NetError> {
+        Ok(Self {
+            connector: TlsConnector::from(Arc::new(tls)),
+            name: ServerName::try_from(name.to_owned()).map_err(|_| NetError::Address(name.to_owned()))?,
+            account: None,
+            connections: Arc::new(Semaphore::new(CONNECTIONS_PER_CHANNEL)),
+        })
+    }
+
+    pub(super) fn of_node(identity: &Identity, expected: Peer) -> Result<Self, NetError> {
+        // Only its own member calls a ledger or a worker.
+        let account = (!matches!(expected.role, Role::Ledger | Role::Worker))
+            .then(|| identity.accounts().of(expected.member).clone());
+        Ok(Self { account, ..Self::new(identity.client_tls(expected.member)?, &role_name(expected.role))? })
+    }
+
+    /// It connects lazily.
+    pub fn channel(self, endpoint: Endpoint) -> Watched {
+        let (account, dialler, connected) = (self.account.clone(), Arc::new(self), Arc::default());
+        let connect = tower::service_fn(move |uri: http::Uri| {
+            let dialler = dialler.clone();
+            async move {
+                let stream = dialler.connect(uri.authority().map_or("", Authority::as_str)).await?;
+                io::Result::Ok(TokioIo::new(match dialler.account {
+                    Some(_) => Either::Left(OneHeadEach::new(stream)),
+                    None => Either::Right(stream),
                 }))
-            });
-            let connected = connected.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
-            connected
-                .map_err(|error| io::Error::new(error.kind(), format!("cannot reach {address}: {error}")))
+            }
+        });
+        let connect = MapResponse::new(connect, noting(&connected));
+        (Channel::open(endpoint, account, |it| it.connect_with_connector_lazy(connect)), connected)
+    }
+
+    pub(super) async fn connect(&self, address: &str) -> io::Result<TlsStream<MeteredSocket>> {
+        let connected = timeout(CONNECT_TIMEOUT, self.shake_hands(address)).await;
+        let connected = connected.unwrap_or_else(|elapsed| Err(elapsed.into()));
+        connected.map_err(|error| io::Error::new(error.kind(), format!("cannot reach {address}: {error}")))
+    }
+
+    async fn shake_hands(&self, address: &str) -> io::Result<TlsStream<MeteredSocket>> {
+        let Self { connector, name, account, connections } = self;
+        let [is_for_pings, is_for_runs] =
+            [Role::Embedder, Role::Trainer].map(|role| name.to_str() == role_name(role));
+        let opener = if is_for_runs { Opener::ThisNodeToATrainer } else { Opener::ThisNode };
+        let place = connections.clone().try_acquire_owned().ok();
+        if let Some(account) = account {
+            account.require(place.is_some(), Resource::Connections).map_err(io::Error::other)?;
         }
-    });
-    let connected = Arc::default();
-    let connect = MapResponse::new(connect, noting(&connected));
-    Ok((Channel::open(endpoint, account, |it| it.connect_with_connector_lazy(connect)), connected))
+        let socket = match account {
+            Some(account) if is_for_pings => connect_low_delay(account.resolve(address).await?).await?,
+            Some(account) => TcpStream::connect(&account.resolve(address).await?[..]).await?,
+            None => TcpStream::connect(address).await?,
+        };
+        socket.set_nodelay(true)?;
+        if account.as_ref().is_some_and(|account| !account.may_dial()) {
+            return Err(io::Error::other("its member's addresses have been dialled too often"));
+        }
+        let mut stream = connector.connect(name.clone(), MeteredSocket::new(socket)).await?;
+        if stream.get_ref().1.alpn_protocol() == Some(release::INCOMPATIBLE) {
+            let refusal = Incompatible(probe::stated_release(&mut stream).await?);
+            tracing::warn!("will not talk to {address}: {refusal}; {}", Incompatible::FIX);
+            sleep(REFUSAL_PAUSE).await;
+            return Err(io::Error::other(refusal));
+        }
+        if let Some(account) = account {
+            stream.get_mut().0.charge_to(account.clone(), opener, place);
+        }
+        Ok(stream)
+    }
 }
 
 /// Connects lazily and without TLS, which is for loopback alone.

@@ -6,6 +6,7 @@ mod connection_table;
 mod handshakes;
 mod heads;
 mod hosts;
+mod line;
 mod pace;
 mod page;
 mod plain;
@@ -22,11 +23,12 @@ pub use channel::Channel;
 pub use client::channel;
 pub use connection_table::Caller;
 pub use handshakes::Tls;
+pub use line::{Line, Replies, dial};
 pub use pace::Owner;
 pub use page::metrics_page;
 pub use probe::{ProbeReply, probe};
 pub use public::{PublicListener, Site};
-pub use server::{listen, serve};
+pub use server::{LineTaker, listen, serve, serve_with_lines};
 
 use crate::identity::IdentityError;
 

@@ -69,6 +69,20 @@ pub async fn serve(
     routes: Routes,
     shutdown: CancellationToken,
 ) -> Result<(), NetError> {
+    serve_with_lines(listener, identity, admit, routes, None, shutdown).await
+}
+
+/// Is given each [`Line`] with its caller, and may refuse it. It must not block.
+pub type LineTaker = Arc<dyn Fn(Peer, Line) -> Result<(), tonic::Status> + Send + Sync>;
+
+pub async fn serve_with_lines(
+    listener: TcpListener,
+    identity: &Identity,
+    admit: impl Fn(Peer) -> bool + Send + Sync + 'static,
+    routes: Routes,
+    lines: Option<LineTaker>,
+    shutdown: CancellationToken,
+) -> Result<(), NetError> {
     let mut tls = identity.server_tls()?;
     tls.alpn_protocols.extend(probe::protocols(identity.charter()));
     // No node resumes a session. Sending tickets would also let a peer that hangs up at once make its
@@ -76,7 +90,7 @@ pub async fn serve(
     tls.send_tls13_tickets = 0;
     let acceptor = TlsAcceptor::from(Arc::new(tls));
     let (identity, admit, routes) = (identity.clone(), Box::new(admit), routes.prepare());
-    let server = Server { acceptor, identity, admit, routes, shutdown };
+    let server = Server { acceptor, identity, admit, routes, lines, shutdown };
     if let Err(error) = AbortOnDropHandle::new(tokio::spawn(server.run(listener))).await
         && let Ok(panic) = error.try_into_panic()
     {
@@ -90,6 +104,7 @@ struct Server {
     identity: Identity,
     admit: Box<dyn Fn(Peer) -> bool + Send + Sync>,
     routes: Routes,
+    lines: Option<LineTaker>,
     shutdown: CancellationToken,
 }
 
@@ -98,6 +113,7 @@ struct Connection {
     stream: TlsStream<MeteredSocket>,
     peer: Peer,
     account: Arc<Account>,
+    is_a_line: bool,
 }
 
 impl Server {
@@ -125,7 +141,7 @@ impl Server {
                 Some((number, ended)) = handshakes.next() => {
                     pending.remove(number);
                     if let Ok(Some(connection)) = ended {
-                        connections.spawn(connection.serve(self.routes.clone(), self.shutdown.clone()));
+                        connections.spawn(connection.serve(self.routes.clone(), self.lines.clone(), self.shutdown.clone()));
                     }
                 }
                 Some(_) = connections.join_next() => {}
@@ -169,8 +185,8 @@ impl Server {
             return Err(format!("{} may not call this node", self.identity.describe(peer)).into());
         }
         // Pings begin only once the client has spoken, so until then the handshake's timeout applies.
-        stream.fill_buf().await?;
-        Ok(Some(Connection { stream, peer, account }))
+        let is_a_line = stream.fill_buf().await?.first() == Some(&line::PULSE);
+        Ok(Some(Connection { stream, peer, account, is_a_line }))
     }
 }
 
@@ -210,9 +226,13 @@ impl PendingHandshakes {
 }
 
 impl Connection {
-    async fn serve(self, routes: Routes, shutdown: CancellationToken) {
-        let Self { stream, peer, account } = self;
+    async fn serve(self, routes: Routes, lines: Option<LineTaker>, shutdown: CancellationToken) {
+        let Self { stream, peer, account, is_a_line } = self;
         let quota = account.quota;
+        if let Some(take) = lines.filter(|_| is_a_line) {
+            let served = Line::serve(stream, quota.message_bytes, |line| take(peer, line)).await;
+            return served.unwrap_or_else(|error| tracing::debug!(?peer, "lost a line: {error}"));
+        }
         let service = hyper::service::service_fn(move |mut request: http::Request<Incoming>| {
             request.extensions_mut().insert(peer);
             meter::call(account.clone(), routes.clone(), request)

@@ -55,6 +55,12 @@ impl MeteredSocket {
         Self { socket, payer: Some(payer), pause: None }
     }
 
+    /// Its bytes are no longer charged. It keeps its place until the second result is dropped.
+    pub fn into_blocking(self) -> io::Result<(std::net::TcpStream, impl Send)> {
+        let socket = self.socket.into_std()?;
+        socket.set_nonblocking(false).map(|()| (socket, self.payer))
+    }
+
     /// Whether the peer is known to have closed its end, even if some of its bytes are still unread.
     pub fn peer_has_hung_up(&self) -> bool {
         let ready = futures::FutureExt::now_or_never(self.socket.ready(tokio::io::Interest::READABLE));

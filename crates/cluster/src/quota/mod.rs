@@ -87,8 +87,8 @@ impl Quota {
         ..Self::ENLISTING
     };
 
-    /// The bank at its own embedders, where gateways also send their decisions. Slowing those would slow the pings too,
-    /// so only the memory is bounded here. The mirror bounds its calls and its disk, and the tokens' quotas the rate.
+    /// The bank at its own embedders, where gateways also send their decisions, on lines whose bytes are not charged.
+    /// The mirror bounds its calls and its disk, and the tokens' quotas the rate.
     const MIRRORING: Self =
         Self { message_bytes: 128 << 10, window_bytes: 1 << 20, bytes: Rate::UNLIMITED, ..Self::SERVING };
 

@@ -2,6 +2,7 @@
 
 use cluster::wire::mirror::{Begin, Entry, Step, step::Kind};
 use decisions::{Entries, Mirror};
+use futures::{channel::mpsc, executor::block_on_stream};
 use tokio::sync::watch;
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
@@ -15,6 +16,17 @@ struct Joined {
     /// The entries that are sent meanwhile never arrive.
     is_cut: watch::Sender<bool>,
     call: AbortOnDropHandle<bool>,
+}
+
+/// Stands in for a line.
+fn call<S: futures::Stream<Item = Entry> + Send + 'static>(
+    mirror: &Mirror,
+    entries: S,
+) -> Result<impl futures::Stream<Item = Result<Synced, tonic::Status>> + use<S>, tonic::Status> {
+    let ((arrived, arrivals), (reply, replies)) = (mpsc::channel(64), mpsc::unbounded());
+    mirror.keep(block_on_stream(arrivals.ready_chunks(64)), move |it| _ = reply.unbounded_send(it))?;
+    tokio::spawn(entries.map(Ok).forward(arrived));
+    Ok(replies)
 }
 
 impl Site {
@@ -42,10 +54,10 @@ impl Site {
                 let mut frozen = frozen.clone();
                 async move {
                     frozen.wait_for(|&is_frozen| !is_frozen).await.ok();
-                    Ok(entry)
+                    entry
                 }
             };
-            ready(called.keep(entries.then(delay)))
+            ready(call(&called, entries.then(delay)))
         };
         let call = AbortOnDropHandle::new(tokio::spawn(async move { lines.feed(call).await.is_ok() }));
         eventually(|| log.lines().mirrors() > before || *missed.borrow()).await;
@@ -306,7 +318,7 @@ async fn a_mirror_refuses_a_broken_disk_and_a_name_that_leads_out_of_its_folder(
     let accepted = async |stream: &str| {
         let begin = Begin { stream: stream.into(), secret: vec![7; 32].into(), ..Begin::default() };
         let entry = Entry { number: 1, steps: vec![Step { stream: 1, kind: Some(Kind::Begin(begin)) }] };
-        let replies = mirror.keep(futures::stream::iter([Ok(entry)])).unwrap();
+        let replies = call(&mirror, futures::stream::iter([entry])).unwrap();
         replies.map(|reply| reply.is_ok()).collect::<Vec<_>>().await
     };
     assert_eq!(accepted("2027-01-02-a").await, [true, true]);
@@ -364,7 +376,7 @@ async fn a_mirror_takes_only_so_many_calls_and_another_once_one_has_ended() {
     let call = || {
         let hang_up = CancellationToken::new();
         let entries = futures::stream::pending().take_until(hang_up.clone().cancelled_owned());
-        mirror.keep(entries).ok().map(|replies| (replies, hang_up.drop_guard()))
+        call(&mirror, entries).ok().map(|replies| (replies, hang_up.drop_guard()))
     };
     let mut calls = Vec::from_iter(std::iter::from_fn(call).take(300));
     assert_eq!(calls.len(), 256);

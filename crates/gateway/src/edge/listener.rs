@@ -15,16 +15,16 @@ pub fn open(socket: TcpListener, tls: Option<Key>, max_connections: usize) -> an
     let cores = Handle::current().metrics().num_workers();
     Ok(PublicListener {
         socket,
-        tls: tls.map(|key| anyhow::Ok(Tls::new(key, client_thread("handshakes")?)?)).transpose()?,
+        tls: tls.map(|key| anyhow::Ok(Tls::new(key, own_thread("handshakes")?)?)).transpose()?,
         max_connections,
-        runtimes: (0..cores).map(|_| client_thread("clients")).collect::<Result<_, _>>()?,
-        runtime_for_floods: Some(client_thread("floods")?),
+        runtimes: (0..cores).map(|_| own_thread("clients")).collect::<Result<_, _>>()?,
+        runtime_for_floods: Some(own_thread("floods")?),
     })
 }
 
 /// Clients get threads of their own, for as long as the process lives. However many queue there, the
 /// members' replies and the lease's renewals do not queue behind them.
-fn client_thread(name: &str) -> io::Result<Handle> {
+pub fn own_thread(name: &str) -> io::Result<Handle> {
     // The log's thread wakes synced answers through the global queue. Checking it first sends them before new work.
     let runtime = Builder::new_current_thread().global_queue_interval(1).enable_all().build()?;
     let handle = runtime.handle().clone();

@@ -6,16 +6,13 @@ use charter::Role;
 use cluster::{
     Node,
     identity::Peer,
+    net::{Line, LineTaker},
     store::Store,
-    wire::mirror::{
-        Entry, Synced,
-        mirror_server::{self, MirrorServer},
-    },
+    wire::mirror::Synced,
 };
 use decisions::Counts;
-use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use tokio::time::sleep;
-use tonic::{Request, Response, Status, Streaming, service::Routes};
+use tonic::Status;
 
 use crate::timers;
 
@@ -25,22 +22,21 @@ struct Mirror {
     log: Arc<decisions::Mirror>,
 }
 
-/// Adds the mirror to the routes if this embedder is the bank's. Also returns the work of sending its decisions
+/// Takes the gateways' lines if this embedder is the bank's. Also returns the work of sending its decisions
 /// to the store, which ends once the node is stopping.
-pub async fn add(
-    routes: Routes,
+pub async fn open(
     node: &Arc<Node>,
     store: Store,
-) -> anyhow::Result<(Routes, impl Future<Output = anyhow::Result<()>> + use<>)> {
+) -> anyhow::Result<(LineTaker, impl Future<Output = anyhow::Result<()>> + use<>)> {
     if node.identity.peer().member != node.charter.bank() {
-        return Ok((routes, ship(None)));
+        return Ok((take_lines(None), ship(None)));
     }
     let counts = Counts::default();
     let help = "Gateways' answers that wait in this embedder's outbox";
     node.register("mirrored_decisions_waiting", help, counts.waiting.clone());
     let log = decisions::Mirror::open(&node.data_dir, store, counts, node.stopping.clone()).await?;
     let mirror = Mirror { node: node.clone(), log: log.into() };
-    Ok((routes.add_service(MirrorServer::new(mirror.clone())), ship(Some(mirror))))
+    Ok((take_lines(Some(mirror.clone())), ship(Some(mirror))))
 }
 
 async fn ship(mirror: Option<Mirror>) -> anyhow::Result<()> {
@@ -56,16 +52,21 @@ async fn ship(mirror: Option<Mirror>) -> anyhow::Result<()> {
     Ok(())
 }
 
-#[tonic::async_trait]
-impl mirror_server::Mirror for Mirror {
-    type KeepStream = BoxStream<'static, Result<Synced, Status>>;
+fn take_lines(mirror: Option<Mirror>) -> LineTaker {
+    Arc::new(move |caller, line| {
+        mirror.as_ref().ok_or(Status::unimplemented("only the bank has mirrors"))?.keep(caller, line)
+    })
+}
 
-    async fn keep(&self, request: Request<Streaming<Entry>>) -> Result<Response<Self::KeepStream>, Status> {
-        if Peer::of(&request)? != self.node.bank(Role::Gateway) {
+impl Mirror {
+    fn keep(&self, caller: Peer, mut line: Line) -> Result<(), Status> {
+        if caller != self.node.bank(Role::Gateway) {
             return Err(Status::permission_denied("only a gateway may ask this"));
         }
-        let mut site = self.node.site.clone();
-        let with_site = move |reply| Synced { site: site.take().unwrap_or_default(), ..reply };
-        Ok(Response::new(self.log.keep(request.into_inner())?.map_ok(with_site).boxed()))
+        let (replies, site) = (line.replies(), self.node.site.clone().unwrap_or_default());
+        let reply = move |reply: Result<Synced, Status>| {
+            replies.send(reply.map(|it| Synced { site: site.clone(), ..it }))
+        };
+        self.log.keep(std::iter::from_fn(move || line.receive().ok()), reply)
     }
 }

@@ -61,7 +61,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         return Ok(());
     };
     let member = node.identity.peer().member;
-    let (routes, ship) = mirror::add(Routes::default(), &node, cache.store().clone()).await?;
+    let (lines, ship) = mirror::open(&node, cache.store().clone()).await?;
     let floor_file = FloorFile::new(&node.data_dir, &node.charter);
     let mut floor = floor_file.read();
     if stored.version > floor.version {
@@ -121,10 +121,12 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     net::mark_low_delay(&listener);
     let callers = [Role::Gateway, Role::Coordinator].map(|role| node.bank(role));
     let service = embedder_server::EmbedderServer::new(Embedder(home.clone()));
-    let routes = routes.add_service(service.max_decoding_message_size(wire::MAX_MESSAGE_BYTES));
+    let routes = Routes::new(service.max_decoding_message_size(wire::MAX_MESSAGE_BYTES));
     let admit = move |peer| callers.contains(&peer);
-    let serve =
-        async { Ok(net::serve(listener, &node.identity, admit, routes, node.stopping.clone()).await?) };
+    let serve = async {
+        Ok(net::serve_with_lines(listener, &node.identity, admit, routes, Some(lines), node.stopping.clone())
+            .await?)
+    };
     let enlisted = home.clone();
     let enlist = async {
         enlisted.keep_stay(enlistment).await;

@@ -3,7 +3,10 @@
 use std::{fs, time::Duration};
 
 use charter::Role;
-use cluster::{net, wire::mirror::mirror_client::MirrorClient};
+use cluster::{
+    net,
+    wire::mirror::{Entry, Synced},
+};
 use lab::campaign::disk::{self, Damage, StoreOutage};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -76,8 +79,13 @@ async fn refusal(consortium: &Consortium, from: &str, to: &str) -> Option<Code> 
     let [(_, caller), (_, called)] =
         [from, to].map(|name| config_of(&consortium.nodes(name)[0]).identity.load().unwrap());
     assert_eq!(called.peer().role, Role::Embedder);
-    let channel = net::channel(&caller, &consortium.nodes(to)[0].address, called.peer()).unwrap();
-    MirrorClient::new(channel).keep(futures::stream::empty()).await.err().map(|status| status.code())
+    let address = &consortium.nodes(to)[0].address;
+    let first_reply = async {
+        let replies =
+            net::dial::<_, Synced>(&caller, address, called.peer(), futures::stream::pending::<Entry>());
+        futures::TryStreamExt::try_next(&mut std::pin::pin!(replies.await?)).await
+    };
+    first_reply.await.map(Option::unwrap).err().map(|status| status.code())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
