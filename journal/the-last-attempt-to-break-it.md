@@ -32,7 +32,7 @@ There was no loss of power, no jump of a clock, no liar and no joining of the lo
 | A gateway that could not write `heard.json` said nothing. | | It now warns. If no gateway's file is sound, such a loss still goes unreported. A write that hangs is not logged. |
 | One S3 endpoint's page with the status 200 passed for an empty listing, and for an object. | False reports of loss, and a halted run. No row was lost. | Fixed, and seen to be. |
 | A gateway's old `floor.json` outlives an expulsion. | If the member is admitted again with an empty store and the same key, and that gateway then returns, the member reports a false loss. It is missing at every gateway, and still is after the repair, which asks for a new table and a training. | **Open**, as [U143](bugs/U143-a-gateway-remembers-a-readmitted-members-old-log.md). |
-| Embedders take stored batches for lost when Garage servers die. | They warn, and put them back from their journals: twice in 5721, and after most kills of all in 5722. | **Open**, with no known cause. See below. |
+| Embedders take stored batches for lost when Garage servers die. | They warn, and put them back from their journals: twice in 5721, and after most kills of all in 5722. | Later traced to puts that were cut short: [S18](bugs/S18-an-object-that-was-seen-was-not-durable.md). |
 | `status` can miss that decisions are on one site. | In 5706 it said nothing, while a gateway had been so for some seconds. | **Open.** Seen once. |
 
 A gateway that returns after a repair, having heard more than the others, opens a second loss. A second repair clears it.

@@ -11,3 +11,5 @@ Found by an independent tester, behind the fix of [L21](L21-a-restore-leaves-a-f
 **Test.** `lists::a_restore_that_loses_only_a_days_list_leaves_no_gap`, in `decisions`, now damages the list too, and was seen to fail without the fix.
 
 **Cost.** Each gateway reads every list from the store once a minute, in place of one listing.
+
+**Later.** A list that the store would not give stopped the mending of later ones, and all retiring of streams. Each day is now retired by itself. The test covers only the mending.

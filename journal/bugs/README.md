@@ -7,21 +7,15 @@ what an independent attempt to break the fix found, and what the fix cost. A *ca
 
 These leads were read from the code, or seen only in passing, and nobody has followed them:
 
-- When Garage servers are killed, embedders [take stored batches for lost](../the-last-attempt-to-break-it.md), and put them back. If a listing can be short, `backup` could miss an object in silence. Garage alone did not show it.
 - A gateway's memory [grew for 53 minutes](../serving-limits.md#memory-has-not-been-seen-to-level-off).
 - At 250 million customers, [the second of a switch](../the-number-at-the-target.md) missed 29,945 requests, and a returning mirror was dropped again and again for two minutes.
 - A word for null that is shaped like a date may count as one (D58).
 - After an upgrade, `reasons` may say that an unchanged file has changed.
-- A put of a run's list that failed may land after a run that wrote none (S7).
 - A writer that dies together with its SeaweedFS server may leave its folder unmended, and so out of listings (S15).
 - One paused SeaweedFS server stalls updates for 80 to 90 s.
-- One list of a day's streams that cannot be read may hold up the retiring of streams (L28).
 - A coordinator's `.owed` file may revive an alert that was cleared (N48).
-- A read of the store that hangs may stall a journal in silence (U90). Submissions then wait too, since `copy_some` holds the journal's lock while it reads.
 - No standby may take over if only `overlay/` is read-only for the leader (V48).
 - A feed that leaves no gap between entries may delay a switch of version on a slow ledger.
-- Batches are not joined during a backup, so each commit lists every loose batch since it began. That has not been timed.
-- `GET /v1/served/N` gives 410 for the ID of an empty submission, which is never logged.
 - Batches that a thief made up still need a repair after a new key, if the member took a submission meanwhile, or has over 12 streams.
 - In ten minutes at 15,000 requests a second on an overloaded machine, 4.7% got no answer. Nobody has looked for another cause than the load.
 - A row of the bank's that is acknowledged just while a repair makes that customer's erasure again may be ended by it. The two overlap in time, so either order is allowed.
@@ -419,3 +413,4 @@ These have no test, or have not been tried:
 - [S15](S15-an-object-in-no-listing.md). One crash of a SeaweedFS server left an acknowledged object out of every listing.
 - [S16](S16-a-proxys-error-quoted-a-token.md). An error that was not XML could quote the session's token.
 - [S17](S17-a-proxys-page-was-believed.md). A proxy's page was taken for an empty listing.
+- [S18](S18-an-object-that-was-seen-was-not-durable.md). An object that had been seen was taken to be durable.

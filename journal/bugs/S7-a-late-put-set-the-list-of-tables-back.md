@@ -11,3 +11,5 @@ Read from the code by an independent tester, and noted under [V27](V27-a-late-pu
 **Test.** `a_late_put_does_not_make_a_member_forget_that_its_exports_have_gone_back`, in `updates`, was seen to fail without the fix.
 
 **Cost.** A run whose table has changed makes a few more calls to the store.
+
+**Later.** A put that had failed could still land after a run that read the last table again, and so wrote no list. Every run now writes one, which takes that number or follows it.

@@ -48,13 +48,14 @@ impl<'a> StoredStays<'a> {
         self.stays.merge(copy);
         let json = wire::json(&self.stays);
         let merged = (name_by_digest(&self.folder, Digest::of(&json))?, true);
+        if self.objects != [merged.clone()] && self.stays != Stays::default() {
+            self.store.put(&merged.0, json).await?;
+        }
         // The others go only at a later turn, since a listing that overlapped both steps could miss old and new alike.
         if self.objects.contains(&merged) {
             for (name, _) in self.objects.iter().filter(|&object| *object != merged) {
                 self.store.delete(name).await?;
             }
-        } else if self.stays != Stays::default() {
-            self.store.put(&merged.0, json).await?;
         }
         Ok(self.stays)
     }

@@ -55,10 +55,13 @@ pub async fn extend_list(
 /// Keeps a copy of the `vouched` lists on a node's disk, and gives the store those that it has lost or damaged. The index cannot
 /// stand in for a list once the day has gained more streams, or if it was put back too.
 pub async fn reconcile_lists(store: &Store, disk: &Store, vouched: &[Digest]) -> Result<(), StoreError> {
+    // A list that cannot be read holds up no other.
+    let mut outcome = Ok(());
     for &digest in vouched {
-        match (unless_lost(store.load(LISTS, digest).await)?, disk.load(LISTS, digest).await) {
-            (None, Ok(copy)) => _ = store.save(LISTS, copy).await?,
-            (Some(list), Err(_)) => {
+        match (unless_lost(store.load(LISTS, digest).await), disk.load(LISTS, digest).await) {
+            (Err(error), _) => outcome = Err(error),
+            (Ok(None), Ok(copy)) => _ = store.save(LISTS, copy).await?,
+            (Ok(Some(list)), Err(_)) => {
                 if let Err(error) = disk.save(LISTS, list).await {
                     tracing::warn!(%error, "cannot keep a copy of a day's list of streams");
                 }
@@ -66,7 +69,7 @@ pub async fn reconcile_lists(store: &Store, disk: &Store, vouched: &[Digest]) ->
             _ => {}
         }
     }
-    Ok(())
+    outcome
 }
 
 /// `None` if it is lost. A store that is put back lacks the newer lists, but its `index` gives them again.

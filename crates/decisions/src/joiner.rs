@@ -32,6 +32,8 @@ pub struct Joiner {
     sent: Sent,
     /// The joined files that were in the store in the last round, beside loose files that they hold.
     ripe: BTreeSet<String>,
+    /// Those that this process has put. Another's put may have been cut short, and have reached only one server.
+    durable: BTreeSet<String>,
 }
 
 /// One stream's folder, as it was listed.
@@ -43,7 +45,7 @@ struct Folder {
 
 impl Joiner {
     pub(crate) fn new(store: Store, sent: Sent) -> Self {
-        Self { store, sent, ripe: BTreeSet::new() }
+        Self { store, sent, ripe: BTreeSet::new(), durable: BTreeSet::new() }
     }
 
     pub(crate) async fn keep_joining(mut self) -> Infallible {
@@ -90,6 +92,7 @@ impl Joiner {
             folders.push(folder);
         }
         let is_waiting = !holding.is_subset(&self.ripe);
+        self.durable.retain(|name| holding.contains(name));
         self.ripe = holding;
         Ok((!is_waiting).then_some(folders))
     }
@@ -102,10 +105,14 @@ impl Joiner {
     }
 
     /// Returns `false` if it cannot read some back intact from the joined file. They then stay, to be joined again.
-    async fn delete_held(&self, joined: &str, loose: &mut BTreeSet<String>) -> Result<bool> {
+    async fn delete_held(&mut self, joined: &str, loose: &mut BTreeSet<String>) -> Result<bool> {
         let (name, bytes) = (joined.to_owned(), self.store.get(joined).await.ok().flatten());
         let check = move || File::checked(&name, bytes?).map(|file| (joined::intact_files(&file), file));
         let Some((held, file)) = blocking(check).await else { return Ok(false) };
+        if !self.durable.contains(joined) {
+            self.store.put(joined, file.bytes.clone()).await?;
+            self.durable.insert(joined.into());
+        }
         // The store may be put back at any moment to a backup that has the loose files alone, which we then delete.
         let date =
             self.sent.replace(&held, file).await.context("this node's disk cannot keep a joined file")?;
@@ -128,6 +135,7 @@ impl Joiner {
         let intact = found.into_iter().filter_map(|(name, bytes)| File::checked(&name, bytes));
         if let Some(File { name, bytes, .. }) = blocking(|| joined::join(intact.collect())).await? {
             self.store.put(&name, bytes).await?;
+            self.durable.insert(name.clone());
             self.ripe.insert(name);
         }
         Ok(())

@@ -164,43 +164,47 @@ impl Log {
         let known = known.filter_map(|name| name.parse().ok()).chain(own).collect();
         decisions::index::add(&self.store, &known).await?;
         let leaving = entered?.leaving;
-        // A list that the store has lost must be back before more streams are added to it.
-        self.reconcile_lists(ledger).await?;
-        self.retire(ledger, leaving).await
+        let lists = Vec::from_iter(streams::lists(ledger).await?.into_values().map(|(list, _)| list));
+        // A day whose list cannot be read holds up no other.
+        let mut outcome = self.reconcile_lists(&lists).await;
+        let mut days = BTreeMap::<_, Vec<_>>::new();
+        for name in leaving {
+            days.entry(name.parse().ok().map(|it: Stream| it.day)).or_default().push(name);
+        }
+        for names in days.into_values() {
+            outcome = outcome.and(self.retire(ledger, &names).await);
+        }
+        outcome
     }
 
-    async fn reconcile_lists(&self, ledger: &Ledger) -> anyhow::Result<()> {
-        let lists = Vec::from_iter(streams::lists(ledger).await?.into_values().map(|(list, _)| list));
+    async fn reconcile_lists(&self, lists: &[charter::Digest]) -> anyhow::Result<()> {
         if lists.is_empty() {
             return Ok(());
         }
         let kept = StoreConfig::folder(&self.kept);
         match cluster::blocking(move || Store::open(&kept)).await {
-            Ok(disk) => decisions::index::reconcile_lists(&self.store, &disk, &lists).await?,
+            Ok(disk) => decisions::index::reconcile_lists(&self.store, &disk, lists).await?,
             Err(error) => tracing::warn!(%error, "cannot keep copies of the days' lists of streams"),
         }
         Ok(())
     }
 
-    /// Takes old streams out of the ledger, once it vouches for lists that have them.
-    async fn retire(&self, ledger: &Ledger, names: Vec<String>) -> anyhow::Result<()> {
-        if names.is_empty() {
-            return Ok(());
-        }
+    /// Takes one day's old streams out of the ledger, once it vouches for a list that has them.
+    async fn retire(&self, ledger: &Ledger, names: &[String]) -> anyhow::Result<()> {
         let leaving: BTreeSet<Stream> = names.iter().filter_map(|name| name.parse().ok()).collect();
-        let (days, lists) =
-            (BTreeSet::from_iter(leaving.iter().map(|it| it.day)), streams::lists(ledger).await?);
-        for day in days {
-            let (earlier, at) =
-                lists.get(&day).map_or((None, LedgerRevision::ABSENT), |&(list, at)| (Some(list), at));
+        if let Some(&Stream { day, .. }) = leaving.first() {
+            let entry = streams::lists(ledger).await?.remove(&day);
+            let (earlier, at) = entry.map_or((None, LedgerRevision::ABSENT), |(list, at)| (Some(list), at));
+            // A list that the store has lost must be back before more streams are added to it.
+            self.reconcile_lists(earlier.as_slice()).await?;
             let list = decisions::index::extend_list(&self.store, day, earlier, &leaving).await?;
             if Some(list) != earlier && !streams::enter_list(ledger, day, list, at).await? {
                 // Another gateway is at the same work.
                 return Ok(());
             }
+            self.reconcile_lists(&[list]).await?;
         }
-        self.reconcile_lists(ledger).await?;
-        for name in &names {
+        for name in names {
             streams::remove(ledger, name).await?;
         }
         Ok(())

@@ -45,9 +45,10 @@ impl Witness {
         let known = newest(&heads);
         chain.extends(known).and(chain.extends(*stored))?;
         let head = chain.head();
-        if head != known {
+        // A head that is only listed may not be durable.
+        if head != known || head != *stored {
             self.heads.note(head.height, head.digest).await?;
-            for (height, digest) in heads {
+            for (height, digest) in heads.into_iter().filter(|&it| it != (head.height, head.digest)) {
                 self.heads.delete(height, digest).await?;
             }
         }

@@ -33,7 +33,8 @@ impl Surroundings {
     }
 }
 
-/// A member's store. As in [`Store`], a put that failed may still take effect, at any later time.
+/// A member's store. As in [`Store`], a put that failed may still take effect, at any later time, or on
+/// only one server.
 pub trait Objects: Send + Sync {
     fn put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<()>>;
     fn get<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<Option<Bytes>>>;
@@ -43,7 +44,7 @@ pub trait Objects: Send + Sync {
     fn delete<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<()>>;
     /// Whether a listing visits the names in order, as a bucket's does. A folder's is sorted only afterwards.
     fn lists_in_order(&self) -> bool;
-    /// Whether a backup or a restore is under way, during which nothing can be deleted.
+    /// Whether a backup or a restore holds the log, so that nothing in it can be deleted.
     fn is_held(&self) -> BoxFuture<'_, Result<bool>> {
         async { Ok(false) }.boxed()
     }
@@ -93,7 +94,7 @@ impl Objects for Store {
     }
 
     fn is_held(&self) -> BoxFuture<'_, Result<bool>> {
-        self.is_held().err_into().boxed()
+        self.is_held(cluster::store::UPDATES).err_into().boxed()
     }
 }
 

@@ -124,8 +124,7 @@ class Intake:
     def wait(self, submission: Submission) -> Submission:
         """Returns once every live gateway serves it. If the store has lost it, this raises `Rejected` with 410."""
         give_up = time.monotonic() + self._deadline_s
-        # The log keeps nothing of an empty submission, so it would take that ID for lost.
-        headers = {"Idempotency-Key": submission.id} if submission.rows else {}
+        headers = {"Idempotency-Key": submission.id}
         while True:
             reply = self._call(f"/v1/served/{submission.position}", headers)
             if reply["revision"] is not None:

@@ -27,6 +27,7 @@ use super::{
     Listed, Place, Store, check, digest,
     folder::{Durability, Folder},
     hold::{self, Hold},
+    top_folder,
 };
 use crate::{folders, wire};
 
@@ -75,7 +76,8 @@ pub struct Backup {
     listed: BTreeMap<String, Listed>,
     number: u64,
     last: BTreeMap<String, Saved>,
-    hold: Hold,
+    /// The first covers the log of updates too, and ends once that is copied.
+    holds: (Hold, Hold),
     _lock: Lock,
 }
 
@@ -93,14 +95,14 @@ impl Backup {
         let (shelf, _lock) = Shelf::open_to_write(folder, store)?;
         let newest = shelf.newest()?;
         let last = newest.map(|number| shelf.snapshot(number, member)).transpose()?.unwrap_or_default();
-        let hold = store.hold().await?;
+        let holds = tokio::try_join!(store.hold(), store.hold_but_for_updates())?;
         let listed = as_of_one_moment(store).await?;
         if listed.is_empty() {
-            hold.release().await?;
+            tokio::try_join!(holds.0.release(), holds.1.release())?;
             bail!("the store {} is empty, so there is nothing to back up; is it mounted?", store.url);
         }
         let number = newest.unwrap_or(0) + 1;
-        Ok(Self { store: store.clone(), shelf, member: member.into(), listed, number, last, hold, _lock })
+        Ok(Self { store: store.clone(), shelf, member: member.into(), listed, number, last, holds, _lock })
     }
 
     /// What the calls of `progress` will add up to.
@@ -109,8 +111,16 @@ impl Backup {
     }
 
     pub async fn finish(self, progress: impl Fn(u64)) -> Result<Copied> {
-        let saved = each(&self.listed, |it| it.bytes, progress, |name, it| self.save(name, it)).await;
-        self.hold.release().await?;
+        let (store, shelf, last) = (&self.store, &self.shelf, &self.last);
+        let (updates, rest) =
+            self.listed.into_iter().partition(|(name, _)| top_folder(name) == hold::UPDATES);
+        let mut saved = anyhow::Ok(Vec::new());
+        for (listed, hold) in [(updates, self.holds.0), (rest, self.holds.1)] {
+            let save = |name, it| Self::save(store, shelf, last.get(name), name, it);
+            let more =
+                async { Ok([saved?, each(&listed, |it| it.bytes, &progress, save).await?].concat()) }.await;
+            saved = hold.release().await.and(more);
+        }
         let saved: Vec<_> = saved?.into_iter().flatten().collect();
         let sizes = saved.iter().filter(|(_, _, is_new)| *is_new).map(|(_, it, _)| it.bytes).collect();
         let copied = Copied::new(self.number, saved.len(), sizes);
@@ -123,25 +133,31 @@ impl Backup {
 
     /// Also returns whether the folder lacked the object. One that has vanished was on its way out before the hold,
     /// so whatever replaced it is listed too.
-    async fn save(&self, name: &str, listed: &Listed) -> Result<Option<(String, Saved, bool)>> {
+    async fn save(
+        store: &Store,
+        shelf: &Shelf,
+        last: Option<&Saved>,
+        name: &str,
+        listed: &Listed,
+    ) -> Result<Option<(String, Saved, bool)>> {
         check(name)?;
-        let held = self.shelf.get(name).await?;
-        if let Some(last) = self.last.get(name)
+        let held = shelf.get(name).await?;
+        if let Some(last) = last
             && last.stamp == listed.stamp
             && held.as_ref().is_some_and(|(digest, _)| *digest == last.digest)
         {
             return Ok(Some((name.into(), last.clone(), false)));
         }
-        let Some(bytes) = self.store.get(name).await? else { return Ok(None) };
+        let Some(bytes) = store.get(name).await? else { return Ok(None) };
         let digest = digest(bytes.clone()).await;
         let saved =
             Saved { bytes: bytes.len() as u64, stamp: listed.stamp.clone(), written: listed.written, digest };
         match held {
             Some((same, _)) if same == digest => return Ok(Some((name.into(), saved, false))),
-            Some((earlier, held)) => self.shelf.put(&format!("{EARLIER}/{earlier}"), held).await?,
+            Some((earlier, held)) => shelf.put(&format!("{EARLIER}/{earlier}"), held).await?,
             None => {}
         }
-        self.shelf.put(name, bytes).await?;
+        shelf.put(name, bytes).await?;
         Ok(Some((name.into(), saved, true)))
     }
 }
@@ -217,10 +233,16 @@ impl Restore {
     }
 
     async fn put_back(&self, name: &str, saved: &Saved) -> Result<Outcome> {
-        if let Some(held) = self.store.get(name).await?
-            && (self.is_a_later_note(name, saved, &held) || digest(held).await == saved.digest)
-        {
-            return Ok(Outcome::Present);
+        if let Some(held) = self.store.get(name).await? {
+            let is_same = digest(held.clone()).await == saved.digest;
+            // If it is not the very object that the backup found, a restore that was cut short may have left it.
+            let is_rewritten = self.live.get(name).is_none_or(|live| live.stamp != saved.stamp);
+            if is_same && is_rewritten && self.store.is_bucket() {
+                self.store.put(name, held.clone()).await?;
+            }
+            if is_same || self.is_a_later_note(name, saved, &held) {
+                return Ok(Outcome::Present);
+            }
         }
         for file in [name.to_owned(), format!("{EARLIER}/{}", saved.digest)] {
             if let Some((_, bytes)) = self.shelf.get(&file).await?.filter(|(it, _)| *it == saved.digest) {
@@ -326,10 +348,6 @@ async fn each<'a, T, U, F: Future<Output = Result<U>>>(
 
 fn snapshot_name(number: u64) -> String {
     format!("{SNAPSHOTS}/{number}.json")
-}
-
-fn top_folder(name: &str) -> &str {
-    name.split_once('/').map_or(name, |(top, _)| top)
 }
 
 fn is_of_the_ledger(name: &str) -> bool {

@@ -94,6 +94,11 @@ impl Folder {
         }
     }
 
+    /// Whoever wrote it may not have synced its directory yet.
+    pub fn secure(&self, name: &str) -> io::Result<()> {
+        self.sync_directories_above(&self.root.join(name))
+    }
+
     fn write(&self, name: &str, bytes: &[u8], persist: Persist) -> io::Result<File> {
         self.sweep_drafts();
         fs::create_dir_all(self.drafts())?;

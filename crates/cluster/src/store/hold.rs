@@ -16,13 +16,18 @@ use tokio::{
 };
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::{Place, Store, StoreError};
+use super::{Place, Store, StoreError, top_folder};
 
 /// Has an empty object for each hold, whose name changes at each renewal.
 pub(super) const FOLDER: &str = "holds";
 const RENEW_EVERY: Duration = Duration::from_secs(10);
 /// A process that has seen one name for this long, by its own clock, takes the holder for dead.
 const LAPSE_AFTER: Duration = Duration::from_secs(300);
+
+/// Every commit lists the loose batches in this folder, so it must not be held for long.
+pub const UPDATES: &str = "updates";
+/// Ends the name of a hold that leaves [`UPDATES`] out.
+const BUT_FOR_UPDATES: &str = "-but-updates";
 
 /// Ends when it is released or dropped, or lapses if its process dies.
 pub struct Hold {
@@ -51,7 +56,15 @@ struct Seen {
 impl Store {
     /// Once this returns, nothing is deleted but what had already been replaced.
     pub async fn hold(&self) -> anyhow::Result<Hold> {
-        let holder = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
+        self.hold_with("").await
+    }
+
+    pub(super) async fn hold_but_for_updates(&self) -> anyhow::Result<Hold> {
+        self.hold_with(BUT_FOR_UPDATES).await
+    }
+
+    async fn hold_with(&self, suffix: &'static str) -> anyhow::Result<Hold> {
+        let holder = (getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?, suffix);
         self.put(&name(holder, 0), Bytes::new()).await?;
         let ending = CancellationToken::new();
         let renewals = tokio::spawn(self.clone().renew(holder, ending.clone()));
@@ -60,7 +73,7 @@ impl Store {
         Ok(hold)
     }
 
-    async fn renew(self, holder: u64, ending: CancellationToken) -> anyhow::Result<()> {
+    async fn renew(self, holder: (u64, &str), ending: CancellationToken) -> anyhow::Result<()> {
         for renewal in 0.. {
             let goes_on = ending.run_until_cancelled(sleep(RENEW_EVERY)).await.is_some();
             if goes_on {
@@ -78,12 +91,14 @@ impl Store {
         Ok(())
     }
 
-    pub async fn is_held(&self) -> Result<bool, StoreError> {
+    /// Whether a hold covers this object or folder.
+    pub async fn is_held(&self, name: &str) -> Result<bool, StoreError> {
+        let covers = |hold: &String| top_folder(name) != UPDATES || !hold.ends_with(BUT_FOR_UPDATES);
         let began = Instant::now();
         {
             let seen = self.holds.0.lock();
             if seen.listed_at.is_some_and(|at| at.elapsed() < self.trust_in_holds()) {
-                return Ok(!seen.first_seen.is_empty());
+                return Ok(seen.first_seen.keys().any(covers));
             }
         }
         let names = self.list(FOLDER).await?;
@@ -98,7 +113,7 @@ impl Store {
         for (name, _) in first_seen.iter().filter(|(_, since)| since.elapsed() > LAPSE_AFTER) {
             self.delete_even_if_held(name).await?;
         }
-        Ok(!names.is_empty())
+        Ok(names.iter().any(covers))
     }
 
     /// For how long one listing of the holds is believed. In a bucket, one for each deletion would double its cost.
@@ -107,8 +122,8 @@ impl Store {
     }
 }
 
-fn name(holder: u64, renewal: u64) -> String {
-    format!("{FOLDER}/{holder:016x}-{renewal:08}")
+fn name((holder, suffix): (u64, &str), renewal: u64) -> String {
+    format!("{FOLDER}/{holder:016x}-{renewal:08}{suffix}")
 }
 
 #[cfg(test)]
@@ -141,7 +156,7 @@ mod tests {
     #[tokio::test]
     async fn a_hold_that_is_not_renewed_lapses_and_its_holder_learns_of_that() {
         let (_folder, store) = store_with_an_object().await;
-        store.put(&name(7, 0), Bytes::new()).await.unwrap();
+        store.put(&name((7, ""), 0), Bytes::new()).await.unwrap();
         assert!(survives_deletion(&store).await);
         tokio::time::pause();
         tokio::time::advance(2 * LAPSE_AFTER).await;
@@ -150,6 +165,6 @@ mod tests {
         assert!(!survives_deletion(&store).await);
         let ended = CancellationToken::new();
         ended.cancel();
-        assert!(store.renew(7, ended).await.unwrap_err().to_string().contains("run it again"));
+        assert!(store.renew((7, ""), ended).await.unwrap_err().to_string().contains("run it again"));
     }
 }

@@ -5,6 +5,9 @@
 //! A write that returned an error may still take effect. So may a write that S3 was asked for twice:
 //! a paused server can apply the first copy long after the second succeeded. Whatever must never go
 //! backwards needs a new name each time, such as a digest or a sequence number.
+//!
+//! Only a put that has returned proves an object durable. One that was cut short may have reached one server, so that
+//! some reads find the object and later ones do not. See [`Store::secure`].
 
 pub mod backup;
 mod ballots;
@@ -32,7 +35,10 @@ use folder::{Durability, Folder};
 use quota::SpaceQuota;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-pub use self::{hold::Hold, series::Series};
+pub use self::{
+    hold::{Hold, UPDATES},
+    series::Series,
+};
 use crate::{
     blocking,
     metrics::ERRORS,
@@ -201,6 +207,17 @@ impl Store {
         done.map_err(|failure| self.unwritten(name, &failure))
     }
 
+    /// Reads an object that somebody else put, and makes it durable. That must come before anyone is told that it is
+    /// stored, and before what it replaces is deleted. It acts like a late put of the same bytes.
+    pub async fn secure(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+        let Some(bytes) = self.get(name).await? else { return Ok(None) };
+        let done = match &self.place {
+            Place::Folder(folder) => folder.run(name, Folder::secure).await.map_err(Failure::from),
+            Place::Bucket(bucket) => bucket.put(name, bytes.clone()).await,
+        };
+        done.map(|()| Some(bytes)).map_err(|failure| self.unwritten(name, &failure))
+    }
+
     /// Writes the object unless there is one of that name, and returns whether the name now holds these
     /// very bytes. So a call may be repeated after an error. Whichever object has the name is durable.
     ///
@@ -299,7 +316,7 @@ impl Store {
 
     /// It is fine if the object is absent. During a [`Hold`] the object stays, as if a restore had brought it back.
     pub async fn delete(&self, name: &str) -> Result<(), StoreError> {
-        if self.is_held().await? { check(name) } else { self.delete_even_if_held(name).await }
+        if self.is_held(name).await? { check(name) } else { self.delete_even_if_held(name).await }
     }
 
     /// For an object that no backup needs, and that no later tidying would delete.
@@ -421,6 +438,10 @@ impl Place {
 pub(crate) fn name_by_digest(folder: &str, digest: Digest) -> Result<String, StoreError> {
     let name = format!("{folder}/{digest}");
     check(&name).map(|()| name)
+}
+
+fn top_folder(name: &str) -> &str {
+    name.split_once('/').map_or(name, |(top, _)| top)
 }
 
 /// Names may come from the network, so none may lead out of a folder or need escaping in a URL.

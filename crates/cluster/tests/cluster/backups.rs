@@ -172,3 +172,25 @@ async fn a_restore_mends_what_is_damaged_or_older_and_keeps_a_note_that_is_later
     expected.insert("a/later".into(), "2".into());
     assert_eq!(contents(&store).await, expected);
 }
+
+#[tokio::test]
+async fn a_backup_lets_go_of_the_log_of_updates_before_it_copies_the_rest() {
+    let [dir, to] = [(); 2].map(|()| TempDir::new().unwrap());
+    let names = ["sealed/1", "updates/log/1"];
+    let store = store_with(dir.path(), &names).await;
+    // It is called after each object, and tries to delete both.
+    let left = std::sync::Mutex::new(Vec::new());
+    let tidy = |_| {
+        let tidy = async {
+            for name in names {
+                store.delete(name).await.unwrap();
+            }
+            let kept = Vec::from_iter(names.into_iter().filter(|it| dir.path().join(it).exists()));
+            left.lock().unwrap().push(kept);
+        };
+        std::thread::scope(|it| _ = it.spawn(|| tokio::runtime::Runtime::new().unwrap().block_on(tidy)));
+    };
+    Backup::begin(&store, "bank", to.path()).await.unwrap().finish(tidy).await.unwrap();
+    assert_eq!(*left.lock().unwrap(), [&names[..], &names[..1]]);
+    assert!(restored(to.path(), None).await.keys().eq(names));
+}

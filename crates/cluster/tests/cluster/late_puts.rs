@@ -1,4 +1,5 @@
 //! Put-if-absent against an S3 server that looks for a name and only later writes it, as SeaweedFS does in a fault.
+//! It can also show an object that only one of its machines has, as Garage does.
 
 use std::{collections::BTreeMap, fs, sync::Arc, time::Duration};
 
@@ -10,7 +11,10 @@ use axum::{
 };
 use bytes::Bytes;
 use charter::{CustomerKey, Digest, Erasure, Secret};
-use cluster::store::{Store, StoreConfig};
+use cluster::store::{
+    Store, StoreConfig,
+    backup::{Backup, Restore},
+};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::{sync::Notify, task::JoinHandle};
@@ -26,8 +30,21 @@ struct Server {
     stalled_put: Mutex<Option<(String, Bytes)>>,
     /// Objects whose folder was never made. They are in no listing until a new name is put beside them.
     unlisted: Mutex<Vec<String>>,
+    /// Objects of which no put has ended.
+    half_written: Mutex<Vec<String>>,
     stalled: Notify,
     woken: Notify,
+}
+
+impl Server {
+    fn write_half(&self, name: &str, bytes: Bytes) {
+        self.objects.lock().insert(name.into(), bytes);
+        self.half_written.lock().push(name.into());
+    }
+
+    fn lose_a_machine(&self) {
+        self.half_written.lock().iter().for_each(|name| _ = self.objects.lock().remove(name));
+    }
 }
 
 async fn answer(
@@ -56,6 +73,7 @@ async fn answer(
                 server.stalled.notify_one();
                 server.woken.notified().await;
             }
+            server.half_written.lock().retain(|it| *it != name);
             server.objects.lock().insert(name, body);
             (StatusCode::OK, Bytes::new())
         }
@@ -113,6 +131,19 @@ async fn a_put_that_lands_late_does_not_overwrite_an_acknowledged_one() {
         assert_eq!([first.await.unwrap(), second], [read == "first", read == "second"], "put {after}");
         assert_eq!(store.get(NAME).await.unwrap().unwrap(), read);
     }
+}
+
+/// S18.
+#[tokio::test]
+async fn a_restore_finishes_the_put_in_which_an_earlier_one_was_cut_short() {
+    let ((server, store), [old, backup]) = (start(), [(); 2].map(|()| TempDir::new().unwrap()));
+    let old = crate::store::folder(old.path());
+    old.put(NAME, "first".into()).await.unwrap();
+    Backup::begin(&old, "bank", backup.path()).await.unwrap().finish(|_| ()).await.unwrap();
+    server.write_half(NAME, "first".into());
+    Restore::begin(&store, "bank", backup.path(), None).await.unwrap().finish(|_| ()).await.unwrap();
+    server.lose_a_machine();
+    assert_eq!(store.get(NAME).await.unwrap(), Some("first".into()));
 }
 
 /// S15.

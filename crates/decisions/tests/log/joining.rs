@@ -109,6 +109,17 @@ async fn a_joiner_may_stop_at_any_point() {
     }
 }
 
+/// S18. The other's put may have been cut short.
+#[tokio::test]
+async fn a_mirror_puts_anothers_joined_file_again_before_it_deletes_for_it() {
+    let site = Site::with_files(3).await;
+    site.joiner("other").await.round().await.unwrap();
+    let others = fs::File::open(&site.files("store", "-joined-")[0]).unwrap();
+    site.join_all().await;
+    let links = std::os::unix::fs::MetadataExt::nlink(&others.metadata().unwrap());
+    assert_eq!((links, site.counts(), site.logged().await), (0, (0, 1), whole(0..6)));
+}
+
 #[tokio::test]
 async fn nothing_is_deleted_for_a_joined_file_that_is_damaged_or_lost() {
     let harms: [fn(&Path); 2] = [

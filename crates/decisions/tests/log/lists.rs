@@ -37,6 +37,11 @@ async fn a_restore_that_loses_only_a_days_list_leaves_no_gap() {
     // L28.
     site.files("store", "decision-days/").iter().for_each(|list| fs::write(list, "[").unwrap());
     reconcile().await;
+    let unreadable = charter::Digest::default();
+    fs::remove_file(site.path(&format!("store/decision-days/{list}"))).unwrap();
+    let path = site.path(&format!("store/decision-days/{unreadable}"));
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    index::reconcile_lists(&site.store, &disk, &[unreadable, list]).await.unwrap_err();
     assert!(search.vouches_for(&site.store, &first).await.unwrap());
     let (rows, gaps) = site.search(search).await;
     assert_eq!(rows.len(), 8);

@@ -157,9 +157,12 @@ async fn page(store: &Store, name: &str) -> Result<Option<Bytes>, StoreError> {
 pub async fn tidy(store: &Store, table: TableId) -> Result<(), StoreError> {
     let notes = [editions(store, &folder(table)).await?, editions(store, &additions(table)).await?];
     for mut names in notes.into_iter().flat_map(BTreeMap::into_values) {
-        names.pop();
-        for name in names {
-            store.delete(&name).await?;
+        if let Some(longest) = names.pop().filter(|_| !names.is_empty())
+            && store.secure(&longest).await?.is_some()
+        {
+            for name in names {
+                store.delete(&name).await?;
+            }
         }
     }
     Ok(())

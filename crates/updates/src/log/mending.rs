@@ -109,7 +109,8 @@ impl UpdateLog {
         let mut wanted = self.index().to_put_back().clone();
         if let Some(Loss { first, last }) = wanted.positions() {
             tracing::warn!(
-                "the store has lost the updates at positions {first} to {last}, which this embedder's journal puts back"
+                "the store lacks the updates at positions {first} to {last}, as after a restore or a write that was \
+                 cut short, and this embedder's journal puts them back"
             );
         }
         while let Some(mut objects) = self.read_journal(&wanted).await {

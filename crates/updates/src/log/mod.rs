@@ -20,8 +20,8 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use charter::{Digest, Erasure, LogCursor, PublicKey, Register};
-use futures::future::BoxFuture;
+use charter::{BatchId, Digest, Erasure, LogCursor, PublicKey, Register};
+use futures::future::{BoxFuture, try_join_all};
 use parking_lot::{Mutex, RwLockReadGuard};
 use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
 
@@ -32,7 +32,7 @@ use crate::{
     numbering::{Draft, NOTES, Start, StreamEnd, has_only_notes, highest_shown},
     pack::{Encoded, Pack},
     reader::{Depth, Reader},
-    shelf::{self, ATTEMPTS, KEEPS_CHANGING},
+    shelf::{self, ATTEMPTS, CALLS, KEEPS_CHANGING},
     surroundings::work,
 };
 
@@ -56,6 +56,8 @@ pub struct UpdateLog {
     writer: AsyncMutex<Writer>,
     /// The number of the last look that succeeded.
     looking: AsyncMutex<u64>,
+    /// Held while the journal is brought forward. It has the uptime at which each read for that last failed.
+    copying: AsyncMutex<BTreeMap<String, Duration>>,
     journal: AsyncMutex<Journal>,
     reader: Reader,
     /// What the journal has. A look must not wait for a disk that hangs.
@@ -108,6 +110,7 @@ impl UpdateLog {
             checks: Mutex::default(),
             writer: AsyncMutex::default(),
             looking: AsyncMutex::default(),
+            copying: AsyncMutex::default(),
             reader: Reader::new(store, Index::new(register, settings.is_bank)),
             at_hand: journal.batches().clone().into(),
             found_at_start: OnceLock::new(),
@@ -240,10 +243,11 @@ impl UpdateLog {
                 let appended = Vec::from_iter(group.iter().map(|submission| draft.take(submission)));
                 // A retry's first attempt may be a peer's, or may have failed at the journal.
                 let repeated =
-                    Vec::from_iter(group.iter().filter_map(|it| Some(index.submission(it.id)?.batch)));
+                    BTreeSet::from_iter(group.iter().filter_map(|it| Some(index.submission(it.id)?.batch)));
                 ((!draft.is_empty()).then(|| draft.finish(repairs_from)), appended, repeated)
             })
             .await;
+            self.put_again(&repeated).await?;
             acknowledged.extend(repeated);
             if let Some(batch) = batch {
                 acknowledged.insert(batch.head.id);
@@ -253,6 +257,17 @@ impl UpdateLog {
         }
         self.copy_news_and(acknowledged).await?;
         Ok(outcomes)
+    }
+
+    /// A first attempt whose put was cut short may be on only one of the store's servers. A summary follows only a pack
+    /// that is durable.
+    async fn put_again(&self, batches: &BTreeSet<BatchId>) -> Result<()> {
+        let is_loose = |&batch: &BatchId| !self.reader.stock.lock().summarised.contains(batch);
+        for batches in Vec::from_iter(batches.iter().copied().filter(is_loose)).chunks(CALLS) {
+            let objects = try_join_all(batches.iter().map(|&batch| self.object_with(batch))).await?;
+            try_join_all(objects.iter().map(|object| shelf::write(&*self.reader.store, object))).await?;
+        }
+        Ok(())
     }
 
     /// Commits those of these erasures that the register lacks. The caller has checked their signatures.
@@ -269,6 +284,8 @@ impl UpdateLog {
             let content = |erasure: Erasure| Content::Erasure { receipt: None, erasure: erasure.into() };
             self.commit(&mut writer, erasures.into_iter().map(content).collect()).await?;
         }
+        drop(writer);
+        self.copy_some().await.ok();
         Ok(())
     }
 
@@ -283,6 +300,8 @@ impl UpdateLog {
         if !batches.is_empty() || self.index().recovered().is_some() {
             self.commit(&mut writer, vec![Content::WrittenOff { batches, in_table }]).await?;
         }
+        drop(writer);
+        self.copy_some().await.ok();
         Ok(self.index().held().position())
     }
 
@@ -324,9 +343,7 @@ impl UpdateLog {
             contents.into_iter().for_each(|content| draft.add(content));
             draft.finish(None)
         };
-        self.put(writer, batch).await?;
-        self.copy_some().await.ok();
-        Ok(())
+        self.put(writer, batch).await
     }
 
     async fn put(&self, writer: &mut Writer, batch: Batch) -> Result<()> {

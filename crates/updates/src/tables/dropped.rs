@@ -38,11 +38,16 @@ impl Mark {
 /// versions again: a trainer may be signing an older table, and each writes before it looks, so one sees the other.
 pub async fn will_drop(store: &Store, kept: &[Contains]) -> Result<(), StoreError> {
     let (new, mut marks) = (Mark(kept.to_vec()), marks(store).await?);
-    if new.position() == 0 || marks.iter().any(|(_, mark)| mark.is_as_strict_as(&new)) {
+    if new.position() == 0 {
+        return Ok(());
+    }
+    if let Some((name, _)) = marks.iter().find(|(_, mark)| mark.is_as_strict_as(&new))
+        && store.secure(name).await?.is_some()
+    {
         return Ok(());
     }
     store.series(DROPPED).save(new.position(), wire::json(&new)).await?;
-    marks.retain(|(_, mark)| new.is_as_strict_as(mark));
+    marks.retain(|(_, mark)| new.is_as_strict_as(mark) && !mark.is_as_strict_as(&new));
     for (name, _) in marks.iter().rev().skip(SPARE_MARKS) {
         store.delete(name).await?;
     }

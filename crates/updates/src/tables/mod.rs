@@ -69,10 +69,8 @@ pub async fn find(
         }
     };
     // One that is too old is remembered too, since the next export may be made from it.
-    let reading = Reading::of(&table, &found.contains);
-    if readings.last() != Some(&reading) {
-        reading.remember(store).await?;
-    }
+    // So is one that is already the last, or a put that failed in an earlier run could yet come after it.
+    Reading::of(&table, &found.contains).remember(store).await?;
     require_later_updates(store, &found.contains).await?;
     log.require_order_with_repairs(&found.contains)?;
     Ok(found)

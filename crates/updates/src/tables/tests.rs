@@ -376,3 +376,14 @@ async fn a_late_put_does_not_make_a_member_forget_that_its_exports_have_gone_bac
     }
     assert_eq!(member.position("1,1 2,5").await, None, "a table without the update was taken to have it");
 }
+
+/// S7.
+#[tokio::test]
+async fn a_table_that_is_read_again_gets_a_list_that_outranks_a_failed_put() {
+    let member = Member::new();
+    let lists = async || {
+        member.state("1,1 2,2", 0).await.unwrap();
+        member.store.list("tables").await.unwrap()
+    };
+    assert_ne!(lists().await, lists().await);
+}

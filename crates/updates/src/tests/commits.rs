@@ -165,3 +165,44 @@ async fn lines_that_share_their_cells_are_fetched_and_thinned_each_by_itself() {
         assert_eq!(left, kept);
     }
 }
+
+/// S18.
+#[tokio::test]
+async fn a_retry_is_acknowledged_only_after_a_put_that_has_ended() {
+    let member = Member::default();
+    let (empty, half_written) =
+        (member.backup(), member.hold_up(&member.embedder().await, rows("ann,1")).await);
+    member.copy_in(&half_written);
+    let peer = member.embedder().await;
+    // Only the server that it asks has the batch.
+    member.restore(&empty);
+    *member.store.listings.lock() = Some(vec![half_written.keys().cloned().collect(); 2]);
+    let position = send(&peer, rows("ann,1")).await;
+    assert_eq!(served(&member.embedder().await, "ann").await, Some(position));
+}
+
+/// U90.
+#[tokio::test(start_paused = true)]
+async fn a_pack_that_hangs_and_then_fails_holds_up_no_submission_and_no_later_copy() {
+    let (member, disk) = (Member::default(), Arc::default());
+    let peer = member.embedder().await;
+    send(&peer, rows("ann,1")).await;
+    send(&peer, rows("ann,2")).await;
+    peer.join().await.unwrap();
+    let (log, mut hang) = (member.open(&disk).await, member.store.packs_fail.lock().await);
+    member.store.calls.lock().clear();
+    let meanwhile = async {
+        while !member.store.calls.lock().iter().any(|it| it.starts_with("get updates/packs")) {
+            tokio::task::yield_now().await;
+        }
+        tokio::time::timeout(DAY, send(&log, rows("ann,3"))).await.unwrap();
+        *hang = true;
+        drop(hang);
+    };
+    tokio::join!(log.look(), meanwhile).0.unwrap();
+
+    let (backup, position) = (member.backup(), send(&peer, rows("bob,1")).await);
+    log.look().await.unwrap();
+    member.restore(&backup);
+    assert_eq!(served(&member.on(&disk).await, "bob").await, Some(position));
+}

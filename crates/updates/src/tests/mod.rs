@@ -38,6 +38,8 @@ struct TestStore {
     calls: Mutex<Vec<String>>,
     is_held: Mutex<bool>,
     is_unreadable: Mutex<bool>,
+    /// A read of a whole pack waits for this lock, and then fails if it holds `true`.
+    packs_fail: tokio::sync::Mutex<bool>,
     /// After so many more puts and deletes, all of them fail.
     writes_left: Mutex<Option<usize>>,
     /// The puts that failed, which may yet land.
@@ -69,7 +71,13 @@ impl Objects for TestStore {
 
     fn get<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<Option<Bytes>>> {
         self.calls.lock().push(format!("get {name}"));
-        self.objects.get(name)
+        async move {
+            if name.starts_with(shelf::PACKS) && *self.packs_fail.lock().await {
+                bail!("the pack is away");
+            }
+            self.objects.get(name).await
+        }
+        .boxed()
     }
 
     fn get_part<'a>(&'a self, name: &'a str, range: Range<u64>) -> BoxFuture<'a, Result<Option<Bytes>>> {

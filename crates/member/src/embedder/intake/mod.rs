@@ -170,7 +170,9 @@ impl Intake {
             Err(error) => unavailable(error),
             // A restore may be filling the store.
             Ok(0) if self.home.gateways().latest_version().0 > 0 => unavailable(LACKS_THE_VERSION),
-            Ok(0) if self.home.store.is_held().await.unwrap_or(true) => unavailable(LACKS_THE_VERSION),
+            Ok(0) if self.home.store.is_held(cluster::folders::SIGNED).await.unwrap_or(true) => {
+                unavailable(LACKS_THE_VERSION)
+            }
             Ok(0) => conflict("no version is served yet; put the rows in the table, and train"),
             Ok(_) => unavailable("no gateway has told this embedder which version is served"),
         }

@@ -25,10 +25,6 @@ impl Intake {
             return taken;
         }
         let is_repair = posted.repair_after.is_some();
-        // A feed may have had nothing to say, and the log needs no entry for that.
-        if !is_repair && posted.body.trim_ascii().is_empty() {
-            return Ok(json!({ "rows": 0, "position": self.position().await?["position"] }));
-        }
         let version = match self.home.served_version() {
             Some(version) => version,
             None if is_repair => {
@@ -74,6 +70,10 @@ impl Intake {
         self.home.log.number_above(sealed.highest_position);
         let (description, body, is_bank) =
             (self.description().await?, posted.body.clone(), self.home.is_bank);
+        // A feed may have had nothing to say.
+        if posted.repair_after.is_none() && body.trim_ascii().is_empty() {
+            return Ok((Digest::of(b""), Vec::new(), Vec::new()));
+        }
         let parser = self.parsers.clone().acquire_owned().await;
         blocking(move || {
             let (_parser, digest) = (parser, Digest::of(&body));
