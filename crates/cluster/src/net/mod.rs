@@ -12,7 +12,7 @@ mod page;
 mod plain;
 mod probe;
 mod public;
-
+mod relay;
 mod server;
 mod sips;
 mod unread;
@@ -28,6 +28,7 @@ pub use pace::Owner;
 pub use page::metrics_page;
 pub use probe::{ProbeReply, probe};
 pub use public::{PublicListener, Site};
+pub use relay::relay;
 pub use server::{LineTaker, listen, serve, serve_with_lines};
 
 use crate::identity::IdentityError;

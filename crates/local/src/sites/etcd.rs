@@ -52,7 +52,7 @@ pub fn configure(servers: &mut [LocalServer]) -> Result<()> {
         {
             arguments.extend(["", "peer-"].map(|side| format!("--{side}{flag}-file={}", file.display())));
         }
-        server.set_arguments(arguments);
+        server.set_command([], arguments);
     }
     Ok(())
 }

@@ -1,6 +1,12 @@
 //! The bank's store on three Garage servers, set up and brought level as `docs/two-sites.md` describes.
 
-use std::{fs, io::Write, os::unix::fs::OpenOptionsExt, path::PathBuf};
+use std::{
+    fs,
+    io::Write,
+    net::SocketAddr,
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use cluster::{files, store::StoreConfig};
@@ -13,6 +19,8 @@ use crate::{found::write_toml, random, write};
 
 const SAMPLE: &str = include_str!("../../../../deploy/garage.toml");
 const BUCKET: &str = "tribunal";
+/// Becomes the server, beside a relay that ends with it.
+const WITH_RELAY: &str = r#""$0" relay --listen "$1" --to "$2" --parent $$ & shift 2; exec "$@""#;
 
 pub fn store(servers: &[LocalServer]) -> Option<StoreConfig> {
     let ours = Vec::from_iter(servers.iter().filter(|it| it.kind == ServerKind::S3));
@@ -28,7 +36,7 @@ fn access_key_file(server: &LocalServer) -> PathBuf {
     server.folder.join("access-key.toml")
 }
 
-pub fn configure(servers: &mut [LocalServer]) -> Result<()> {
+pub fn configure(servers: &mut [LocalServer], tribunal: &Path) -> Result<()> {
     let access_key = access_key_file(&servers[0]);
     if !access_key.exists() {
         let (id, secret) = (hex::encode(random::<12>()?), hex::encode(random::<32>()?));
@@ -43,12 +51,17 @@ pub fn configure(servers: &mut [LocalServer]) -> Result<()> {
         config["metadata_dir"] = json!(server.data_dir.join("meta"));
         config["data_dir"] = json!(server.data_dir.join("data"));
         config["rpc_secret_file"] = json!(secret);
-        config["rpc_bind_addr"] = json!(server.peer_address());
+        let behind = SocketAddr::new(server.address.ip(), server.address.port() + 2);
+        config["rpc_bind_addr"] = json!(behind);
         config["rpc_public_addr"] = json!(server.peer_address());
         config["bootstrap_peers"] = json!(peers);
         config["s3_api"]["api_bind_addr"] = json!(server.address);
         write_toml(&server.file("toml"), &toml::Value::try_from(config)?)?;
-        server.set_arguments(["--config".into(), server.file("toml").display().to_string(), "server".into()]);
+        let relay = [tribunal.display().to_string(), server.peer_address().to_string(), behind.to_string()];
+        server.set_command(
+            ["sh", "-c", WITH_RELAY].map(String::from).into_iter().chain(relay),
+            ["--config".into(), server.file("toml").display().to_string(), "server".into()],
+        );
     }
     Ok(())
 }

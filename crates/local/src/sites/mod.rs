@@ -26,8 +26,9 @@ const SITES: [(&str, Ipv4Addr); 3] = [
     ("south", Ipv4Addr::new(127, 0, 2, 1)),
     ("third", Ipv4Addr::new(127, 0, 3, 1)),
 ];
-/// Each kind of server has one for its clients, and the next for its peers. They are the same at every site.
-pub const SERVER_PORTS: u16 = 4;
+/// Each kind of server has one for its clients, and the next for its peers. Garage has a third, behind its relay. They are
+/// the same at every site.
+pub const SERVER_PORTS: u16 = 5;
 /// Marks servers that have been set up, and so may hold data.
 const FOUNDED: &str = "founded";
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
@@ -87,10 +88,14 @@ impl LocalServer {
         self.folder.join(&self.name).with_extension(extension)
     }
 
-    fn set_arguments(&mut self, arguments: impl IntoIterator<Item = String>) {
+    fn set_command(
+        &mut self,
+        wrapper: impl IntoIterator<Item = String>,
+        arguments: impl IntoIterator<Item = String>,
+    ) {
         let [pid_file, program] = [&self.file("pid"), &self.program].map(|it| it.display().to_string());
-        self.command = vec!["sh".into(), "-c".into(), WITH_PID_FILE.into(), pid_file, program];
-        self.command.extend(arguments);
+        self.command = vec!["sh".into(), "-c".into(), WITH_PID_FILE.into(), pid_file];
+        self.command.extend(wrapper.into_iter().chain([program]).chain(arguments));
     }
 
     fn wipe(&self) -> Result<()> {
@@ -157,7 +162,7 @@ pub async fn plan(
         });
         match kind {
             ServerKind::Etcd => etcd::configure(&mut servers)?,
-            ServerKind::S3 => garage::configure(&mut servers)?,
+            ServerKind::S3 => garage::configure(&mut servers, &settings.program)?,
         }
         all.extend(servers);
     }

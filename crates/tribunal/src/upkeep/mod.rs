@@ -6,6 +6,7 @@ mod doctor;
 mod keys;
 mod logs;
 mod node;
+mod relay;
 
 use clap::Subcommand;
 
@@ -25,6 +26,8 @@ pub enum Command {
     Backup(backups::Backup),
     /// Copy a backup into a member's store, while its nodes run. It deletes nothing
     Restore(backups::Restore),
+    /// Stand before a Garage server, and close its peers' connections if it freezes
+    Relay(relay::Relay),
 }
 
 impl Command {
@@ -36,6 +39,7 @@ impl Command {
             Self::Doctor(doctor) => doctor.run().await,
             Self::Backup(backup) => backup.run().await,
             Self::Restore(restore) => restore.run().await,
+            Self::Relay(relay) => relay.run().await,
         }
     }
 }

@@ -1,0 +1,132 @@
+//! Passes connections on to a server, and closes them once it has frozen.
+//!
+//! The kernel keeps a frozen process's connections open. Garage goes on asking such a peer first for over a minute, and
+//! waits out its timeout on every read. A closed connection it passes over at once. See `journal/a-frozen-s3-server.md`.
+
+use std::{convert::Infallible, io, net::SocketAddr, time::Duration};
+
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{
+        TcpListener, TcpStream,
+        tcp::{ReadHalf, WriteHalf},
+    },
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+use super::ACCEPT_PAUSE;
+
+/// A server that has owed a reply for this long is knocked at.
+const KNOCK_AFTER: Duration = Duration::from_millis(500);
+/// It has frozen if it then ignores that for this long.
+const KNOCK_TIMEOUT: Duration = Duration::from_millis(1500);
+const BUFFER_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Turn {
+    /// The server has yet to speak. Such a connection is left waiting, so that it is made the moment the server wakes.
+    /// After a refusal, Garage would not try again for 30 s.
+    Greeting,
+    Clients,
+    Servers,
+}
+
+pub async fn relay(listener: TcpListener, server: SocketAddr) -> Infallible {
+    loop {
+        match listener.accept().await {
+            Ok((client, _)) => drop(tokio::spawn(pass_on(client, server))),
+            Err(_) => sleep(ACCEPT_PAUSE).await,
+        }
+    }
+}
+
+async fn pass_on(mut client: TcpStream, address: SocketAddr) -> io::Result<()> {
+    let (peer, mut server) = (client.peer_addr()?, TcpStream::connect(address).await?);
+    client.set_nodelay(true).and(server.set_nodelay(true))?;
+    let ((from_client, to_client), (from_server, to_server)) = (client.split(), server.split());
+    let turn = watch::Sender::new(Turn::Greeting);
+    let requests = copy(from_client, to_server, || {
+        if *turn.borrow() == Turn::Clients {
+            turn.send_replace(Turn::Servers);
+        }
+    });
+    let replies = copy(from_server, to_client, || _ = turn.send_replace(Turn::Clients));
+    tokio::select! {
+        biased;
+        ended = futures::future::try_join(requests, replies) => ended.map(drop),
+        () = until_frozen(address, turn.subscribe()) => {
+            tracing::warn!("{address} has frozen, so its connection from {peer} is closed");
+            Ok(())
+        }
+    }
+}
+
+async fn copy(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, heard: impl Fn()) -> io::Result<()> {
+    let mut buffer = Vec::with_capacity(BUFFER_BYTES);
+    while from.read_buf(&mut buffer).await? > 0 {
+        heard();
+        to.write_all(&buffer).await?;
+        buffer.clear();
+    }
+    to.shutdown().await
+}
+
+async fn until_frozen(server: SocketAddr, mut turn: watch::Receiver<Turn>) {
+    let ignores_a_knock = async || loop {
+        sleep(KNOCK_AFTER).await;
+        if is_deaf(server).await {
+            break;
+        }
+    };
+    loop {
+        turn.wait_for(|&turn| turn == Turn::Servers).await.map(drop).ok();
+        tokio::select! {
+            biased;
+            _ = turn.changed() => {}
+            () = ignores_a_knock() => return,
+        }
+    }
+}
+
+/// Silence may only mean a long call. But a server that runs at all closes a connection whose client has left.
+async fn is_deaf(server: SocketAddr) -> bool {
+    // Each step has its own timeout, so that a pause of this process is not laid on the server.
+    let Ok(Ok(mut knock)) = timeout(KNOCK_TIMEOUT, TcpStream::connect(server)).await else { return true };
+    knock.shutdown().await.ok();
+    timeout(KNOCK_TIMEOUT, knock.read(&mut [0])).await.is_err()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn exchange(client: &mut TcpStream, served: &mut TcpStream) {
+        client.write_u8(1).await.unwrap();
+        assert_eq!(served.read_u8().await.unwrap(), 1);
+        served.write_u8(2).await.unwrap();
+        assert_eq!(client.read_u8().await.unwrap(), 2);
+    }
+
+    #[tokio::test]
+    async fn a_slow_server_keeps_its_connections_and_a_frozen_one_only_those_that_await_its_greeting() {
+        let listen = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (front, server) = (listen().await, listen().await);
+        let address = front.local_addr().unwrap();
+        tokio::spawn(relay(front, server.local_addr().unwrap()));
+        let connect = async || (TcpStream::connect(address).await.unwrap(), server.accept().await.unwrap().0);
+        let (mut old, mut new) = (connect().await, connect().await);
+        exchange(&mut old.0, &mut old.1).await;
+
+        old.0.write_u8(1).await.unwrap();
+        for _ in 0..5 {
+            drop(server.accept().await.unwrap());
+        }
+        exchange(&mut old.0, &mut old.1).await;
+
+        new.0.write_u8(1).await.unwrap();
+        old.0.write_u8(1).await.unwrap();
+        old.0.read_u8().await.unwrap_err();
+        exchange(&mut new.0, &mut new.1).await;
+    }
+}
