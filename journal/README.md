@@ -12,6 +12,7 @@ early model in PyTorch, whose figures are marked as such.
 ## The model
 - [Ten panels](ten-panels.md): the top layer, and the ones it beat.
 - [Tests of the promises](tests-of-the-promises.md): which tests cover what no record of clients can.
+- [A quicker release build](build-time.md): three tries, of which none was kept.
 - [The last check of 5.0.0](the-last-check.md): the suite, the witness, and every target beside its figure.
 - [The frontier](frontier.md): accuracy against referrals, and two dials that we built and then removed.
 - [Monitoring](monitoring.md): what counts as an application, and where a version's baseline is kept.
