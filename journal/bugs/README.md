@@ -137,6 +137,7 @@ These have no test, or have not been tried:
 - [U142](U142-an-embedder-vouched-for-a-batch-that-it-had-not-read.md). An embedder vouched for a batch that it had not read.
 - [U143](U143-a-gateway-remembers-a-readmitted-members-old-log.md). A gateway remembered the old log of a member that was admitted anew.
 - [U144](U144-a-repair-undid-a-second-return.md). A repair undid the return of a customer who had been erased twice.
+- [U145](U145-a-repair-dropped-a-return-in-silence.md). A repair dropped a customer's return in silence.
 - [U140](U140-a-slow-store-starved-a-switch.md). A slow store and feeds that never rest starved a switch.
 - [U99](U99-a-fast-clock-left-a-journal-without-an-update.md). An embedder with a fast clock never copied what it had missed to its journal.
 - [U96](U96-a-large-backlog-was-listed-too-slowly.md). Once the bank had added many customers, a large waiting update stopped all scoring.

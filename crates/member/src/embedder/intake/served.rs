@@ -228,7 +228,13 @@ impl Home {
             return None;
         }
         let row = index.history(customer).into_iter().find(|it| it.position == position)?;
-        if self.withheld_winner(index, table, customer).is_some_and(|it| it.is_copy_of(&row)) {
+        // An erasure that a repair makes again ends all the bank's lost rows, although one may have been a return.
+        let in_doubt = if self.is_bank && row.is_repaired {
+            &[Verdict::Withheld, Verdict::Ended][..]
+        } else {
+            &[Verdict::Withheld]
+        };
+        if self.winner_if(in_doubt, index, table, customer).is_some_and(|it| it.is_copy_of(&row)) {
             return Some(Fate::Withheld(row));
         }
         let was_added = || {
@@ -241,8 +247,9 @@ impl Home {
         (!is_known).then_some(Fate::OffRoster(row))
     }
 
-    fn withheld_winner(
+    fn winner_if(
         &self,
+        verdicts: &[Verdict],
         index: &Index,
         table: &VersionTable,
         customer: &CustomerKey,
@@ -250,13 +257,16 @@ impl Home {
         index.register().of(customer).first()?;
         let rows = index.history(customer);
         let history = self.history(index, customer, &rows);
-        history.winner(&table.contains).filter(|it| history.judge(it) == Verdict::Withheld).copied()
+        history.winner(&table.contains).filter(|it| verdicts.contains(&history.judge(it))).copied()
     }
 
     fn withheld_winners(&self, table: &VersionTable) -> Vec<LoggedRow> {
         let erasures = Vec::from_iter(self.log.index().register().iter().cloned());
         let erased: HashSet<_> = erasures.iter().flat_map(|it| &it.customers).collect();
-        self.with_index(erased, |index, customer| self.withheld_winner(index, table, customer)).collect()
+        self.with_index(erased, |index, customer| {
+            self.winner_if(&[Verdict::Withheld], index, table, customer)
+        })
+        .collect()
     }
 }
 

@@ -85,7 +85,13 @@ async fn a_repair_by_hand_undoes_nothing_that_is_newer() {
     assert_fails_naming(consortium.command(&[&repair[..], &["mistyped.csv"]].concat()).await, &["mistyped"]);
     consortium.update_with("bank", safe, safe).await;
     assert!(consortium.is_unknown(erased).await);
-    success(consortium.command(&[&repair[..], &[text(&tuesday)]].concat()).await);
+    let repaired = consortium.command(&[&repair[..], &[text(&tuesday)]].concat()).await;
+    let warnings = String::from_utf8_lossy(&repaired.stderr);
+    assert!(
+        warnings.contains(&format!("rows for {erased} are withheld")),
+        "it might be a return: {warnings}"
+    );
+    success(repaired);
     consortium.update_with("bank", safe, safe).await;
     assert!(consortium.is_unknown(erased).await);
     let held = consortium.held_from("bank").await;
