@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{TryFutureExt, TryStreamExt};
+use futures::{FutureExt, TryFutureExt, TryStreamExt, future::select_ok};
 use object_store::{
     Certificate, ClientOptions, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
     RetryConfig,
@@ -24,6 +24,15 @@ use crate::{explain, failover::FailoverList, files, identity::tls, net};
 
 /// How long a server may stay silent before the next is tried.
 const SILENCE: Duration = Duration::from_secs(10);
+/// Each time that a call has lasted this much longer, its server is raced against the others.
+const RACE_EVERY: Duration = Duration::from_millis(250);
+/// It loses if it takes this long more than the winner, and also [`LOSING_FACTOR`] times as long.
+const LOSING_MARGIN: Duration = Duration::from_millis(250);
+const LOSING_FACTOR: u32 = 5;
+/// A longer race is begun again, since the others may have been waiting for the same frozen server.
+const LONGEST_RACE: Duration = Duration::from_secs(1);
+/// What they race to read. No object has this name.
+const RACED_FOR: &str = "no-such-object";
 /// An upload shows no progress, so it is allowed the time that it would take at this rate.
 const SLOWEST_UPLOAD_BYTES_PER_S: u64 = 2 << 20;
 /// For this long, a call that every server failed goes round again. SeaweedFS takes no writes for
@@ -56,6 +65,8 @@ pub struct Bucket {
 struct Server {
     endpoint: String,
     client: AmazonS3,
+    /// When its last race ended, and whether it lost. Calls share a race, so that a busy store gets no more work.
+    raced: tokio::sync::Mutex<Option<(Instant, bool)>>,
 }
 
 #[derive(Deserialize)]
@@ -89,7 +100,8 @@ impl Bucket {
                     .with_allow_http(is_plain(endpoint)?),
                 None => builder.clone(),
             };
-            Ok(Server { endpoint: endpoint.unwrap_or("Amazon S3").to_owned(), client: builder.build()? })
+            let endpoint = endpoint.unwrap_or("Amazon S3").to_owned();
+            Ok(Server { endpoint, client: builder.build()?, raced: Default::default() })
         };
         let servers = endpoints.into_iter().map(server).collect::<Result<_, Failure>>()?;
         let servers = FailoverList::new(servers).ok_or("there is no endpoint")?;
@@ -263,11 +275,19 @@ impl Bucket {
         F: Future<Output = Result<T, Failure>>,
     {
         let (began, lane) = (Instant::now(), name.bytes().map(usize::from).sum());
+        // Later rounds wait for every server, since the slowest may be the only one that can do it.
+        let mut races_left = if self.persistence.is_zero() { 0 } else { self.servers.all().len() - 1 };
         loop {
             let mut failures = Vec::new();
             for attempt in self.servers.attempts(lane) {
-                let Server { endpoint, client } = attempt.server;
-                match call(client).await {
+                let Server { endpoint, client, .. } = attempt.server;
+                let outcome = tokio::select! {
+                    biased;
+                    outcome = call(client) => outcome,
+                    () = self.until_outrun(attempt.server).boxed(), if races_left > 0 => Err("it is far slower than another".into()),
+                };
+                races_left = races_left.saturating_sub(1);
+                match outcome {
                     Ok(answer) => {
                         attempt.answered();
                         return Ok(answer);
@@ -288,6 +308,42 @@ impl Bucket {
             }
             sleep(ROUND_PAUSE).await;
         }
+    }
+
+    /// A long call may only be a large one, or the whole store may be busy. A read of nothing tells those from a server
+    /// that is frozen, or that waits for a frozen peer, long before [`SILENCE`] would.
+    async fn until_outrun(&self, server: &Server) {
+        loop {
+            let began = Instant::now();
+            sleep(RACE_EVERY).await;
+            let mut raced = server.raced.lock().await;
+            if raced.is_none_or(|(ended, _)| ended < began) {
+                let has_lost = timeout(LONGEST_RACE, self.loses_a_race(server)).await.unwrap_or(false);
+                *raced = Some((Instant::now(), has_lost));
+            }
+            if raced.is_some_and(|(_, has_lost)| has_lost) {
+                return;
+            }
+        }
+    }
+
+    async fn loses_a_race(&self, server: &Server) -> bool {
+        let began = Instant::now();
+        let others = self.servers.all().iter().filter(|&it| !std::ptr::eq(it, server));
+        let winner = select_ok(others.map(|it| Box::pin(self.read_nothing(it))));
+        let lead = winner.map_ok(drop).and_then(|()| async {
+            sleep(LOSING_MARGIN.max(began.elapsed() * (LOSING_FACTOR - 1))).await;
+            Ok(())
+        });
+        tokio::select! {
+            biased;
+            _ = self.read_nothing(server) => false,
+            Ok(()) = lead => true,
+        }
+    }
+
+    async fn read_nothing(&self, server: &Server) -> Result<(), Failure> {
+        unless_absent(server.client.get(&self.key(RACED_FOR)).await).map(drop)
     }
 
     fn key(&self, name: &str) -> Key {

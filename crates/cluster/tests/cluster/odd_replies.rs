@@ -1,6 +1,6 @@
 //! What is made of the replies of a proxy, or of an S3 server in trouble.
 
-use std::{fs, net::SocketAddr};
+use std::{fs, net::SocketAddr, time::Duration};
 
 use axum::{
     Router,
@@ -14,9 +14,14 @@ use cluster::{
 use tempfile::TempDir;
 
 fn serve(reply: fn(&Uri) -> (StatusCode, String)) -> SocketAddr {
+    serve_after(Duration::ZERO, reply)
+}
+
+fn serve_after(delay: Duration, reply: fn(&Uri) -> (StatusCode, String)) -> SocketAddr {
     let (listener, address) = crate::consortium::listen_anywhere();
     let headers = [("etag", "\"0\""), ("last-modified", "Tue, 01 Jan 2030 00:00:00 GMT")];
     let answer = async move |uri: Uri| {
+        tokio::time::sleep(delay).await;
         let (status, body) = reply(&uri);
         (status, headers, body)
     };
@@ -194,4 +199,31 @@ async fn a_put_has_the_checksum_that_object_lock_requires() {
     let store = Store::open(&config).unwrap();
     store.put("folder/digits", "123456789".into()).await.unwrap();
     assert!(store.put("folder/digits", "other".into()).await.is_err());
+}
+
+/// Its replies come within the time that a silent server is given, so nothing but a race would pass it over.
+#[tokio::test]
+async fn a_server_that_is_far_slower_is_passed_over_unless_it_alone_has_an_answer() {
+    fn reply(uri: &Uri, speaker: &str) -> (StatusCode, String) {
+        match (uri.path(), speaker) {
+            ("/bucket/a" | "/bucket/b", _) | ("/bucket/rare", "slow") => (StatusCode::OK, speaker.into()),
+            ("/bucket/rare", _) => (StatusCode::INTERNAL_SERVER_ERROR, String::new()),
+            _ => (StatusCode::NOT_FOUND, "<Error><Code>NoSuchKey</Code></Error>".into()),
+        }
+    }
+    let slow = serve_after(Duration::from_secs(3), |uri| reply(uri, "slow"));
+    let dir = with_a_key();
+    let config = StoreConfig {
+        url: "s3://bucket".into(),
+        endpoints: [slow, serve(|uri| reply(uri, "quick"))].map(|address| format!("http://{address}")).into(),
+        credentials: Some(dir.path().join("key.toml")),
+        ..StoreConfig::default()
+    };
+    let store = Store::open(&config).unwrap();
+    for name in ["a", "b"] {
+        // On a busy machine both may be slow for a while.
+        let passed_over = async { while store.get(name).await.unwrap().unwrap() != "quick" {} };
+        tokio::time::timeout(Duration::from_secs(300), passed_over).await.unwrap();
+    }
+    assert_eq!(store.get("rare").await.unwrap().unwrap(), "slow");
 }
