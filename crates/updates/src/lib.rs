@@ -20,7 +20,8 @@ mod journal;
 mod log;
 mod numbering;
 mod pack;
-pub mod pretend;
+#[cfg(test)]
+mod pretend;
 mod reader;
 pub mod rule;
 #[cfg(test)]

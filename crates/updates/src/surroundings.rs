@@ -1,4 +1,4 @@
-//! All that the log asks of the world. Tests hand in [pretend](crate::pretend) ones, and replay any order of events.
+//! All that the log asks of the world. Tests hand in pretend ones, and replay any order of events.
 
 use std::{
     fs::{self, File},
