@@ -141,4 +141,5 @@ early model in PyTorch, whose figures are marked as such.
 - [Auditing from outside](auditing-from-outside.md): a twin for an oracle, and why one audit replaced two.
 - [Auditing updates from outside](auditing-updates.md): stock rows that let a twin know updated answers, and the lost row that they showed.
 - [Audits on separate machines](audit-rounds.md): the record of each round, and what it found.
+- [A frozen S3 server](a-frozen-s3-server.md): why no setting of Garage helps, and the relay and the race that do.
 - [The last attempt to break 5.0.0](the-last-attempt-to-break-it.md): every recorded run on etcd and Garage, what it found, and what it missed.

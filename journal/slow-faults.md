@@ -117,4 +117,4 @@ Each of the three servers was frozen for 70 s, on four cores for each trial. Wit
 | with it | 3.4, 4.3, 4.8, 73, and two that had not ended | 0.6, 38, 66, 68, 72, 72 | 4, with 3.4% to 5.8% |
 
 **So the race may be a trade, and not only a gain.** Six runs each cannot settle that. Our guess is that all calls go to the quick survivor, whose pings then slow down, until it too takes the frozen peer for its nearest.
-We took it out, since scoring matters more than a quick rollback. A cure must probably come from Garage, by counting a frozen peer as down sooner.
+We took it out, since scoring matters more than a quick rollback. It came back once [a relay](a-frozen-s3-server.md) made Garage count a frozen peer as down sooner.

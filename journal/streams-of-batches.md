@@ -19,8 +19,18 @@ The price is that positions are not consecutive, that two overlapping submission
 
 `updates::schedules` drives the shipped log and rule through seeded crashes, late puts and restores. CI runs 2,000 schedules, 8,000 have passed, and each of 34 planted flaws is caught.
 
-The size missed its target of 4,000 lines. The crate has about 6,100 without its tests and the 900 that convert release 4's log, where the old one had 4,800.
-The rule is 300 of them. Most of the rest keeps the folder and the index small: packs, thinning, the saved index and short cursors.
+**The size missed its target by far.** About 8,000 lines were to become 4,000, and they became 11,300. These are whole files, with their comments and inline tests, but without files of tests, the schedules and their pretend store.
+
+| lines | 4.0.0 | 5.0.0 |
+|---|---|---|
+| the log proper, in `updates` | 4,341 | 5,431 |
+| what a table contains: `position.rs`, and now `tables/` and `version_table.rs` | 455 | 807 |
+| the conversion, in `former/` | | 867 |
+| the embedder, with its intake | 3,225 | 4,220 |
+| all | 8,021 | 11,325 |
+
+Cursors and the register of erasures add 992 in `charter`. Of the log proper, the rule is 413, and 1,099 keep the folder and the index small, where 626 did.
+We looked for functions that nothing calls, and for logic that is written twice. Only the pretend store turned up, which is no longer shipped. To come near the target, whole mechanisms would have to go, such as repairs or thinning.
 
 ## What the design had wrong, or left out
 
