@@ -91,6 +91,32 @@ def test_gateways_that_turn_slow_are_still_sent_every_call_at_once(monkeypatch: 
         assert len(list(threads.map(scorer.score_many, [[1]] * 400))) == 400
 
 
+@pytest.mark.parametrize(("waited_s", "order"), [(100, [0, 1, 2]), (400, [2, 1, 0])])
+def test_a_short_queue_is_served_in_order_and_a_long_one_newest_first(
+    waited_s: float, order: list[int], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    now, served = [0.0], []
+    monkeypatch.setattr(gateways, "monotonic", lambda: now[0])
+    gateway = gateways.Gateway("http://127.0.0.1:1", None, connections=1, http2=True)
+    balancer = gateways.Balancer([gateway])
+
+    def call(number: int) -> None:
+        assert balancer.acquire([], 600) is gateway
+        served.append(number)
+        balancer.release(gateway, well=True, has_answered=True)
+
+    assert balancer.acquire([], 0) is gateway
+    assert balancer.acquire([], 0) is None
+    with ThreadPoolExecutor(3) as threads:
+        for number in range(3):
+            threads.submit(call, number)
+            while len(balancer._waiting) <= number:
+                time.sleep(0.001)
+        now[0] += waited_s
+        balancer.release(gateway, well=True, has_answered=True)
+    assert (served, gateway.in_flight) == (order, 0)
+
+
 def test_one_customers_refusal_sends_no_other_customer_to_a_dead_gateway(monkeypatch):
     def post(gateway, path, headers, body, timeout_s):
         if gateway.url.endswith(":1"):

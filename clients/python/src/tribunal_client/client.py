@@ -63,7 +63,8 @@ class Client:
     proxy that lacks it. A gateway that is silent for `timeout_s`, or `batch_timeout_s` in
     a call for many customers, is passed over for the next. With all its attempts, and any wait for a
     connection, a call gets `deadline_s` or `batch_deadline_s`, by default three timeouts. When most
-    calls fail, only one in ten is tried again, so that retries cannot swamp the gateways.
+    calls fail, only one in ten is tried again, so that retries cannot swamp the gateways. In an overload
+    the newest calls are sent first, and the others raise `Unavailable` at their deadline, unsent.
 
     `other_site` lists more gateways, which are asked only when none of `gateways` is healthy and has room.
 
@@ -197,6 +198,7 @@ class Client:
         while gateway := self._balancer.acquire(tried, left_s()):
             tried.append(gateway)
             well, answers = True, []
+            has_little_time = len(tried) > 1 or left_s() < min(patience.timeout_s, patience.deadline_s / 2)
             try:
                 answers = self._post(gateway, path, body, min(patience.timeout_s, max(left_s(), 0.001)))
                 # To shun an overloaded gateway would only overload the others.
@@ -212,7 +214,7 @@ class Client:
             except Unavailable as failure:
                 failures[gateway.url] = failure
                 # A gateway is not to blame if the call had little of its time left to give it.
-                well = len(tried) > 1 and not left_s()
+                well = has_little_time and not left_s()
             finally:
                 self._balancer.release(gateway, well=well, has_answered=bool(answers))
 

@@ -3,6 +3,7 @@
 import ipaddress
 import os
 import threading
+from collections import OrderedDict
 from collections.abc import Collection, Mapping, Sequence
 from os import PathLike
 from pathlib import Path
@@ -83,10 +84,21 @@ class Gateway:
         )
 
 
+class _Waiter:
+    def __init__(self, tried: Collection[Gateway], wait_s: float) -> None:
+        self.tried = tried
+        self.stale_at = monotonic() + wait_s / 2
+        self.turn = threading.Event()
+        self.gateway: Gateway | None = None
+
+
 class Balancer:
     """Gives each attempt to the healthy gateway that has the fewest in flight. Equals take turns.
 
     One that is `far` gets only what none of the others can take.
+
+    Calls that find no room wait in order. Once the oldest has used half of its time, the newest goes first, as at a
+    gateway. Otherwise, in an overload, every call would be sent when it was too late.
     """
 
     def __init__(self, gateways: Sequence[Gateway], far: Sequence[Gateway] = ()) -> None:
@@ -94,7 +106,8 @@ class Balancer:
             raise ValueError("name at least one gateway")
         self.gateways = [*gateways, *far]
         self._far = set(far)
-        self._room = threading.Condition()
+        self._lock = threading.Lock()
+        self._waiting: OrderedDict[_Waiter, None] = OrderedDict()
         # The reserve lets every request in flight be tried again once.
         self._most_credit = CALLS_PER_RETRY * sum(gateway.connections for gateway in self.gateways)
         self._credit = self._most_credit
@@ -104,39 +117,69 @@ class Balancer:
 
         Because equals take turns, the connection to every healthy gateway is open before a failover needs it.
         """
-        with self._room:
-            gateway = self._room.wait_for(lambda: self._best(tried), wait_s)
-            if gateway is None:
-                return None
-            gateway.in_flight += 1
-            self.gateways.remove(gateway)
-            self.gateways.append(gateway)
-            # When a rest ends, one call finds out whether the gateway is back, and the others stay away.
-            if gateway.rests_until is not None:
-                gateway.rests_until = monotonic() + REST_S
-            if not tried:
-                self._credit = min(self._credit + 1, self._most_credit)
-            return gateway
+        with self._lock:
+            if gateway := self._take(tried):
+                return gateway
+            waiter = _Waiter(tried, wait_s)
+            self._waiting[waiter] = None
+        try:
+            waiter.turn.wait(wait_s)
+        except BaseException:
+            with self._lock:
+                self._waiting.pop(waiter, None)
+                if waiter.gateway:
+                    self._give_back(waiter.gateway)
+            raise
+        with self._lock:
+            self._waiting.pop(waiter, None)
+        return waiter.gateway
 
     def release(self, gateway: Gateway, *, well: bool, has_answered: bool) -> None:
-        with self._room:
-            gateway.in_flight -= 1
+        with self._lock:
             gateway.rests_until = None if well else monotonic() + REST_S
             gateway.is_unfit = not (well or has_answered)
-            self._room.notify_all()
+            self._give_back(gateway)
 
     def spend_retry(self, *, has_answer: bool) -> bool:
         """Whether the budget allows one more attempt. A call that has a refusal leaves some for calls that find a gateway down."""
-        with self._room:
+        with self._lock:
             allowed = self._credit >= CALLS_PER_RETRY * (len(self.gateways) if has_answer else 1)
             if allowed:
                 self._credit -= CALLS_PER_RETRY
             return allowed
 
     def close(self) -> None:
-        with self._room:
+        with self._lock:
             for gateway in self.gateways:
                 gateway.close()
+
+    def _give_back(self, gateway: Gateway) -> None:
+        gateway.in_flight -= 1
+        is_overloaded = bool(self._waiting) and next(iter(self._waiting)).stale_at < monotonic()
+        served = []
+        for waiter in reversed(self._waiting) if is_overloaded else self._waiting:
+            waiter.gateway = self._take(waiter.tried)
+            if waiter.gateway:
+                served.append(waiter)
+            elif not waiter.tried:
+                break
+        for waiter in served:
+            del self._waiting[waiter]
+            waiter.turn.set()
+
+    def _take(self, tried: Collection[Gateway]) -> Gateway | None:
+        gateway = self._best(tried)
+        if gateway is None:
+            return None
+        gateway.in_flight += 1
+        self.gateways.remove(gateway)
+        self.gateways.append(gateway)
+        # When a rest ends, one call finds out whether the gateway is back, and the others stay away.
+        if gateway.rests_until is not None:
+            gateway.rests_until = monotonic() + REST_S
+        if not tried:
+            self._credit = min(self._credit + 1, self._most_credit)
+        return gateway
 
     def _best(self, tried: Collection[Gateway]) -> Gateway | None:
         now = monotonic()
