@@ -222,7 +222,7 @@ proxy() {
   local best=$(best_rate 1.1) port=$((20000 + RANDOM % 10000)) straight=$url
   sed "s/gateway-0.bank.example:7004/${url#http://}/; /gateway-1/d; /ssl_/d; s/https:/http:/; s|/run/|$work/|
     s/listen 443 ssl http2/listen 127.0.0.1:$port/; s/worker_processes auto/worker_processes $((5 * THREADS))/
-    s/limit_conn tokens 1024/limit_conn tokens $((256 * THREADS))/" deploy/nginx.conf >"$work/proxy.conf"
+    s/rate=150000/rate=$((3 * best / 4))/; s/burst=4096/burst=$((best / 50))/" deploy/nginx.conf >"$work/proxy.conf"
   nginx -e stderr -g 'daemon off;' -c "$work/proxy.conf" &
   nginx=$!
   echo "way capacity/s connections offered/s from_sent:on_time/s refused/s from_due:on_time/s refused/s"

@@ -124,6 +124,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Explaining a decision](explanations.md): members from the panels, columns from one set of slopes, and one ranked notice.
 - [Naming a slow node](slow-nodes.md): what each node times, and why the shortest wait counts.
 - [Slow faults](slow-faults.md): a trainer whose disk hangs, a frozen S3 server, and every run of the others.
+- [Slow or overloaded](slow-or-overloaded.md): how nginx and the Python client tell the two apart.
 - [Metrics, readiness and logs](observability.md): one format, and what timing each request costs.
 - [A member's log of updates](update-log.md): ordering two embedders with no ledger, and what compaction may drop.
 - [Once a night](once-a-night.md), through failovers and jumps of the clock.

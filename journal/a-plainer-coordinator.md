@@ -16,7 +16,8 @@ Nothing enforces the order. A crate for each part would, but is much ceremony fo
 
 A standby still polls the leader's pulse, since it looks for the absence of writes. Floors, vouching, the gateways' leases and the sequencer keep reads of their own, because they reason from when a read began.
 
-`cluster::retry` has the two shapes of a retry: a steady pause for ever, and a wait that doubles. Loops that do something else between tries are still written out.
+`cluster::retry` has the shapes of a retry: a steady pause for ever or for a while, a wait that doubles, and a duty that logs only the first of its failures. About twenty loops had each spelt one of those out.
+Still written out are duties that come round anyway, and protocols whose next try depends on how the last failed: the leader's write of the record, a run's terms, claims in the store, and failing over between servers. The clients do not link `cluster`, and have a budget of retries.
 
 ## The idle cluster
 

@@ -44,6 +44,20 @@ The first three missed 103, 0 and 12 of 21,878 requests, and the last none. Anot
 **This is only half a cure.** 32 s into the last run the second survivor turned slow too, and updates then waited. No client can help it when both wait for the frozen peer.
 A rollback now also reads its bundle eight pieces at a time. One by one, that took 2 s of its 6 on Garage. Its gain was not measured by itself.
 
+## A gateway's drain
+
+A gateway that is told to stop waits for a sign of another in the ledger. It once took its own renewal for that sign. Then it turned out to stop at once if one read failed or took a second.
+Both came from reading silence by the wall clock, when the ledger may be the silent one.
+
+| option | outcome |
+|---|---|
+| A longer timeout for the read | Not built. The other's writes are as slow, so it would still look dead. |
+| Ask the other gateways directly | Not built. They do not know each other's addresses. |
+| Always drain for 15 s | Not built. Every `down` would take that long. |
+| **Count silence in the gateway's own renewals** | Chosen. They go the same way as the others', so a slow ledger stretches the wait by itself. A call that fails is tried for 5 s, and so is the leave. |
+
+A gateway whose ledger is dead now takes 10 s to stop, and a trainer or embedder with no coordinator 2 s. The tests are in `view/drain.rs` and `races/leaving.rs`.
+
 ## Other rollbacks
 
 These had 300 or 1,000 requests a second. A second figure is from after the coordinator got one follower of the ledger.
@@ -105,7 +119,7 @@ What the control missed is in brackets, where it missed any.
 | a gateway syncs in 100 ms; it is 300 ms away | 4.0.0's nginx.conf | 15,000 | | 0; 0.82% |
 | the bank's disks sync in 15 ms; gateways restart 1 s apart | the same | | | 0.43% (2.3%); 0.06% (0.04%) |
 
-With slow mirrors, many of the misses were 429s. Our guess is `limit_conn tokens 1024`, which 15,000 a second fill once replies take 68 ms, with the second tries that begin at 80 ms. That was not tested.
+With slow mirrors, many of the misses were 429s. Our guess is `limit_conn tokens 1024`, which 15,000 a second fill once replies take 68 ms, with the second tries that begin at 80 ms. [It was right, among other causes](slow-or-overloaded.md).
 
 ### The frozen Garage server again
 

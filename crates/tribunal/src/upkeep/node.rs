@@ -36,14 +36,17 @@ impl Run {
         // The lock must last until the process has gone. Whoever saw it free any sooner would start the node
         // again while its ports were still taken.
         std::mem::forget(config.pid_file.as_deref().map(PidFile::claim).transpose()?);
+        let most = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).ok();
+        if let RoleConfig::Gateway(gateway) = &config.role {
+            make_room_for_descriptors(most.unwrap_or(u64::MAX).min(gateway.limits.max_connections as u64));
+        }
         if self.tethered {
             std::thread::spawn(|| {
                 io::copy(&mut io::stdin(), &mut io::sink()).ok();
                 std::process::exit(0);
             });
         }
-        let most = getrlimit(Resource::Nofile).maximum;
-        setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).ok();
 
         let threads =
             config.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
@@ -69,6 +72,13 @@ impl Run {
 fn keep_freed_memory() {
     // SAFETY: the option is a number that the allocator only reads, and no other thread has work yet.
     unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, 30_000) }
+}
+
+/// Linux doubles its table of descriptors when that is full. Once a process has threads, it opens nothing meanwhile, for
+/// up to 100 ms on a busy machine. That would come just when a slow disk has made clients dial more connections.
+fn make_room_for_descriptors(count: u64) {
+    let last = count.min(1 << 20) as i32 - 1;
+    rustix::io::fcntl_dupfd_cloexec(io::stderr(), last).ok();
 }
 
 async fn serve(config: NodeConfig) -> anyhow::Result<()> {

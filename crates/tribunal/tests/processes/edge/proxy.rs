@@ -1,11 +1,20 @@
 //! `deploy/nginx.conf`, in a real nginx.
 
+use std::{collections::BTreeSet, time::Duration};
+
 use client::Gateways;
 use futures::{StreamExt, stream::FuturesUnordered};
-use rustix::process::Signal;
+use lab::patrol::Patrol;
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use servers::Nginx;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    net::{TcpListener, TcpStream},
+    sync::watch,
+};
 
 use super::*;
+use crate::serving::scene::Scene;
 
 const CONFIG: &str = include_str!("../../../../../deploy/nginx.conf");
 
@@ -19,7 +28,7 @@ async fn nginx_passes_answers_on_refuses_a_tokens_excess_and_fails_over() {
         .replace("gateway-1.bank.example:7004", &address(&consortium, "gateway-1"))
         .replace("/etc/tribunal/https.", &format!("{}/bank-gateway-0-https.", text(&keys)))
         .replace("/etc/tribunal", text(&keys))
-        .replace("limit_conn tokens 1024", "limit_conn tokens 4");
+        .replace("limit_conn tokens 4500", "limit_conn tokens 4");
     // A trial gateway's certificate has an address for its host, and nginx checks only names.
     let unverified = config.replace("proxy_ssl_verify on", "proxy_ssl_verify off");
     let [wary, nginx] = [config, unverified].map(|config| Nginx::start(&config).unwrap());
@@ -48,4 +57,70 @@ async fn nginx_passes_answers_on_refuses_a_tokens_excess_and_fails_over() {
     for _ in 0..20 {
         assert_ne!(status(&client, "/v1/score", body.clone()).await, 503);
     }
+}
+
+fn without_tls(gateways: [String; 2], protocol: &str) -> Nginx {
+    let config = Vec::from_iter(CONFIG.lines().filter(|line| !line.contains("ssl_")))
+        .join("\n")
+        .replace("https:", "http:")
+        .replace("ssl http2", protocol)
+        .replace("gateway-0.bank.example:7004", &gateways[0])
+        .replace("gateway-1.bank.example:7004", &gateways[1]);
+    Nginx::start(&config).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn behind_nginx_neither_a_rolling_restart_nor_slow_disks_cost_an_answer() {
+    const SLOW_SYNC: &str =
+        "#include <unistd.h>\nint fdatasync(int file) { usleep(30000); return fsync(file); }";
+    let mut scene = Scene::up().await;
+    let nginx = without_tls(["gateway-0", "gateway-1"].map(|it| address(&scene, it)), "http2");
+    let through = Gateways { urls: vec![format!("http://{}", nginx.address)], ..scene.gateways() };
+    let watch = Patrol::start(through, scene.customers(), Duration::from_millis(20)).unwrap();
+    let preload = scene.preload("slow_sync", SLOW_SYNC);
+    for name in ["bank-gateway-0", "bank-gateway-1", "bank-embedder-0"] {
+        scene.stop(name).await;
+        scene.run_under(name, &["env", &preload]);
+        scene.start(name);
+        scene.ready(name).await;
+    }
+    scene.heard(watch).await.assert_full();
+    scene.check().await;
+}
+
+/// Stands in for a gateway, and answers once so many different requests have come.
+async fn answer_after(requests: usize, socket: TcpListener, seen: watch::Sender<BTreeSet<String>>) {
+    while let Ok((stream, _)) = socket.accept().await {
+        let (mut lines, seen) = (BufReader::new(stream).lines(), seen.clone());
+        tokio::spawn(async move {
+            let first = lines.next_line().await.ok()??;
+            while !lines.next_line().await.ok()??.is_empty() {}
+            seen.send_if_modified(|seen| seen.insert(first) && seen.len() >= requests);
+            seen.subscribe().wait_for(|seen| seen.len() >= requests).await.ok()?;
+            let reply = b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\nconnection: close\r\n\r\n";
+            lines.into_inner().write_all(reply).await.ok()
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nginx_does_not_take_gateways_that_are_all_slow_for_overloaded_ones() {
+    const UNDER_WAY: usize = 1200;
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
+    let seen = watch::Sender::default();
+    let stand_in = |()| {
+        let socket = net::listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = socket.local_addr().unwrap().to_string();
+        tokio::spawn(answer_after(UNDER_WAY, socket, seen.clone()));
+        address
+    };
+    let nginx = without_tls([(); 2].map(stand_in), "");
+    let call = async |number| {
+        let mut stream = TcpStream::connect(&nginx.address).await.unwrap();
+        stream.write_all(&post(&format!("/v1/score?{number}"), "token", b"")).await.unwrap();
+        let status = BufReader::new(stream).lines().next_line().await.unwrap();
+        assert_eq!(status.as_deref(), Some("HTTP/1.1 200 OK"));
+    };
+    futures::future::join_all((0..UNDER_WAY).map(call)).await;
 }
