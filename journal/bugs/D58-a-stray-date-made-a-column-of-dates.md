@@ -13,3 +13,5 @@ Found by an independent tester. The fix of [D55](D55-dates-and-bare-numbers-stil
 **Cost.** A preprocessing has one more field for such a column.
 
 **Attacked.** An independent tester found one more cost: a CSV column in which most cells are `0` and the rest are dates counts as numbers, so Parquet dates are refused for it.
+
+**A null that is shaped like a date.** A cell has since counted as a date only if it parses as one, and no word for null does. MySQL's `0000-00-00` instead made its column one of categories, with a warning. It is now a null: see `a_null_that_is_shaped_like_a_date_is_a_null`.

@@ -18,3 +18,6 @@ If the leader's disk lacks that file, a standby hands it over ([N47](N47-a-resta
 **Cost.** While a member is behind after a rollback, a coordinator that starts loads each replaced version too, and as the leader it writes no entry until it has, for up to five minutes. A run loads them as well.
 Each such rollback writes 19 bytes for each peak to every coordinator's disk, and nothing waits for that.
 These peaks do not follow other towers' view of an added customer down, and they outlast an alert that was cleared during the absence. Both can only refer a customer.
+
+**A cleared alert could come back.** An old `.owed` file is never read once a run has made a version. But a coordinator that slept from one rollback to the next kept the peaks in its memory, although a run had cleared them in between, and wrote them to the new file.
+It now drops them if a run has made a version meanwhile. The test is `a_coordinator_that_slept_through_a_clearing_does_not_bring_the_alert_back`, which was seen to fail without the fix.

@@ -9,12 +9,8 @@ These leads were read from the code, or seen only in passing, and nobody has fol
 
 - A gateway's memory [grew for 53 minutes](../serving-limits.md#memory-has-not-been-seen-to-level-off).
 - At 250 million customers, [the second of a switch](../the-number-at-the-target.md) missed 29,945 requests, and a returning mirror was dropped again and again for two minutes.
-- A word for null that is shaped like a date may count as one (D58).
-- After an upgrade, `reasons` may say that an unchanged file has changed.
 - A writer that dies together with its SeaweedFS server may leave its folder unmended, and so out of listings (S15).
 - One paused SeaweedFS server stalls updates for 80 to 90 s.
-- A coordinator's `.owed` file may revive an alert that was cleared (N48).
-- No standby may take over if only `overlay/` is read-only for the leader (V48).
 - A feed that leaves no gap between entries may delay a switch of version on a slow ledger.
 - Batches that a thief made up still need a repair after a new key, if the member took a submission meanwhile, or has over 12 streams.
 - In ten minutes at 15,000 requests a second on an overloaded machine, 4.7% got no answer. Nobody has looked for another cause than the load.

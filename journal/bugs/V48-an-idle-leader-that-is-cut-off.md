@@ -15,3 +15,5 @@ The rules against a member that snubs whoever leads are those of a pause: the st
 
 **A regression, since fixed.** An independent tester found that trainers were compared first even between runs. By refusing the leader's packets, one member could so hand the lead to a standby that could not reach an honest member's embedders, whose updates then stopped.
 Trainers now count only during a run or a pause. The test is `between_runs_a_member_cannot_hand_the_lead_to_a_standby_by_refusing_the_leaders_calls_to_its_trainers`, in `coordinator/src/reach.rs`.
+
+**Only `overlay/` was read-only.** The leader said that it was stalled, but its probe went to the top of the store, so no standby reached more. The probe now also writes among the entries. The test is `a_leader_that_may_write_everything_but_the_updates_gives_way`.

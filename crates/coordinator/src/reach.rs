@@ -71,7 +71,7 @@ async fn measure(hub: &Hub, pulse: &Pulse) -> Option<Reach> {
     let addresses = |role| hub.directory.addresses(role);
     let (trainers, embedders) = tokio::try_join!(addresses(Role::Trainer), addresses(Role::Embedder)).ok()?;
     let takes_writes =
-        async || matches!(timeout(timers::PROBE_TIMEOUT, probes::store(hub)).await, Ok(Ok(())));
+        async || matches!(timeout(timers::PROBE_TIMEOUT, probes::store_and_entries(hub)).await, Ok(Ok(())));
     // A member may be down for days, so between pauses the store is written to only if that may decide who leads.
     let is_in_doubt =
         pulse.pause.is_some() || hub.overlay.is_stalled() || pulse.reach.is_some_and(|it| !it.store);

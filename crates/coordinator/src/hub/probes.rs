@@ -19,6 +19,7 @@ use super::Hub;
 use crate::timers;
 
 pub const PROBE: &str = "probe";
+const PROBE_AMONG_ENTRIES: &str = "overlay/entries/probe";
 static PROBE_BYTES: [u8; 64 << 10] = [0; _];
 const SHORT_REPLY_BYTES: usize = 1 << 10;
 
@@ -49,8 +50,17 @@ pub async fn embedders_answering(hub: &Hub, addresses: Vec<Vec<String>>) -> Memb
 
 /// A small write to the bank's store.
 pub async fn store(hub: &Hub) -> Result<(), StoreError> {
-    hub.store().put(PROBE, Bytes::from_static(&PROBE_BYTES)).await?;
-    hub.store().delete(PROBE).await
+    write_and_delete(hub, PROBE).await
+}
+
+/// The same, and another among the entries of updates, since their folder may have rights of its own.
+pub async fn store_and_entries(hub: &Hub) -> Result<(), StoreError> {
+    tokio::try_join!(store(hub), write_and_delete(hub, PROBE_AMONG_ENTRIES)).map(drop)
+}
+
+async fn write_and_delete(hub: &Hub, name: &str) -> Result<(), StoreError> {
+    hub.store().put(name, Bytes::from_static(&PROBE_BYTES)).await?;
+    hub.store().delete(name).await
 }
 
 /// Whether any trainer of this member says that its disk syncs within this time.

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, path::Path, sync::Arc};
 use charter::{Charter, MemberSet, Publication, Revision, Version};
 use cluster::{blocking, cache::Cache, retry};
 use commit::{
-    Job, Record,
+    Job, Outcome, Record,
     overlay::{Head, Origin},
 };
 use futures::{FutureExt, future::BoxFuture};
@@ -78,6 +78,13 @@ impl Replaced {
         let Some(active) = record.serving.active.as_ref().filter(|_| !replaced.is_empty()) else {
             return *self = Self::default();
         };
+        // This coordinator may have slept through a run, which has taken the peaks over, and perhaps cleared some.
+        let served = record.runs.iter().filter(|run| run.outcome == Some(Outcome::Served));
+        let mut made =
+            served.filter(|run| !matches!(run.job, Job::Rollback { .. })).filter_map(|run| run.version);
+        if made.any(|version| self.active < Some(version) && version < active.version) {
+            *self = Self::default();
+        }
         let (origin, summary) = (Origin::of(active, &charter.label_holder), &head.summary);
         let is_new = self.active.replace(active.version) != Some(active.version);
         // A member that has reached its floor may still owe rows for the customers who have been added.

@@ -11,6 +11,8 @@ use super::dates::{self, DateOrder};
 
 /// How CSV writers spell null.
 const NULLS: [&[u8]; 9] = [b"", b"NA", b"N/A", b"#N/A", b"NULL", b"null", b"NaN", b"nan", b"\\N"];
+/// MySQL writes this, with or without a time of zeros.
+const NO_DATE: &str = "0000-00-00";
 /// These too stand for a null among numbers, in upper or lower case. Among categories they may be names
 /// like any other, since "none" may well mean something else than an empty cell does.
 pub(crate) const NO_NUMBER: [&str; 17] = [
@@ -115,6 +117,9 @@ impl Notation {
                 None if is_dash_with_currency(text) => Value::Number(0.0),
                 None => Value::Word,
             };
+        }
+        if text.starts_with(NO_DATE) && text.bytes().all(|byte| b"0-:. T".contains(&byte)) {
+            return Value::Null;
         }
         if let Some(seconds) = dates::iso(text) {
             return Value::Time(seconds);

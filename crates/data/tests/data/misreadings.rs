@@ -315,6 +315,21 @@ fn a_stray_cell_does_not_decide_whether_a_column_holds_dates() {
     }
 }
 
+/// D58.
+#[test]
+fn a_null_that_is_shaped_like_a_date_is_a_null() {
+    for [first, second] in [["5", "7"], ["2026-01-31", "2026-02-28"]] {
+        let with = |null: &str, other: &str| {
+            format!("customer_id,x\n0,{first}\n1,{second}\n2,{null}\n3,{null}\n4,{other}\n").into_bytes()
+        };
+        let [zeros, empty] = [with("0000-00-00", "0000-00-00 00:00:00"), with("", "")].map(|text| {
+            let table = Export::of("bank.csv", &text);
+            (serde_json::to_value(table.fit().unwrap()).unwrap(), updated(&table, text))
+        });
+        assert_eq!(zeros, empty);
+    }
+}
+
 /// That release gave the rows no metadata.
 fn as_logged_by_2_0(rows: &[u8]) -> data::Rows {
     let batch = arrow_ipc::reader::StreamReader::try_new(rows, None).unwrap().next().unwrap().unwrap();

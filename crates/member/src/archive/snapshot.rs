@@ -57,9 +57,11 @@ impl Snapshot {
     }
 
     /// Whether the table was made from the file with this [digest](data::Source::digest), and from no other.
-    pub async fn was_read_from(&self, source: Digest) -> Result<bool> {
+    /// Release 1 kept no note of that.
+    pub async fn was_read_from(&self, source: Digest) -> Result<Option<bool>> {
         let folder = self.table.sources();
-        Ok(self.store.list(&folder).await? == [format!("{folder}/{}", Digest::of(&wire::json(&source)))])
+        let notes = Some(self.store.list(&folder).await?).filter(|it| !it.is_empty());
+        Ok(notes.map(|it| it == [format!("{folder}/{}", Digest::of(&wire::json(&source)))]))
     }
 
     /// The rows of these customers, and of the version's peers.

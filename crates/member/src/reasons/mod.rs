@@ -70,7 +70,7 @@ pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<Customer
     let file = file.await;
     let is_sealed_file = match &file {
         Ok((_, digest)) => snapshot.was_read_from(*digest).await?,
-        Err(_) => false,
+        Err(_) => None,
     };
     let scales = Scales::new(snapshot, slopes, peers).await?;
     Ok(blocking(move || {
@@ -79,9 +79,13 @@ pub async fn notices(config: NodeConfig, slopes: Slopes, customers: Vec<Customer
                 (Some(record), _) => scales.notice(customer, &cells, Some(&record)),
                 // These nulls came from no file.
                 (None, _) if cited.position != Some(0) => scales.notice(customer, &cells, None),
-                (None, Ok((records, _))) => match records.get(&customer) {
-                    Some(record) if !is_sealed_file => scales.notice_beside(customer, &cells, record),
-                    record => scales.notice(customer, &cells, record),
+                (None, Ok((records, _))) => match (records.get(&customer), is_sealed_file) {
+                    // Another release may have read the same bytes otherwise.
+                    (record, Some(true)) => {
+                        Notice { changed: None, ..scales.notice(customer, &cells, record) }
+                    }
+                    (Some(record), known) => scales.notice_beside(customer, &cells, record, known.is_some()),
+                    (None, _) => scales.notice(customer, &cells, None),
                 },
                 (None, Err(error)) => Notice {
                     changed: Some(format!("it can no longer be read: {error}")),
@@ -187,14 +191,19 @@ impl Scales {
         }
     }
 
-    /// With a record from another file than the sealed one. The store holds only cells, so even a value that gives the
-    /// sealed cell may not be the one that was scored.
-    fn notice_beside(&self, customer: CustomerId, cells: &[u8], record: &Record) -> Notice {
-        let mut notice = self.notice(customer, cells, Some(&record.hedged(&self.snapshot.preprocessing)));
-        notice.changed.get_or_insert_with(|| {
-            "this customer's values are scored as before, but may be other ones".into()
-        });
-        notice
+    /// With a record from a file that may not be the sealed one. The store holds only cells, so even a value that gives
+    /// the sealed cell may not be the one that was scored.
+    fn notice_beside(
+        &self,
+        customer: CustomerId,
+        cells: &[u8],
+        record: &Record,
+        has_changed: bool,
+    ) -> Notice {
+        let notice = self.notice(customer, cells, Some(&record.hedged(&self.snapshot.preprocessing)));
+        let doubt =
+            has_changed.then(|| "this customer's values are scored as before, but may be other ones".into());
+        Notice { changed: notice.changed.or(doubt), ..notice }
     }
 
     /// How far each of these rows of cells pushes the log-odds, beside a typical customer's.

@@ -117,6 +117,14 @@ pub async fn check(consortium: &Consortium, planted: &Planted) {
     let moved = &telecoms(&[most.id.as_str()]).await[0];
     assert!(values(moved)["late_bills"].starts_with("(") && moved.changed.is_some(), "{moved:?}");
 
+    // Release 1 kept no note of which file it had read.
+    planted.write(&consortium.settings.data);
+    for run in fs::read_dir(consortium.cluster.store("telecom").join("sealed")).unwrap() {
+        fs::remove_dir_all(run.unwrap().path().join("source")).ok();
+    }
+    let unproven = &telecoms(&ids[..1]).await[0];
+    assert!(values(unproven)["tenure"].ends_with(&today) && unproven.changed.is_none(), "{unproven:?}");
+
     fs::remove_file(consortium.settings.data.join("telecom.csv")).unwrap();
     let without = &telecoms(&ids[..1]).await[0];
     assert_eq!(effects(without), effects(before));

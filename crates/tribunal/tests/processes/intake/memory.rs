@@ -3,6 +3,7 @@
 use arrow_array::new_null_array;
 use client::AlertKind;
 use control::operator::Published;
+use rustix::process::Signal;
 use tokio::task::JoinSet;
 
 use super::*;
@@ -250,6 +251,38 @@ async fn nor_do_more_rollbacks_than_versions_are_kept_and_a_refresh() {
     }
     consortium.refresh_past_the_leap(customers[0]).await;
     consortium.payroll_returns_to_its_alert(customers).await;
+}
+
+/// N48.
+#[tokio::test]
+async fn a_coordinator_that_slept_through_a_clearing_does_not_bring_the_alert_back() {
+    let mut consortium =
+        Consortium::up_with(world(), |it| it.amendments.push("privacy.label_epsilon = 'off'".into())).await;
+    consortium.train().await;
+    let ([leaper, honest, _], risky) = consortium.safe_and_risky().await;
+    consortium.update_with("payroll", leaper, risky).await;
+    consortium.update_with("payroll", leaper, leaper).await;
+    consortium.kill("payroll-embedder").await;
+    success(consortium.command(&["rollback", "--to", "1"]).await);
+    consortium.start("payroll-embedder");
+    consortium.payroll_returns_to_its_alert([leaper, honest]).await;
+
+    let sleeper = consortium.leader().await;
+    let other = consortium.nodes("coordinator").into_iter().find(|it| it.name != sleeper.name).unwrap();
+    sleeper.signal(Signal::STOP);
+    success(consortium.command(&["repair", "clear-alerts", "--member", "payroll", leaper.as_str()]).await);
+    assert!(!consortium.has_a_replay(leaper).await);
+    consortium.kill("payroll-embedder").await;
+    success(consortium.command(&["rollback", "--to", "3"]).await);
+    consortium.kill(&other.name).await;
+    sleeper.signal(Signal::CONT);
+    success(consortium.command(&["rollback", "--to", "3"]).await);
+    consortium.start("payroll-embedder");
+    consortium.ready("payroll-embedder").await;
+    consortium.update_with("payroll", honest, honest).await;
+    assert!(!consortium.has_a_replay(leaper).await);
+    success(consortium.command(&["refresh"]).await);
+    assert!(!consortium.has_a_replay(leaper).await);
 }
 
 /// N52. Both leaps are in the seals of the version that is rolled back, and an update had a part in only one.

@@ -17,4 +17,5 @@ mod revisions;
 mod rollouts;
 pub mod scene;
 mod slow_disks;
+mod slow_links;
 mod stale;

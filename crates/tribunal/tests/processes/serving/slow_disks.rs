@@ -17,7 +17,7 @@ fn hang(file: &Path) {
 }
 
 impl Scene {
-    async fn assert_rolls_back_and_erases(&mut self, gateways: &[usize]) {
+    pub(super) async fn assert_rolls_back_and_erases(&mut self, gateways: &[usize]) {
         self.publish(&["rollback", "--to", "1"]).await;
         success(self.command(&["erase", self.world.customer(1).as_str()]).await);
         self.settle(gateways).await;
@@ -36,6 +36,34 @@ async fn a_leader_whose_disk_hangs_gives_way_and_such_a_gateway_says_that_it_can
     scene.assert_rolls_back_and_erases(&[0]).await;
     eventually("it is not ready", async || gateway.metric("tribunal_ready").await == Some(0.0)).await;
     assert_eq!(scene.sample(&[1]).await.versions(), [0; 0]);
+}
+
+/// V48.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_that_may_write_everything_but_the_updates_gives_way() {
+    const READ_ONLY: &str = r#"
+        #define _GNU_SOURCE
+        #include <dlfcn.h>
+        #include <errno.h>
+        #include <string.h>
+
+        // A write ends by syncing the folders above it.
+        int open64(const char *path, int flags, int mode) {
+            const char *end = strstr(path, "/bank/overlay");
+            if (end && !strcmp(end, "/bank/overlay")) return errno = EROFS, -1;
+            return ((int (*)(const char *, int, int))dlsym(RTLD_NEXT, "open64"))(path, flags, mode);
+        }
+    "#;
+    let mut scene = Scene::up().await;
+    scene.stop("coordinator").await;
+    let preload = scene.preload("read_only", READ_ONLY);
+    scene.run_under("coordinator-0", &["env", &preload]);
+    scene.start("coordinator-0");
+    let unfit = scene.leader().await.name;
+    scene.start("coordinator-1");
+    let erasing = tokio::spawn(scene.command(&["erase", scene.world.customer(1).as_str()]));
+    eventually("the standby leads", async || scene.leader().await.name != unfit).await;
+    success(erasing.await.unwrap());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
