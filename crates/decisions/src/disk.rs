@@ -2,13 +2,12 @@
 
 use std::{
     fs, io,
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     thread,
     time::Duration,
 };
 
-use crate::segment;
+use crate::appender::Appender;
 
 /// A mirror leaves this much for the rest of its embedder, or a twentieth of a smaller disk.
 const RESERVED_BYTES: u64 = 256 << 20;
@@ -19,32 +18,35 @@ const ROOM_POLL: Duration = Duration::from_millis(50);
 /// Where a node keeps all its segments.
 pub struct Disk {
     root: PathBuf,
-    keeps_a_reserve: bool,
+    is_a_mirrors: bool,
 }
 
 impl Disk {
     pub fn of_a_gateway(root: &Path) -> Self {
-        Self { root: root.into(), keeps_a_reserve: false }
+        Self { root: root.into(), is_a_mirrors: false }
     }
 
     pub fn of_a_mirror(root: &Path) -> Self {
-        Self { root: root.into(), keeps_a_reserve: true }
+        Self { root: root.into(), is_a_mirrors: true }
     }
 
     /// Makes this folder, and writes and syncs as much there as a new segment would.
     pub fn try_out(&self, folder: &Path) -> io::Result<()> {
         cluster::durable::make_folder(folder)?;
         self.wait_for_room()?;
-        let file = tempfile::tempfile_in(folder)?;
-        file.write_all_at(&segment::ZEROS, 0)?;
-        file.sync_data()
+        self.append_to(tempfile::tempfile_in(folder)?)?.sync()
+    }
+
+    /// A mirror seldom reads what it has written.
+    pub fn append_to(&self, file: fs::File) -> io::Result<Appender> {
+        Appender::new(file, !self.is_a_mirrors)
     }
 
     pub fn wait_for_room(&self) -> io::Result<()> {
         while bytes_in(&self.root) > MAX_SEGMENT_BYTES {
             thread::sleep(ROOM_POLL);
         }
-        if self.keeps_a_reserve { check_room(&self.root) } else { Ok(()) }
+        if self.is_a_mirrors { check_room(&self.root) } else { Ok(()) }
     }
 }
 

@@ -15,6 +15,7 @@
 //! Decisions are numbered within a [`Stream`], and the [`index`] names every stream. A [`Search`] reads them back,
 //! and states every [`Gap`]. `closing` has the rule for where a stream ended, and `plan` chooses the files to read.
 
+mod appender;
 mod closing;
 mod columns;
 mod converter;

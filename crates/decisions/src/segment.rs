@@ -2,13 +2,12 @@
 //!
 //! It is a sequence of MessagePack values, each a pair of a CRC-32 and the bytes that it covers. Those
 //! bytes are MessagePack too: an [`Entry`], followed by its decisions if it is a group. Zeros come after
-//! the last value. They are written well ahead, since syncing takes half as long when the file's size and
-//! blocks stay the same. A writer holds a lock on its segment, so an unlocked one is finished.
+//! the last value. A writer holds a lock on its segment, so an unlocked one is finished.
 
 use std::{
     fs::{self, File, Metadata},
     io,
-    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     time::SystemTime,
 };
@@ -17,7 +16,9 @@ use charter::Secret;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    appender::Appender,
     closing::{FormerSeat, Standing},
+    disk::Disk,
     stream::{Origin, Stream},
 };
 
@@ -26,7 +27,6 @@ pub const EXTENSION: &str = "msgpack";
 const DRAFT: &str = ".draft";
 /// No header is longer.
 pub const HEADER_BYTES: usize = 8 << 10;
-pub static ZEROS: [u8; 256 << 10] = [0; _];
 
 #[derive(Serialize, Deserialize)]
 enum Entry {
@@ -73,27 +73,21 @@ impl Identity {
 
 pub struct Segment {
     path: PathBuf,
-    file: File,
+    appender: Appender,
     identity: Identity,
-    /// Where the entries end, and where the zeros after them end.
-    length: u64,
-    zeroed: u64,
-    /// The entries that have been added since the last sync.
-    unwritten: Vec<u8>,
     /// Kept between entries for the sake of its memory.
     entry: Vec<u8>,
 }
 
 impl Segment {
     /// No reader finds it until it is [named](Self::name).
-    pub fn draft(folder: &Path, header: &Header) -> io::Result<Self> {
+    pub fn draft(disk: &Disk, folder: &Path, header: &Header) -> io::Result<Self> {
         let path = folder.join(DRAFT);
         let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&path)?;
         file.try_lock()?;
         file.set_len(0)?;
         let identity = Identity::of(&file.metadata()?);
-        let (unwritten, entry) = Default::default();
-        let mut segment = Self { path, file, identity, length: 0, zeroed: 0, unwritten, entry };
+        let mut segment = Self { path, appender: disk.append_to(file)?, identity, entry: Vec::new() };
         segment
             .add(&Entry::Header(header.origin.clone(), identity, Some(header.secret.clone()), None), &[])?;
         segment.add_standing(header.standing)?;
@@ -126,27 +120,18 @@ impl Segment {
     }
 
     pub fn is_dirty(&self) -> bool {
-        !self.unwritten.is_empty()
+        self.appender.is_dirty()
     }
 
     /// Writes all that has been added, so that it would survive a loss of power.
     pub fn sync(&mut self) -> io::Result<()> {
-        // The zeros go first, so that a full disk leaves no entry half written.
-        let end = self.length + self.unwritten.len() as u64;
-        while self.zeroed <= end {
-            self.file.write_all_at(&ZEROS, self.zeroed)?;
-            self.zeroed += ZEROS.len() as u64;
-        }
-        self.file.write_all_at(&self.unwritten, self.length)?;
-        self.length = end;
-        self.unwritten.clear();
-        self.file.sync_data()
+        self.appender.sync()
     }
 
     /// Writes to a deleted file succeed, so success alone does not show that a restart would find them.
     pub fn check_in_place(&self) -> io::Result<()> {
-        match fs::metadata(&self.path) {
-            Ok(found) if Identity::of(&found) == self.identity && found.len() == self.zeroed => Ok(()),
+        match inode_and_size(&self.path) {
+            Ok(found) if found == (self.identity.inode, self.appender.size()) => Ok(()),
             _ => Err(io::Error::other(format!("{} was deleted, replaced or cut short", self.path.display()))),
         }
     }
@@ -154,20 +139,33 @@ impl Segment {
     fn add(&mut self, entry: &Entry, rest: &[u8]) -> io::Result<()> {
         self.entry.clear();
         rmp_serde::encode::write(&mut self.entry, entry).map_err(io::Error::other)?;
-        let (parts, mut checksum) = ([&self.entry[..], rest], crc32fast::Hasher::new());
-        parts.iter().for_each(|part| checksum.update(part));
-        rmp::encode::write_array_len(&mut self.unwritten, 2)?;
-        rmp::encode::write_uint(&mut self.unwritten, checksum.finalize().into())?;
-        rmp::encode::write_bin_len(&mut self.unwritten, (self.entry.len() + rest.len()) as u32)?;
-        parts.iter().for_each(|part| self.unwritten.extend_from_slice(part));
+        let (length, mut checksum) = (self.entry.len(), crc32fast::Hasher::new());
+        [&self.entry[..], rest].iter().for_each(|part| checksum.update(part));
+        rmp::encode::write_array_len(&mut self.entry, 2)?;
+        rmp::encode::write_uint(&mut self.entry, checksum.finalize().into())?;
+        rmp::encode::write_bin_len(&mut self.entry, (length + rest.len()) as u32)?;
+        let (entry, frame) = self.entry.split_at(length);
+        [frame, entry, rest].iter().for_each(|part| self.appender.add(part));
         Ok(())
     }
+}
+
+/// Once a file's times have been asked for, Linux dates its next write exactly, and a sync may then have to write that.
+fn inode_and_size(path: &Path) -> io::Result<(u64, u64)> {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+        if let Ok(found) = statx(CWD, path, AtFlags::empty(), StatxFlags::INO | StatxFlags::SIZE) {
+            return Ok((found.stx_ino, found.stx_size));
+        }
+    }
+    fs::metadata(path).map(|found| (found.ino(), found.len()))
 }
 
 impl Drop for Segment {
     /// Closing is not enough. A child process that another thread is starting shares the lock until it runs its program.
     fn drop(&mut self) {
-        self.file.unlock().ok();
+        self.appender.file.unlock().ok();
     }
 }
 
@@ -289,8 +287,9 @@ mod tests {
         let origin = Origin { gateway: "gateway".into(), members: Vec::new() };
         let (stream, secret) = Stream::new(&origin.gateway, chrono::Utc::now()).unwrap();
         let header = Header { stream, origin, secret, standing: Standing::Begun };
-        let segment = Segment::draft(folder.path(), &header).unwrap();
-        let (reader, _copy) = (File::open(&segment.path).unwrap(), segment.file.try_clone().unwrap());
+        let segment = Segment::draft(&Disk::of_a_gateway(folder.path()), folder.path(), &header).unwrap();
+        let (reader, _copy) =
+            (File::open(&segment.path).unwrap(), segment.appender.file.try_clone().unwrap());
         reader.try_lock_shared().unwrap_err();
         drop(segment);
         reader.try_lock_shared().unwrap();
