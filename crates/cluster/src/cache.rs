@@ -38,6 +38,7 @@ pub struct Cache {
     /// When the disk last failed to open a file in time.
     hung_at: Arc<Mutex<Option<Instant>>>,
     is_resident: bool,
+    is_paced: bool,
     turns: Arc<Turns>,
 }
 
@@ -55,7 +56,14 @@ impl Cache {
         let disk = Folder::open(dir, Durability::Unsynced).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot keep a cache at {}: {error}", dir.display()))
         })?;
-        Ok(Self { disk, store, hung_at: Arc::default(), is_resident: false, turns: Arc::default() })
+        Ok(Self {
+            disk,
+            store,
+            hung_at: Arc::default(),
+            is_resident: false,
+            is_paced: false,
+            turns: Arc::default(),
+        })
     }
 
     pub fn store(&self) -> &Store {
@@ -67,6 +75,17 @@ impl Cache {
     #[must_use]
     pub fn resident(&self) -> Self {
         Self { is_resident: true, ..self.clone() }
+    }
+
+    /// The same cache, for a disk whose syncs others wait for. It syncs joined shards as it writes them, since the
+    /// system would otherwise write gigabytes at once.
+    #[must_use]
+    pub fn paced(&self) -> Self {
+        Self { is_paced: true, ..self.clone() }
+    }
+
+    pub(crate) fn is_paced(&self) -> bool {
+        self.is_paced
     }
 
     pub(crate) fn is_resident(&self) -> bool {

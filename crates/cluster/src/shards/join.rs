@@ -83,7 +83,8 @@ impl Joining {
                 return Ok(file);
             }
             let bytes = self.index.bytes();
-            let room = timeout(DISK_TIMEOUT, blocking(move || Room::on_disk(&dir, bytes))).await;
+            let is_paced = self.cache.as_ref().is_some_and(Cache::is_paced);
+            let room = timeout(DISK_TIMEOUT, blocking(move || Room::on_disk(&dir, bytes, is_paced))).await;
             match self.fill(room.unwrap_or_else(|late| Err(late.into()))).await {
                 Err(error @ StoreError::Disk { .. }) => tracing::warn!("using memory instead: {error}"),
                 on_disk => return Ok(self.in_place_of_copies(on_disk?.0).await),

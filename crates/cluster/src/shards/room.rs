@@ -10,6 +10,8 @@ use memmap2::{Mmap, MmapMut, MmapRaw};
 pub(super) const SMALL_BYTES: usize = Scratch::SMALL_BYTES;
 /// A piece is hashed while it is still in the processor's cache.
 const PIECE_BYTES: usize = 256 << 10;
+/// A paced file is synced whenever a slot has written this many.
+const PACED_PIECES: usize = 16;
 
 /// It is filled through its [`Slot`]s, by many threads at once.
 pub(super) struct Room(Arc<Backing>);
@@ -18,7 +20,7 @@ enum Backing {
     /// Anonymous memory, in huge pages where the system has them, since rows are looked up at random.
     Memory(Option<MmapRaw>),
     /// A file with no name, whose pages the system may take back. Nothing else can open it to change it.
-    File(File),
+    File { file: File, is_paced: bool },
 }
 
 /// The only way to one range of a [`Room`].
@@ -32,9 +34,9 @@ impl Room {
         Ok(Self(Backing::Memory(Some(pages.into())).into()))
     }
 
-    pub fn on_disk(dir: &Path, bytes: usize) -> io::Result<Self> {
+    pub fn on_disk(dir: &Path, bytes: usize, is_paced: bool) -> io::Result<Self> {
         Scratch::require_room(dir, bytes)?;
-        Ok(Self(Backing::File(tempfile::tempfile_in(dir)?).into()))
+        Ok(Self(Backing::File { file: tempfile::tempfile_in(dir)?, is_paced }.into()))
     }
 
     /// Cuts it into consecutive slots of these sizes. The second result gives the contents, once those are gone.
@@ -51,7 +53,7 @@ impl Room {
     fn contents(self) -> io::Result<Bytes> {
         match Arc::into_inner(self.0).ok_or_else(|| io::Error::other("a shard is still being written"))? {
             // SAFETY: the file has no name, and this is its last handle.
-            Backing::File(ref file) => Ok(Bytes::from_owner(unsafe { Mmap::map(file) }?)),
+            Backing::File { ref file, .. } => Ok(Bytes::from_owner(unsafe { Mmap::map(file) }?)),
             memory => Ok(Bytes::from_owner(Filled(memory))),
         }
     }
@@ -78,12 +80,16 @@ impl Slot {
                 };
                 place.chunks_mut(PIECE_BYTES).try_for_each(fill)
             }
-            Backing::File(file) => {
+            Backing::File { file, is_paced } => {
                 let mut buffer = vec![0; range.len().min(PIECE_BYTES)];
                 range.clone().step_by(PIECE_BYTES).try_for_each(|start| {
                     let piece = &mut buffer[..PIECE_BYTES.min(range.end - start)];
                     fill(piece)?;
-                    Ok(file.write_all_at(piece, start as u64)?)
+                    file.write_all_at(piece, start as u64)?;
+                    if *is_paced && (start / PIECE_BYTES + 1).is_multiple_of(PACED_PIECES) {
+                        file.sync_data()?;
+                    }
+                    Ok(())
                 })
             }
         }

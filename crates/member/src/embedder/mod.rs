@@ -61,6 +61,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         return Ok(());
     };
     let member = node.identity.peer().member;
+    let cache = if member == node.charter.bank() { cache.paced() } else { cache };
     let (lines, ship) = mirror::open(&node, cache.store().clone()).await?;
     let floor_file = FloorFile::new(&node.data_dir, &node.charter);
     let mut floor = floor_file.read();
