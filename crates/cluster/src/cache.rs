@@ -177,6 +177,17 @@ impl Cache {
         Ok(digest)
     }
 
+    /// Keeps an object that can be had again. It goes to the store only if the disk will not take it.
+    pub async fn hold(&self, folder: &str, bytes: Bytes) -> Result<(), StoreError> {
+        let hashed = bytes.clone();
+        let name = name_by_digest(folder, crate::blocking(move || Digest::of(&hashed)).await)?;
+        let copy = bytes.clone();
+        if self.is_hung() || self.disk.run(&name, move |disk, name| disk.put(name, &copy)).await.is_err() {
+            self.store.save(folder, bytes).await?;
+        }
+        Ok(())
+    }
+
     /// Deletes the copies in every folder that `keep` does not want, each folder named as it was
     /// when it was loaded. Objects that are already loaded stay readable.
     pub async fn retain(&self, keep: impl Fn(&str) -> bool) {

@@ -12,14 +12,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use charter::{CustomerKey, Row};
+use charter::CustomerKey;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DataError, Doubt, KeyRange, MISSING, Preprocessing, Profile, Roster, SHARD_ROWS, Search, Shelf, Sifted,
-    has_record,
-    source::{ROWS_PER_TASK, first_error},
+    DataError, Doubt, KeyRange, MISSING, Preprocessing, Profile, Roster, RosterSlice, SHARD_ROWS, Search,
+    Shelf, Sifted, has_record,
+    source::first_error,
     spill::{Entry, PARTS, part_of},
     table::SHARD,
 };
@@ -47,7 +47,7 @@ pub struct KeyedRows {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Merge {
     pub keys: KeyRange,
-    rows: Range<usize>,
+    pub rows: Range<usize>,
 }
 
 impl SortedFile {
@@ -124,8 +124,10 @@ impl SortedFile {
     ) -> Result<bool, DataError> {
         let count = |keys: KeyRange| {
             let entries = keys.entries()?;
-            let (live, strangers) =
-                (entries.iter().filter(|it| it.is_live()), strangers_among(&entries, roster));
+            let (live, strangers) = (
+                entries.iter().filter(|it| it.is_live()),
+                strangers_among(&entries, roster.slice(keys.rows_in(roster))),
+            );
             let are_excused = strangers.iter().all(|&at| may_be_left_off(&entries[at].key()));
             Ok(are_excused.then_some(live.count() - strangers.len()))
         };
@@ -156,7 +158,8 @@ impl SortedFile {
         let (merges, profile, doubts) = self.into_merges(roster)?;
         for wave in merges.chunks(ranges_at_once()) {
             carry_on(cancelled)?;
-            let merged = first_error(wave.par_iter().map(|merge| merge.run(roster)))?;
+            let merged =
+                first_error(wave.par_iter().map(|merge| merge.run(roster.slice(merge.rows.clone()))))?;
             merged
                 .into_iter()
                 .flat_map(|(shards, _)| shards)
@@ -169,15 +172,16 @@ impl SortedFile {
 
 impl Merge {
     /// The shards, in which a customer whom the file lacks is all missing, and how many rows [have a record](has_record).
-    pub fn run(&self, roster: &Roster) -> Result<(Vec<Bytes>, u64), DataError> {
+    /// `roster` must be the task's own rows.
+    pub fn run(&self, roster: RosterSlice) -> Result<(Vec<Bytes>, u64), DataError> {
         let (rows, width, mut records) = (&self.rows, self.keys.columns, 0);
         let places = rows_of(&self.keys.entries()?, roster);
         let heights = rows.clone().step_by(SHARD_ROWS).map(|first| SHARD_ROWS.min(rows.end - first));
         let mut shards: Vec<_> =
             heights.map(|height| SHARD.zeros_in_memory(&[height, width])).collect::<Result<_, _>>()?;
         self.keys.for_each_row(|at, cells| {
-            if let Some(row) = places[at].map(|row| row.0 as usize).filter(|row| rows.contains(row)) {
-                let (file, start) = &mut shards[(row - rows.start) / SHARD_ROWS];
+            if let Some(row) = places[at].map(|row| row as usize) {
+                let (file, start) = &mut shards[row / SHARD_ROWS];
                 file[*start + row % SHARD_ROWS * width..][..width].copy_from_slice(cells);
                 records += u64::from(has_record(cells));
             }
@@ -211,10 +215,17 @@ impl KeyRange {
         Ok(sieve.into())
     }
 
-    /// The customers who are not on the roster, and the rows of those of them who are wanted.
+    /// Those of a roster's rows whose keys it covers.
+    pub fn rows_in(&self, roster: &Roster) -> Range<usize> {
+        let before = |part| roster.fingerprints().partition_point(|it| part_of(it.stable()) < part);
+        let first = before(self.parts.start);
+        first..first.max(before(self.parts.end))
+    }
+
+    /// The customers who are not in [those rows](Self::rows_in), and the cells of those of them who are wanted.
     pub fn strangers(
         &self,
-        roster: &Roster,
+        roster: RosterSlice,
         is_wanted: impl Fn(&CustomerKey) -> bool,
     ) -> Result<(Vec<CustomerKey>, KeyedRows), DataError> {
         let entries = self.entries()?;
@@ -251,16 +262,13 @@ fn parts_of(roster: &Roster, rows: &Range<usize>) -> Range<usize> {
     first..last + 1
 }
 
-fn rows_of(entries: &[Entry], roster: &Roster) -> Vec<Option<Row>> {
-    let mut rows = Vec::with_capacity(entries.len());
-    for entries in entries.chunks(ROWS_PER_TASK) {
-        rows.extend(roster.rows_of_keys(&Vec::from_iter(entries.iter().map(Entry::key))));
-    }
-    rows
+fn rows_of(entries: &[Entry], roster: RosterSlice) -> Vec<Option<u32>> {
+    let find = roster.finder();
+    entries.iter().map(|entry| find(&entry.key())).collect()
 }
 
 /// The positions of the live ones that are not on the roster.
-fn strangers_among(entries: &[Entry], roster: &Roster) -> Vec<usize> {
+fn strangers_among(entries: &[Entry], roster: RosterSlice) -> Vec<usize> {
     let rows = rows_of(entries, roster);
     (0..entries.len()).filter(|&at| rows[at].is_none() && entries[at].is_live()).collect()
 }

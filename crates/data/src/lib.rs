@@ -20,6 +20,7 @@ mod profile;
 pub mod reasons;
 mod record;
 mod roster;
+mod roster_slice;
 mod rows;
 mod scratch;
 mod source;
@@ -42,6 +43,7 @@ pub use preprocessing::{BinMeans, Kind, MISSING, Preprocessing, RowBinner, Searc
 pub use profile::{Change, Fall, Profile};
 pub use record::Record;
 pub use roster::Roster;
+pub use roster_slice::RosterSlice;
 pub use rows::{LoneRow, Rows};
 pub use scratch::Scratch;
 pub use source::{

@@ -195,6 +195,10 @@ impl Roster {
         rows.iter().map(|&row| self.fingerprint(row).stable()).collect()
     }
 
+    pub fn slice(&self, rows: Range<usize>) -> crate::RosterSlice<'_> {
+        crate::RosterSlice { salt: self.salt, fingerprints: &self.fingerprints()[rows] }
+    }
+
     /// Those of some rows, end to end and without a copy.
     pub fn fingerprint_bytes(&self, rows: Range<usize>) -> Bytes {
         self.fingerprints.slice(rows.start * Fingerprint::BYTES..rows.end * Fingerprint::BYTES)

@@ -2,6 +2,7 @@
 
 use charter::{Charter, CustomerKey, MemberId};
 use model::{Heads, Layer, alerts::Alerts, offer::Action, verdict::Verdict};
+use rayon::prelude::*;
 
 use crate::{
     Answer, Baseline, ByHolders, Calibration, Figures, MemberFigures, Ranking, holders, lending::Applicants,
@@ -73,6 +74,16 @@ impl Evidence<'_> {
         };
         let served = scored.served();
         let approving = |parts| scored.at_approvals(f64::from(parts) / f64::from(CUTOFFS));
+        let members = Vec::from_iter(everyone.iter()).into_par_iter();
+        let ((members, by_holders), (lending, cutoffs)) = rayon::join(
+            || {
+                rayon::join(
+                    || members.map(|it| self.member(it, verdicts, served.as_ref())).collect(),
+                    || self.by_holders(&layer, outputs, verdicts),
+                )
+            },
+            || rayon::join(|| applicants.lending(), || (1..CUTOFFS).into_par_iter().map(approving).collect()),
+        );
         Figures {
             top_layer: self.charter.top_layer,
             customers: self.customers.len(),
@@ -84,12 +95,12 @@ impl Evidence<'_> {
             offer_calibration: Calibration::of(self.known(offered)),
             baseline: Baseline::of(verdicts.iter().map(|verdict| verdict.risk)),
             at_cutoff: scored.at_cutoff(self.charter.cutoff),
-            cutoffs: (1..CUTOFFS).map(approving).collect(),
+            cutoffs,
             policy: self.charter.policy.flagged,
-            lending: applicants.lending(),
-            members: everyone.iter().map(|member| self.member(member, verdicts, served.as_ref())).collect(),
+            lending,
+            members,
             no_record: share(self.alerts.iter().map(|alerts| alerts.no_record)),
-            by_holders: self.by_holders(&layer, outputs, verdicts),
+            by_holders,
             served,
         }
     }

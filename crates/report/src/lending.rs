@@ -131,6 +131,22 @@ struct Lies {
 impl Applicants<'_> {
     /// In rising order of cut-off. The charter's is among them.
     pub fn lending(&self) -> Vec<Lending> {
+        // Each is judged thousands of times, which is far quicker where neighbours mostly get the same verdict.
+        let (layer, mut order) = (Layer::of(self.charter), Vec::from_iter(0..self.defaulted.len()));
+        let outputs = |at: usize| &self.outputs[at * layer.width()..][..layer.width()];
+        let risk = |at| layer.assess(outputs(at)).clamped_risk.to_bits();
+        order.par_sort_by_cached_key(|&at| (self.defaulted[at], self.alerted[at], risk(at)));
+        let sorted = Applicants {
+            charter: self.charter,
+            outputs: &Vec::from_iter(order.iter().map(|&at| outputs(at))).concat(),
+            alerted: &Vec::from_iter(order.iter().map(|&at| self.alerted[at])),
+            defaulted: &Vec::from_iter(order.iter().map(|&at| self.defaulted[at])),
+            bank_alone: &Vec::from_iter(order.iter().filter_map(|&at| self.bank_alone.get(at).copied())),
+        };
+        sorted.at_every_cutoff()
+    }
+
+    fn at_every_cutoff(&self) -> Vec<Lending> {
         let round = CUTOFFS.into_iter().flat_map(|(first, last, step)| (first..=last).step_by(step));
         let mut cutoffs: Vec<_> =
             round.map(|it| f64::from(it) / 1000.0).chain([self.charter.cutoff]).collect();
@@ -143,7 +159,7 @@ impl Applicants<'_> {
             selling: self.assess(&layer, MemberSet::only(member), true),
             spoiling: self.assess(&layer, MemberSet::only(member), false),
         };
-        let lies: Vec<_> = layer.suspects().iter().map(lies_of).collect();
+        let lies: Vec<_> = Vec::from_iter(layer.suspects().iter()).into_par_iter().map(lies_of).collect();
         let honest = self.assess(&layer, MemberSet::EMPTY, false);
         let at = |cutoff| Lending {
             cutoff,

@@ -71,7 +71,7 @@ pub struct Pinned {
     pub loan_terms: LoanTerms,
     /// What the members are supplied with.
     pub for_members: Vec<Cut>,
-    /// The roster and its list, which the version keeps.
+    /// The roster and its list, which are stored with the version from the start.
     pub for_bundle: [Cut; 2],
 }
 
@@ -146,7 +146,8 @@ async fn load(cache: &Cache, run: RunId, inputs: &Inputs) -> Result<Pinned, RunE
         load(inputs.held_out),
         load(inputs.trained)
     )?;
-    let load_roster = async |digest| {
+    let load_roster = async |folder: String, digest| {
+        let load = |digest| cache.cut(&folder, digest);
         let file = load(digest).await?;
         let bytes = file.file.clone();
         let roster = blocking(|| Roster::from_bytes(bytes)).await?;
@@ -154,7 +155,7 @@ async fn load(cache: &Cache, run: RunId, inputs: &Inputs) -> Result<Pinned, RunE
         let bytes = list.file.clone();
         Ok::<_, RunError>((roster, blocking(|| CustomerList::from_bytes(bytes)).await?, [file, list]))
     };
-    let (roster, customers, for_bundle) = load_roster(inputs.roster).await?;
+    let (roster, customers, for_bundle) = load_roster(bundle::folder(run), inputs.roster).await?;
     let (mut for_members, mut history, mut lives) =
         (vec![for_bundle[0].clone(), labelled.clone()], None, Lives::default());
     if let Some(digest) = inputs.lives {
@@ -163,7 +164,7 @@ async fn load(cache: &Cache, run: RunId, inputs: &Inputs) -> Result<Pinned, RunE
         for_members.push(file);
     }
     if let Some(digest) = inputs.history {
-        let (roster, customers, [file, _]) = load_roster(digest).await?;
+        let (roster, customers, [file, _]) = load_roster(folder.clone(), digest).await?;
         history = Some((roster, customers));
         for_members.push(file);
     }
@@ -331,8 +332,10 @@ async fn read(
 
     // At full size each of these files is gigabytes, and so is the draw.
     let folder = folders::scratch(run.id, "labels");
-    let files = current.iter().chain([&book]).flat_map(|book| &book.files);
-    let save_rosters = try_join_all(Vec::from_iter(files.map(|file| file.cache(&hub.cache, &folder))));
+    let homes = [bundle::folder(run.id), folder.clone()];
+    let books = current.iter().chain([&book]).zip(&homes);
+    let files = books.flat_map(|(book, home)| book.files.each_ref().map(|file| file.cache(&hub.cache, home)));
+    let save_rosters = try_join_all(Vec::from_iter(files));
     // A draw is never abandoned halfway because a roster could not be stored.
     let (drawn, rosters) = tokio::join!(draw_labels, save_rosters);
     let (drawn, _) = (drawn?, rosters?);
@@ -399,10 +402,11 @@ mod tests {
         assert!(customers.to_bytes().len() > MAX_IN_MEMORY_BYTES);
         let run = RunId(1);
         let save = async |file| cache.save(&folders::scratch(run, "labels"), file).await.unwrap();
-        save(customers.to_bytes()).await;
+        let keep = async |file| cache.save(&bundle::folder(run), file).await.unwrap();
+        keep(customers.to_bytes()).await;
         let nobody = save(Sample::default().to_bytes().unwrap()).await;
         let inputs = Inputs {
-            roster: save(roster.to_bytes()).await,
+            roster: keep(roster.to_bytes()).await,
             lives: None,
             history: None,
             labelled: save(Labelled::new(&[Row(7)], &roster).unwrap().to_bytes()).await,

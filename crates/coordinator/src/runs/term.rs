@@ -10,6 +10,8 @@ use charter::{
 };
 use cluster::{
     blocking,
+    shards::Cut,
+    store::unless_lost,
     tables::watched,
     wire::{self, freeze_request},
 };
@@ -412,10 +414,14 @@ impl Attempt<'_> {
         }
         let heads = Heads::from_bytes(&self.layout, &heads)?;
         let assessment = self.assessment(pinned).await?;
-        // At full size each of these is gigabytes, which can be on its way while the members seal.
+        // At full size each of these is gigabytes, which can be read back while the members seal.
+        let restore = async |file: &Cut| match unless_lost(store.verify(&folder, file.digest).await)? {
+            Some(()) => Ok(()),
+            None => file.save(store, &folder).await.map(drop),
+        };
         let ((manifest, sampled), _) = tokio::try_join!(
             self.examine(&contents, pinned, (&heads, blinded.digest), &assessment),
-            try_join_all(pinned.for_bundle.iter().map(|file| file.save(store, &folder))).err_into(),
+            try_join_all(pinned.for_bundle.each_ref().map(restore)).err_into(),
         )?;
         let candidate = Candidate { manifest, heads: blinded };
         let report = self.assess((&candidate, heads), assessment, sampled).await?;

@@ -35,7 +35,8 @@ impl Stored {
         let listed = CustomerList::sorted((0..rows).step_by(10).map(CustomerId::from));
         let (roster, mut volumes) = (Roster::for_inspection(&listed).unwrap(), Volumes::default());
         for keys in file.ranges() {
-            let (_, rows) = keys.strangers(&roster, |it| *it != key(ERASED)).unwrap();
+            let (_, rows) =
+                keys.strangers(roster.slice(keys.rows_in(&roster)), |it| *it != key(ERASED)).unwrap();
             volumes.extend(Volumes::save(&store, TABLE.run, &bins, rows).await.unwrap());
         }
         volumes.file_under(&store, TABLE).await.unwrap();

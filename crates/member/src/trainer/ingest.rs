@@ -157,7 +157,9 @@ impl Session {
         {
             return Err(TrainerError::OtherRoster);
         }
-        if !self.store_holds(ingested, order.lives).await? {
+        if !self.store_holds(ingested, order.lives).await?
+            || order.pinned.is_some() && !self.is_roster_intact(order.roster).await?
+        {
             return Ok(None);
         }
         let Some(preprocessing) = load(folders::sealed(self.run, "preprocessing"), preprocessing).await?
@@ -202,18 +204,43 @@ impl Session {
         {
             return Ok(false);
         }
-        let folder = self.current_folder();
-        let stored = self.store().list(&folder).await?;
-        let id = TableId { run: self.run, listing: ingested.table };
-        Ok(current.shards.iter().all(|shard| stored.binary_search(&format!("{folder}/{shard}")).is_ok())
+        let lists = async |folder: String, shards: Vec<Digest>| {
+            let stored = self.store().list(&folder).await?;
+            Ok::<_, TrainerError>(
+                shards.iter().all(|it| stored.binary_search(&format!("{folder}/{it}")).is_ok()),
+            )
+        };
+        let (rosters, id) =
+            (folders::sealed(self.run, "roster"), TableId { run: self.run, listing: ingested.table });
+        let Some(roster) = unless_lost(self.store().pieces(&rosters, current.roster).await)? else {
+            return Ok(false);
+        };
+        Ok(lists(self.current_folder(), current.shards).await?
+            && lists(rosters, roster).await?
             && load("preprocessing", preprocessing).await?.is_some()
             && Waiting::is_stored(self.store(), id).await?
-            && (!self.keeps_strangers() || Strangers::are_stored(self.store(), id).await?)
-            && unless_lost(self.store().verify(&folders::sealed(self.run, "roster"), current.roster).await)?
-                .is_some())
+            && (!self.keeps_strangers() || Strangers::are_stored(self.store(), id).await?))
     }
 
+    /// Reads the version's roster back from the store.
+    pub async fn is_roster_intact(&self, roster: Digest) -> Result<bool, TrainerError> {
+        Ok(unless_lost(self.store().verify(&folders::sealed(self.run, "roster"), roster).await)?.is_some())
+    }
+
+    /// The roster goes to the store while the tables are being made.
     async fn read_files(&self, order: &Order) -> Result<(Ingested, Vec<String>), TrainerError> {
+        let keep_roster = async {
+            // Once its shards are joined, the term has its only copy.
+            self.roster(order.roster).await?;
+            for digest in [order.roster].into_iter().chain(order.tags) {
+                self.keep_with_version("roster", digest).await?;
+            }
+            Ok(())
+        };
+        Ok(tokio::try_join!(Box::pin(self.store_tables(order)), keep_roster)?.0)
+    }
+
+    async fn store_tables(&self, order: &Order) -> Result<(Ingested, Vec<String>), TrainerError> {
         // Reading takes as much room as the table, so the disk may not also hold an interrupted attempt's shards.
         let folders = [self.current_folder(), self.history_folder()];
         self.home.cache.retain(|cached| folders.iter().all(|folder| folder != cached)).await;
@@ -221,10 +248,7 @@ impl Session {
         let wanted =
             Wanted { run: self.run, history: order.history.is_some(), preprocessing: order.preprocessing };
         let save = async |kind, bytes| self.store().save(&folders::sealed(self.run, kind), bytes).await;
-        let roster = self.keep_with_version("roster", order.roster);
-        let files = async { self.seek_former_rows(self.home.read(wanted).await?, order).await };
-        // The roster goes to the store while the files are still being read.
-        let (files, _) = tokio::try_join!(files, roster)?;
+        let files = self.seek_former_rows(self.home.read(wanted).await?, order).await?;
         let Files { preprocessing, current, history, sources, contains, warning } = files;
         let source = current.digest;
         // A table that is pinned already is compared with its pin instead.
@@ -251,11 +275,7 @@ impl Session {
             None => None,
         };
         let salt = Digest(*self.home.secret.derive("listings' salt").expose());
-        let tags = match order.tags {
-            Some(digest) => Some(self.keep_with_version("roster", digest).await?),
-            None => None,
-        };
-        let position = contains.highest_position();
+        let (position, tags) = (contains.highest_position(), order.tags);
         let listing =
             wire::json(&Listing { preprocessing, current, history, position, contains, tags, salt });
         let table = save("listing", listing.clone()).await?;

@@ -1,14 +1,13 @@
 //! The tasks that store a [`Sorted`] file's rows: the roster's customers' as shards, and the strangers' as volumes.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{collections::HashSet, ops::Range, sync::Arc};
 
-use charter::{CustomerKey, Digest, RunId};
+use charter::{CustomerKey, Digest, RosterSalt, RunId};
 use cluster::{
-    folders, in_background,
-    shards::Source,
-    work::{Crew, Task, Workshop},
+    in_background,
+    work::{Blob, Crew, Task, Workshop},
 };
-use data::{Doubt, KeyRange, Merge, Roster};
+use data::{Doubt, KeyRange, Merge, Roster, RosterSlice};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -34,31 +33,22 @@ static SAVING: Semaphore = Semaphore::const_new(PARALLEL_SHARDS);
 struct Basis {
     run: RunId,
     preprocessing: Digest,
-    roster: Digest,
-    /// The trainer has it already.
-    #[serde(skip)]
-    own_roster: Option<Roster>,
+    salt: RosterSalt,
+    /// Only of the roster's rows that the task is about.
+    fingerprints: Blob,
 }
 
 impl Basis {
-    async fn roster(&self, shop: &Workshop) -> Result<Roster, TrainerError> {
-        if let Some(roster) = &self.own_roster {
-            return Ok(roster.clone());
-        }
-        let load = async {
-            let file = shop.cache.cut(&folders::scratch(self.run, "inputs"), self.roster).await?.file;
-            Ok::<_, TrainerError>(cluster::blocking(|| Roster::from_bytes(file)).await?)
-        };
-        Ok(Roster::clone(&*shop.keep(self.roster, load).await?))
+    fn of((run, preprocessing): (RunId, Digest), roster: &Roster, rows: Range<usize>) -> Self {
+        Self { run, preprocessing, salt: roster.salt(), fingerprints: Blob(roster.fingerprint_bytes(rows)) }
+    }
+
+    fn roster(&self) -> RosterSlice<'_> {
+        RosterSlice { salt: self.salt, fingerprints: bytemuck::cast_slice(&self.fingerprints.0) }
     }
 }
 
 impl Session {
-    async fn basis(&self, roster: Digest, preprocessing: Digest) -> Result<(Basis, Roster), TrainerError> {
-        let own = self.roster(roster).await?;
-        Ok((Basis { run: self.run, preprocessing, roster, own_roster: Some(own.clone()) }, own))
-    }
-
     /// Finds the file's customers who are not on the roster. Unless `erased` is `None`, it stores the rows of those
     /// who are not in it.
     pub async fn strangers(
@@ -67,7 +57,7 @@ impl Session {
         (roster, preprocessing): (Digest, Digest),
         erased: Option<&HashSet<CustomerKey>>,
     ) -> Result<(Hints, Volumes), TrainerError> {
-        let ((basis, _), ranges) = (self.basis(roster, preprocessing).await?, file.ranges());
+        let (roster, bins, ranges) = (self.roster(roster).await?, (self.run, preprocessing), file.ranges());
         let mut erased = erased.map(|all| Vec::from_iter(all.iter().copied()));
         erased.iter_mut().for_each(|all| all.sort_unstable_by_key(CustomerKey::prefix));
         let task = move |keys: KeyRange| {
@@ -75,7 +65,7 @@ impl Session {
             let erased = erased
                 .as_mut()
                 .map(|rest| rest.drain(..rest.partition_point(|it| keys.covers(it))).collect());
-            StoreStrangers { basis: basis.clone(), keys, erased }
+            StoreStrangers { basis: Basis::of(bins, &roster, keys.rows_in(&roster)), keys, erased }
         };
         let (mut found, mut all) =
             (runs.run_all(ranges.into_iter().map(task)).boxed(), <(Hints, Volumes)>::default());
@@ -94,15 +84,20 @@ impl Session {
         (roster, preprocessing): (Digest, Digest),
         folder: String,
     ) -> Result<(Part, Vec<Doubt>), TrainerError> {
-        let (basis, order) = self.basis(roster, preprocessing).await?;
+        let (order, bins) = (self.roster(roster).await?, (self.run, preprocessing));
+        let whole = order.clone();
         let (merges, profile, doubts) = cluster::blocking(move || file.into_merges(&order)).await?;
         // Each worker makes the shards that it will train on, and so has them on its disk. All begin at once.
         let (count, mut merges) = (merges.len(), Vec::from_iter(merges.into_iter().enumerate()));
         let share =
             if runs.crew().is_alone() { count } else { count.div_ceil(runs.crew().workers().len().max(1)) };
         merges.sort_by_key(|(at, _)| at % share);
-        let store = move |(at, merge)| {
-            let task = StoreShards { basis: basis.clone(), merge, folder: folder.clone() };
+        let store = move |(at, merge): (_, Merge)| {
+            let task = StoreShards {
+                basis: Basis::of(bins, &whole, merge.rows.clone()),
+                merge,
+                folder: folder.clone(),
+            };
             runs.clone().run(task, move |crew| crew.near(at, count)).map_ok(move |stored| (at, stored))
         };
         let mut stored = stream::iter(merges).map(store).buffer_unordered(Crew::WINDOW).boxed();
@@ -141,9 +136,10 @@ impl Task for StoreStrangers {
 
     async fn run(self, shop: Arc<Workshop>) -> Result<Self::Output, TrainerError> {
         let (Self { basis, keys, erased }, store) = (self, shop.cache.store());
-        let roster = basis.roster(&shop).await?;
-        let pick =
-            move || keys.strangers(&roster, |it| erased.as_ref().is_some_and(|erased| !erased.contains(it)));
+        let own = basis.clone();
+        let pick = move || {
+            keys.strangers(own.roster(), |it| erased.as_ref().is_some_and(|erased| !erased.contains(it)))
+        };
         let (all, rows) = in_background(pick).await?;
         let preprocessing = tables::preprocessing(&shop, (basis.run, basis.preprocessing)).await?;
         Ok((all.iter().map(hint).collect(), Volumes::save(store, basis.run, &preprocessing, rows).await?))
@@ -176,8 +172,8 @@ impl Task for StoreShards {
 
     async fn run(self, shop: Arc<Workshop>) -> Result<Self::Output, TrainerError> {
         let Self { basis, merge, folder } = self;
-        let roster = basis.roster(&shop).await?;
-        let (shards, records) = in_background(move || merge.run(&roster)).await?;
+        let own = basis.clone();
+        let (shards, records) = in_background(move || merge.run(own.roster())).await?;
         let cache =
             shop.cache.for_shards(&*tables::preprocessing(&shop, (basis.run, basis.preprocessing)).await?);
         let mut digests = Vec::new();

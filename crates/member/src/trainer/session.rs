@@ -1,3 +1,4 @@
+use std::collections::HashSet;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use cluster::{
 };
 use commit::Ingested;
 use data::{Labelled, Preprocessing, Profile, Roster, SHARD_ROWS, Table};
+use futures::{StreamExt, TryStreamExt, stream};
 use model::{Layout, Plan, Schedule, TowerTraining, Towers};
 use tokio::{sync::Mutex, task::JoinSet};
 use tokio_util::sync::CancellationToken;
@@ -43,6 +45,8 @@ pub struct Session {
     /// That stream takes them.
     pub shares: parking_lot::Mutex<Shares>,
     pub material: OnceLock<Arc<Material>>,
+    /// The inputs that the bank has named. It names them in every term, so they need not outlast this disk.
+    named_inputs: OnceLock<HashSet<Digest>>,
     rosters: Mutex<Vec<(Digest, Roster)>>,
     frozen: Frozen,
     /// At the bank, the towers from a lesson on true labels, which take the place of those.
@@ -94,7 +98,21 @@ impl Session {
     pub fn new(home: Arc<Home>, run: RunId, term: Term) -> Self {
         let layout = Layout::of(&home.node.charter);
         let (ended, turn, training, shares, material, rosters, frozen, retrained) = Default::default();
-        Self { home, run, term, layout, ended, turn, training, shares, material, rosters, frozen, retrained }
+        Self {
+            home,
+            run,
+            term,
+            layout,
+            named_inputs: OnceLock::new(),
+            ended,
+            turn,
+            training,
+            shares,
+            material,
+            rosters,
+            frozen,
+            retrained,
+        }
     }
 
     /// Does `work` once the term's earlier calls are done, and abandons it if a later term begins. An
@@ -178,15 +196,22 @@ impl Session {
     /// Those of the bank's inputs, or of their shards, that it has yet to supply.
     pub async fn lacking(&self, inputs: Vec<Bytes>) -> Result<Vec<Bytes>, TrainerError> {
         let (cache, folder) = (self.cache_with_room().await, folders::scratch(self.run, "inputs"));
-        let mut lacking = Vec::new();
-        for input in inputs {
-            let held = unless_lost(cache.part(&folder, wire::digest(&input)?).await)?;
-            lacking.extend(held.is_none().then_some(input));
-        }
-        Ok(lacking)
+        let digests: Vec<_> = inputs.iter().map(|it| wire::digest(it)).collect::<Result<_, _>>()?;
+        self.named_inputs.get_or_init(|| digests.iter().copied().collect());
+        let (folder, kept) = (&folder, &folders::sealed(self.run, "roster"));
+        let is_held = |digest| async move {
+            if unless_lost(cache.part(folder, digest).await)?.is_some() {
+                return Ok(true);
+            }
+            let Some(shard) = unless_lost(self.store().load(kept, digest).await)? else { return Ok(false) };
+            cache.hold(folder, shard).await.map(|()| true)
+        };
+        let held: Vec<_> =
+            stream::iter(digests).map(is_held).buffered(2 * PARALLEL_SHARDS).boxed().try_collect().await?;
+        Ok(inputs.into_iter().zip(held).filter_map(|(input, is_held)| (!is_held).then_some(input)).collect())
     }
 
-    /// Stores the inputs that the bank supplies, several at once, since each waits for the store to sync it.
+    /// Keeps the inputs that the bank supplies, several at once.
     pub async fn keep_inputs(
         self: &Arc<Self>,
         first: Bytes,
@@ -214,7 +239,12 @@ impl Session {
 
     /// Returns its length.
     async fn keep_input(self: Arc<Self>, input: Bytes) -> Result<usize, TrainerError> {
-        self.cache_with_room().await.save(&folders::scratch(self.run, "inputs"), input.clone()).await?;
+        let (cache, folder) = (self.cache_with_room().await, folders::scratch(self.run, "inputs"));
+        let (digest, input) = blocking(|| (Digest::of(&input), input)).await;
+        match self.named_inputs.get().is_some_and(|named| named.contains(&digest)) {
+            true => cache.hold(&folder, input.clone()).await?,
+            false => cache.save(&folder, input.clone()).await.map(drop)?,
+        }
         Ok(input.len())
     }
 
