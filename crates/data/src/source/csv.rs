@@ -7,10 +7,12 @@ use std::{
     collections::VecDeque,
     io::{self, Read},
     mem::take,
+    ops::Range,
 };
 
 use arrow_array::{BinaryArray, builder::BinaryBuilder};
 use csv::ByteRecord;
+use encoding_rs::{Encoding, UTF_8};
 use rayon::prelude::*;
 
 use super::{
@@ -105,7 +107,37 @@ impl Chunks {
 
 impl CsvReader {
     pub fn open(file: &Window, layout: CsvLayout, columns: &[usize]) -> Result<Self, Problem> {
-        let mut text = Chunks { text: header::text(file, layout.encoding), rest: Vec::new() };
+        Self::of(header::text(file, layout.encoding), layout, columns)
+    }
+
+    /// For the lines that follow the breaks within some bytes. It fails unless the file is read as it is written.
+    pub fn open_part(
+        file: &Window,
+        layout: CsvLayout,
+        columns: &[usize],
+        bytes: Range<u64>,
+    ) -> Result<Self, Problem> {
+        let mut first = [0; 3];
+        file.cursor(0).read_exact(&mut first)?;
+        let (encoding, mark) = Encoding::for_bom(&first).unwrap_or((UTF_8, 0));
+        if layout.encoding.is_some() || encoding != UTF_8 {
+            return Err(Problem::Changed);
+        }
+        let start = if bytes.start == 0 { mark as u64 } else { file.next_break(bytes.start)? };
+        let text = Box::new(file.cursor(start).take(file.next_break(bytes.end)? - start));
+        if bytes.start == 0 {
+            return Self::of(text, layout, columns);
+        }
+        Ok(Self { text: Chunks { text, rest: Vec::new() }, ..Self::open(file, layout, columns)? })
+    }
+
+    /// Whether it has met no row whose meaning depends on the rest of the file.
+    pub fn stands_alone(&self) -> bool {
+        self.seen.totals.first_row.is_none() && self.seen.swallowing.first_address.is_none()
+    }
+
+    fn of(text: Box<dyn Read + Send>, layout: CsvLayout, columns: &[usize]) -> Result<Self, Problem> {
+        let mut text = Chunks { text, rest: Vec::new() };
         io::copy(&mut text.text.by_ref().take(layout.start), &mut io::sink())?;
         let (mut header, mut chunk) = (ByteRecord::new(), Vec::new());
         loop {

@@ -1,4 +1,4 @@
-//! Having other machines choose and pick a table's sample. Whatever they leave unanswered is read here.
+//! Having other machines count a table's rows, or choose and pick its sample. Whatever they leave unanswered is read here.
 
 use std::sync::Arc;
 
@@ -27,6 +27,7 @@ pub struct Question {
 
 #[derive(Clone, Serialize, Deserialize)]
 enum Asked {
+    Count,
     Lowest { most: usize, highest: u64 },
     Pick { names: Vec<String>, rows: Vec<u64> },
 }
@@ -40,6 +41,7 @@ impl Source {
     /// For a question about a table with the same [outline](Self::outline). After a failure, the asker tries for itself.
     pub fn answer(&self, Question { stretch, asked }: &Question) -> Option<Bytes> {
         let answer = match asked {
+            Asked::Count => serde_json::to_vec(&self.count_in(stretch)).ok()?,
             &Asked::Lowest { most, highest } => {
                 self.lowest_in(stretch, &[], &Lowest::new(most, highest)).ok()?.to_bytes()
             }
@@ -57,6 +59,15 @@ impl Source {
     fn ask(&self, questions: impl Iterator<Item = Question>) -> impl Iterator<Item = Option<Bytes>> {
         let answers = self.helpers.as_ref().map(|helpers| helpers.ask(questions.collect()));
         answers.into_iter().flatten().fuse().chain(std::iter::repeat(None))
+    }
+
+    /// For each stretch in turn, what [`Self::count_in`] gives, if a helper has said.
+    pub(super) fn ask_to_count(
+        &self,
+        stretches: &[Stretch],
+    ) -> impl Iterator<Item = Option<Option<Vec<u64>>>> {
+        let question = |it: &Stretch| Question { stretch: it.clone(), asked: Asked::Count };
+        self.ask(stretches.iter().map(question)).map(|answer| serde_json::from_slice(&answer?).ok())
     }
 
     /// For each stretch in turn, what [`Self::lowest_in`] gives without labels, if a helper has said.

@@ -25,11 +25,13 @@ mod parts;
 mod storage;
 mod stretch;
 mod survey;
+mod text_stretches;
 mod world;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},
     fs, io,
+    ops::Range,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
     time::SystemTime,
@@ -93,6 +95,8 @@ pub struct Source {
     rows: Vec<OnceLock<u64>>,
     /// For each file of Parquet, the rows in each of its row groups, and where its bytes begin.
     groups: Arc<[Option<RowGroups>]>,
+    /// See [`Self::cut_text`].
+    text_stretches: Option<Arc<[Stretch]>>,
     /// The name that each column has here, with the name that it has in the files.
     columns: BTreeMap<String, String>,
     ignored: BTreeSet<String>,
@@ -182,6 +186,7 @@ impl Source {
             mixes_ids: false,
             helpers: None,
             fetched: None,
+            text_stretches: None,
             recent_headers: Arc::default(),
         };
         let schema = source.unless_changed(source.schema())?;
@@ -449,28 +454,41 @@ impl Source {
         names: &[&str],
         mut visit: impl FnMut(Batch) -> Result<(), DataError> + Send,
     ) -> Result<(), DataError> {
-        let mut scan = || {
-            let (mut names, mut next_row) = (self.names_in_files(names)?, 1);
-            names.extend(self.deletion_marks().chain([self.description.id()]));
-            for file in self.filled() {
-                let (part, first_row) = (self.part(file)?, next_row);
-                let blame = |problem| self.error_in(file, part.file.blame(problem));
-                let mut reader = part.reader(&names, None).map_err(blame)?;
-                let mut read = |row| {
-                    let stored = reader.read(row).map_err(blame)?;
-                    stored.map(|stored| self.batch_of(&part, stored, &names, row)).transpose().map_err(blame)
-                };
-                let mut next = read(next_row)?;
-                while let Some(batch) = next {
-                    next_row = batch.row_number(batch.ids.keys.len());
-                    let (ahead, visited) = rayon::join(|| read(next_row), || visit(batch));
-                    next = visited.and(ahead)?;
-                }
-                self.rows[file].get_or_init(|| next_row - first_row);
-            }
-            if next_row == 1 { Err(self.error(Problem::Empty)) } else { Ok(()) }
+        let end = self.filled().try_fold(1, |row, file| self.scan_file((file, None), names, row, &mut visit));
+        self.unless_changed(
+            end.and_then(|end| if end == 1 { Err(self.error(Problem::Empty)) } else { Ok(()) }),
+        )
+    }
+
+    /// The same for one file, or for some of its text. Returns the number of the row after its last.
+    fn scan_file(
+        &self,
+        (file, text): (usize, Option<Range<u64>>),
+        names: &[&str],
+        first_row: u64,
+        visit: &mut (impl FnMut(Batch) -> Result<(), DataError> + Send),
+    ) -> Result<u64, DataError> {
+        let (mut names, part, mut next_row) = (self.names_in_files(names)?, self.part(file)?, first_row);
+        names.extend(self.deletion_marks().chain([self.description.id()]));
+        let blame = |problem| self.error_in(file, part.file.blame(problem));
+        let mut reader = match text.clone() {
+            None => part.reader(&names, None).map_err(blame)?,
+            Some(bytes) => Box::new(part.text_reader(&names, bytes).map_err(blame)?),
         };
-        self.unless_changed(scan())
+        let mut read = |row| {
+            let stored = reader.read(row).map_err(blame)?;
+            stored.map(|stored| self.batch_of(&part, stored, &names, row)).transpose().map_err(blame)
+        };
+        let mut next = read(next_row)?;
+        while let Some(batch) = next {
+            next_row = batch.row_number(batch.ids.keys.len());
+            let (ahead, visited) = rayon::join(|| read(next_row), || visit(batch));
+            next = visited.and(ahead)?;
+        }
+        if text.is_none() {
+            self.rows[file].get_or_init(|| next_row - first_row);
+        }
+        Ok(next_row)
     }
 
     /// `names` are the files' own, and end with any marks of deletions, and then that of the IDs.

@@ -127,7 +127,7 @@ pub(super) struct Part {
     pub format: Format,
     names: Vec<String>,
     /// `None` if the IDs are in the path.
-    id_column: Option<usize>,
+    pub id_column: Option<usize>,
     /// The columns that a path such as `region=north/part-0.parquet` gives to every row.
     partition: Vec<(String, Vec<u8>)>,
 }
@@ -228,17 +228,18 @@ impl Part {
         names.iter().filter_map(|name| self.position(name)).collect()
     }
 
+    /// The same, but at least one, since something has to count the rows.
+    pub fn counted(&self, names: &[&str]) -> Vec<usize> {
+        Some(self.stored(names)).filter(|columns| !columns.is_empty()).unwrap_or_else(|| vec![0])
+    }
+
     /// A reader of the [`Self::stored`] columns. Parquet may be limited to some row groups.
     pub fn reader(
         &self,
         names: &[&str],
         groups: Option<&Range<usize>>,
     ) -> Result<Box<dyn Reader + '_>, Problem> {
-        let mut columns = self.stored(names);
-        if columns.is_empty() {
-            // Something has to count the rows.
-            columns.push(0);
-        }
+        let columns = self.counted(names);
         Ok(match &self.format {
             Format::Parquet(footer) => Box::new(footer.readers(
                 &self.file,

@@ -214,6 +214,18 @@ impl Window {
         Cursor { window: self.clone(), offset }
     }
 
+    /// Where the first line break is from an offset on, or else the file's end.
+    pub fn next_break(&self, mut offset: u64) -> io::Result<u64> {
+        while offset < self.len() {
+            let bytes = self.bytes(offset, 1, 1)?;
+            match memchr::memchr2(b'\n', b'\r', &bytes) {
+                Some(at) => return Ok(offset + at as u64),
+                None => offset += bytes.len() as u64,
+            }
+        }
+        Ok(offset)
+    }
+
     /// What lies behind a parser's complaint.
     pub fn blame(&self, complaint: Problem) -> Problem {
         self.failure.lock().take().unwrap_or(complaint)

@@ -26,22 +26,24 @@ const MAX_WAVE_CELLS: u64 = 128 << 20;
 /// However long a stretch is, a column's pages take about as much memory as so many of its binned cells.
 const PAGES_IN_CELLS: u64 = 1 << 20;
 
-/// Some whole row groups. They follow from the files alone, so any process finds the same ones.
+/// Some whole row groups, or lines of CSV. They follow from the files alone, so any process finds the same ones.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Stretch {
     /// Counted from 0.
     pub number: usize,
     pub(crate) first_row: u64,
-    /// There are none if the table is not Parquet, and the stretch is then all of it.
+    /// There are none if the table cannot be cut, and the stretch is then all of it.
     pub(super) pieces: Vec<Piece>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Piece {
-    file: usize,
-    groups: Range<usize>,
+    pub file: usize,
+    pub groups: Range<usize>,
+    /// CSV has no groups, but the lines that follow the breaks within these bytes.
+    pub text: Option<Range<u64>>,
     /// Counted from 1, through the whole table.
-    rows: Range<u64>,
+    pub rows: Range<u64>,
 }
 
 impl Stretch {
@@ -73,7 +75,7 @@ impl Source {
     pub fn stretches(&self) -> Vec<Stretch> {
         let (mut all, mut next_row) = (vec![Stretch { number: 0, first_row: 1, pieces: Vec::new() }], 1);
         if self.groups.contains(&None) {
-            return all;
+            return self.text_stretches.as_deref().map_or(all, Vec::from);
         }
         for (file, groups) in self.groups.iter().flatten().enumerate() {
             for (group, &(count, _)) in groups.iter().enumerate().filter(|it| it.1.0 > 0) {
@@ -87,7 +89,7 @@ impl Source {
                     Some(last) if (last.file, last.groups.end) == (file, group) => {
                         (last.groups.end, last.rows.end) = (group + 1, rows.end);
                     }
-                    _ => pieces.push(Piece { file, groups: group..group + 1, rows }),
+                    _ => pieces.push(Piece { file, groups: group..group + 1, text: None, rows }),
                 }
             }
         }
@@ -99,11 +101,11 @@ impl Source {
         if stretch.is_uncut() {
             return self.files.iter().map(|file| 0..file.len).enumerate().collect();
         }
-        let span = |&Piece { file, ref groups, .. }| {
+        let span = |&Piece { file, ref groups, ref text, .. }| {
             let (all, len) = (self.groups[file].as_deref().unwrap_or_default(), self.files[file].len);
             let start =
                 |group: usize| if group == 0 { 0 } else { all.get(group).map_or(len, |it| len.min(it.1)) };
-            (file, start(groups.start)..start(groups.end))
+            (file, text.clone().unwrap_or(start(groups.start)..start(groups.end)))
         };
         stretch.pieces.iter().map(span).collect()
     }
@@ -136,17 +138,24 @@ impl Source {
         take: impl Fn(&mut S, Stored, u64) -> Result<(), Problem> + Sync,
         mut visit: impl FnMut(&mut [S], &[Batch]) -> Result<(), DataError> + Send,
     ) -> Result<(), DataError> {
-        if stretch.is_uncut() {
-            return self.scan(names, |batch| {
+        if self.groups.contains(&None) {
+            let mut visit = |batch: Batch| {
                 let columns = states.par_iter_mut().zip(&batch.columns);
                 first_error(columns.map(|(state, cells)| take(state, Stored::Cells(cells), batch.first_row)))
                     .map_err(|problem| self.error(problem))?;
                 visit(states, &[batch])
+            };
+            if stretch.is_uncut() {
+                return self.scan(names, visit);
+            }
+            return stretch.pieces.iter().try_for_each(|Piece { file, text, rows, .. }| {
+                let end = self.scan_file((*file, text.clone()), names, rows.start, &mut visit)?;
+                if end == rows.end { Ok(()) } else { Err(self.error(Problem::Changed)) }
             });
         }
         let names = self.names_in_files(names)?;
         let id_names = Vec::from_iter(self.deletion_marks().chain([self.description.id()]));
-        for Piece { file, groups, rows } in &stretch.pieces {
+        for Piece { file, groups, rows, .. } in &stretch.pieces {
             let part = self.part(*file)?;
             let blame = |problem| self.error_in(*file, part.file.blame(problem));
             let mut ids = part.reader(&id_names, Some(groups)).map_err(blame)?;

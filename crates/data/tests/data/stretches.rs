@@ -205,6 +205,32 @@ fn csv_may_be_cut_within_quotes_and_its_rows_keep_their_numbers() {
 }
 
 #[test]
+fn csv_is_cut_into_stretches_only_where_they_give_the_same_rows() {
+    let rows = |ids: Range<u32>, note: &str| {
+        String::from_iter(ids.map(|id| format!("{id},\"{note}\",{}\r\n", id % 7)))
+    };
+    let (plain, broken) = ("a note ".repeat(300), "a note\n".repeat(300));
+    let file = |rows: String| format!("\u{feff}customer_id,note,x\r\n{rows}");
+    for (csv, stretches) in [
+        (file(rows(0..4_500, &plain)), 3),
+        (file(rows(0..4_500, &broken)), 1),
+        (file(rows(0..4_500, &plain) + "Total,,9\r\n"), 1),
+    ] {
+        let export = Export::csv(csv);
+        let (whole, bins) = (export.source().unwrap(), export.fit().unwrap());
+        let (cut, (cells, _)) = (whole.clone().cut_text(), in_order(&export, &bins).unwrap());
+        assert_eq!((cut.stretches().len(), cells.len()), (stretches, 4_500));
+        assert_eq!(Preprocessing::fit(&cut, true).unwrap(), bins);
+        let (file, digest) =
+            SortedFile::read_with_digest(&cut, &bins, export.0.path(), &false.into()).unwrap();
+        assert!(file.cells_of(&cells.keys().copied().collect()).unwrap() == cells);
+        assert_eq!(digest, whole.digest().unwrap());
+    }
+    let export = Export::csv(file(rows(0..4_500, &plain) + &rows(2_500..2_501, "")));
+    assert_refused(Preprocessing::fit(&export.source().unwrap().cut_text(), true), &["row 4501", "row 2501"]);
+}
+
+#[test]
 fn a_sample_and_a_digest_from_another_machine_are_the_same() {
     struct Machine(Source);
     impl Helpers for Machine {

@@ -38,7 +38,8 @@ pub fn open_with(crew: &Crew, run: RunId, is_history: bool) -> Result<(Source, S
     let table =
         Sought { run, is_history, outline: source.outline(), stamp: source.stamp(), readers: Arc::default() };
     let asker = Asker { crew: crew.clone(), table: table.clone(), runtime: Handle::current() };
-    Ok((source.helped_by(Arc::new(asker)), table))
+    let source = source.helped_by(Arc::new(asker));
+    Ok((if crew.workers().is_empty() { source } else { source.cut_text() }, table))
 }
 
 #[derive(Clone, Serialize, Deserialize)]
