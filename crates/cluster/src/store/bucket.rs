@@ -201,7 +201,9 @@ impl Bucket {
         let options = &GetOptions::new()
             .with_if_match(Some(tag).filter(|tag| !tag.is_empty()))
             .with_range(Some(range.clone()));
-        let bytes = self.ask(name, |server| async move {
+        // Many machines read one large file at once, and must not all do so through one server.
+        let place = format!("{name} {}", range.start);
+        let bytes = self.ask(&place, |server| async move {
             match timeout(SILENCE, server.get_opts(key, options.clone())).await? {
                 Err(object_store::Error::Precondition { .. }) => Ok(None),
                 found => match unless_absent(found)? {
