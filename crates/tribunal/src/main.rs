@@ -79,7 +79,12 @@ impl Command {
 
 /// Runs `task`, and does not wait for any blocking work that it abandoned.
 fn block_on(threads: usize, task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    /// A stall starts dozens of threads for blocking work, and the allocator keeps megabytes for each. They take jobs in
+    /// turn, so with the default of 10 s, a few jobs a second keep them all for good.
+    const IDLE_THREADS_END_AFTER: std::time::Duration = std::time::Duration::from_millis(100);
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime =
+        builder.worker_threads(threads).thread_keep_alive(IDLE_THREADS_END_AFTER).enable_all().build()?;
     let result = runtime.block_on(task);
     runtime.shutdown_background();
     result
