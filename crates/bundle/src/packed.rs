@@ -71,7 +71,7 @@ impl Packed {
     }
 
     /// Fills `values` with those from `first` on.
-    #[inline]
+    #[inline(always)]
     pub fn read(&self, first: usize, values: &mut [u8]) {
         // A member's row is nearly always so, and then takes no loop: its first four values, and its last four.
         if let (4, count @ 4..=CODES_PER_WORD) = (self.bits, values.len()) {
@@ -105,10 +105,12 @@ impl Packed {
         }
     }
 
-    /// Some byte of the cache line that a value begins in.
+    /// Begins to fetch the word that a value begins in, which may lie in two cache lines.
     #[inline]
-    pub fn touch(&self, at: usize) -> u8 {
-        self.codes[at * self.bits / 8]
+    pub fn prefetch(&self, at: usize) {
+        for byte in [0, PADDING - 1] {
+            data::prefetch(self.codes.get(at * self.bits / 8 + byte));
+        }
     }
 }
 

@@ -105,15 +105,15 @@ impl SealedRows {
     }
 
     /// `value` must have the width of a row.
-    #[inline]
+    #[inline(always)]
     pub fn read(&self, at: Place, value: &mut [u8]) {
         self.shards[at.shard as usize].read(at.row as usize * self.header.width, value);
     }
 
-    /// Brings a row into the processor's cache.
+    /// Begins to bring a row into the processor's cache.
     #[inline]
-    pub(crate) fn touch(&self, at: Place) -> u8 {
-        self.shards[at.shard as usize].touch(at.row as usize * self.header.width)
+    pub(crate) fn prefetch(&self, at: Place) {
+        self.shards[at.shard as usize].prefetch(at.row as usize * self.header.width);
     }
 
     /// `None` for a row beyond the roster.

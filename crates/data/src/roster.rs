@@ -5,7 +5,7 @@ use charter::{CustomerId, CustomerKey, Digest, Fingerprint, RosterSalt, Row, Sec
 use rayon::prelude::*;
 use safetensors::Dtype;
 
-use crate::{CustomerList, DataError, Scratch, tensor::Tensor};
+use crate::{CustomerList, DataError, Scratch, prefetch, tensor::Tensor};
 
 /// A fingerprint for each row, at the end of the file.
 const ROSTER: Tensor = Tensor { name: "roster", dtype: Dtype::U8 };
@@ -152,11 +152,41 @@ impl Roster {
         self.search(self.bucket_of(&wanted), &wanted)
     }
 
-    /// The same for many keys. Each stage is done for all before the next, so their cache misses overlap.
     pub fn rows_of_keys(&self, keys: &[CustomerKey]) -> Vec<Option<Row>> {
-        let wanted: Vec<_> = keys.iter().map(|key| key.fingerprint(&self.salt)).collect();
-        let buckets: Vec<_> = wanted.iter().map(|wanted| self.bucket_of(wanted)).collect();
-        buckets.into_iter().zip(&wanted).map(|(bucket, wanted)| self.search(bucket, wanted)).collect()
+        let mut rows = Vec::with_capacity(keys.len());
+        self.find_each(keys.iter().copied(), |_, row| rows.push(row));
+        rows
+    }
+
+    /// Shows each key with its row, in order. The bucket and the rows of one are fetched from memory while later keys
+    /// are hashed, so it pays to make the keys lazily.
+    #[inline]
+    pub fn find_each(
+        &self,
+        mut keys: impl ExactSizeIterator<Item = CustomerKey>,
+        mut show: impl FnMut(&CustomerKey, Option<Row>),
+    ) {
+        const LAG: usize = 7;
+        const RING: usize = (2 * LAG + 1).next_power_of_two();
+        let (count, fingerprints) = (keys.len(), self.fingerprints());
+        let mut ring = [(CustomerKey([0; _]), Fingerprint([0; _])); RING];
+        for at in 0..count + 2 * LAG {
+            if let Some(key) = keys.next() {
+                let wanted = key.fingerprint(&self.salt);
+                prefetch(self.buckets.get(bucket(&wanted, self.buckets.len() - 1)));
+                ring[at % RING] = (key, wanted);
+            }
+            if (LAG..count + LAG).contains(&at) {
+                let Range { start, end } = self.bucket_of(&ring[(at - LAG) % RING].1);
+                for row in [start, start.midpoint(end), end.saturating_sub(1)] {
+                    prefetch(fingerprints.get(row));
+                }
+            }
+            if let Some(at) = at.checked_sub(2 * LAG) {
+                let (key, wanted) = &ring[at % RING];
+                show(key, self.search(self.bucket_of(wanted), wanted));
+            }
+        }
     }
 
     /// The rows of the customers who have this [stable key](Fingerprint::stable). There is nearly always one at most.
@@ -166,11 +196,13 @@ impl Roster {
         (first as u32..(first + count) as u32).map(Row)
     }
 
+    #[inline]
     fn bucket_of(&self, fingerprint: &Fingerprint) -> Range<usize> {
         let bucket = bucket(fingerprint, self.buckets.len() - 1);
         self.buckets[bucket] as usize..self.buckets[bucket + 1] as usize
     }
 
+    #[inline]
     fn search(&self, bucket: Range<usize>, wanted: &Fingerprint) -> Option<Row> {
         let (mut first, mut rows) = (bucket.start, self.fingerprints().get(bucket)?);
         // Anyone can choose IDs that crowd one bucket, so a large one is first narrowed by bisection.
@@ -205,12 +237,14 @@ impl Roster {
     }
 
     /// By row.
+    #[inline]
     pub fn fingerprints(&self) -> &[Fingerprint] {
         bytemuck::cast_slice(&self.fingerprints)
     }
 }
 
 /// Divides the range of prefixes into `count` equal parts.
+#[inline]
 fn bucket(fingerprint: &Fingerprint, count: usize) -> usize {
     ((u128::from(fingerprint.stable()) * count as u128) >> u64::BITS) as usize
 }

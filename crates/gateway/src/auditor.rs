@@ -12,7 +12,7 @@ use serde_json::{Map, Value};
 
 use crate::{
     answer::{Answer, Outcome, Terms, json::Json},
-    request::Application,
+    application::{Application, Details},
 };
 
 /// Trusts one charter, and nothing else: the heads must be those that its members signed for.
@@ -161,8 +161,10 @@ impl Auditor {
             .apply(&self.heads, &case, true)
             .ok_or(Forgery::TooFewMembers)?;
         let fields = application.named(&self.charter).map(|(name, value)| (name.into(), value)).collect();
+        let customer = customer(stated)?;
+        let details = &Details { id: application_id, fields, cutoff, ..Details::NONE };
         let answer = Answer {
-            asked: &Application { id: application_id, fields, cutoff, ..customer(stated)?.into() },
+            asked: Application { customer: customer.as_str(), details },
             outcome: &Outcome { ruling: Ok(ruling), missing, record: Some(0) },
             under: Some(Terms { version, revision, charter: &self.charter, layout: &self.layout }),
             first_record: decision_id.as_ref(),

@@ -4,6 +4,7 @@
 
 mod admission;
 mod answer;
+mod application;
 pub mod auditor;
 mod console;
 mod edge;

@@ -21,7 +21,7 @@ use control::ledger::{
 use decisions::{Counts, Lines, Origin, Progress, Records, Settings, Stream};
 use tokio::{task::JoinHandle, time::timeout};
 
-use crate::{answer::Refusal, limits, scorer::Judged};
+use crate::{answer::Refusal, application::Applications, limits, scorer::Judged, view::View};
 
 pub struct Log {
     log: Arc<decisions::DecisionLog>,
@@ -88,24 +88,30 @@ impl Log {
         self.log.lines()
     }
 
-    /// Sends the decisions on their way at once. The result gives the answers back when they may be sent: either they
-    /// are on two nodes' disks, or they have become refusals.
+    /// Judges the applications, and sends the decisions on their way. The future gives the answers that may be sent: either
+    /// they are on two nodes' disks, or they have become refusals.
     ///
     /// An answer with no version was refused before its customer was looked up, as in an overload. It
     /// decides nothing and must stay cheap, so it is counted in the metrics but not logged.
-    pub fn record(&self, mut judged: Judged, token: &str) -> impl Future<Output = Judged> + use<> {
-        let mut records = Records::with_room_for(judged.records as usize);
-        judged.each_decision(token, &self.members, |decision| records.push(decision));
+    pub fn record(
+        &self,
+        applications: Applications,
+        view: Arc<View>,
+        token: &str,
+    ) -> (Arc<Judged>, impl Future<Output = Arc<Judged>> + use<>) {
+        let mut records = Records::with_room_for(applications.len());
+        let judged =
+            Judged::new(applications, view, (token, &self.members), |decision| records.push(decision));
         let ticket = (records.rows() > 0).then(|| self.log.append(&records));
-        async move {
+        (judged.clone(), async move {
             if let Some(ticket) = ticket {
                 match ticket.await {
-                    Ok(first) => judged.first_record = Some(first),
-                    Err(_) => judged.refuse(Refusal::LogUnavailable),
+                    Ok(first) => _ = judged.first_record.set(first),
+                    Err(_) => return Judged::refused(judged.applications.clone(), Refusal::LogUnavailable),
                 }
             }
             judged
-        }
+        })
     }
 
     /// Makes each stream known outside this disk, with how many answers it has and how many are in the store, so

@@ -1,20 +1,24 @@
 //! From customers to their answers: look each customer up in a [`View`]'s
 //! snapshot, and follow [`model::scoring`]'s recipe. All of it happens in this process's memory.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use arrayvec::ArrayVec;
 use bundle::{Bundle, Snapshot};
-use charter::{Charter, FieldValues, MemberSet, Row};
+use charter::{Charter, CustomerKey, FieldValues, MemberSet, Row};
 use decisions::{Decision, DecisionId};
 use model::{
+    Weighed,
     alerts::Alerts,
     scoring::{Case, Ruling},
 };
 
 use crate::{
     answer::{Answer, Outcome, Refusal, Terms},
-    request::Application,
+    application::{Application, Applications},
     view::View,
 };
 
@@ -26,15 +30,26 @@ const FEWEST_IN_LANES: usize = 4;
 /// Some applications, and what became of each, all from one view.
 pub struct Judged {
     view: Option<Arc<View>>,
-    applications: Vec<Application>,
+    pub applications: Applications,
     outcomes: Vec<Outcome>,
+    /// How many of the outcomes go into the log.
+    pub records: u32,
+    /// How much text of the clients' own choosing those have.
+    pub chosen_bytes: usize,
+    /// The first of those, once they are there.
+    pub first_record: OnceLock<DecisionId>,
+}
+
+/// Room for one stage's rows, which the next stage uses again.
+#[derive(Default)]
+struct Stage {
+    found: Vec<Result<Found, (Refusal, MemberSet)>>,
     /// Row by row, what the members contributed, and which of their rows that was made from. Only the log gets these.
     contributions: Vec<u8>,
     positions: Vec<Option<u64>>,
-    /// How many of the outcomes go into the log.
-    pub records: u32,
-    /// The first of those, once they are there.
-    pub first_record: Option<DecisionId>,
+    fields: Vec<f64>,
+    outputs: Vec<f32>,
+    weighed: Vec<Weighed>,
 }
 
 /// What a ruling needs of a customer who was found, beside the contributions.
@@ -47,30 +62,43 @@ struct Found {
 }
 
 impl Judged {
-    pub fn new(applications: Vec<Application>, view: Result<Arc<View>, Refusal>) -> Self {
-        let (contributions, positions) = Default::default();
+    /// Gives `log` what it keeps of each answer that has a version. `usual` are the members in the gateway's charter.
+    pub fn new(
+        applications: Applications,
+        view: Arc<View>,
+        (token, usual): (&str, &[String]),
+        mut log: impl FnMut(&Decision),
+    ) -> Arc<Self> {
+        let members = view.charter().members.iter().map(|it| it.name.as_str());
+        let members = if members.clone().eq(usual) { Vec::new() } else { members.collect() };
+        let (count, mut stage) = (applications.len(), Stage::default());
+        let mut judged = Self::empty(applications);
+        for first in (0..count).step_by(STAGE_ROWS) {
+            let rows = first..count.min(first + STAGE_ROWS);
+            stage.fill(&view, rows.clone().map(|row| judged.applications.get(row)));
+            judged.rule(&view, &stage, rows.clone());
+            judged.chosen_bytes += judged.each_decision(&view, &stage, rows, (token, &members), &mut log);
+        }
+        Arc::new(Self { view: Some(view), ..judged })
+    }
+
+    /// Gives each a refusal that names no version.
+    pub fn refused(applications: Applications, refusal: Refusal) -> Arc<Self> {
+        let mut judged = Self::empty(applications);
+        judged.outcomes.resize_with(judged.applications.len(), || Outcome::refused(refusal));
+        Arc::new(judged)
+    }
+
+    fn empty(applications: Applications) -> Self {
         let outcomes = Vec::with_capacity(applications.len());
-        let mut judged = Self {
+        Self {
             view: None,
             applications,
             outcomes,
-            contributions,
-            positions,
             records: 0,
-            first_record: None,
-        };
-        match view {
-            Ok(view) => judged.score(view),
-            Err(refusal) => judged.refuse(refusal),
+            chosen_bytes: 0,
+            first_record: OnceLock::new(),
         }
-        judged
-    }
-
-    /// Turns every answer into a refusal that names no version.
-    pub fn refuse(&mut self, refusal: Refusal) {
-        (self.view, self.records) = (None, 0);
-        self.outcomes.clear();
-        self.outcomes.resize_with(self.applications.len(), || Outcome::refused(refusal));
     }
 
     pub fn snapshot(&self) -> Option<&Snapshot> {
@@ -88,104 +116,129 @@ impl Judged {
             charter: &bundle.charter,
             layout: &bundle.layout,
         });
-        let (first_record, outcomes) = (self.first_record.as_ref(), &self.outcomes[rows.clone()]);
-        self.applications[rows].iter().zip(outcomes).map(move |(asked, outcome)| Answer {
-            asked,
-            outcome,
+        let first_record = self.first_record.get();
+        rows.map(move |row| Answer {
+            asked: self.applications.get(row),
+            outcome: &self.outcomes[row],
             under,
             first_record,
         })
     }
 
-    /// What the decision log keeps of each answer that has a version. `usual` are the members in the gateway's charter.
-    pub fn each_decision(&self, token: &str, usual: &[String], mut take: impl FnMut(&Decision)) {
-        let members = self.view.iter().flat_map(|view| &view.charter().members).map(|it| it.name.as_str());
-        let (count, width) =
-            (members.clone().count(), self.snapshot().map_or(0, Snapshot::contribution_bytes));
-        let members = if members.clone().eq(usual) { Vec::new() } else { members.collect() };
-        for (at, answer) in self.all().enumerate() {
-            let Some(Terms { version, revision, charter, .. }) = answer.terms() else { continue };
-            let (asked, verdict, alerts) = (answer.asked, answer.verdict(), answer.alerts());
-            let mut decision = Decision {
-                token,
-                application_id: asked.id.as_deref(),
-                customer_id: asked.customer.as_str(),
-                version,
-                revision,
-                outcome: match &answer.outcome.ruling {
-                    Ok(ruling) => Ok(decisions::Outcome::new(ruling.verdict, ruling.advice)),
-                    Err(refusal) => Err(refusal.reason()),
-                },
-                missing: answer.outcome.missing,
-                alerts,
-                application: ArrayVec::new(),
-                contributions: verdict.map_or(&[], |_| &self.contributions[at * width..][..width]),
-                positions: ArrayVec::new(),
-                positions_are_cursors: false,
-                cutoff: asked.cutoff,
-                members: ArrayVec::new(),
+    fn rule(&mut self, view: &View, stage: &Stage, rows: Range<usize>) {
+        let Bundle { charter, recipe, heads, .. } = &*view.snapshot.bundle;
+        let (count, width) = (charter.application.len(), recipe.layer().width());
+        for (at, (row, found)) in rows.zip(&stage.found).enumerate() {
+            let (asked, fields) = (self.applications.get(row), &stage.fields[at * count..][..count]);
+            let (ruling, missing, has_version) = match *found {
+                Ok(found @ Found { alerts, missing, recently_present, .. }) => {
+                    let alerts = heads.alerts_with(alerts, fields);
+                    let ruling = match stage.weighed.get(at).filter(|_| !asked.explain) {
+                        Some(weighed) if asked.cutoff.is_none() => {
+                            recipe.conclude(weighed, alerts, missing, recently_present)
+                        }
+                        Some(_) => {
+                            let outputs = &stage.outputs[at * width..][..width];
+                            recipe.at(asked.cutoff).rule(outputs, alerts, missing, recently_present)
+                        }
+                        None => view.rule_alone(asked, found, fields),
+                    };
+                    (ruling.ok_or(Refusal::TooFewMembers), missing, true)
+                }
+                Err((refusal, missing)) => (Err(refusal), missing, refusal == Refusal::UnknownCustomer),
             };
-            // The lists are filled in place, since even an empty one takes hundreds of bytes to move.
-            decision.application.extend(asked.field_values(charter).named(charter));
-            decision.positions.extend(self.positions[at * count..][..count].iter().copied());
-            decision.members.extend(members.iter().copied());
-            take(&decision);
+            self.outcomes.push(Outcome { ruling, missing, record: has_version.then_some(self.records) });
+            self.records += u32::from(has_version);
         }
     }
 
-    fn score(&mut self, view: Arc<View>) {
-        let Bundle { charter, recipe, heads, .. } = &*view.snapshot.bundle;
-        let (rows, count) = (self.applications.len(), charter.members.len());
-        let (width, layer) = (view.snapshot.contribution_bytes(), recipe.layer());
-        (self.contributions, self.positions) = (vec![0; rows * width], vec![None; rows * count]);
-        let (mut keys, mut found, mut fields, mut outputs) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-
-        let inputs = self
-            .contributions
-            .chunks_mut(STAGE_ROWS * width)
-            .zip(self.positions.chunks_mut(STAGE_ROWS * count));
-        for (applications, (contributions, positions)) in self.applications.chunks(STAGE_ROWS).zip(inputs) {
-            keys.clear();
-            keys.extend(applications.iter().map(|asked| asked.customer.key()));
-            let inputs = contributions.chunks_exact_mut(width).zip(positions.chunks_exact_mut(count));
-            let each = applications.iter().zip(view.snapshot.rows_of(&keys)).zip(inputs);
-            found.extend(each.map(|((asked, row), inputs)| view.find(asked, row, inputs)));
-
-            fields.clear();
-            if !charter.application.is_empty() {
-                applications.iter().for_each(|asked| fields.extend(asked.field_values(charter).of(charter)));
+    /// Returns their [`Self::chosen_bytes`].
+    fn each_decision(
+        &self,
+        view: &View,
+        stage: &Stage,
+        rows: Range<usize>,
+        (token, members): (&str, &[&str]),
+        mut log: impl FnMut(&Decision),
+    ) -> usize {
+        let (charter, width) = (view.charter(), view.snapshot.contribution_bytes());
+        // One serves for all, since its lists take hundreds of bytes to make or move.
+        let mut decision = Decision {
+            token,
+            version: view.snapshot.bundle.version(),
+            revision: view.snapshot.revision,
+            members: members.iter().copied().collect(),
+            positions_are_cursors: false,
+            customer_id: "",
+            application_id: None,
+            application: ArrayVec::new(),
+            cutoff: None,
+            missing: MemberSet::EMPTY,
+            outcome: Err(""),
+            alerts: Alerts::default(),
+            contributions: &[],
+            positions: charter.members.iter().map(|_| None).collect(),
+        };
+        let mut chosen_bytes = 0;
+        let inputs =
+            stage.contributions.chunks_exact(width).zip(stage.positions.chunks_exact(charter.members.len()));
+        for (row, (contributions, positions)) in rows.zip(inputs) {
+            let Outcome { ruling, missing, record: Some(_) } = &self.outcomes[row] else { continue };
+            let asked = self.applications.get(row);
+            decision.customer_id = asked.customer;
+            decision.application_id = asked.id.as_deref();
+            decision.cutoff = asked.cutoff;
+            decision.missing = *missing;
+            decision.application.clear();
+            if !asked.fields.is_empty() {
+                decision.application.extend(asked.field_values(charter).named(charter));
             }
-            let is_in_lanes = applications.len() >= FEWEST_IN_LANES;
-            if is_in_lanes {
-                outputs.resize(applications.len() * layer.width(), 0.0);
-                layer.write_all_outputs(heads, contributions, &fields, &mut outputs);
-            }
-
-            for (at, (asked, found)) in applications.iter().zip(found.drain(..)).enumerate() {
-                let fields = &fields[at * charter.application.len()..][..charter.application.len()];
-                let (ruling, missing, has_version) = match found {
-                    Ok(found @ Found { alerts, missing, recently_present, .. }) => {
-                        let ruling = if is_in_lanes && !asked.explain {
-                            let (outputs, alerts) = (
-                                &outputs[at * layer.width()..][..layer.width()],
-                                heads.alerts_with(alerts, fields),
-                            );
-                            recipe.at(asked.cutoff).rule(outputs, alerts, missing, recently_present)
-                        } else {
-                            view.rule_alone(asked, found, fields)
-                        };
-                        (ruling.ok_or(Refusal::TooFewMembers), missing, true)
-                    }
-                    Err((refusal, missing)) => (Err(refusal), missing, refusal == Refusal::UnknownCustomer),
-                };
-                if ruling.is_err() {
-                    positions[at * count..][..count].fill(None);
+            chosen_bytes += asked.id.as_ref().map_or(0, String::len);
+            match ruling {
+                Ok(ruling) => {
+                    decision.outcome = Ok(decisions::Outcome::new(ruling.verdict, ruling.advice));
+                    (decision.alerts, decision.contributions) = (ruling.alerts, contributions);
+                    decision.positions.copy_from_slice(positions);
                 }
-                self.outcomes.push(Outcome { ruling, missing, record: has_version.then_some(self.records) });
-                self.records += u32::from(has_version);
+                Err(refusal) => {
+                    decision.outcome = Err(refusal.reason());
+                    (decision.alerts, decision.contributions) = (Alerts::default(), &[]);
+                    decision.positions.fill(None);
+                    chosen_bytes +=
+                        if *refusal == Refusal::UnknownCustomer { asked.customer.len() } else { 0 };
+                }
             }
+            log(&decision);
         }
-        self.view = Some(view);
+        chosen_bytes
+    }
+}
+
+impl Stage {
+    /// Looks the customers up, and unless they are very few, has the heads and the layer weigh them all together.
+    fn fill<'a>(&mut self, view: &View, asked: impl ExactSizeIterator<Item = Application<'a>> + Clone) {
+        let Self { found, contributions, positions, fields, outputs, weighed } = self;
+        let Bundle { charter, recipe, heads, .. } = &*view.snapshot.bundle;
+        let (rows, count, width) = (asked.len(), charter.members.len(), view.snapshot.contribution_bytes());
+        contributions.clear();
+        contributions.resize(rows * width, 0);
+        positions.resize(rows * count, None);
+        let places = view.snapshot.rows_of(asked.clone().map(|it| CustomerKey::of(it.customer)));
+        let inputs = contributions.chunks_exact_mut(width).zip(positions.chunks_exact_mut(count));
+        found.clear();
+        found.extend(places.iter().zip(inputs).map(|((key, row), inputs)| view.find(key, *row, inputs)));
+
+        fields.clear();
+        if !charter.application.is_empty() {
+            asked.for_each(|asked| fields.extend(asked.field_values(charter).of(charter)));
+        }
+        weighed.clear();
+        if rows >= FEWEST_IN_LANES {
+            let layer = recipe.layer();
+            outputs.resize(rows * layer.width(), 0.0);
+            layer.write_all_outputs(heads, contributions, fields, outputs);
+            layer.weigh_all(outputs, weighed);
+        }
     }
 }
 
@@ -216,7 +269,7 @@ impl View {
     /// Writes the customer's contributions and positions, or says why there is no ruling, and who is missing.
     fn find(
         &self,
-        asked: &Application,
+        customer: &CustomerKey,
         row: Option<Row>,
         (contributions, positions): (&mut [u8], &mut [Option<u64>]),
     ) -> Result<Found, (Refusal, MemberSet)> {
@@ -236,7 +289,7 @@ impl View {
         };
         // A customer who was erased and added again is listed under the row that they had on the roster.
         let is_listed = |has: &dyn Fn(Row) -> bool| {
-            has(row) || snapshot.bundle.roster.row(asked.customer).is_some_and(has)
+            has(row) || snapshot.bundle.roster.row_of_key(customer).is_some_and(has)
         };
         if banks_backlog.is_some_and(|backlog| is_listed(&|row| backlog.may_erase(row))) {
             return Err((Refusal::TooFewMembers, missing.with(bank())));
@@ -252,7 +305,7 @@ impl View {
         })
     }
 
-    fn rule_alone(&self, asked: &Application, found: Found, fields: &[f64]) -> Option<Ruling> {
+    fn rule_alone(&self, asked: Application, found: Found, fields: &[f64]) -> Option<Ruling> {
         let Found { row, alerts, missing, recently_present } = found;
         let (bundle, inputs) = (&self.snapshot.bundle, self.snapshot.inputs(row));
         let case = Case { embeddings: &inputs.embeddings(), alerts, fields, missing, recently_present };

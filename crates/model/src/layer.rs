@@ -9,9 +9,9 @@ use charter::{Charter, MAX_MEMBERS, MemberId, MemberSet, Panel, TopLayer};
 use crate::{
     Drivers, Heads,
     alerts::Alerts,
-    kernel::sigmoids,
+    kernel::{sigmoids, widely},
     offer::{Assessment, OfferRule},
-    verdict::{AnchoredRule, PanelRule, Verdict, widen},
+    verdict::{AnchoredRule, PanelRule, Risks, Verdict, widen},
 };
 
 #[derive(Clone)]
@@ -20,6 +20,13 @@ pub struct Layer {
     /// For each output, the members that have a hand in it.
     hands: ArrayVec<Panel, { Self::MAX_OUTPUTS }>,
     suspects: MemberSet,
+}
+
+/// What a layer makes of one application's outputs, before it hears of alerts or of who is missing.
+#[derive(Debug, PartialEq)]
+pub struct Weighed {
+    pub(crate) full: Verdict,
+    pub(crate) assessment: Assessment,
 }
 
 #[derive(Clone)]
@@ -112,10 +119,38 @@ impl Layer {
 
     /// The verdict to serve. There is none if two members are missing.
     pub fn judge(&self, missing: MemberSet, alerts: Alerts, outputs: &[f32]) -> Option<Verdict> {
+        self.serve(self.full(outputs), missing, alerts)
+    }
+
+    pub(crate) fn serve(&self, full: Verdict, missing: MemberSet, alerts: Alerts) -> Option<Verdict> {
         match &self.rules {
-            Rules::Panels(rule, _) => rule.judge(missing, alerts, outputs),
-            Rules::Anchored(rule) => rule.judge(missing, alerts, outputs),
+            Rules::Panels(..) => PanelRule::serve(full, missing, alerts),
+            Rules::Anchored(rule) => rule.serve(full, missing, alerts),
         }
+    }
+
+    pub fn weigh(&self, outputs: &[f32]) -> Weighed {
+        Weighed { full: self.full(outputs), assessment: self.assess(outputs) }
+    }
+
+    /// Adds one to `all` for each row of outputs.
+    pub fn weigh_all(&self, mut outputs: &[f32], all: &mut Vec<Weighed>) {
+        const LANES: usize = 8;
+        if let Rules::Panels(verdicts, offers) = &self.rules {
+            widely(
+                #[inline(always)]
+                || {
+                    while let Some(rows) = outputs.split_off(..LANES * self.width()) {
+                        let risks = Risks::<LANES>::of(rows);
+                        let (full, assess) = (verdicts.full_by_lane(&risks), offers.assess_by_lane(&risks));
+                        all.extend(
+                            (0..LANES).map(|lane| Weighed { full: full(lane), assessment: assess(lane) }),
+                        );
+                    }
+                },
+            );
+        }
+        all.extend(outputs.chunks_exact(self.width()).map(|row| self.weigh(row)));
     }
 
     /// The verdict when every member is present and holds a record, and there is no alert.

@@ -49,7 +49,7 @@ pub use encoding::{decode_embedding, decode_gradient, encode_gradient};
 pub use exposure::Regression;
 pub use fields::Applications;
 pub use heads::{HeadTraining, Heads, Outcomes};
-pub use layer::Layer;
+pub use layer::{Layer, Weighed};
 pub use layout::Layout;
 pub use lesson::{Lesson, Retraining};
 pub use levels::Levels;

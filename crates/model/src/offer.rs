@@ -13,7 +13,7 @@ use charter::{Charter, FlaggedPolicy, MAX_MEMBERS, MemberId, MemberSet, Panel, P
 use crate::{
     Layer,
     alerts::Alerts,
-    verdict::{PanelSet, Standing, Verdict, range, widen},
+    verdict::{PanelSet, Risks, Standing, Verdict, greater, lanes, lesser},
 };
 
 /// Probabilities are kept this far from 0 and 1 when they become odds, so that a product of odds is finite.
@@ -174,7 +174,7 @@ impl OfferRule {
     /// The member whose [bad news is discounted](Assessment::discounts_bad_news), if there is one. It is the one
     /// without which the panels are lowest, and so set the ceiling.
     pub fn discounted(&self, risks: &[f32]) -> Option<MemberId> {
-        let highest = |panels: &PanelSet| range(panels.iter().map(|at| widen(risks[at])))[1];
+        let highest = |panels: &PanelSet| Risks::<1>::of(risks).range(panels.iter())[1][0];
         let ceilings = self.suspects.iter().zip(self.untouched.iter().map(highest));
         let (member, _) = ceilings.min_by(|a, b| a.1.total_cmp(&b.1))?;
         self.assess(risks).discounts_bad_news(self.cutoff).then_some(member)
@@ -184,36 +184,57 @@ impl OfferRule {
     /// exactly as the verdict's do. A mean of log-odds is a geometric mean of odds, which takes one root
     /// instead of a logarithm for each panel. `libm` gives the same bits on every processor.
     pub fn assess(&self, risks: &[f32]) -> Assessment {
-        let (mut floor, mut ceiling, mut highest_risk) = (f64::MIN, f64::MAX, f64::MIN);
-        let mut greatest_product = 0.0f64;
-        let mut each_odds = [0.0; Layer::MAX_OUTPUTS];
-        each_odds.iter_mut().zip(&risks[..self.bench]).for_each(|(it, &risk)| *it = odds(widen(risk)));
-        for panels in &self.untouched {
-            let [least, greatest] = range(panels.iter().map(|at| widen(risks[at])));
-            floor = floor.max(least);
-            ceiling = ceiling.min(greatest);
-            highest_risk = highest_risk.max(greatest);
-            greatest_product = greatest_product.max(panels.iter().map(|at| each_odds[at]).product());
+        self.assess_by_lane(&Risks::<1>::of(risks))(0)
+    }
+
+    #[inline(always)]
+    pub(crate) fn assess_by_lane<const N: usize>(&self, risks: &Risks<N>) -> impl Fn(usize) -> Assessment {
+        let [mut floor, mut highest] = [[f64::MIN; N]; 2];
+        let (mut ceiling, mut greatest_product) = ([f64::MAX; N], [0.0; N]);
+        let mut each_odds = ArrayVec::<[f64; N], { Layer::MAX_OUTPUTS }>::new();
+        for risk in &risks.0[..self.bench] {
+            each_odds.push(lanes(|lane| odds(risk[lane])));
         }
-        let greatest_mean = libm::exp(libm::log(greatest_product) / self.untouched[0].len() as f64);
-        let cap = probability(odds(ceiling) * self.surcharge).clamp(ceiling, highest_risk);
-        let bench = widen(risks[self.bench]);
-        Assessment {
-            range: range(risks[..self.bench].iter().copied().map(widen)),
-            bench_risk: bench,
-            // Any two suspects are both absent from a panel that counts, so the floor is never above the ceiling.
-            clamped_risk: bench.clamp(floor, ceiling),
-            offer_risk: bench.max(probability(greatest_mean * self.discount)).clamp(floor, cap),
-            highest_risk,
+        for panels in &self.untouched {
+            let [least, greatest] = risks.range(panels.iter());
+            floor = greater(floor, least);
+            ceiling = lesser(ceiling, greatest);
+            highest = greater(highest, greatest);
+            let mut product = [1.0; N];
+            for at in panels.iter() {
+                let odds = each_odds[at];
+                product = lanes(|lane| product[lane] * odds[lane]);
+            }
+            greatest_product = greater(greatest_product, product);
+        }
+        // Each step is taken for all before the next, so that the processor overlaps them.
+        let panels = self.untouched[0].len() as f64;
+        let greatest_log: [f64; N] = lanes(|lane| libm::log(greatest_product[lane]) / panels);
+        let greatest_mean: [f64; N] = lanes(|lane| libm::exp(greatest_log[lane]));
+        let discounted: [f64; N] = lanes(|lane| probability(greatest_mean[lane] * self.discount));
+        let surcharged: [f64; N] = lanes(|lane| probability(odds(ceiling[lane]) * self.surcharge));
+        let ([low, high], bench) = (risks.range(0..self.bench), risks.0[self.bench]);
+        move |lane| {
+            let cap = surcharged[lane].clamp(ceiling[lane], highest[lane]);
+            Assessment {
+                range: [low[lane], high[lane]],
+                bench_risk: bench[lane],
+                // Any two suspects are both absent from a panel that counts, so the floor is never above the ceiling.
+                clamped_risk: bench[lane].clamp(floor[lane], ceiling[lane]),
+                offer_risk: bench[lane].max(discounted[lane]).clamp(floor[lane], cap),
+                highest_risk: highest[lane],
+            }
         }
     }
 }
 
+#[inline(always)]
 fn odds(risk: f64) -> f64 {
     let risk = risk.clamp(LEAST_RISK, 1.0 - LEAST_RISK);
     risk / (1.0 - risk)
 }
 
+#[inline(always)]
 fn probability(odds: f64) -> f64 {
     odds / (1.0 + odds)
 }

@@ -5,7 +5,9 @@ use std::borrow::Cow;
 
 use charter::{Charter, MemberId, MemberSet, Policy};
 
-use crate::{Layer, alerts::Alerts, drivers::Drivers, heads::Heads, offer::Advice, verdict::Verdict};
+use crate::{
+    Layer, Weighed, alerts::Alerts, drivers::Drivers, heads::Heads, offer::Advice, verdict::Verdict,
+};
 
 /// What a charter adds to a version's heads.
 #[derive(Clone)]
@@ -83,8 +85,19 @@ impl Recipe {
         missing: MemberSet,
         recently_present: bool,
     ) -> Option<Ruling> {
-        let verdict = self.layer.judge(missing, alerts, outputs)?;
-        let assessment = self.layer.assess(outputs);
+        self.conclude(&self.layer.weigh(outputs), alerts, missing, recently_present)
+    }
+
+    /// The same, once this recipe's own layer has weighed the outputs.
+    #[inline]
+    pub fn conclude(
+        &self,
+        Weighed { full, assessment }: &Weighed,
+        alerts: Alerts,
+        missing: MemberSet,
+        recently_present: bool,
+    ) -> Option<Ruling> {
+        let verdict = self.layer.serve(*full, missing, alerts)?;
         // The grace covers only one member.
         let recently_present = recently_present && missing.len() < 2;
         let advice = assessment.advise((&self.policy, self.cutoff), &verdict, alerts, recently_present);

@@ -65,11 +65,18 @@ impl Cells {
         Self { width, pages: (0..pages).map(|_| RwLock::default()).collect(), written }
     }
 
-    pub fn may_have(&self, row: Row) -> bool {
+    #[inline]
+    pub fn prefetch(&self, row: Row) {
+        data::prefetch(Some(self.bit_of(row).0));
+    }
+
+    #[inline]
+    fn may_have(&self, row: Row) -> bool {
         let (word, bit) = self.bit_of(row);
         word.load(Relaxed) & bit != 0
     }
 
+    #[inline]
     fn bit_of(&self, Row(row): Row) -> (&AtomicU64, u64) {
         let word = row as usize / 64;
         (self.written.get(word).unwrap_or_else(|| &self.written[word % self.written.len()]), 1 << (row % 64))

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
-    hint::black_box,
     ops::Range,
     sync::{
         Arc, Weak,
@@ -120,19 +119,27 @@ impl Snapshot {
         self.row_of_key(customer.key()).filter(|&row| !self.is_withdrawn_by_the_bank(row))
     }
 
-    /// [`Self::row`] for many. Each stage is done for all before the next, so that their cache misses overlap. The last
-    /// stage brings in what [`Self::write_inputs`] will read.
-    pub fn rows_of(&self, keys: &[CustomerKey]) -> Vec<Option<Row>> {
-        let mut rows = self.bundle.roster.rows_of_keys(keys);
-        let places = Vec::from_iter(rows.iter().flatten().filter_map(|&row| self.bundle.alerts.place(row)));
-        for table in self.bundle.members.iter().chain([&self.bundle.alerts]) {
-            black_box(places.iter().fold(0, |all, &at| all ^ table.touch(at)));
-        }
-        black_box(rows.iter().flatten().fold(false, |all, &row| all ^ self.changes.cells.may_have(row)));
-        for (row, key) in rows.iter_mut().zip(keys) {
+    /// [`Self::row`] for many, whose cache misses overlap. It also brings in what [`Self::write_inputs`] will read.
+    pub fn rows_of(
+        &self,
+        keys: impl ExactSizeIterator<Item = CustomerKey>,
+    ) -> Vec<(CustomerKey, Option<Row>)> {
+        let mut rows = Vec::with_capacity(keys.len());
+        self.bundle
+            .roster
+            .find_each(keys, |key, row| rows.push((*key, row.inspect(|&row| self.prefetch(row)))));
+        for (key, row) in &mut rows {
             *row = self.live_row(*key, *row).filter(|&row| !self.is_withdrawn_by_the_bank(row));
         }
         rows
+    }
+
+    fn prefetch(&self, row: Row) {
+        self.changes.cells.prefetch(row);
+        if let Some(at) = self.bundle.alerts.place(row) {
+            self.bundle.alerts.prefetch(at);
+            self.bundle.members.iter().for_each(|table| table.prefetch(at));
+        }
     }
 
     /// Such a customer keeps their place, since the other members' seals are for it, and the bank may send a row again.

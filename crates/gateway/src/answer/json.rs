@@ -55,7 +55,7 @@ impl Json<'_> {
 impl Answer<'_> {
     pub fn write_json(&self, receipt: Option<&Receipt>, out: &mut Json) {
         let terms = self.terms();
-        out.raw(r#"{"customer_id":"#).text(self.asked.customer.as_str());
+        out.raw(r#"{"customer_id":"#).text(self.asked.customer);
         if let Some(id) = &self.asked.id {
             out.raw(r#","application_id":"#).text(id);
         }

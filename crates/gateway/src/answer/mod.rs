@@ -15,7 +15,7 @@ use model::{
 };
 
 pub use self::schema::AnswerJson;
-use crate::{mark::Mark, request::Application};
+use crate::{application::Application, mark::Mark};
 
 /// The kinds of alert that never name a member.
 const INCOMPLETE: &str = "incomplete";
@@ -30,7 +30,7 @@ pub struct Outcome {
 
 #[derive(Clone, Copy)]
 pub struct Answer<'a> {
-    pub asked: &'a Application,
+    pub asked: Application<'a>,
     pub outcome: &'a Outcome,
     /// What it was judged under, even if it must not say so.
     pub under: Option<Terms<'a>>,
@@ -192,12 +192,5 @@ impl<'a> Answer<'a> {
             (Mark::Anomaly.name(), out_of_range),
         ];
         nameless.into_iter().filter(|&(_, is_raised)| is_raised).for_each(|(kind, _)| show(kind, None));
-    }
-
-    /// How much text of the client's own choosing the decision log keeps.
-    pub fn chosen_bytes(&self) -> usize {
-        let is_unknown = self.refusal() == Some(Refusal::UnknownCustomer);
-        let customer = if is_unknown { self.asked.customer.as_str().len() } else { 0 };
-        self.outcome.record.map_or(0, |_| customer + self.asked.id.as_ref().map_or(0, String::len))
     }
 }

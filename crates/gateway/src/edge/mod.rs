@@ -109,7 +109,7 @@ impl Site for Api {
         let visit = Visit::new(caller.clone(), &self.edge.tokens);
         visit.identify(&self.edge.tokens, request::token(credentials));
         let holder = visit.authorize(Permission::Score).ok().filter(|_| body.len() <= MAX_SINGLE_BYTES)?;
-        let one = vec![request::single(body, holder.permissions).ok().filter(|it| !it.receipt)?];
+        let one = request::single(body, holder.permissions).ok().filter(|it| !it.get(0).receipt)?;
         visit.note_read(body.len());
         let answering = async move {
             let reply = v1::answer(&self.edge, &visit, one).await;

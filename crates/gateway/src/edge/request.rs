@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use charter::{Charter, CustomerId, FieldValues, MAX_FIELD_NAME_BYTES};
+use charter::{Charter, CustomerId, MAX_FIELD_NAME_BYTES};
 use cluster::{config::Permission, quota::Exceeded};
 use schemars::{JsonSchema, Schema};
 use serde::{Deserialize, de::IgnoredAny};
@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 
 use super::loose::Loose;
 use crate::{
+    application::{Applications, Details},
     limits::{MAX_APPLICATION_ID_CHARS, MAX_BATCH_CUSTOMERS},
     strict_json::strictly,
 };
@@ -77,26 +78,7 @@ fn without_receipts(list: &mut Schema) {
     list.insert("items".into(), json!({"allOf": [list.get("items"), no_receipt]}));
 }
 
-pub struct Application {
-    pub customer: CustomerId,
-    /// The client's own name for it, which the answer and the decision log repeat.
-    pub id: Option<String>,
-    /// The application fields by name, with NaN for a null. Only a version can say which names are right.
-    pub fields: Vec<(Arc<str>, f64)>,
-    /// In place of the charter's. Only a version can say whether it is within the range.
-    pub cutoff: Option<f64>,
-    pub explain: bool,
-    /// Implies `explain`.
-    pub receipt: bool,
-}
-
-impl From<CustomerId> for Application {
-    fn from(customer: CustomerId) -> Self {
-        Self { customer, id: None, fields: Vec::new(), cutoff: None, explain: false, receipt: false }
-    }
-}
-
-impl Application {
+impl Details {
     /// Fails on a cut-off that the served charter does not allow, or a field that neither charter names. After an amendment, clients may so begin to send a
     /// new field before the first version that reads it is served.
     pub fn check(&self, served: &Charter, latest: &Charter) -> Result<(), Rejection> {
@@ -113,12 +95,6 @@ impl Application {
             }
             None => Ok(()),
         }
-    }
-
-    pub fn field_values(&self, charter: &Charter) -> FieldValues {
-        FieldValues::new(charter, |field| {
-            self.fields.iter().find(|(name, _)| **name == *field).map(|&(_, value)| value)
-        })
     }
 }
 
@@ -163,56 +139,53 @@ pub fn token(credentials: &[u8]) -> Option<&[u8]> {
     scheme.eq_ignore_ascii_case(b"bearer ").then_some(token)
 }
 
-pub fn single(body: &[u8], permissions: Permissions) -> Result<Application, Rejection> {
-    parse::<Single>(body)?.check(permissions)
+pub fn single(body: &[u8], permissions: Permissions) -> Result<Applications, Rejection> {
+    let mut one = Applications::default();
+    parse::<Single>(body)?.add_to(&mut one, permissions)?;
+    Ok(one)
 }
 
-pub fn batch(body: &[u8], permissions: Permissions) -> Result<Vec<Application>, Rejection> {
+pub fn batch(body: &[u8], permissions: Permissions) -> Result<Applications, Rejection> {
     let batch: Batch = parse(body)?;
-    let mut applications = match (batch.customer_ids, batch.applications) {
+    let mut applications = Applications::default();
+    match (batch.customer_ids, batch.applications) {
         (Loose::List(ids), Loose::Null) => each(ids, |at, id| {
-            customer(&id)
-                .map(Application::from)
+            add_customer(&mut applications, &id)
                 .ok_or_else(|| Rejection::NotAnId(format!("customer_ids[{at}]")))
         }),
         (Loose::Null, Loose::List(bodies)) => each(bodies, |at, body| {
-            batched(body, permissions).map_err(|rejection| Rejection::InApplication(at, rejection.into()))
+            add_batched(&mut applications, body, permissions)
+                .map_err(|rejection| Rejection::InApplication(at, rejection.into()))
         }),
         _ => Err(Rejection::NotAList),
     }?;
     if flag("explain", &batch.explain)? {
         permissions.require(Permission::Explain)?;
-        applications.iter_mut().for_each(|application| application.explain = true);
+        applications.all_details().iter_mut().for_each(|details| details.explain = true);
     }
     if let Some(cutoff) = cutoff(&batch.cutoff, permissions)? {
-        applications.iter_mut().for_each(|application| _ = application.cutoff.get_or_insert(cutoff));
+        applications.all_details().iter_mut().for_each(|details| _ = details.cutoff.get_or_insert(cutoff));
     }
     Ok(applications)
 }
 
-fn each<T>(
-    list: Vec<T>,
-    read: impl Fn(usize, T) -> Result<Application, Rejection>,
-) -> Result<Vec<Application>, Rejection> {
+fn each<T>(list: Vec<T>, mut read: impl FnMut(usize, T) -> Result<(), Rejection>) -> Result<(), Rejection> {
     if list.len() > MAX_BATCH_CUSTOMERS {
         return Err(Rejection::TooManyCustomers);
     }
-    let mut applications = Vec::with_capacity(list.len());
-    for (at, item) in list.into_iter().enumerate() {
-        applications.push(read(at, item)?);
-    }
-    Ok(applications)
+    list.into_iter().enumerate().try_for_each(|(at, item)| read(at, item))
 }
 
-fn batched(body: Body, permissions: Permissions) -> Result<Application, Rejection> {
+fn add_batched(batch: &mut Applications, body: Body, permissions: Permissions) -> Result<(), Rejection> {
     let Loose::Object(body) = body else { return Err(Rejection::NotAnObject) };
-    let application = body.check(permissions)?;
-    if application.receipt { Err(Rejection::ReceiptInBatch) } else { Ok(application) }
+    body.add_to(batch, permissions)?;
+    if batch.get(batch.len() - 1).receipt { Err(Rejection::ReceiptInBatch) } else { Ok(()) }
 }
 
 impl Single<'_> {
-    fn check(self, permissions: Permissions) -> Result<Application, Rejection> {
-        let customer = customer(&self.customer_id).ok_or_else(|| Rejection::NotAnId("customer_id".into()))?;
+    fn add_to(self, applications: &mut Applications, permissions: Permissions) -> Result<(), Rejection> {
+        add_customer(applications, &self.customer_id)
+            .ok_or_else(|| Rejection::NotAnId("customer_id".into()))?;
         let id = match self.application_id {
             Value::Null => None,
             Value::String(id) => Some(application_id(id)?),
@@ -227,7 +200,14 @@ impl Single<'_> {
             permissions.require(Permission::Explain)?;
         }
         let cutoff = cutoff(&self.cutoff, permissions)?;
-        Ok(Application { customer, id, fields: fields(self.application)?, cutoff, explain, receipt })
+        applications.describe_last(Details {
+            id,
+            fields: fields(self.application)?,
+            cutoff,
+            explain,
+            receipt,
+        });
+        Ok(())
     }
 }
 
@@ -246,9 +226,10 @@ pub fn parse<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Rejection> {
     Ok(str::from_utf8(body).map_or_else(|_| serde_json::from_slice(body), serde_json::from_str)?)
 }
 
-fn customer(id: &Loose) -> Option<CustomerId> {
+#[inline]
+fn add_customer(applications: &mut Applications, id: &Loose) -> Option<()> {
     let Loose::Text(id) = id else { return None };
-    id.parse().ok()
+    applications.push(id).ok()
 }
 
 fn cutoff(named: &Value, permissions: Permissions) -> Result<Option<f64>, Rejection> {

@@ -11,13 +11,10 @@ use futures::FutureExt;
 use thread_local::ThreadLocal;
 use tokio::sync::oneshot;
 
-use super::{
-    Edge,
-    request::{Application, Rejection},
-    visit::Visit,
-};
+use super::{Edge, request::Rejection, visit::Visit};
 use crate::{
     answer::{Answer, Refusal},
+    application::{Applications, Details},
     limits::{EXPLANATION_WEIGHT, ROUND_APPLICATIONS, SMALL_CALL_APPLICATIONS},
     quota::Account,
     scorer::Judged,
@@ -40,7 +37,7 @@ pub struct Rounds(ThreadLocal<RefCell<Vec<Round>>>);
 struct Round {
     account: &'static Account,
     /// Those of all its calls, end to end.
-    applications: Vec<Application>,
+    applications: Applications,
     calls: Vec<Call>,
     weight: usize,
 }
@@ -51,6 +48,9 @@ struct Call {
     reply: oneshot::Sender<Result<Answers, Rejection>>,
 }
 
+/// Is shown a large call's answers while the log is still syncing them, so nothing that it makes may be sent yet.
+type Drafter = Box<dyn FnOnce(&Answers) + Send>;
+
 impl Answers {
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Answer<'_>> {
         self.judged.answers(self.rows.clone())
@@ -58,30 +58,20 @@ impl Answers {
 }
 
 /// How much work a call is, in plain applications.
-fn weight(applications: &[Application]) -> usize {
-    applications.iter().map(|application| if application.explain { EXPLANATION_WEIGHT } else { 1 }).sum()
-}
-
-/// Whether a call is too much work for a thread that serves clients.
-pub fn is_large(applications: &[Application]) -> bool {
-    weight(applications) > SMALL_CALL_APPLICATIONS
+fn weight(applications: &Applications) -> usize {
+    let explained = applications.details().iter().filter(|it| it.explain).count();
+    applications.len() + explained * (EXPLANATION_WEIGHT - 1)
 }
 
 impl Rounds {
     /// Returns whether the call has begun a round, and whether it has filled one.
-    fn join(
-        &self,
-        account: &'static Account,
-        mut applications: Vec<Application>,
-        call: Call,
-    ) -> (bool, bool) {
+    fn join(&self, account: &'static Account, applications: Applications, call: Call) -> (bool, bool) {
         let (mut rounds, weight) = (self.0.get_or_default().borrow_mut(), weight(&applications).max(1));
         let Some(round) = rounds.iter_mut().find(|round| round.account.number == account.number) else {
             rounds.push(Round { account, applications, calls: vec![call], weight });
             return (true, false);
         };
-        round.applications.reserve(SMALL_CALL_APPLICATIONS.saturating_sub(round.applications.len()));
-        round.applications.append(&mut applications);
+        round.applications.append(applications);
         round.calls.push(call);
         round.weight += weight;
         (false, round.weight >= ROUND_APPLICATIONS)
@@ -97,10 +87,42 @@ impl Rounds {
 impl Edge {
     /// Every protocol gets its answers here, so none can send one that is not in the decision log.
     /// The runtime must have a single thread, as those that serve clients do.
-    pub async fn score(
+    pub fn score(
         self: &Arc<Self>,
-        applications: Vec<Application>,
+        applications: Applications,
         visit: &Visit,
+    ) -> impl Future<Output = Result<Answers, Rejection>> {
+        self.score_with(applications, visit, None)
+    }
+
+    /// What `write` makes of [`Self::score`]'s answers. A large call's worker writes a draft while the disks sync, and
+    /// the answers are in its cache. The draft is used only if the log then takes them.
+    pub async fn score_and_write<T: Send + 'static>(
+        self: &Arc<Self>,
+        applications: Applications,
+        visit: &Visit,
+        write: impl Fn(&Answers) -> T + Send + Sync + 'static,
+    ) -> Result<T, Rejection> {
+        let is_large = weight(&applications) > SMALL_CALL_APPLICATIONS;
+        let needs_decision_ids = applications.details().iter().any(|it| it.id.is_some());
+        let write = Arc::new(write);
+        let (drafted, mut draft) = oneshot::channel();
+        let drafter = (is_large && !needs_decision_ids).then(|| {
+            let write = write.clone();
+            Box::new(move |answers: &Answers| _ = drafted.send(write(answers))) as Drafter
+        });
+        let answers = self.score_with(applications, visit, drafter).await?;
+        Ok(match draft.try_recv() {
+            Ok(draft) if answers.judged.first_record.get().is_some() => draft,
+            _ => visit.account().work(is_large, move || write(&answers)).await,
+        })
+    }
+
+    async fn score_with(
+        self: &Arc<Self>,
+        applications: Applications,
+        visit: &Visit,
+        drafter: Option<Drafter>,
     ) -> Result<Answers, Rejection> {
         let (began, account, (reply, answered)) = (Instant::now(), visit.account(), oneshot::channel());
         let (weight, call) = (weight(&applications), Call { rows: applications.len(), began, reply });
@@ -110,12 +132,18 @@ impl Edge {
             permit.take_turn().await;
         }
         if let Err(refusal) = permit {
-            self.reply(Judged::new(applications, Err(refusal)), vec![call], false);
-        } else if applications.iter().any(|it| it.receipt) && account.spend(Resource::Receipts, 1).is_err() {
-            self.reply(Judged::new(applications, Err(Refusal::Overload)), vec![call], true);
+            self.reply(Judged::refused(applications, refusal), vec![call], false);
+        } else if applications.details().iter().any(|it| it.receipt)
+            && account.spend(Resource::Receipts, 1).is_err()
+        {
+            self.reply(Judged::refused(applications, Refusal::Overload), vec![call], true);
         } else if weight > SMALL_CALL_APPLICATIONS {
-            Box::pin(self.clone().decide(Round { account, applications, calls: vec![call], weight }, true))
-                .await;
+            Box::pin(self.clone().decide(
+                Round { account, applications, calls: vec![call], weight },
+                true,
+                drafter,
+            ))
+            .await;
         } else {
             self.join(account, applications, call);
         }
@@ -128,7 +156,7 @@ impl Edge {
     }
 
     /// A round has a task of its own, so that no client ends it by hanging up.
-    fn join(self: &Arc<Self>, account: &'static Account, applications: Vec<Application>, call: Call) {
+    fn join(self: &Arc<Self>, account: &'static Account, applications: Applications, call: Call) {
         let (has_begun, has_filled) = self.rounds.join(account, applications, call);
         if !has_begun && !has_filled {
             return;
@@ -136,7 +164,7 @@ impl Edge {
         let edge = self.clone();
         let mut deciding = Box::pin(async move {
             if let Some(round) = edge.rounds.take(account) {
-                edge.decide(round, false).await;
+                edge.decide(round, false, None).await;
             }
         });
         // A full round goes to the log at once, so that the disks work while the thread reads on.
@@ -145,39 +173,46 @@ impl Edge {
         }
     }
 
-    async fn decide(self: Arc<Self>, mut round: Round, is_large: bool) {
+    async fn decide(self: Arc<Self>, mut round: Round, is_large: bool, drafter: Option<Drafter>) {
         let account = round.account;
         if pay_for(round.applications.len(), account, self.log.waiting()).is_err() {
-            return self.reply(Judged::new(round.applications, Err(Refusal::Overload)), round.calls, true);
+            return self.reply(Judged::refused(round.applications, Refusal::Overload), round.calls, true);
         }
         // Every call in the round has arrived by now, so the view is out of date for none.
-        let view = self.views.settled().await;
-        if let Ok(view) = &view {
-            self.reject_misfits(&mut round, view);
-        }
+        let view = match self.views.settled().await {
+            Ok(view) => view,
+            Err(refusal) => {
+                return self.reply(Judged::refused(round.applications, refusal), round.calls, false);
+            }
+        };
+        self.reject_misfits(&mut round, &view);
         let Round { applications, calls, .. } = round;
         let log = self.log.clone();
         let judge = move || {
-            let judged = Judged::new(applications, view);
+            let rows = 0..applications.len();
+            let (judged, logged) = log.record(applications, view, &account.name);
             account.charge(Resource::Decisions, judged.records as usize);
-            account.charge(Resource::LogBytes, judged.all().map(|answer| answer.chosen_bytes()).sum());
-            log.record(judged, &account.name)
+            account.charge(Resource::LogBytes, judged.chosen_bytes);
+            if let Some(drafter) = drafter {
+                drafter(&Answers { judged, rows, is_over_quota: false });
+            }
+            logged
         };
-        let recording = account.work(is_large, judge).await;
-        self.reply(recording.await, calls, false);
+        let logged = account.work(is_large, judge).await;
+        self.reply(logged.await, calls, false);
     }
 
     /// Takes out the calls that ask for what the version's charter does not allow.
     fn reject_misfits(&self, Round { applications, calls, .. }: &mut Round, view: &View) {
         let (mut at, mut first) = (0, 0);
         while let Some(&Call { rows, .. }) = calls.get(at) {
-            let check = |(nth, application): (usize, &Application)| {
-                let rejection = application.check(view.charter(), &self.node.charter).err()?;
+            let check = |(nth, details): (usize, &Details)| {
+                let rejection = details.check(view.charter(), &self.node.charter).err()?;
                 Some(if rows == 1 { rejection } else { Rejection::InApplication(nth, rejection.into()) })
             };
-            match applications[first..first + rows].iter().enumerate().find_map(check) {
+            match applications.details().iter().skip(first).take(rows).enumerate().find_map(check) {
                 Some(rejection) => {
-                    applications.drain(first..first + rows);
+                    applications.remove(first..first + rows);
                     calls.remove(at).reply.send(Err(rejection)).ok();
                 }
                 None => (at, first) = (at + 1, first + rows),
@@ -185,9 +220,9 @@ impl Edge {
         }
     }
 
-    fn reply(&self, judged: Judged, calls: Vec<Call>, is_over_quota: bool) {
+    fn reply(&self, judged: Arc<Judged>, calls: Vec<Call>, is_over_quota: bool) {
         self.metrics.note_answers(&judged);
-        let (judged, now, mut first) = (Arc::new(judged), Instant::now(), 0);
+        let (now, mut first) = (Instant::now(), 0);
         for Call { rows, began, reply } in calls {
             self.metrics.note_call(rows, now - began);
             reply.send(Ok(Answers { judged: judged.clone(), rows: first..first + rows, is_over_quota })).ok();

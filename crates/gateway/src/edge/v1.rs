@@ -18,11 +18,14 @@ use tokio::{runtime::Handle, time::timeout};
 use super::{
     Edge, body,
     reply::json,
-    request::{self, Application, Rejection},
-    rounds::{Answers, is_large},
+    request::{self, Rejection},
+    rounds::Answers,
     visit::Visit,
 };
-use crate::answer::{AnswerJson, Refusal, json::Json};
+use crate::{
+    answer::{AnswerJson, Refusal, json::Json},
+    application::{Applications, Details},
+};
 
 /// Room for one answer in JSON, and for its panels and drivers.
 const ANSWER_BYTES: usize = 384;
@@ -39,8 +42,8 @@ pub struct AnswersJson {
 
 pub async fn score(edge: &Arc<Edge>, visit: &Visit, body: Body) -> Result<Response, Rejection> {
     let permissions = visit.authorize(Permission::Score)?.permissions;
-    let one = vec![request::single(&body::read_small(visit, body).await?, permissions)?];
-    let wants_receipt = one[0].receipt;
+    let one = request::single(&body::read_small(visit, body).await?, permissions)?;
+    let wants_receipt = one.get(0).receipt;
     let (status, reply) = answer(edge, visit, one).await?;
     Ok(if wants_receipt { json(status, body::hold(visit, reply)?) } else { json(status, reply) })
 }
@@ -49,9 +52,9 @@ pub async fn score(edge: &Arc<Edge>, visit: &Visit, body: Body) -> Result<Respon
 pub async fn answer(
     edge: &Arc<Edge>,
     visit: &Visit,
-    one: Vec<Application>,
+    one: Applications,
 ) -> Result<(StatusCode, Vec<u8>), Rejection> {
-    let (reply_bytes, wants_receipt) = (room(&one[0]), one[0].receipt);
+    let (reply_bytes, wants_receipt) = (room(&one), one.get(0).receipt);
     let answers = edge.score(one, visit).await?;
     let receipt = if wants_receipt { Box::pin(receipt(edge, visit, answers.clone())).await? } else { None };
     let (answer, mut reply) =
@@ -63,7 +66,7 @@ pub async fn answer(
 /// A refusal gets none. The call has given up its place by now, since the store may be silent for long.
 async fn receipt(edge: &Edge, visit: &Visit, answers: Answers) -> Result<Option<Box<Receipt>>, Rejection> {
     let ruled = answers.iter().find(|answer| answer.refusal().is_none());
-    let Some(customer) = ruled.map(|answer| answer.asked.customer) else { return Ok(None) };
+    let Some(customer) = ruled.and_then(|answer| answer.asked.customer.parse().ok()) else { return Ok(None) };
     let (runtime, store) = (Handle::current(), edge.store.clone());
     let make = move || {
         let snapshot = answers.judged.snapshot()?;
@@ -87,11 +90,9 @@ pub async fn score_batch(
     let permissions = visit.authorize(Permission::Score)?.permissions;
     let parse = move |body: &[u8]| request::batch(body, permissions);
     let (applications, mut share) = body::read_batch(&visit, request.into_body(), parse).await?;
-    let reply_bytes = applications.iter().map(room).sum();
+    let reply_bytes = room(&applications);
     share.grow(reply_bytes)?;
-    let is_large = is_large(&applications);
-    let answers = edge.score(applications, &visit).await?;
-    let write = move || {
+    let write = move |answers: &Answers| {
         let mut reply = Vec::with_capacity(reply_bytes);
         let out = &mut Json(&mut reply);
         out.raw(r#"{"answers":["#);
@@ -102,13 +103,15 @@ pub async fn score_batch(
         out.end_list().raw("}");
         reply
     };
-    let reply = visit.account().work(is_large, write).await;
+    let reply = edge.score_and_write(applications, &visit, write).await?;
     Ok(json(StatusCode::OK, share.hold_until_sent(reply, visit.caller.clone())))
 }
 
-fn room(Application { id, fields, explain, .. }: &Application) -> usize {
-    ANSWER_BYTES
-        + fields.len().min(MAX_FIELDS) * FIELD_BYTES
-        + id.as_ref().map_or(0, |id| 2 * id.len())
-        + if *explain { PANELS_BYTES } else { 0 }
+fn room(applications: &Applications) -> usize {
+    let more = |Details { id, fields, explain, .. }: &Details| {
+        fields.len().min(MAX_FIELDS) * FIELD_BYTES
+            + id.as_ref().map_or(0, |id| 2 * id.len())
+            + if *explain { PANELS_BYTES } else { 0 }
+    };
+    applications.len() * ANSWER_BYTES + applications.details().iter().map(more).sum::<usize>()
 }

@@ -73,7 +73,10 @@ impl AnchoredRule {
 
     /// The verdict to serve. There is none if the bank and another member are missing.
     pub fn judge(&self, missing: MemberSet, alerts: Alerts, scores: &[f32]) -> Option<Verdict> {
-        let mut verdict = self.full(scores);
+        self.serve(self.full(scores), missing, alerts)
+    }
+
+    pub(crate) fn serve(&self, mut verdict: Verdict, missing: MemberSet, alerts: Alerts) -> Option<Verdict> {
         if alerts.unknown_to.contains(self.bank) {
             // Together, the holders could have invented this person.
             let holders = self.others.iter().filter(|&other| !alerts.unknown_to.contains(other)).count();

@@ -9,7 +9,7 @@ pub use self::{
     anchored::{Anchored, AnchoredRule},
     panels::{Certified, PanelRule},
 };
-use crate::alerts::Alerts;
+use crate::{Layer, alerts::Alerts};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Prediction {
@@ -74,6 +74,7 @@ impl Verdict {
 
 /// A panel's output as the rule reads it. NaN would slip through both `clamp` and `>`, and so
 /// towards approval. Whatever is not finite therefore counts as certain default.
+#[inline(always)]
 pub fn widen(risk: f32) -> f64 {
     if risk.is_finite() { risk.into() } else { 1.0 }
 }
@@ -101,10 +102,49 @@ impl PanelSet {
     }
 }
 
-/// The least and the greatest of some risks.
-pub(crate) fn range(risks: impl Iterator<Item = f64>) -> [f64; 2] {
-    // None is NaN, and a plain comparison is a quarter of the work of `f64::min`.
-    risks.fold([f64::MAX, f64::MIN], |[low, high], risk| {
-        [if risk < low { risk } else { low }, if risk > high { risk } else { high }]
-    })
+/// By output, the [widened](widen) risks of `N` applications. The rules do the same to each and mix no two, so they can
+/// use vector registers, and an application gets the same bits alone as in any company.
+pub(crate) struct Risks<const N: usize>(pub [[f64; N]; Layer::MAX_OUTPUTS]);
+
+impl<const N: usize> Risks<N> {
+    /// `outputs` has them row by row.
+    #[inline(always)]
+    pub fn of(outputs: &[f32]) -> Self {
+        let (mut risks, width) = (Self([[0.0; N]; _]), outputs.len() / N);
+        for (at, risk) in risks.0[..width].iter_mut().enumerate() {
+            *risk = lanes(|lane| widen(outputs[lane * width + at]));
+        }
+        risks
+    }
+
+    /// The least and the greatest of these panels.
+    #[inline(always)]
+    pub fn range(&self, panels: impl Iterator<Item = usize>) -> [[f64; N]; 2] {
+        let [mut low, mut high] = [[f64::MAX; N], [f64::MIN; N]];
+        for at in panels {
+            [low, high] = [lesser(low, self.0[at]), greater(high, self.0[at])];
+        }
+        [low, high]
+    }
+}
+
+/// Unlike `array::from_fn`, it is always inlined, and so gets its caller's registers.
+#[inline(always)]
+pub(crate) fn lanes<const N: usize>(value_in: impl Fn(usize) -> f64) -> [f64; N] {
+    let mut values = [0.0; N];
+    for (lane, value) in values.iter_mut().enumerate() {
+        *value = value_in(lane);
+    }
+    values
+}
+
+/// None is NaN, and a plain comparison is a quarter of the work of `f64::min`.
+#[inline(always)]
+pub(crate) fn lesser<const N: usize>(a: [f64; N], b: [f64; N]) -> [f64; N] {
+    lanes(|lane| if b[lane] < a[lane] { b[lane] } else { a[lane] })
+}
+
+#[inline(always)]
+pub(crate) fn greater<const N: usize>(a: [f64; N], b: [f64; N]) -> [f64; N] {
+    lanes(|lane| if b[lane] > a[lane] { b[lane] } else { a[lane] })
 }

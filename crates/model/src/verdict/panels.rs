@@ -1,9 +1,9 @@
 //! From the panels' probabilities to an answer that no single member can steer.
 
 use arrayvec::ArrayVec;
-use charter::{MAX_MEMBERS, MemberId, MemberSet, Panel};
+use charter::{MAX_MEMBERS, MemberSet, Panel};
 
-use super::{PanelSet, Prediction, Standing, Verdict, range, widen};
+use super::{PanelSet, Prediction, Risks, Standing, Verdict, greater, lesser};
 use crate::alerts::Alerts;
 
 /// Proof that no one member could have changed a prediction. Only [`PanelRule::full`] makes one.
@@ -32,33 +32,45 @@ impl PanelRule {
 
     /// The verdict to serve. There is none if two members are missing.
     pub fn judge(&self, missing: MemberSet, alerts: Alerts, risks: &[f32]) -> Option<Verdict> {
-        (missing.len() < 2).then(|| self.full(risks).served(missing, alerts))
+        Self::serve(self.full(risks), missing, alerts)
+    }
+
+    pub(crate) fn serve(full: Verdict, missing: MemberSet, alerts: Alerts) -> Option<Verdict> {
+        (missing.len() < 2).then(|| full.served(missing, alerts))
     }
 
     /// The verdict when every member is present.
     pub fn full(&self, risks: &[f32]) -> Verdict {
-        let (mut floor, mut ceiling) = (f64::MIN, f64::MAX);
-        let mut bounds = [f64::MAX, f64::MIN];
-        let mut could_flip = MemberSet::EMPTY;
-        for (member, panels) in (0..).map(MemberId).zip(&self.absent_from) {
-            let [least, greatest] = range(panels.iter().map(|at| widen(risks[at])));
-            floor = floor.max(least);
-            ceiling = ceiling.min(greatest);
-            bounds = [bounds[0].min(least), bounds[1].max(greatest)];
-            if self.predict(least) != self.predict(greatest) {
-                could_flip = could_flip.with(member);
-            }
-        }
-        // Any two members are both absent from some panel, so the floor is never above the ceiling.
-        let risk = widen(risks[self.bench]).clamp(floor, ceiling);
-        let standing = if could_flip.is_empty() {
-            Standing::Certified(Certified(()))
-        } else {
-            Standing::Flagged { could_flip }
-        };
-        Verdict { risk, prediction: self.predict(risk), risk_bounds: bounds, holds_against: None, standing }
+        self.full_by_lane(&Risks::<1>::of(risks))(0)
     }
 
+    #[inline(always)]
+    pub(crate) fn full_by_lane<const N: usize>(&self, risks: &Risks<N>) -> impl Fn(usize) -> Verdict {
+        let [mut floor, mut high] = [[f64::MIN; N]; 2];
+        let [mut ceiling, mut low] = [[f64::MAX; N]; 2];
+        let mut flippers = [0u64; N];
+        for (member, panels) in self.absent_from.iter().enumerate() {
+            let [least, greatest] = risks.range(panels.iter());
+            (floor, ceiling) = (greater(floor, least), lesser(ceiling, greatest));
+            (low, high) = (lesser(low, least), greater(high, greatest));
+            for lane in 0..N {
+                flippers[lane] |=
+                    u64::from(self.predict(least[lane]) != self.predict(greatest[lane])) << member;
+            }
+        }
+        move |lane| {
+            // Any two members are both absent from some panel, so the floor is never above the ceiling.
+            let risk = risks.0[self.bench][lane].clamp(floor[lane], ceiling[lane]);
+            let standing = match flippers[lane] as u8 {
+                0 => Standing::Certified(Certified(())),
+                bits => Standing::Flagged { could_flip: MemberSet::from_bits(bits) },
+            };
+            let risk_bounds = [low[lane], high[lane]];
+            Verdict { risk, prediction: self.predict(risk), risk_bounds, holds_against: None, standing }
+        }
+    }
+
+    #[inline(always)]
     fn predict(&self, risk: f64) -> Prediction {
         if risk > self.cutoff { Prediction::Decline } else { Prediction::Approve }
     }

@@ -258,6 +258,12 @@ fn an_applicant_gets_the_same_bits_in_any_company_as_alone() {
                 let mut together = vec![0.0; rows * layer.width()];
                 layer.write_all_outputs(&heads, &contributions, &world.terms[..rows * fields], &mut together);
                 assert!(together.iter().zip(&alone).all(|(a, b)| a.to_bits() == b.to_bits()), "{charter:?}");
+
+                let odd = [f32::NAN, 0.0, 1.0, f32::INFINITY].into_iter().cycle();
+                together.iter_mut().step_by(31).zip(odd).for_each(|(output, odd)| *output = odd);
+                let mut weighed = Vec::new();
+                layer.weigh_all(&together, &mut weighed);
+                assert_eq!(weighed, Vec::from_iter(together.chunks(layer.width()).map(|it| layer.weigh(it))));
             }
         }
     }

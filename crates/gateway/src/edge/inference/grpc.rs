@@ -93,11 +93,11 @@ async fn model_metadata(edge: &Edge, visit: &Visit, request: Request) -> Result<
 
 async fn infer(edge: &Arc<Edge>, visit: &Visit, request: Request) -> Result<Bytes, Failure> {
     let ((call, id), share) = receive(visit, request, call).await?;
-    let encode = move |Reply { version, answers, outputs }| {
+    let encode = move |Reply { version, answers, outputs }: Reply| {
         let rows = answers.iter().len() as i64;
         let (outputs, raw_output_contents) =
-            outputs.iter().map(|it| (it.metadata(rows).into(), it.raw(&answers).into())).unzip();
-        let (model_name, model_version) = (NAME.into(), version.to_string());
+            outputs.iter().map(|it| (it.metadata(rows).into(), it.raw(answers).into())).unzip();
+        let (model_name, model_version, id) = (NAME.into(), version.to_string(), id.clone());
         ((), frame(&ModelInferResponse { model_name, model_version, id, outputs, raw_output_contents }))
     };
     Ok(call.answer(edge, visit, share, encode).await?.1)
@@ -131,7 +131,7 @@ fn call(request: ModelInferRequest) -> Result<(Call, String), Failure> {
             input.customers(contents.int64_contents.iter().map(|&id| Some(CustomerId::from_integer(id))))
         }
         (None, Datatype::Bytes) => {
-            input.customers(contents.bytes_contents.iter().map(|id| CustomerId::from_utf8(id).ok()))
+            input.texts(contents.bytes_contents.iter().map(|id| str::from_utf8(id).ok()))
         }
         (Some(raw), _) => input.raw(raw),
     }?;

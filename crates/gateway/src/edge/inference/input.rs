@@ -7,7 +7,8 @@ use cluster::config::Permission;
 
 use super::Failure;
 use crate::{
-    edge::request::{self, Application, Permissions, Rejection},
+    application::Applications,
+    edge::request::{self, Permissions, Rejection},
     limits::MAX_BATCH_CUSTOMERS,
 };
 
@@ -57,7 +58,7 @@ type Decoder = fn(&[u8]) -> Option<f64>;
 /// Gives each application a field from a tensor of this name and datatype, whose numbers are `listed` or
 /// `raw`. NaN stands for a field that is left out, and `None` for an element that is not a number.
 pub fn add_field(
-    applications: &mut [Application],
+    applications: &mut Applications,
     (name, datatype): (&str, &str),
     listed: impl Iterator<Item = Option<f64>>,
     raw: &[u8],
@@ -77,7 +78,7 @@ pub fn add_field(
         _ => return Err(misshapen()),
     };
     let mut values = listed.chain(raw.chunks(bytes).map(decode));
-    for application in applications {
+    for application in applications.all_details() {
         let value = values.next().flatten().filter(|value| !value.is_infinite()).ok_or_else(misshapen)?;
         application.fields.push((name.clone(), value));
     }
@@ -85,11 +86,14 @@ pub fn add_field(
 }
 
 /// Takes the cut-offs out of the fields, among which they were read. NaN stands for the charter's.
-pub fn take_cutoffs(applications: &mut [Application], permissions: Permissions) -> Result<(), Rejection> {
+pub fn take_cutoffs(applications: &mut Applications, permissions: Permissions) -> Result<(), Rejection> {
     // Every row has the same fields.
-    let place = applications.first().and_then(|it| it.fields.iter().position(|(name, _)| **name == *CUTOFF));
+    let place = applications
+        .details()
+        .first()
+        .and_then(|it| it.fields.iter().position(|(name, _)| **name == *CUTOFF));
     let Some(place) = place else { return Ok(()) };
-    for application in applications {
+    for application in applications.all_details() {
         application.cutoff = Some(application.fields.remove(place).1).filter(|cutoff| !cutoff.is_nan());
         application.cutoff.map_or(Ok(()), |_| permissions.require(Permission::Cutoff))?;
     }
@@ -99,13 +103,13 @@ pub fn take_cutoffs(applications: &mut [Application], permissions: Permissions) 
 /// Gives each application its ID from a tensor of this datatype. The empty string stands for no ID, and
 /// `None` for an element that is not a string.
 pub fn add_ids<'a>(
-    applications: &mut [Application],
+    applications: &mut Applications,
     datatype: &str,
     mut ids: impl Iterator<Item = Option<&'a [u8]>>,
 ) -> Result<(), Failure> {
     let misshapen =
         || Failure::malformed(format!("`{APPLICATION_ID}` must be BYTES, with one string for each customer"));
-    for application in applications {
+    for application in applications.all_details() {
         let id = ids.next().flatten().and_then(|id| str::from_utf8(id).ok()).ok_or_else(misshapen)?;
         application.id = (!id.is_empty()).then(|| request::application_id(id.into())).transpose()?;
     }
@@ -140,7 +144,7 @@ impl Input {
     }
 
     /// Numbers are little-endian.
-    pub fn raw(&self, bytes: &[u8]) -> Result<Vec<Application>, Failure> {
+    pub fn raw(&self, bytes: &[u8]) -> Result<Applications, Failure> {
         let words = bytes.chunks(8).map(|word| word.as_array().copied());
         match self.datatype {
             Datatype::Uint64 => {
@@ -149,25 +153,31 @@ impl Input {
             Datatype::Int64 => {
                 self.customers(words.map(|id| Some(CustomerId::from_integer(i64::from_le_bytes(id?)))))
             }
-            Datatype::Bytes => self.customers(raw_strings(bytes).map(|id| CustomerId::from_utf8(id?).ok())),
+            Datatype::Bytes => self.texts(raw_strings(bytes).map(|id| str::from_utf8(id?).ok())),
         }
     }
 
     /// `None` stands for an element that is no ID.
-    pub fn customers(
+    pub fn customers(&self, ids: impl Iterator<Item = Option<CustomerId>>) -> Result<Applications, Failure> {
+        self.collect(ids, CustomerId::as_str)
+    }
+
+    pub fn texts<'a>(&self, texts: impl Iterator<Item = Option<&'a str>>) -> Result<Applications, Failure> {
+        self.collect(texts, |text| text)
+    }
+
+    fn collect<T>(
         &self,
-        elements: impl Iterator<Item = Option<CustomerId>>,
-    ) -> Result<Vec<Application>, Failure> {
-        let check = |(at, customer): (usize, Option<_>)| {
-            customer.map(Application::from).ok_or_else(|| {
+        elements: impl Iterator<Item = Option<T>>,
+        text: impl Fn(&T) -> &str,
+    ) -> Result<Applications, Failure> {
+        let mut customers = Applications::default();
+        for (at, element) in elements.take(self.rows + 1).enumerate() {
+            element.and_then(|id| customers.push(text(&id)).ok()).ok_or_else(|| {
                 Failure::malformed(format!(
                     "`{NAME}[{at}]` is not an ID of that datatype: a 64-bit integer, or 1 to {} bytes of UTF-8", CustomerId::MAX_BYTES
                 ))
-            })
-        };
-        let mut customers = Vec::with_capacity(self.rows);
-        for element in elements.take(self.rows + 1).enumerate() {
-            customers.push(check(element)?);
+            })?;
         }
         if customers.len() != self.rows {
             return Err(Failure::malformed(format!(

@@ -15,14 +15,8 @@ use charter::Version;
 use cluster::config::Permission;
 
 use self::output::Output;
-use super::{
-    Edge,
-    body::Share,
-    request::{Application, Rejection},
-    rounds::{Answers, is_large},
-    visit::Visit,
-};
-use crate::answer::Refusal;
+use super::{Edge, body::Share, request::Rejection, rounds::Answers, visit::Visit};
+use crate::{answer::Refusal, application::Applications};
 
 /// Of the server, its one model, and that model's platform.
 pub const NAME: &str = "tribunal";
@@ -41,14 +35,14 @@ struct Model {
 
 struct Call {
     model: Model,
-    applications: Vec<Application>,
+    applications: Applications,
     outputs: Vec<Output>,
 }
 
-struct Reply {
+struct Reply<'a> {
     version: Version,
-    answers: Answers,
-    outputs: Vec<Output>,
+    answers: &'a Answers,
+    outputs: &'a [Output],
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -104,7 +98,7 @@ impl Call {
         edge: &Arc<Edge>,
         visit: &Visit,
         mut share: Share,
-        encode: impl FnOnce(Reply) -> (T, Vec<u8>) + Send + 'static,
+        encode: impl Fn(Reply) -> (T, Vec<u8>) + Send + Sync + 'static,
     ) -> Result<(T, Bytes), Failure> {
         let Self { model, mut applications, outputs } = self;
         let resolved = model.resolve(edge).await.inspect_err(|failure| {
@@ -118,20 +112,22 @@ impl Call {
         if !served.charter.application.iter().any(|field| field == input::CUTOFF) {
             input::take_cutoffs(&mut applications, visit.authorize(Permission::Score)?.permissions)?;
         }
-        let (resolved, is_large) = (served.version(), is_large(&applications));
-        let id_bytes: usize = applications.iter().flat_map(|it| &it.id).map(|id| 2 * id.len()).sum();
+        let resolved = served.version();
+        let id_bytes: usize =
+            applications.details().iter().flat_map(|it| &it.id).map(|id| 2 * id.len()).sum();
         share.grow(applications.len() * ANSWER_BYTES + id_bytes)?;
-        let answers = edge.score(applications, visit).await?;
-        // A roll-out may have come between. All of a call's answers are from one version.
-        // The reply names that version for every row, so one answer that has none, and so is not logged, refuses the call.
-        let telling = answers.iter().find(|answer| answer.terms().is_none()).or(answers.iter().next());
-        let version = match telling.map(|answer| (answer.terms(), answer.refusal())) {
-            Some((Some(terms), _)) => model.accept(terms.version)?,
-            Some((None, Some(refusal))) => return Err(Failure::Refused(refusal)),
-            _ => resolved,
+        let write = move |answers: &Answers| {
+            // A roll-out may have come between. All of a call's answers are from one version.
+            // The reply names that version for every row, so one answer that has none, and so is not logged, refuses the call.
+            let telling = answers.iter().find(|answer| answer.terms().is_none()).or(answers.iter().next());
+            let version = match telling.map(|answer| (answer.terms(), answer.refusal())) {
+                Some((Some(terms), _)) => model.accept(terms.version)?,
+                Some((None, Some(refusal))) => return Err(Failure::Refused(refusal)),
+                _ => resolved,
+            };
+            Ok(encode(Reply { version, answers, outputs: &outputs }))
         };
-        let write = move || encode(Reply { version, answers, outputs });
-        let (head, body) = visit.account().work(is_large, write).await;
+        let (head, body) = edge.score_and_write(applications, visit, write).await??;
         Ok((head, share.hold_until_sent(body, visit.caller.clone())))
     }
 }

@@ -22,13 +22,8 @@ use super::{
 };
 use crate::{
     answer::json,
-    edge::{
-        Edge, body,
-        loose::Loose,
-        reply,
-        request::{self, Application},
-        visit::Visit,
-    },
+    application::Applications,
+    edge::{Edge, body, loose::Loose, reply, request, visit::Visit},
     limits::MAX_BATCH_CUSTOMERS,
 };
 
@@ -250,7 +245,7 @@ fn split(body: &[u8], json_length: Option<HeaderValue>) -> Result<(&[u8], &[u8])
 }
 
 /// The raw tensors lie in the order of their inputs.
-fn applications<'a>(inputs: Vec<InputJson<'a>>, mut raw: &[u8]) -> Result<Vec<Application>, Failure> {
+fn applications<'a>(inputs: Vec<InputJson<'a>>, mut raw: &[u8]) -> Result<Applications, Failure> {
     let unaccounted = || {
         Failure::malformed(
             "each input must have either `data`, or a `binary_data_size` that counts its bytes after the JSON",
@@ -275,7 +270,7 @@ fn applications<'a>(inputs: Vec<InputJson<'a>>, mut raw: &[u8]) -> Result<Vec<Ap
         }
         (_, Datatype::Int64) => input
             .customers(customers.elements().map(|id| id.number()?.as_i64().map(CustomerId::from_integer))),
-        (_, Datatype::Bytes) => input.customers(customers.elements().map(|id| id.text()?.parse().ok())),
+        (_, Datatype::Bytes) => input.texts(customers.elements().map(Element::text)),
     }?;
     if let Some((ids, raw)) = application_ids {
         let listed = ids.elements().map(|id| id.text().map(str::as_bytes));
@@ -329,11 +324,11 @@ impl Wishes {
                 .raw(r#","shape":"#)
                 .any(&shape);
             if self.wants_raw(&name) {
-                let bytes = output.raw(&answers);
+                let bytes = output.raw(answers);
                 out.raw(r#","parameters":{"binary_data_size":"#).count(bytes.len() as u64).raw("}");
                 raw.push(bytes);
             } else {
-                output.write_json(&answers, out.raw(r#","data":"#));
+                output.write_json(answers, out.raw(r#","data":"#));
             }
             out.raw("},");
         }
