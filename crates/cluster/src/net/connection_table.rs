@@ -12,7 +12,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
-    task::Poll,
+    task::{Context, Poll},
     time::Duration,
 };
 
@@ -92,12 +92,21 @@ impl Signal {
         self.raised.load(Relaxed)
     }
 
-    /// `None` if the signal came first. Only one task may wait for it.
+    /// Only one task may wait for it.
+    pub fn poll(&self, context: &Context) -> Poll<()> {
+        self.waker.register(context.waker());
+        if self.is_raised() { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    /// `None` if the signal came first.
     pub async fn run_until_raised<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         let mut work = pin!(work);
         poll_fn(|context| {
-            self.waker.register(context.waker());
-            if self.raised.load(Relaxed) { Poll::Ready(None) } else { work.as_mut().poll(context).map(Some) }
+            if self.poll(context).is_ready() {
+                Poll::Ready(None)
+            } else {
+                work.as_mut().poll(context).map(Some)
+            }
         })
         .await
     }

@@ -6,6 +6,7 @@ mod connection_table;
 mod handshakes;
 mod heads;
 mod hosts;
+mod http2;
 mod line;
 mod pace;
 mod page;

@@ -14,7 +14,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use http::StatusCode;
+use http::{HeaderValue, StatusCode};
 use httparse::Status;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -82,11 +82,23 @@ fn read<'a>(path: &str, bytes: &'a [u8]) -> Option<Reading<'a>> {
     }))
 }
 
+/// Shows the value for a reply's `Date` header.
+pub(super) fn with_date<T>(show: impl FnOnce(&HeaderValue) -> T) -> T {
+    thread_local! {
+        static DATE: RefCell<(u64, HeaderValue)> = const { RefCell::new((u64::MAX, HeaderValue::from_static(""))) };
+    }
+    DATE.with_borrow_mut(|(written_at, date)| {
+        let second = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        if second != *written_at {
+            let text = httpdate::fmt_http_date(UNIX_EPOCH + Duration::from_secs(second));
+            (*written_at, *date) = (second, text.try_into().expect("a date is printable"));
+        }
+        show(date)
+    })
+}
+
 /// The very bytes that hyper would send.
 fn reply(status: StatusCode, json: &[u8], is_last: bool) -> Vec<u8> {
-    thread_local! {
-        static DATE: RefCell<(u64, String)> = const { RefCell::new((u64::MAX, String::new())) };
-    }
     let mut reply = Vec::with_capacity(REPLY_HEAD_BYTES + json.len());
     let mut write = |text: &str| reply.extend_from_slice(text.as_bytes());
     match status {
@@ -96,15 +108,8 @@ fn reply(status: StatusCode, json: &[u8], is_last: bool) -> Vec<u8> {
     write("\r\ncontent-type: application/json\r\ncontent-length: ");
     write(itoa::Buffer::new().format(json.len()));
     write(if is_last { "\r\nconnection: close\r\ndate: " } else { "\r\ndate: " });
-    DATE.with_borrow_mut(|(written_at, date)| {
-        let second = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        if second != *written_at {
-            (*written_at, *date) =
-                (second, httpdate::fmt_http_date(UNIX_EPOCH + Duration::from_secs(second)));
-        }
-        write(date);
-    });
-    write("\r\n\r\n");
+    with_date(|date| reply.extend_from_slice(date.as_bytes()));
+    reply.extend_from_slice(b"\r\n\r\n");
     reply.extend_from_slice(json);
     reply
 }

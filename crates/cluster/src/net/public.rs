@@ -4,12 +4,10 @@
 use std::{convert::Infallible, net::IpAddr, pin::pin, sync::Arc};
 
 use axum::{Router, body::Body, response::Response};
-use http::{Request, StatusCode, Version};
-use hyper::{body::Incoming, service::service_fn};
-use hyper_util::{
-    rt::{TokioExecutor, TokioIo},
-    server::conn::auto::Builder,
-};
+use futures::FutureExt;
+use http::{Request, StatusCode};
+use hyper::{body::Incoming, server::conn::http1, service::service_fn};
+use hyper_util::rt::TokioIo;
 use rustix::process::{Resource, getrlimit};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -26,6 +24,7 @@ use super::{
     ACCEPT_PAUSE, DRAIN_TIMEOUT, Tls,
     connection_table::{Caller, ConnectionTable},
     hosts::Hosts,
+    http2,
     plain::Handover,
     sips::Sips,
     unread::read_in_any_case,
@@ -40,11 +39,7 @@ const ARRIVALS_AT_ONCE: usize = 16;
 const FLOODS_ARRIVALS_AT_ONCE: usize = 256;
 /// Callers cannot take these, so that the node's own sockets and files always find a descriptor.
 const OWN_DESCRIPTORS: usize = 2048;
-const MAX_HEAD_BYTES: usize = 16 << 10;
-const MAX_STREAMS: u32 = 256;
-const WINDOW_BYTES: u32 = 256 << 10;
-/// HTTP/2 compresses heads, so that they seldom come near this.
-const USUAL_COMPRESSED_HEAD_BYTES: usize = 1 << 10;
+pub(super) const MAX_HEAD_BYTES: usize = 16 << 10;
 
 pub struct PublicListener {
     pub socket: TcpListener,
@@ -63,7 +58,7 @@ pub trait Site: Send + Sync + 'static {
     const PLAIN_PATH: Option<&str> = None;
 
     /// Gives a status and JSON for a request with this `Authorization` and this body, just as [`Self::respond`] would.
-    /// With `None`, that gets the request instead, and the rest of the connection.
+    /// With `None`, that gets the request instead, and over HTTP/1.1 the rest of the connection.
     fn respond_plainly<'a>(
         &'a self,
         _credentials: &[u8],
@@ -83,7 +78,6 @@ impl Site for Router {
 
 pub(super) struct Server<S> {
     pub site: Arc<S>,
-    http: Builder<TokioExecutor>,
     tls: Option<Tls>,
     pub table: ConnectionTable,
 }
@@ -133,16 +127,9 @@ impl PublicListener {
 
 impl<S: Site> Server<S> {
     pub fn new(site: S, tls: Option<Tls>, max_connections: usize) -> Self {
-        let mut http = Builder::new(TokioExecutor::new());
-        http.http1().max_buf_size(MAX_HEAD_BYTES).writev(true);
-        http.http2()
-            .max_concurrent_streams(MAX_STREAMS)
-            .max_header_list_size(MAX_HEAD_BYTES as u32)
-            .initial_connection_window_size(WINDOW_BYTES)
-            .initial_stream_window_size(WINDOW_BYTES);
         let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
         let table = ConnectionTable::new(max_connections, descriptors - OWN_DESCRIPTORS.min(descriptors / 4));
-        Self { site: Arc::new(site), http, tls, table }
+        Self { site: Arc::new(site), tls, table }
     }
 
     async fn attend(self: Arc<Self>, stream: std::net::TcpStream, from: IpAddr, caller: Arc<Caller>) {
@@ -170,33 +157,26 @@ impl<S: Site> Server<S> {
         caller: &Arc<Caller>,
     ) {
         let mut stream = Sips::new(stream, caller.clone());
-        let http = match self.serve_plainly(&mut stream, caller).await {
-            Handover::Closed => return,
-            Handover::AtTheStart => self.http.clone(),
-            Handover::Midway => self.http.clone().http1_only(),
+        let is_http2 = match self.serve_plainly(&mut stream, caller).await {
+            Handover::Closed => None,
+            Handover::AtTheStart => http2::is_spoken_by(&mut stream, caller).await,
+            Handover::Midway => Some(false),
         };
-        Box::pin(self.serve_with_hyper(http, stream, caller)).await;
+        match is_http2 {
+            Some(true) => Box::pin(self.serve_http2(stream, caller)).await,
+            Some(false) => Box::pin(self.serve_with_hyper(stream, caller)).await,
+            None => {}
+        }
     }
 
-    async fn serve_with_hyper(
-        &self,
-        http: Builder<TokioExecutor>,
-        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-        caller: &Arc<Caller>,
-    ) {
-        // Each request counts a reference to this, rather than to the site, which all threads would fight over.
-        let connection = Arc::new((self.site.clone(), caller.clone()));
+    async fn serve_with_hyper(&self, stream: impl AsyncRead + AsyncWrite + Unpin, caller: &Arc<Caller>) {
         let service = service_fn(|request: Request<Incoming>| {
-            let multiplexed = request.version() == Version::HTTP_2;
-            self.table.hear(caller, multiplexed);
-            caller.pace.account_for(if multiplexed { USUAL_COMPRESSED_HEAD_BYTES } else { MAX_HEAD_BYTES });
-            let connection = connection.clone();
-            // Boxed, since HTTP/2 moves it several times on its way into a task.
-            Box::pin(async move {
-                let (site, caller) = &*connection;
-                Ok::<_, Infallible>(site.respond(read_in_any_case(request), caller).await)
-            })
+            self.table.hear(caller, false);
+            caller.pace.account_for(MAX_HEAD_BYTES);
+            self.site.respond(read_in_any_case(request), caller).map(Ok::<_, Infallible>)
         });
+        let mut http = http1::Builder::new();
+        http.max_buf_size(MAX_HEAD_BYTES).writev(true);
         let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
         // A request that was handed over is under way, even if the listener is already stopping.
         if futures::poll!(connection.as_mut()).is_pending()

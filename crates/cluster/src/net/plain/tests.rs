@@ -202,3 +202,50 @@ async fn a_listener_that_stops_answers_the_request_under_way_and_closes_an_idle_
         assert!(heard.ends_with("Some([123, 125])"), "{heard}");
     }
 }
+
+/// Only a body that comes whole with its head is offered to the site. The listener stops while all are under way.
+#[tokio::test(start_paused = true)]
+async fn over_http2_a_request_gets_the_same_reply_however_its_body_is_cut() {
+    let server = Server::new(Echo::<true>::default(), None, 100);
+    let ((client, socket), caller) = (duplex(1 << 20), server.table.enter(Arc::default()));
+    caller.vouch_for(&crate::net::Owner::new(crate::quota::Breaches::unreported("lender")));
+    let beyond_the_windows = "x".repeat(300_000);
+    let bodies: [&[&str]; 6] = [&["{}"], &["unfit"], &[""], &["{", "}"], &["{}", ""], &[&beyond_the_windows]];
+    let talk = async {
+        let (mut client, connection) = h2::client::handshake(client).await.unwrap();
+        tokio::spawn(connection);
+        let mut begin = || {
+            let head = Request::post("http://gateway/v1/score").header(header::AUTHORIZATION, "t");
+            client.send_request(head.body(()).unwrap(), false).unwrap()
+        };
+        let mut replies = Vec::from(bodies.map(|pieces| {
+            let (reply, mut stream) = begin();
+            for (nth, &piece) in (1..).zip(pieces) {
+                stream.send_data(piece.to_owned().into(), nth == pieces.len()).unwrap();
+            }
+            (pieces.concat(), reply)
+        }));
+        let (reply, mut late) = begin();
+        replies.push(("late".into(), reply));
+        sleep(MOMENT / 10).await;
+        server.table.drain();
+        sleep(MOMENT).await;
+        late.send_data("late".into(), true).unwrap();
+
+        for (body, reply) in replies {
+            let (head, mut stream) = reply.await.unwrap().into_parts();
+            let mut heard = String::new();
+            while let Some(data) = stream.data().await.transpose().unwrap() {
+                stream.flow_control().release_capacity(data.len()).unwrap();
+                heard += str::from_utf8(&data).unwrap();
+            }
+            assert!(heard.ends_with(&format!("/v1/score [[116]] Some({:?})", body.as_bytes())), "{body:.9}");
+            assert_eq!(head.status, echo(heard.clone()).await.0);
+            assert_eq!(head.headers[header::CONTENT_LENGTH], heard.len().to_string());
+            assert_eq!(Vec::from_iter(head.headers.keys()), ["content-type", "date", "content-length"]);
+        }
+        client
+    };
+    timeout(6000 * MOMENT, async { tokio::join!(server.converse(socket, &caller), talk) }).await.unwrap();
+    assert_eq!(server.site.plain_requests.load(Relaxed), 3);
+}
