@@ -34,7 +34,7 @@ pub use floor_file::FloorFile;
 pub use node::Node;
 pub use remembered::{LastRun, LastVersion, Remembered, RememberedStays};
 pub use stored_stays::StoredStays;
-pub use threads::{blocking, give_way, in_background, on_own_thread, vital};
+pub use threads::{Ahead, blocking, give_way, in_background, on_own_thread, vital};
 
 const MAX_QUOTED_CHARS: usize = 1000;
 

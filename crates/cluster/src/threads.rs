@@ -71,6 +71,31 @@ pub fn give_way() {
     .ok();
 }
 
+/// Work that the pool begins before its result is needed.
+pub struct Ahead<T>(Box<dyn FnOnce() -> T + Send>);
+
+impl<T: Send + 'static> Ahead<T> {
+    /// Unless it `is_long` enough to be worth waking a thread, it is left to [`Self::wait`].
+    pub fn begin(is_long: bool, work: impl FnOnce() -> T + Send + 'static) -> Self {
+        if !is_long {
+            return Self(Box::new(work));
+        }
+        let (done, outcome) = std::sync::mpsc::sync_channel(1);
+        rayon::spawn(move || drop(done.send(std::panic::catch_unwind(AssertUnwindSafe(work)))));
+        Self(Box::new(move || {
+            outcome
+                .recv()
+                .expect("the pool drops no work")
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        }))
+    }
+
+    /// It blocks, so the pool's own threads must not call it.
+    pub fn wait(self) -> T {
+        self.0()
+    }
+}
+
 /// Gives a task that computes between its awaits a thread of its own. Dropping the future ends it.
 pub async fn on_own_thread<T: Send + 'static>(task: impl Future<Output = T> + Send + 'static) -> T {
     let (runtime, dropped) = (tokio::runtime::Handle::current(), tokio_util::sync::CancellationToken::new());

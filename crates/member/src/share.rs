@@ -1,11 +1,12 @@
 //! A worker's share of a training: it holds one range of the table's rows, and takes those of each step through the
-//! towers. It keeps nothing from one step to the next but its copy of the table.
+//! towers. It keeps no weights from one step to the next.
 //!
 //! | the trainer sends | the worker replies |
 //! |---|---|
 //! | an [`Opening`] | an empty item for each shard that it has loaded, and then [`READY`] |
-//! | the towers; the step's rows; their customers | their embeddings |
-//! | the scales; their gradients | the sums |
+//! | the first step's rows; their customers | |
+//! | the towers; the next step's rows; their customers | this step's embeddings |
+//! | the scales; this step's gradients | the sums |
 
 use std::sync::Arc;
 
@@ -99,22 +100,28 @@ impl Service {
         let mut share = Share::new(&layout, member, table.inputs(), dither_key);
         line.send(READY);
         let misfit = || Status::invalid_argument("the step does not fit this worker's rows");
-        loop {
-            let towers = share.read_towers(&line.receive().await?).ok_or_else(misfit)?;
-            let rows = numbers(&line.receive().await?, |bytes| Row(u32::from_le_bytes(bytes)));
-            let customers = numbers(&line.receive().await?, u64::from_le_bytes);
+        let loader = share.loader().clone();
+        let load = |rows: Bytes, customers: Bytes| {
+            let rows = numbers(&rows, |bytes| Row(u32::from_le_bytes(bytes)));
+            let customers = numbers(&customers, u64::from_le_bytes);
             if rows.len() != customers.len() || rows.iter().any(|row| row.0 as usize >= table.rows()) {
                 return Err(misfit());
             }
-            let embeddings = share.forward(towers, &customers, |range, out| table.decode(&rows[range], out));
+            Ok(loader.load(&customers, |range, out| table.decode(&rows[range], out)))
+        };
+        let mut loaded = load(line.receive().await?, line.receive().await?)?;
+        loop {
+            let towers = share.read_towers(&line.receive().await?).ok_or_else(misfit)?;
+            let (rows, embeddings) = (loaded.rows(), share.forward(towers, loaded));
             if !table.is_intact() {
                 return Err(Status::data_loss("its copy of the table has gone bad; check its disk"));
             }
             line.send(embeddings);
+            loaded = load(line.receive().await?, line.receive().await?)?;
 
             let (scales, gradients) = (Scales::from_bytes(&line.receive().await?), line.receive().await?);
             line.send(share.backward(&scales, &gradients).ok_or_else(misfit)?.to_vec());
-            self.rows.inc_by(rows.len() as u64);
+            self.rows.inc_by(rows as u64);
         }
     }
 }

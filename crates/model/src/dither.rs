@@ -37,16 +37,6 @@ impl Dithers {
         }
     }
 
-    /// So many dithers for each of these customers, row by row.
-    pub fn of(&self, customers: &[u64], width: usize) -> Vec<f32> {
-        let mut dithers = vec![0.0; customers.len() * width];
-        dithers
-            .chunks_mut(width)
-            .zip(customers)
-            .for_each(|(dithers, &customer)| self.fill(customer, dithers));
-        dithers
-    }
-
     pub fn one(&self, customer: u64) -> f32 {
         let mut dither = [0.0];
         self.fill(customer, &mut dither);

@@ -38,6 +38,18 @@ impl<'a> Embeddings<'a> {
         Self { field_count: count, fields, ..self }
     }
 
+    /// Writes the sum of the panel's own values for each row from `first` on, if towers have one value each.
+    pub fn add_up(&self, panel: usize, first: usize, sums: &mut [f32]) {
+        sums.fill(0.0);
+        for seat in self.layout.own_seats(panel) {
+            let (levels, at) = ((self.levels)(self.layout, seat.member), seat.start);
+            let rows = self.by_member[seat.member.index()][first * seat.stride..].chunks_exact(seat.stride);
+            sums.iter_mut()
+                .zip(rows)
+                .for_each(|(sum, row)| *sum += decode_embedding(levels.nearest(row[at])));
+        }
+    }
+
     /// Writes a panel's inputs, reading each byte as its nearest level.
     pub fn gather(&self, panel: usize, rows: impl Iterator<Item = usize> + Clone, inputs: &mut [f32]) {
         let (seats, width) = (self.layout.seats(panel), self.layout.embedding_width());
@@ -86,11 +98,10 @@ impl<'a> Replies<'a> {
     }
 
     /// Writes every row's gradient for each of a panel's members, whose towers have one value each.
-    pub fn write(&mut self, panel: usize, by_row: &[impl Fn(MemberId) -> f32]) {
+    pub fn write<'b>(&mut self, panel: usize, by_row: impl Fn(MemberId) -> &'b [[u8; GRADIENT_BYTES]]) {
         for seat in self.layout.own_seats(panel) {
-            let rows = self.by_member[seat.member.index()].chunks_exact_mut(seat.stride);
-            rows.zip(by_row)
-                .for_each(|(row, gradient)| row[seat.start] = encode_gradient(gradient(seat.member)));
+            let (rows, at) = (self.by_member[seat.member.index()].chunks_exact_mut(seat.stride), seat.start);
+            rows.zip(by_row(seat.member)).for_each(|(row, &gradient)| row[at] = gradient);
         }
     }
 

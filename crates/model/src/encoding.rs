@@ -25,9 +25,10 @@ pub fn squash_slope(output: f32) -> f32 {
     1.0 / (square * square.sqrt())
 }
 
+/// For a value from -1 to 1.
 #[inline]
 pub fn encode_embedding(value: f32) -> u8 {
-    (value * LEVELS + 0.5f32.copysign(value)) as i8 as u8
+    crate::kernel::nearest((value * LEVELS + 0.5f32.copysign(value)).trunc()) as u8
 }
 
 #[inline]

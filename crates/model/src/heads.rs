@@ -9,7 +9,7 @@
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
-use charter::{Disclosure, Epsilon, MAX_MEMBERS, MemberId, Secret, Step, TopLayer};
+use charter::{Disclosure, Epsilon, MemberId, Secret, Step, TopLayer};
 use rayon::prelude::*;
 
 use crate::{
@@ -19,7 +19,6 @@ use crate::{
     embeddings::{Embeddings, Replies},
     fields::{Applications, FieldInputs, Fields},
     head_lanes::{HeadLanes, LANES},
-    kernel::sigmoids,
     layout::seed_name,
     learner::{Learner, TASK_WEIGHTS, shard_rows},
     matrix::cut,
@@ -37,6 +36,9 @@ use crate::{
 
 /// A guess at any lender's odds of default. The true odds would leak into the first gradients.
 const FIRST_LOG_ODDS: f32 = -2.0;
+
+/// So many rows go through sums sooner than another thread could wake.
+const TASK_ROWS: usize = 3072;
 
 /// Only the heads of the anchored layer have a tensor of this name.
 const ANCHORED: &str = "anchored";
@@ -424,8 +426,24 @@ impl HeadTraining {
     /// Applies one update, and returns each member's gradients under the weights before it. `customers`
     /// has a number for each row that stands for that customer in every roster.
     pub fn step(&mut self, customers: &[u64], embeddings: &[&[u8]], noisy_labels: &[bool]) -> Vec<Vec<u8>> {
+        self.step_with(&self.dithers()(customers), embeddings, noisy_labels)
+    }
+
+    /// Gives all that a step needs of its customers, which can be done before their embeddings come.
+    pub fn dithers(&self) -> impl Fn(&[u64]) -> Vec<f32> + Send + Sync + use<> {
+        let rounding = self.rounding.clone();
+        move |customers| customers.par_iter().with_min_len(TASK_ROWS).map(|&it| rounding.dither(it)).collect()
+    }
+
+    /// [`Self::step`], given its customers' [`Self::dithers`].
+    pub fn step_with(
+        &mut self,
+        dithers: &[f32],
+        embeddings: &[&[u8]],
+        noisy_labels: &[bool],
+    ) -> Vec<Vec<u8>> {
         let rows = noisy_labels.len();
-        assert_eq!(customers.len(), rows);
+        assert_eq!(dithers.len(), rows);
         let embeddings = Embeddings::of_step(&self.layout, embeddings, rows);
         let blank = |member| vec![0; rows * self.layout.gradient_bytes(member)];
         let mut gradients: Vec<_> = self.layout.members().iter().map(blank).collect();
@@ -433,10 +451,14 @@ impl HeadTraining {
         let ranges: Vec<_> = cut(rows, shard_rows).collect();
         let shards = (ranges, Replies::shards(&self.layout, &mut gradients, shard_rows)).into_par_iter();
         let shard = |(rows, replies)| match self.layout.disclosure() {
-            Disclosure::Scores => self.through_sums(customers, &embeddings, noisy_labels, rows, replies),
+            Disclosure::Scores => self.through_sums(dithers, &embeddings, noisy_labels, rows, replies),
             Disclosure::Rich => self.through_networks(&embeddings, noisy_labels, rows, replies),
         };
-        let shards: Vec<_> = shards.map(shard).collect();
+        let task_shards = match self.layout.disclosure() {
+            Disclosure::Scores => TASK_ROWS / shard_rows,
+            Disclosure::Rich => 1,
+        };
+        let shards: Vec<_> = shards.with_min_len(task_shards).map(shard).collect();
         // Small heads are updated sooner than another thread could wake.
         let task_heads = TASK_WEIGHTS / self.learners[0].network.weights.len();
         self.learners.par_iter_mut().with_min_len(task_heads).enumerate().for_each(|(panel, learner)| {
@@ -448,30 +470,22 @@ impl HeadTraining {
     /// Writes the members' gradients for some of a step's rows, and returns each head's own.
     fn through_sums(
         &self,
-        customers: &[u64],
+        dithers: &[f32],
         embeddings: &Embeddings,
         labels: &[bool],
         rows: Range<usize>,
         mut replies: Replies,
     ) -> Vec<Gradient> {
-        let dithers: Vec<_> =
-            customers[rows.clone()].iter().map(|&customer| self.rounding.dither(customer)).collect();
-        let (labels, mut inputs) = (&labels[rows.clone()], vec![0.0; rows.len() * MAX_MEMBERS]);
+        let (dithers, labels, mut risks) =
+            (&dithers[rows.clone()], &labels[rows.clone()], vec![0.0; rows.len()]);
         let through = |(panel, learner): (usize, &Learner)| {
-            let (head, seats) = (&learner.network, self.layout.seats(panel).len());
+            embeddings.add_up(panel, rows.start, &mut risks);
+            sum_head::risks(&learner.network, &mut risks);
+            let (at_bias, for_members) = self.rounding.gradients(&mut risks, labels, dithers);
+            replies.write(panel, |member| &for_members[usize::from(self.rounding.applies_to(member))]);
             let mut gradient = Gradient::default();
-            gradient.clear(head.shape);
-            embeddings.gather(panel, rows.clone(), &mut inputs);
-            let (own, of_rows) = (self.layout.own_seats(panel).len(), inputs.chunks(seats).take(rows.len()));
-            let mut risks = Vec::from_iter(of_rows.map(|values| sum_head::log_odds(head, &values[..own])));
-            sigmoids(&mut risks);
-            let mut by_row = Vec::with_capacity(risks.len());
-            for ((risk, &label), &dither) in risks.into_iter().zip(labels).zip(&dithers) {
-                let (at_bias, by_member) = self.rounding.gradients(risk, label, dither);
-                gradient.at_weights[0] += at_bias;
-                by_row.push(by_member);
-            }
-            replies.write(panel, &by_row);
+            gradient.clear(learner.network.shape);
+            gradient.at_weights[0] = at_bias;
             gradient
         };
         self.learners.iter().enumerate().map(through).collect()

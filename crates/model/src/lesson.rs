@@ -10,19 +10,18 @@ use charter::{Disclosure, Input, MemberId, Secret, Step};
 use rayon::prelude::*;
 
 use crate::{
-    Layout, Levels, Plan, Schedule, TowerTraining, Towers,
-    dither::Dithers,
+    Layout, Levels, Loaded, Plan, Schedule, TowerTraining, Towers,
+    coarse::{self, CoarseTowers, Scratch, Trace},
     encoding::{GRADIENT_BYTES, decode_embedding, encode_gradient},
     kernel::sigmoids,
     layout::Seat,
     learner::Learner,
-    matrix::{Floats, view},
-    network::{BLOCK_ROWS, Block, Network, Shape},
+    matrix::Floats,
+    network::{BLOCK_ROWS, Network, Shape},
     privacy::base_log_odds,
     rates::LearningRates,
-    share::{RoundedTowers, cleared},
+    share::cleared,
     slopes, sum_head,
-    sums::{Counter, Scales},
     tensors::{Reader, WeightsError, Writer},
     terms::Forecast,
 };
@@ -76,7 +75,6 @@ pub struct Retraining {
     schedule: Schedule,
     steps: Range<u64>,
     towers: TowerTraining,
-    dithers: Dithers,
     levels: Levels,
     inputs: usize,
     step_rows: usize,
@@ -89,7 +87,8 @@ type Fill<'a> = &'a (dyn Fn(&[u32], &mut [Input]) + Sync);
 struct Pupil {
     tower: Learner,
     teacher: Teacher,
-    blocks: Vec<Block<Vec<Input>>>,
+    traces: Vec<Trace>,
+    scratch: Scratch,
     sums: Floats,
 }
 
@@ -127,13 +126,17 @@ impl Retraining {
         let teachers = heads.into_iter().chain(forecasts.into_iter().map(|it| Teacher::Forecast(it.into())));
         let rates = LearningRates::of_lesson(&plan, inputs, layout.top_layer());
         let towers = TowerTraining::at_rates(layout, bank, inputs, (&plan, rates), secret);
-        let blocks = vec![Block::default(); plan.step_rows.div_ceil(BLOCK_ROWS)];
-        let pupil =
-            |(tower, teacher)| Pupil { tower, teacher, blocks: blocks.clone(), sums: Floats::default() };
+        let traces = vec![Trace::default(); plan.step_rows.div_ceil(BLOCK_ROWS)];
+        let pupil = |(tower, teacher)| Pupil {
+            tower,
+            teacher,
+            traces: traces.clone(),
+            scratch: Scratch::default(),
+            sums: Floats::default(),
+        };
         Self {
             pupils: towers.apart().zip(teachers).map(pupil).collect(),
             towers,
-            dithers: Dithers(TowerTraining::dither_key(secret)),
             levels: layout.training_levels(bank).clone(),
             inputs,
             step_rows: plan.step_rows,
@@ -155,14 +158,8 @@ impl Retraining {
             Vec::from_iter(self.steps.by_ref().take(count).map(|it| self.schedule.positions(Step(it))));
         let prepare = |positions: Vec<u32>| {
             let customers = Vec::from_iter(positions.iter().map(|&at| self.customers[at as usize]));
-            let block = |(positions, customers): (&[u32], _)| {
-                let mut inputs = vec![Input::ZERO; positions.len() * self.inputs];
-                fill(positions, &mut inputs);
-                (inputs, view(&self.dithers.of(customers, width), positions.len(), width).transposed())
-            };
-            let blocks =
-                positions.par_chunks(BLOCK_ROWS).zip(customers.par_chunks(BLOCK_ROWS)).map(block).collect();
-            Exercise { positions, customers, blocks }
+            let rows = self.towers.loader().load(&customers, |rows, out| fill(&positions[rows], out));
+            Exercise { positions, customers, rows }
         };
         let steps: Vec<_> = steps.into_par_iter().map(prepare).collect();
         let learn = |(at, pupil): (usize, &mut Pupil)| {
@@ -176,7 +173,9 @@ impl Retraining {
             }
             self.towers.note_step(&step.customers, gradients.as_flattened());
         }
-        !steps.is_empty()
+        let has_learned = !steps.is_empty();
+        steps.into_iter().for_each(|step| self.towers.loader().take_back(step.rows));
+        has_learned
     }
 
     /// They show the true labels, so blind them before any other member sees their digest.
@@ -189,20 +188,18 @@ impl Retraining {
 struct Exercise {
     positions: Vec<u32>,
     customers: Vec<u64>,
-    /// Each block's inputs, and its dithers tower by tower.
-    blocks: Vec<(Vec<Input>, Vec<f32>)>,
+    rows: Loaded,
 }
 
 impl Pupil {
     /// Takes a step as the tower of this `place`, and returns each row's gradient.
     fn learn(&mut self, place: usize, step: &Exercise, levels: &Levels) -> Vec<[u8; GRADIENT_BYTES]> {
-        let (rows, rounded) = (step.positions.len(), RoundedTowers::of(&self.tower.network));
+        let (rows, rounded) = (step.positions.len(), CoarseTowers::of(&self.tower.network));
         let mut values = vec![0; rows];
-        for ((block, out), (inputs, dithers)) in
-            self.blocks.iter_mut().zip(values.chunks_mut(BLOCK_ROWS)).zip(&step.blocks)
+        for ((block, trace), out) in
+            step.rows.0.iter().zip(&mut self.traces).zip(values.chunks_mut(BLOCK_ROWS))
         {
-            let own = &dithers[place * out.len()..];
-            rounded.embed(block, 0, &|_, room| room.copy_from_slice(inputs), (levels, own), out);
+            rounded.embed(block, place, levels, trace, out);
         }
         let gradients = match &mut self.teacher {
             Teacher::Head(head) => head.learn(&step.positions, values.into_iter().map(decode_embedding)),
@@ -210,13 +207,12 @@ impl Pupil {
                 step.positions.iter().zip(values).map(|(&at, own)| it.gradient(at, own)).collect()
             }
         };
-        let scales = Scales::new(&rounded, rows, gradients.as_flattened());
-        let counter = Counter::new(&rounded, &scales).expect("they are its own scales");
+        let scales = rounded.scales(&gradients);
         let sums = cleared(&mut self.sums, self.tower.network.shape);
-        for (block, received) in self.blocks.iter_mut().zip(gradients.chunks(BLOCK_ROWS)) {
-            counter.add(block, received, sums);
+        for (block, received) in step.rows.0.iter().zip(&self.traces).zip(gradients.chunks(BLOCK_ROWS)) {
+            rounded.add(block, (&scales, received), &mut self.scratch, sums);
         }
-        scales.descend(&mut self.tower, rows, &[bytemuck::cast_slice(sums)]);
+        coarse::descend(&mut self.tower, &scales, rows, &[bytemuck::cast_slice(sums)]);
         gradients
     }
 }

@@ -52,13 +52,6 @@ impl Levels {
         2 * usize::from(self.each_side) + 1
     }
 
-    /// The byte of a level, counted from the lowest.
-    #[inline(always)]
-    fn byte(&self, index: usize) -> u8 {
-        let each_side = f32::from(self.each_side);
-        encode_embedding((index as f32 - each_side) / each_side)
-    }
-
     /// The byte of the nearest level. Heads read every byte this way, so a member that sends bytes
     /// between the levels achieves nothing that it could not with the levels themselves.
     pub fn nearest(&self, byte: u8) -> u8 {
@@ -73,26 +66,42 @@ impl Levels {
     /// The byte to send for a value from -1 to 1. The dither is added first, in units of one level.
     #[inline(always)]
     pub(crate) fn round(&self, value: f32, dither: f32) -> u8 {
-        if self.marks_no_record {
-            let each_side = f32::from(self.each_side);
-            let below = (value * each_side + dither).floor().clamp(-each_side, each_side - 1.0);
-            return encode_embedding((below + 0.5) / each_side);
-        }
-        self.byte(self.index_of(value, dither))
-    }
-
-    #[inline(always)]
-    fn index_of(&self, value: f32, dither: f32) -> usize {
         let each_side = f32::from(self.each_side);
         let scaled = value * each_side + dither;
-        let from_zero = (scaled + 0.5f32.copysign(scaled)) as i32;
-        (from_zero + i32::from(self.each_side)).clamp(0, 2 * i32::from(self.each_side)) as usize
+        let level = match self.marks_no_record {
+            true => scaled.floor().max(-each_side).min(each_side - 1.0) + 0.5,
+            false => (scaled + 0.5f32.copysign(scaled)).trunc().max(-each_side).min(each_side),
+        };
+        if scaled.is_nan() { 0 } else { encode_embedding(level / each_side) }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The rounding by which release 4.0.0 sealed.
+    impl Levels {
+        fn byte(&self, index: usize) -> u8 {
+            let value = (index as f32 - f32::from(self.each_side)) / f32::from(self.each_side);
+            (value * 127.0 + 0.5f32.copysign(value)) as i8 as u8
+        }
+
+        fn index_of(&self, value: f32, dither: f32) -> usize {
+            let scaled = value * f32::from(self.each_side) + dither;
+            let from_zero = (scaled + 0.5f32.copysign(scaled)) as i32;
+            (from_zero + i32::from(self.each_side)).clamp(0, 2 * i32::from(self.each_side)) as usize
+        }
+    }
+
+    #[test]
+    fn values_are_sealed_as_they_always_were() {
+        for levels in [3, 7, 15, Levels::FINEST].map(Levels::new) {
+            for value in (-35_600..=35_600).map(|it| it as f32 / 35_560.0).chain([f32::NAN, -0.0]) {
+                assert_eq!(levels.round(value, 0.0), levels.byte(levels.index_of(value, 0.0)), "{value}");
+            }
+        }
+    }
 
     #[test]
     fn every_byte_has_a_nearest_level_and_a_level_is_its_own() {

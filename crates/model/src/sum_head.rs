@@ -8,6 +8,8 @@ use charter::{MemberId, Secret};
 
 use crate::{
     dither::Dithers,
+    encoding::{GRADIENT_BYTES, encode_gradient},
+    kernel::{sigmoids, widely},
     matrix::Floats,
     network::{Network, Shape},
     privacy::Noise,
@@ -24,15 +26,18 @@ pub fn network() -> Network {
     Network { shape, weights: Floats::zeros(shape.weights()) }
 }
 
-#[inline]
-pub fn log_odds(head: &Network, values: &[f32]) -> f32 {
-    head.weights[0] + GAIN * values.iter().sum::<f32>()
+/// Turns the sum of each row's values into its risk.
+pub fn risks(head: &Network, sums: &mut [f32]) {
+    let bias = head.weights[0];
+    sums.iter_mut().for_each(|sum| *sum = bias + GAIN * *sum);
+    sigmoids(sums);
 }
 
 /// Rounds the gradients that leave the bank.
 ///
 /// An exact gradient tells a member the panel's estimate of the customer's risk, which includes what the
 /// other members know. A rounded one tells it the noisy label and about one bit more.
+#[derive(Clone)]
 pub struct GradientRounding {
     noise: Noise,
     bank: Option<MemberId>,
@@ -49,18 +54,38 @@ impl GradientRounding {
         self.dithers.one(customer)
     }
 
-    /// The gradient at a panel's bias for one customer, and the gradient for each of its members.
+    /// Without label noise the gradient's sign is the true label, and rounding would protect nothing.
+    pub fn applies_to(&self, member: MemberId) -> bool {
+        self.noise.is_some() && Some(member) != self.bank
+    }
+
+    /// The gradient at a panel's bias for some rows, and each row's for the members: unrounded, and rounded.
     ///
     /// It is the predicted noisy rate minus the noisy label. The likelihood's own slope would scale that by
     /// the predicted risk, which is what the rounding must hide. The bias and the bank's towers follow the
     /// same gradient unrounded. With any other, they and the members would pull the intercept opposite ways.
-    #[inline]
-    pub fn gradients(&self, risk: f32, label: bool, dither: f32) -> (f32, impl Fn(MemberId) -> f32) {
-        let (rate, label) = (self.noise.noisy_rate(risk), f32::from(label));
-        let rounded_rate = f32::from((rate / GRADIENT_STEP + dither + 0.5) as u8) * GRADIENT_STEP;
-        // Without label noise the gradient's sign is the true label, and rounding would protect nothing.
-        let (bank, is_private) = (self.bank, self.noise.is_some());
-        let rate_for = move |member| if is_private && Some(member) != bank { rounded_rate } else { rate };
-        (rate - label, move |member| rate_for(member) - label)
+    pub fn gradients(
+        &self,
+        risks: &mut [f32],
+        labels: &[bool],
+        dithers: &[f32],
+    ) -> (f32, [Vec<[u8; GRADIENT_BYTES]>; 2]) {
+        let [mut exact, mut rounded] = [0; 2].map(|_| vec![[0; GRADIENT_BYTES]; risks.len()]);
+        widely(
+            #[inline(always)]
+            || {
+                for ((((exact, rounded), risk), &label), dither) in
+                    exact.iter_mut().zip(&mut rounded).zip(&mut *risks).zip(labels).zip(dithers)
+                {
+                    let (rate, label) = (self.noise.noisy_rate(*risk), f32::from(label));
+                    *risk = rate - label;
+                    *exact = encode_gradient(rate - label);
+                    *rounded = encode_gradient(
+                        (rate / GRADIENT_STEP + dither + 0.5).floor() * GRADIENT_STEP - label,
+                    );
+                }
+            },
+        );
+        (risks.iter().sum(), [exact, rounded])
     }
 }

@@ -1,4 +1,4 @@
-//! The towers' gradient as exact sums.
+//! The gradient of towers that have several outputs each, as exact sums. [`crate::coarse`] has that of the others.
 //!
 //! What one row adds to one weight's gradient is rounded to a whole number of counts, which depends on no other row
 //! but through the step's [`Scales`]. Whole numbers add up alike in any order, so rows can be dealt among any threads
@@ -29,7 +29,7 @@ const AT_HIDDEN: Room = Room { row: 32_000.0, step: 16e6 };
 const AT_OUTPUT: Room = Room { row: 4e6, step: 2e9 };
 
 /// Keeps the scale finite where nothing can be added.
-const LEAST: f32 = 1e-20;
+pub(crate) const LEAST: f32 = 1e-20;
 
 /// The most that one row can add to something, and that all of the step's can.
 #[derive(Clone, Copy, Default)]
@@ -49,18 +49,18 @@ impl Bound {
 }
 
 /// How many counts make a gradient of 1, at each weight after the first layer. That layer shares its units' biases'.
+/// Towers with one output have just one each.
 ///
 /// Each is as large as lets no sum overflow, whatever the rows hold and the bank has sent. It follows from its own
 /// tower's weights and gradients alone, so a wild value coarsens no other panel's sums.
-pub struct Scales(Vec<f32>);
+pub struct Scales(pub(crate) Vec<f32>);
 
 impl Scales {
-    pub(crate) fn new(towers: &RoundedTowers, rows: usize, gradients: &[u8]) -> Self {
+    pub(crate) fn new(towers: &RoundedTowers, gradients: &[[u8; GRADIENT_BYTES]]) -> Self {
         let (shape, weights, at) = (towers.rest.shape, &towers.rest.weights, towers.rest.shape.ranges());
-        assert_eq!(gradients.len(), rows * shape.all_outputs() * GRADIENT_BYTES);
         // The squashing's slope is at most 1, so a gradient bounds the slope at its output.
         let mut outputs = vec![Bound::default(); shape.all_outputs()];
-        for row in gradients.as_chunks().0.chunks_exact(outputs.len()) {
+        for row in gradients.chunks_exact(outputs.len()) {
             for (bound, size) in outputs.iter_mut().zip(row.iter().map(|&bytes| decode_gradient(bytes).abs()))
             {
                 *bound = Bound { row: bound.row.max(size), step: bound.step + f64::from(size) };
@@ -230,7 +230,7 @@ mod tests {
         let (shape, towers) = (network.shape, RoundedTowers::of(network));
         let (width, received) =
             (shape.all_outputs(), Vec::from_iter(gradients.iter().map(|&it| encode_gradient(it))));
-        let scales = Scales::new(&towers, received.len() / width, received.as_flattened());
+        let scales = Scales::new(&towers, &received);
         let counter = Counter::new(&towers, &scales).unwrap();
         let (mut sums, mut expected) = (vec![0; shape.weights()], vec![0.0; shape.weights()]);
         for rows in cut(received.len() / width, BLOCK_ROWS) {

@@ -6,14 +6,15 @@ use charter::{Digest, Disclosure, Input, MemberId, Secret, TopLayer};
 use rayon::prelude::*;
 
 use crate::{
-    Layout, Levels, Plan,
+    Layout, Levels, Loaded, Loader, Plan,
     dither::Dithers,
+    encoding::GRADIENT_BYTES,
     layout::seed_name,
     learner::Learner,
     network::{BLOCK_ROWS, Block, Network},
     rates::LearningRates,
     rng::SeededRng,
-    share::{RoundedTowers, Share},
+    share::{RoundedTowers, Share, StepTowers},
     sums::Scales,
     tensors::{Reader, WeightsError, Writer},
 };
@@ -121,7 +122,7 @@ pub struct TowerTraining {
     salt: Salt,
     salt_key: Secret,
     /// The step that has gone forward, until its gradients come.
-    pending: Option<(Arc<RoundedTowers>, Vec<u64>)>,
+    pending: Option<(Arc<StepTowers>, Vec<u64>)>,
     /// For a caller that holds all of the rows itself.
     whole: Share,
 }
@@ -184,8 +185,8 @@ impl TowerTraining {
 
     /// Begins a step, whose rows may be dealt among any [`Share`]s. `customers` has a number for each row that stands
     /// for that customer in every roster.
-    pub fn begin_step(&mut self, customers: Vec<u64>) -> Arc<RoundedTowers> {
-        let towers = Arc::new(RoundedTowers::of(&self.learner.network));
+    pub fn begin_step(&mut self, customers: Vec<u64>) -> Arc<StepTowers> {
+        let towers = Arc::new(StepTowers::of(&self.learner.network));
         self.pending = Some((towers.clone(), customers));
         towers
     }
@@ -196,7 +197,11 @@ impl TowerTraining {
     /// Unless a step has begun, and there are [`Layout::gradient_bytes`] for each of its rows.
     pub fn scales(&self, gradients: &[u8]) -> Scales {
         let (towers, customers) = self.pending.as_ref().expect("a step has begun");
-        Scales::new(towers, customers.len(), gradients)
+        assert_eq!(
+            gradients.len(),
+            customers.len() * self.learner.network.shape.all_outputs() * GRADIENT_BYTES
+        );
+        towers.scales(gradients)
     }
 
     /// Applies the step's update, from what each share's `backward` has returned.
@@ -204,9 +209,9 @@ impl TowerTraining {
     /// # Panics
     /// Unless a step has begun, and each of the sums is [`Self::sum_bytes`] long.
     pub fn end_step(&mut self, gradients: &[u8], scales: &Scales, sums: &[&[u8]]) {
-        let (_, customers) = self.pending.take().expect("a step has begun");
+        let (towers, customers) = self.pending.take().expect("a step has begun");
         self.note_step(&customers, gradients);
-        scales.descend(&mut self.learner, customers.len(), sums);
+        towers.descend(&mut self.learner, scales, customers.len(), sums);
     }
 
     /// Adds a step to the [`Salt`].
@@ -227,14 +232,23 @@ impl TowerTraining {
         towers
     }
 
-    /// Begins a step with all of its rows in one share. See [`Share::forward`].
+    pub fn loader(&self) -> &Loader {
+        self.whole.loader()
+    }
+
+    /// Begins a step with all of its rows in one share. See [`Loader::load`].
     pub fn forward(
         &mut self,
         customers: &[u64],
         fill: impl Fn(Range<usize>, &mut [Input]) + Sync,
     ) -> Vec<u8> {
-        let towers = self.begin_step(customers.to_vec());
-        self.whole.forward(towers, customers, fill)
+        self.forward_loaded(customers.to_vec(), self.loader().load(customers, fill))
+    }
+
+    /// The same, for rows that its [`Self::loader`] has already loaded.
+    pub fn forward_loaded(&mut self, customers: Vec<u64>, rows: Loaded) -> Vec<u8> {
+        let towers = self.begin_step(customers);
+        self.whole.forward(towers, rows)
     }
 
     /// Ends the step of the last `forward`.
@@ -242,10 +256,12 @@ impl TowerTraining {
     /// # Panics
     /// Unless it follows a `forward`, with [`Layout::gradient_bytes`] for each of its rows.
     pub fn backward(&mut self, gradients: &[u8]) {
-        let (scales, mut whole) = (self.scales(gradients), self.whole.take());
-        let sums = whole.backward(&scales, gradients).expect("every backward follows a forward of its own");
-        self.end_step(gradients, &scales, &[sums]);
-        self.whole = whole;
+        let scales = self.scales(gradients);
+        let (towers, customers) = self.pending.take().expect("a step has begun");
+        self.note_step(&customers, gradients);
+        let sums =
+            self.whole.backward(&scales, gradients).expect("every backward follows a forward of its own");
+        towers.descend(&mut self.learner, &scales, customers.len(), &[sums]);
     }
 
     pub fn checkpoint(&self) -> Vec<u8> {

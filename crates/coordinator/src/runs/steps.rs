@@ -9,6 +9,7 @@ use std::{
 use bytes::Bytes;
 use charter::{Digest, MemberId, MemberSet, Step};
 use cluster::{
+    Ahead,
     folders::{self, Checkpoints},
     on_own_thread,
     quota::Resource,
@@ -21,9 +22,9 @@ use commit::{
         Coordinator, CoordinatorAction, Course, Halt, Rows, TrainableHeads, Transcript, Widths, resume_point,
     },
 };
-use data::{Labelled, Roster};
 use futures::{StreamExt, stream};
 use model::{HeadTraining, Heads, Plan, Schedule};
+use parking_lot::Mutex;
 use tokio::{
     sync::mpsc,
     task::JoinSet,
@@ -32,15 +33,14 @@ use tokio::{
 use tonic::{Status, Streaming};
 use tracing::Instrument;
 
-use super::{
-    attempt::Attempt,
-    labels::{Labels, Pinned},
-    pace::StepWaits,
-};
+use super::{attempt::Attempt, labels::Pinned, pace::StepWaits};
 use crate::{error::RunError, leader::Leader, timers};
 
 /// Ample for all that a trainer's message holds beside its embeddings.
 const ENVELOPE_BYTES: usize = 1 << 10;
+
+/// A step with fewer rows is prepared sooner than a thread of the pool could wake.
+const POOLED_ROWS: usize = 1024;
 
 /// Trains from wherever everyone can resume. Returns the heads, and the commit of the last step.
 pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Result<(Heads, Commit), RunError> {
@@ -79,16 +79,7 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
         let plan = plan.clone();
         cluster::blocking(move || Schedule::new(&plan, seed, labelled.stable_keys(&roster))).await
     };
-    let heads = HubHeads {
-        learner: learner(from).await?,
-        schedule,
-        batch_rows: plan.batch_rows,
-        labelled: pinned.labelled.clone(),
-        labels: pinned.labels.clone(),
-        roster: pinned.training().0.clone(),
-        customers: Vec::new(),
-        noisy: Vec::new(),
-    };
+    let heads = HubHeads::new(learner(from).await?, schedule, pinned, plan);
     let course = Course::new(attempt.run, attempt.term, plan);
     let widths = charter.everyone().iter().map(|member| Widths::of(layout, member)).collect();
     // A trainer repeats itself from when its own stream opens, however long another's takes to.
@@ -359,29 +350,55 @@ fn blame(leader: &Leader, halt: Halt) -> RunError {
 
 struct HubHeads {
     learner: HeadTraining,
-    schedule: Schedule,
-    batch_rows: usize,
-    labelled: Labelled,
-    labels: Labels,
-    roster: Roster,
-    /// The customers of the rows last asked for.
-    customers: Vec<u64>,
-    /// The labels of the rows last asked for. Gradients are computed from no others.
+    prepare: Arc<dyn Fn(Step) -> Prepared + Send + Sync>,
+    last_step: Step,
+    /// For the rows last asked for, and for the step after them.
+    current: Prepared,
+    next: Option<(Step, Ahead<Prepared>)>,
+}
+
+/// All of a step that does not depend on its embeddings.
+#[derive(Default)]
+struct Prepared {
+    batches: Vec<Rows>,
+    dithers: Vec<f32>,
+    /// Gradients are computed from no other labels.
     noisy: Vec<bool>,
 }
 
+impl HubHeads {
+    fn new(learner: HeadTraining, schedule: Schedule, pinned: &Pinned, plan: &Plan) -> Self {
+        let (labelled, labels, roster) =
+            (pinned.labelled.clone(), pinned.labels.clone(), pinned.training().0.clone());
+        let (schedule, dithers, batch_rows) = (Mutex::new(schedule), learner.dithers(), plan.batch_rows);
+        let prepare = Arc::new(move |step| {
+            let positions = schedule.lock().positions(step);
+            let rows = labelled.rows(&positions);
+            Prepared {
+                batches: Rows::cut(&rows, batch_rows),
+                dithers: dithers(&roster.stable_keys(&rows)),
+                noisy: labels.noisy(&positions),
+            }
+        });
+        Self { learner, prepare, last_step: Step(plan.steps), current: Prepared::default(), next: None }
+    }
+}
+
 impl TrainableHeads for HubHeads {
+    /// The gradients of the step before are not sent until this returns, so the work is done ahead.
     fn rows(&mut self, step: Step) -> Vec<Rows> {
-        let positions = self.schedule.positions(step);
-        self.noisy = self.labels.noisy(&positions);
-        let rows = self.labelled.rows(&positions);
-        self.customers = self.roster.stable_keys(&rows);
-        Rows::cut(&rows, self.batch_rows)
+        let ahead = self.next.take().map(|(at, ahead)| (at, ahead.wait())).filter(|&(at, _)| at == step);
+        self.current = ahead.map_or_else(|| (self.prepare)(step), |(_, prepared)| prepared);
+        let (next, prepare, is_long) =
+            (step.next(), self.prepare.clone(), self.current.noisy.len() >= POOLED_ROWS);
+        self.next = (next < self.last_step).then(|| (next, Ahead::begin(is_long, move || prepare(next))));
+        mem::take(&mut self.current.batches)
     }
 
     fn update(&mut self, embeddings: &[Vec<u8>]) -> Vec<Bytes> {
-        let embeddings: Vec<_> = embeddings.iter().map(Vec::as_slice).collect();
-        self.learner.step(&self.customers, &embeddings, &self.noisy).into_iter().map(Bytes::from).collect()
+        let (Prepared { dithers, noisy, .. }, embeddings) =
+            (&self.current, Vec::from_iter(embeddings.iter().map(Vec::as_slice)));
+        self.learner.step_with(dithers, &embeddings, noisy).into_iter().map(Bytes::from).collect()
     }
 
     fn checkpoint(&self) -> Bytes {

@@ -17,7 +17,7 @@ use futures::{
     future::{join_all, try_join_all},
     stream,
 };
-use model::TowerTraining;
+use model::{StepTowers, TowerTraining};
 use parking_lot::Mutex;
 use tokio::{sync::mpsc, time::timeout};
 use tonic::Status;
@@ -55,8 +55,9 @@ pub struct Shares {
     offered: Vec<String>,
     /// In the order of their rows.
     holders: Vec<Holder>,
-    /// Who has each of the step's rows.
-    dealt: Vec<usize>,
+    /// Who has the step's rows, in runs of so many, and who has those of the next step.
+    dealt: Vec<(usize, usize)>,
+    dealt_next: Vec<(usize, usize)>,
 }
 
 struct Holder {
@@ -98,7 +99,7 @@ impl Session {
                 }
             }
             if left.len() == workers.len() {
-                *self.shares.lock() = Shares { offered, holders, dealt: Vec::new() };
+                *self.shares.lock() = Shares { offered, holders, ..Shares::default() };
                 return Ok(());
             }
             workers = left;
@@ -140,32 +141,43 @@ impl Shares {
         self.holders.is_empty()
     }
 
-    /// Begins a step, and returns its embeddings, which are `width` bytes a row.
-    pub async fn forward(
-        &mut self,
-        learner: &mut TowerTraining,
-        (rows, customers): (&[Row], Vec<u64>),
-        width: usize,
-    ) -> Result<Vec<u8>, LostWorker> {
-        let holder_of = |row: &Row| self.holders.partition_point(|it| it.first <= row.0 as usize) - 1;
-        self.dealt = rows.iter().map(holder_of).collect();
+    /// Has the workers load the rows of the next step to begin. They do so while the one before waits for its gradients.
+    pub fn deal(&mut self, mut rows: &[Row], mut customers: &[u64]) {
         let mut asked = vec![(Vec::new(), Vec::new()); self.holders.len()];
-        for ((&at, row), customer) in self.dealt.iter().zip(rows).zip(&customers) {
-            asked[at].0.push((row.0 - self.holders[at].origin as u32).to_le_bytes());
-            asked[at].1.push(customer.to_le_bytes());
+        while let Some(first) = rows.first() {
+            let at = self.holders.partition_point(|it| it.first <= first.0 as usize) - 1;
+            let own = self.holders[at].first..self.holders.get(at + 1).map_or(usize::MAX, |next| next.first);
+            let count = rows.iter().take_while(|row| own.contains(&(row.0 as usize))).count();
+            asked[at].0.extend(
+                rows[..count].iter().map(|row| (row.0 - self.holders[at].origin as u32).to_le_bytes()),
+            );
+            asked[at].1.extend(customers[..count].iter().map(|customer| customer.to_le_bytes()));
+            self.dealt_next.push((at, count));
+            (rows, customers) = (&rows[count..], &customers[count..]);
         }
-        let towers = Bytes::from(learner.begin_step(customers).to_bytes());
-        let ask = |(holder, (rows, customers)): (_, (Vec<_>, Vec<_>))| {
-            let reply_bytes = rows.len() * width;
-            let items = [towers.clone(), rows.into_flattened().into(), customers.into_flattened().into()];
-            Holder::ask(holder, items, reply_bytes)
-        };
-        let replies = try_join_all(self.holders.iter_mut().zip(asked).map(ask)).await?;
-        let mut replies: Vec<_> = replies.iter().map(|reply| reply.chunks(width)).collect();
-        let mut embeddings = Vec::with_capacity(rows.len() * width);
-        self.dealt
-            .iter()
-            .for_each(|&at| embeddings.extend_from_slice(replies[at].next().unwrap_or_default()));
+        for (holder, (rows, customers)) in self.holders.iter().zip(asked) {
+            holder.line.send(rows.into_flattened());
+            holder.line.send(customers.into_flattened());
+        }
+    }
+
+    /// Begins a step on the rows last dealt.
+    pub fn begin(&mut self, towers: &StepTowers) {
+        self.dealt = std::mem::take(&mut self.dealt_next);
+        let towers = Bytes::from(towers.to_bytes());
+        self.holders.iter().for_each(|holder| holder.line.send(towers.clone()));
+    }
+
+    /// The step's embeddings, which are `width` bytes a row.
+    pub async fn embeddings(&mut self, width: usize) -> Result<Vec<u8>, LostWorker> {
+        let mut due = vec![0; self.holders.len()];
+        self.dealt.iter().for_each(|&(at, count)| due[at] += count * width);
+        let mut embeddings = Vec::with_capacity(due.iter().sum());
+        let replies = try_join_all(self.holders.iter_mut().zip(due).map(|(it, due)| it.reply(due))).await?;
+        let mut replies = Vec::from_iter(replies.iter().map(|reply| &reply[..]));
+        for &(at, count) in &self.dealt {
+            embeddings.extend_from_slice(replies[at].split_off(..count * width).unwrap_or_default());
+        }
         Ok(embeddings)
     }
 
@@ -175,28 +187,25 @@ impl Shares {
         learner: &mut TowerTraining,
         gradients: &[u8],
     ) -> Result<(), LostWorker> {
-        let mut dealt = vec![Vec::new(); self.holders.len()];
-        for (&at, row) in self.dealt.iter().zip(gradients.chunks(gradients.len() / self.dealt.len())) {
-            dealt[at].extend_from_slice(row);
+        let (mut dealt, mut rest) = (vec![Vec::new(); self.holders.len()], gradients);
+        let width = gradients.len() / self.dealt.iter().map(|(_, count)| count).sum::<usize>();
+        for &(at, count) in &self.dealt {
+            dealt[at].extend_from_slice(rest.split_off(..count * width).unwrap_or_default());
         }
         let (scales, sum_bytes) = (learner.scales(gradients), learner.sum_bytes());
         let sent = Bytes::from(scales.to_bytes());
-        let ask = |(holder, gradients): (_, Vec<u8>)| {
-            Holder::ask(holder, [sent.clone(), gradients.into()], sum_bytes)
-        };
-        let sums = try_join_all(self.holders.iter_mut().zip(dealt).map(ask)).await?;
+        for (holder, gradients) in self.holders.iter().zip(dealt) {
+            holder.line.send(sent.clone());
+            holder.line.send(gradients);
+        }
+        let sums = try_join_all(self.holders.iter_mut().map(|holder| holder.reply(sum_bytes))).await?;
         learner.end_step(gradients, &scales, &Vec::from_iter(sums.iter().map(|sums| &sums[..])));
         Ok(())
     }
 }
 
 impl Holder {
-    async fn ask(
-        &mut self,
-        items: impl IntoIterator<Item = Bytes>,
-        reply_bytes: usize,
-    ) -> Result<Bytes, LostWorker> {
-        items.into_iter().for_each(|item| self.line.send(item));
+    async fn reply(&mut self, reply_bytes: usize) -> Result<Bytes, LostWorker> {
         let reply = in_time(self.line.receive()).await.and_then(|reply| match reply.len() == reply_bytes {
             true => Ok(reply),
             false => Err(Status::internal("its reply has the wrong length")),

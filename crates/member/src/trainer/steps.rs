@@ -4,11 +4,11 @@ use std::{mem, sync::Arc};
 
 use bytes::Bytes;
 use charter::{Digest, Row, Step};
-use cluster::{on_own_thread, wire};
+use cluster::{Ahead, on_own_thread, wire};
 use commit::training::{Course, Rows, TrainableTowers, Trainer, TrainerAction, UNCOMMITTED_GROUPS, Widths};
 use data::Table;
-use futures::{FutureExt, StreamExt, future::try_join, stream};
-use model::{Schedule, TowerTraining};
+use futures::{FutureExt, StreamExt, stream};
+use model::{Loaded, Plan, Schedule, TowerTraining};
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
@@ -51,15 +51,14 @@ pub async fn train(
     };
     let towers = MemberTowers {
         learner,
-        schedule,
-        batch_rows: plan.batch_rows,
-        last_step: Step(plan.steps),
-        step: Step(0),
-        ahead: None,
+        steps: Arc::new(Steps { schedule: Mutex::new(schedule), material, plan: plan.clone() }),
+        is_pooled: plan.step_rows * session.layout.gradient_bytes(session.member()) >= POOLED_BYTES,
+        loading: None,
+        embedded: None,
+        dealt: None,
         own_table,
         shares,
         failure: failure.clone(),
-        material,
         session: session.clone(),
     };
     let (outbox, mut outgoing) = mpsc::channel(Rows::queue_bound(&plan));
@@ -141,73 +140,106 @@ impl Failure {
 
 struct MemberTowers {
     learner: TowerTraining,
-    schedule: Schedule,
-    batch_rows: usize,
-    last_step: Step,
-    /// The one that last went forward.
-    step: Step,
-    /// The step after that, once it has gone backward.
-    ahead: Option<Begun>,
+    steps: Arc<Steps>,
+    is_pooled: bool,
     /// Only if no worker holds the rows.
     own_table: Option<Arc<Table>>,
+    /// With that table, the next step: while this one waits for its gradients, and once it has gone backward.
+    loading: Option<Ahead<(Picked, Loaded)>>,
+    embedded: Option<(Picked, Vec<u8>)>,
     shares: Shares,
+    /// With workers, the next step, whose rows they are loading.
+    dealt: Option<Picked>,
     failure: Failure,
-    material: Arc<Material>,
     session: Arc<Session>,
 }
 
-/// A step's rows, with their embeddings if no worker holds them.
-struct Begun {
-    rows: Vec<Row>,
-    customers: Vec<u64>,
-    embeddings: Option<Vec<u8>>,
+struct Steps {
+    schedule: Mutex<Schedule>,
+    material: Arc<Material>,
+    plan: Plan,
 }
 
-impl Begun {
-    fn of(step: Step, schedule: &mut Schedule, material: &Material) -> Self {
-        let rows = material.labelled.rows(&schedule.positions(step));
-        Self { customers: material.training().roster.stable_keys(&rows), rows, embeddings: None }
+/// A step's rows.
+struct Picked {
+    step: Step,
+    rows: Vec<Row>,
+    customers: Vec<u64>,
+    batches: Vec<Rows>,
+}
+
+impl Steps {
+    /// There are no rows after the last step.
+    fn pick(&self, step: Step) -> Picked {
+        let positions =
+            if step.0 < self.plan.steps { self.schedule.lock().positions(step) } else { Vec::new() };
+        let rows = self.material.labelled.rows(&positions);
+        let customers = self.material.training().roster.stable_keys(&rows);
+        Picked { step, customers, batches: Rows::cut(&rows, self.plan.batch_rows), rows }
+    }
+}
+
+impl MemberTowers {
+    fn load(&self, step: Step, table: Arc<Table>) -> Ahead<(Picked, Loaded)> {
+        let (steps, loader) = (self.steps.clone(), self.learner.loader().clone());
+        Ahead::begin(self.is_pooled, move || {
+            let picked = steps.pick(step);
+            let loaded =
+                loader.load(&picked.customers, |range, inputs| table.decode(&picked.rows[range], inputs));
+            (picked, loaded)
+        })
     }
 
-    fn embed(&self, learner: &mut TowerTraining, table: &Table) -> Vec<u8> {
-        learner.forward(&self.customers, |range, inputs| table.decode(&self.rows[range], inputs))
+    fn embed(&mut self, (mut picked, loaded): (Picked, Loaded), table: Arc<Table>) -> (Picked, Vec<u8>) {
+        let embeddings = self.learner.forward_loaded(mem::take(&mut picked.customers), loaded);
+        self.loading = Some(self.load(picked.step.next(), table));
+        (picked, embeddings)
+    }
+
+    fn embed_at_workers(&mut self, step: Step) -> (Picked, Vec<u8>) {
+        let deal = |shares: &mut Shares, step| {
+            let picked = self.steps.pick(step);
+            shares.deal(&picked.rows, &picked.customers);
+            picked
+        };
+        let mut picked = self.dealt.take().unwrap_or_else(|| deal(&mut self.shares, step));
+        self.shares.begin(&self.learner.begin_step(mem::take(&mut picked.customers)));
+        self.dealt = Some(deal(&mut self.shares, step.next()));
+        let width = self.session.layout.embedding_bytes(self.session.member());
+        let gathered = self.failure.wait(&self.session, self.shares.embeddings(width));
+        let embeddings = gathered.unwrap_or_else(|| vec![0; picked.rows.len() * width]);
+        (picked, embeddings)
     }
 }
 
 impl TrainableTowers for MemberTowers {
     fn forward(&mut self, step: Step) -> (Vec<Rows>, Bytes) {
         self.session.home.step.set(step.0 as i64);
-        let ahead = self.ahead.take().filter(|_| self.step.next() == step);
-        let mut begun = ahead.unwrap_or_else(|| Begun::of(step, &mut self.schedule, &self.material));
-        self.step = step;
-        let embeddings = if let Some(table) = &self.own_table {
-            let embeddings = begun.embeddings.take().unwrap_or_else(|| begun.embed(&mut self.learner, table));
-            *self.failure.0.lock() = vouch(table, ()).err();
-            embeddings
+        let (picked, embeddings) = if let Some(table) = self.own_table.clone() {
+            let embedded = self.embedded.take();
+            let embedded =
+                embedded.unwrap_or_else(|| self.embed(self.load(step, table.clone()).wait(), table.clone()));
+            *self.failure.0.lock() = vouch(&table, ()).err();
+            embedded
         } else {
-            let width = self.session.layout.embedding_bytes(self.session.member());
-            let gathered = self.shares.forward(&mut self.learner, (&begun.rows, begun.customers), width);
-            self.failure.wait(&self.session, gathered).unwrap_or_else(|| vec![0; begun.rows.len() * width])
+            self.embed_at_workers(step)
         };
-        (Rows::cut(&begun.rows, self.batch_rows), embeddings.into())
+        assert_eq!(picked.step, step, "a term takes its steps in order");
+        (picked.batches, embeddings.into())
     }
 
-    /// It also begins the next step, while the threads are awake or the workers are busy.
+    /// With its own table it also takes the next step forward, while the threads are awake.
     fn backward(&mut self, gradients: &[u8]) {
-        let next = Some(self.step.next()).filter(|&next| next < self.last_step);
-        let mut begin = || next.map(|next| Begun::of(next, &mut self.schedule, &self.material));
-        let learner = &mut self.learner;
-        self.ahead = match &self.own_table {
-            Some(_) if gradients.len() < POOLED_BYTES => return learner.backward(gradients),
-            Some(table) => rayon::scope(|_| {
-                let begun = rayon::join(|| learner.backward(gradients), begin).1?;
-                Some(Begun { embeddings: Some(begun.embed(learner, table)), ..begun })
-            }),
-            None => {
-                let both = try_join(self.shares.backward(learner, gradients), async { Ok(begin()) });
-                self.failure.wait(&self.session, both).and_then(|((), begun)| begun)
-            }
+        let Some(table) = self.own_table.clone() else {
+            self.failure.wait(&self.session, self.shares.backward(&mut self.learner, gradients));
+            return;
         };
+        let (next, is_pooled) = (self.loading.take().map(Ahead::wait), self.is_pooled);
+        let both = || {
+            self.learner.backward(gradients);
+            self.embedded = next.map(|next| self.embed(next, table));
+        };
+        if is_pooled { rayon::scope(|_| both()) } else { both() }
     }
 
     fn checkpoint(&self) -> Bytes {

@@ -2,6 +2,7 @@
 
 #![allow(unsafe_code)]
 
+pub mod bytes;
 mod floats;
 mod integers;
 mod lanes;

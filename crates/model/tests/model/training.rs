@@ -247,7 +247,8 @@ fn how_the_rows_are_dealt_among_shares_changes_no_bit() {
                         own.iter().flat_map(row).copied().collect::<Vec<_>>()
                     };
                     let towers = share.read_towers(&towers).unwrap();
-                    assert!(share.forward(towers, &keys(&own), world.fill(4, &own)) == pick(&embeddings));
+                    let loaded = share.loader().load(&keys(&own), world.fill(4, &own));
+                    assert!(share.forward(towers, loaded) == pick(&embeddings));
                     sums.push(
                         share.backward(&Scales::from_bytes(&scales.to_bytes()), &pick(&gradients)).unwrap(),
                     );
