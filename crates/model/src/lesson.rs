@@ -79,6 +79,8 @@ pub struct Retraining {
     inputs: usize,
     step_rows: usize,
     pupils: Vec<Pupil>,
+    /// The steps of the next round, which are loaded while the towers take those before.
+    loaded: Vec<Exercise>,
 }
 
 type Fill<'a> = &'a (dyn Fn(&[u32], &mut [Input]) + Sync);
@@ -137,6 +139,7 @@ impl Retraining {
         Self {
             pupils: towers.apart().zip(teachers).map(pupil).collect(),
             towers,
+            loaded: Vec::new(),
             levels: layout.training_levels(bank).clone(),
             inputs,
             step_rows: plan.step_rows,
@@ -154,18 +157,22 @@ impl Retraining {
     fn round(&mut self, fill: Fill) -> bool {
         let (width, step_rows) = (self.pupils.len(), self.step_rows);
         let count = (ROUND_INPUTS / (step_rows * self.inputs).max(1)).clamp(1, MAX_ROUND_STEPS);
-        let steps =
-            Vec::from_iter(self.steps.by_ref().take(count).map(|it| self.schedule.positions(Step(it))));
+        let steps = std::mem::take(&mut self.loaded);
         let prepare = |positions: Vec<u32>| {
             let customers = Vec::from_iter(positions.iter().map(|&at| self.customers[at as usize]));
             let rows = self.towers.loader().load(&customers, |rows, out| fill(&positions[rows], out));
             Exercise { positions, customers, rows }
         };
-        let steps: Vec<_> = steps.into_par_iter().map(prepare).collect();
+        let load = || {
+            let next =
+                Vec::from_iter(self.steps.by_ref().take(count).map(|it| self.schedule.positions(Step(it))));
+            self.loaded = next.into_par_iter().map(prepare).collect();
+        };
         let learn = |(at, pupil): (usize, &mut Pupil)| {
             Vec::from_iter(steps.iter().map(|step| pupil.learn(at, step, &self.levels)))
         };
-        let by_tower: Vec<_> = self.pupils.par_iter_mut().with_max_len(1).enumerate().map(learn).collect();
+        let learn = || self.pupils.par_iter_mut().with_max_len(1).enumerate().map(learn).collect::<Vec<_>>();
+        let (by_tower, ()) = rayon::join(learn, load);
         let mut gradients = vec![[0; GRADIENT_BYTES]; step_rows * width];
         for (at, step) in steps.iter().enumerate() {
             for (tower, own) in by_tower.iter().enumerate() {
@@ -173,9 +180,9 @@ impl Retraining {
             }
             self.towers.note_step(&step.customers, gradients.as_flattened());
         }
-        let has_learned = !steps.is_empty();
+        let has_worked = !steps.is_empty() || !self.loaded.is_empty();
         steps.into_iter().for_each(|step| self.towers.loader().take_back(step.rows));
-        has_learned
+        has_worked
     }
 
     /// They show the true labels, so blind them before any other member sees their digest.

@@ -17,6 +17,7 @@ use crate::Plan;
 /// run. That bounds the memory for an epoch's order, and lets a table larger than memory be read in runs.
 const RUN_BITS: u32 = 20;
 const TASK_RUNS: usize = 1 << 14;
+const BUCKET_RUNS: usize = 4;
 
 /// Everyone derives the same schedule from the plan, the seed and the labelled customers.
 #[derive(Clone)]
@@ -27,9 +28,11 @@ pub struct Schedule {
     /// The epoch that `runs` was last sorted for.
     epoch: Option<u64>,
     runs: Vec<Run>,
+    /// Room for sorting them.
+    spare: Vec<Run>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct Run {
     /// What its customers' numbers have in common.
     prefix: u64,
@@ -54,7 +57,7 @@ impl Schedule {
             }
         }
         assert_eq!(runs.last().map(|run| run.positions.end as usize), Some(rows));
-        Self { rows, step_rows, seed, epoch: None, runs }
+        Self { rows, step_rows, seed, epoch: None, runs, spare: Vec::new() }
     }
 
     /// The positions, among the labelled rows, that take the weights from this step to the next.
@@ -81,8 +84,21 @@ impl Schedule {
             hasher.write(&run.prefix.to_le_bytes());
             run.place = hasher.finish();
         });
-        self.runs
-            .par_sort_unstable_by_key(|run| u128::from(run.place) << 32 | u128::from(run.positions.start));
+        // Hashes are spread evenly, so their first bits nearly sort them.
+        let bucket =
+            |run: &Run| ((u128::from(run.place) * self.runs.len() as u128) >> 64) as usize / BUCKET_RUNS;
+        let mut ends = vec![0_u32; self.runs.len().div_ceil(BUCKET_RUNS) + 1];
+        self.runs.iter().for_each(|run| ends[bucket(run) + 1] += 1);
+        (1..ends.len()).for_each(|at| ends[at] += ends[at - 1]);
+        self.spare.resize(self.runs.len(), Run::default());
+        for run in &self.runs {
+            let end = &mut ends[bucket(run)];
+            self.spare[*end as usize] = run.clone();
+            *end += 1;
+        }
+        (self.spare.par_chunk_by_mut(|one, next| bucket(one) == bucket(next)))
+            .for_each(|runs| runs.sort_unstable_by_key(|run| (run.place, run.positions.start)));
+        std::mem::swap(&mut self.runs, &mut self.spare);
         let mut place = 0;
         for run in &mut self.runs {
             run.place = place;

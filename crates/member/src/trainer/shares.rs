@@ -60,6 +60,13 @@ pub struct Shares {
     dealt_next: Vec<(usize, usize)>,
 }
 
+/// One step's rows, dealt.
+pub struct Deal {
+    runs: Vec<(usize, usize)>,
+    /// Each holder's rows, and their customers.
+    asked: Vec<[Vec<u8>; 2]>,
+}
+
 struct Holder {
     name: String,
     /// It is dealt the rows from here until the next one's first.
@@ -141,23 +148,33 @@ impl Shares {
         self.holders.is_empty()
     }
 
-    /// Has the workers load the rows of the next step to begin. They do so while the one before waits for its gradients.
-    pub fn deal(&mut self, mut rows: &[Row], mut customers: &[u64]) {
-        let mut asked = vec![(Vec::new(), Vec::new()); self.holders.len()];
-        while let Some(first) = rows.first() {
-            let at = self.holders.partition_point(|it| it.first <= first.0 as usize) - 1;
-            let own = self.holders[at].first..self.holders.get(at + 1).map_or(usize::MAX, |next| next.first);
-            let count = rows.iter().take_while(|row| own.contains(&(row.0 as usize))).count();
-            asked[at].0.extend(
-                rows[..count].iter().map(|row| (row.0 - self.holders[at].origin as u32).to_le_bytes()),
-            );
-            asked[at].1.extend(customers[..count].iter().map(|customer| customer.to_le_bytes()));
-            self.dealt_next.push((at, count));
-            (rows, customers) = (&rows[count..], &customers[count..]);
+    /// Finds who has each of some rows, given with their customers.
+    pub fn dealer(&self) -> impl Fn(&[Row], &[u64]) -> Deal + Send + use<> {
+        let (firsts, origins): (Vec<_>, Vec<_>) =
+            self.holders.iter().map(|it| (it.first, it.origin as u32)).unzip();
+        move |mut rows, mut customers| {
+            let mut deal = Deal { runs: Vec::new(), asked: vec![Default::default(); firsts.len()] };
+            while let Some(row) = rows.first() {
+                let at = firsts.partition_point(|&first| first <= row.0 as usize) - 1;
+                let own = firsts[at]..firsts.get(at + 1).copied().unwrap_or(usize::MAX);
+                let count = rows.iter().take_while(|row| own.contains(&(row.0 as usize))).count();
+                let [numbers, keys] = &mut deal.asked[at];
+                for (row, customer) in rows[..count].iter().zip(customers) {
+                    numbers.extend((row.0 - origins[at]).to_le_bytes());
+                    keys.extend(customer.to_le_bytes());
+                }
+                deal.runs.push((at, count));
+                (rows, customers) = (&rows[count..], &customers[count..]);
+            }
+            deal
         }
-        for (holder, (rows, customers)) in self.holders.iter().zip(asked) {
-            holder.line.send(rows.into_flattened());
-            holder.line.send(customers.into_flattened());
+    }
+
+    /// Has the workers load the rows of the next step to begin. They do so while the one before waits for its gradients.
+    pub fn load(&mut self, Deal { runs, asked }: Deal) {
+        self.dealt_next = runs;
+        for (holder, items) in self.holders.iter().zip(asked) {
+            items.into_iter().for_each(|item| holder.line.send(item));
         }
     }
 

@@ -21,7 +21,7 @@ use tonic::Streaming;
 use super::{
     Replies,
     session::{Material, Session},
-    shares::{LostWorker, Shares},
+    shares::{Deal, LostWorker, Shares},
 };
 use crate::{error::TrainerError, tables::vouch, timers};
 
@@ -51,11 +51,17 @@ pub async fn train(
     };
     let towers = MemberTowers {
         learner,
-        steps: Arc::new(Steps { schedule: Mutex::new(schedule), material, plan: plan.clone() }),
-        is_pooled: plan.step_rows * session.layout.gradient_bytes(session.member()) >= POOLED_BYTES,
+        steps: Arc::new(Steps {
+            schedule: Mutex::new(schedule),
+            picked: Mutex::default(),
+            material,
+            plan: plan.clone(),
+            is_pooled: plan.step_rows * session.layout.gradient_bytes(session.member()) >= POOLED_BYTES,
+        }),
         loading: None,
         embedded: None,
         dealt: None,
+        dealing: None,
         own_table,
         shares,
         failure: failure.clone(),
@@ -141,23 +147,26 @@ impl Failure {
 struct MemberTowers {
     learner: TowerTraining,
     steps: Arc<Steps>,
-    is_pooled: bool,
     /// Only if no worker holds the rows.
     own_table: Option<Arc<Table>>,
     /// With that table, the next step: while this one waits for its gradients, and once it has gone backward.
     loading: Option<Ahead<(Picked, Loaded)>>,
     embedded: Option<(Picked, Vec<u8>)>,
     shares: Shares,
-    /// With workers, the next step, whose rows they are loading.
+    /// With workers, the next step, whose rows they are loading, and the one after it.
     dealt: Option<Picked>,
+    dealing: Option<Ahead<(Picked, Deal)>>,
     failure: Failure,
     session: Arc<Session>,
 }
 
 struct Steps {
     schedule: Mutex<Schedule>,
+    /// The step after the one last prepared.
+    picked: Mutex<Option<Picked>>,
     material: Arc<Material>,
     plan: Plan,
+    is_pooled: bool,
 }
 
 /// A step's rows.
@@ -169,6 +178,23 @@ struct Picked {
 }
 
 impl Steps {
+    /// Begins some work on a step's rows. Its caller waits for that before it asks for the next step's.
+    fn prepare<T: Send + 'static>(
+        self: &Arc<Self>,
+        step: Step,
+        work: impl FnOnce(&[Row], &[u64]) -> T + Send + 'static,
+    ) -> Ahead<(Picked, T)> {
+        let steps = self.clone();
+        Ahead::begin(self.is_pooled, move || {
+            let picked = steps.picked.lock().take();
+            let picked = picked.unwrap_or_else(|| steps.pick(step));
+            let work = || work(&picked.rows, &picked.customers);
+            let pick_next = || *steps.picked.lock() = Some(steps.pick(step.next()));
+            let done = if steps.is_pooled { rayon::join(work, pick_next).0 } else { work() };
+            (picked, done)
+        })
+    }
+
     /// There are no rows after the last step.
     fn pick(&self, step: Step) -> Picked {
         let positions =
@@ -181,12 +207,9 @@ impl Steps {
 
 impl MemberTowers {
     fn load(&self, step: Step, table: Arc<Table>) -> Ahead<(Picked, Loaded)> {
-        let (steps, loader) = (self.steps.clone(), self.learner.loader().clone());
-        Ahead::begin(self.is_pooled, move || {
-            let picked = steps.pick(step);
-            let loaded =
-                loader.load(&picked.customers, |range, inputs| table.decode(&picked.rows[range], inputs));
-            (picked, loaded)
+        let loader = self.learner.loader().clone();
+        self.steps.prepare(step, move |rows, customers| {
+            loader.load(customers, |range, inputs| table.decode(&rows[range], inputs))
         })
     }
 
@@ -196,15 +219,18 @@ impl MemberTowers {
         (picked, embeddings)
     }
 
+    fn deal(&mut self, step: Step) -> Picked {
+        let prepare = |step| self.steps.prepare(step, self.shares.dealer());
+        let (picked, deal) = self.dealing.take().unwrap_or_else(|| prepare(step)).wait();
+        self.dealing = Some(prepare(step.next()));
+        self.shares.load(deal);
+        picked
+    }
+
     fn embed_at_workers(&mut self, step: Step) -> (Picked, Vec<u8>) {
-        let deal = |shares: &mut Shares, step| {
-            let picked = self.steps.pick(step);
-            shares.deal(&picked.rows, &picked.customers);
-            picked
-        };
-        let mut picked = self.dealt.take().unwrap_or_else(|| deal(&mut self.shares, step));
+        let mut picked = self.dealt.take().unwrap_or_else(|| self.deal(step));
         self.shares.begin(&self.learner.begin_step(mem::take(&mut picked.customers)));
-        self.dealt = Some(deal(&mut self.shares, step.next()));
+        self.dealt = Some(self.deal(step.next()));
         let width = self.session.layout.embedding_bytes(self.session.member());
         let gathered = self.failure.wait(&self.session, self.shares.embeddings(width));
         let embeddings = gathered.unwrap_or_else(|| vec![0; picked.rows.len() * width]);
@@ -234,7 +260,7 @@ impl TrainableTowers for MemberTowers {
             self.failure.wait(&self.session, self.shares.backward(&mut self.learner, gradients));
             return;
         };
-        let (next, is_pooled) = (self.loading.take().map(Ahead::wait), self.is_pooled);
+        let (next, is_pooled) = (self.loading.take().map(Ahead::wait), self.steps.is_pooled);
         let both = || {
             self.learner.backward(gradients);
             self.embedded = next.map(|next| self.embed(next, table));
