@@ -18,35 +18,30 @@ const ROOM_POLL: Duration = Duration::from_millis(50);
 /// Where a node keeps all its segments.
 pub struct Disk {
     root: PathBuf,
-    is_a_mirrors: bool,
+    keeps_a_reserve: bool,
 }
 
 impl Disk {
     pub fn of_a_gateway(root: &Path) -> Self {
-        Self { root: root.into(), is_a_mirrors: false }
+        Self { root: root.into(), keeps_a_reserve: false }
     }
 
     pub fn of_a_mirror(root: &Path) -> Self {
-        Self { root: root.into(), is_a_mirrors: true }
+        Self { root: root.into(), keeps_a_reserve: true }
     }
 
     /// Makes this folder, and writes and syncs as much there as a new segment would.
     pub fn try_out(&self, folder: &Path) -> io::Result<()> {
         cluster::durable::make_folder(folder)?;
         self.wait_for_room()?;
-        self.append_to(tempfile::tempfile_in(folder)?)?.sync()
-    }
-
-    /// A mirror seldom reads what it has written.
-    pub fn append_to(&self, file: fs::File) -> io::Result<Appender> {
-        Appender::new(file, !self.is_a_mirrors)
+        Appender::new(tempfile::tempfile_in(folder)?)?.sync()
     }
 
     pub fn wait_for_room(&self) -> io::Result<()> {
         while bytes_in(&self.root) > MAX_SEGMENT_BYTES {
             thread::sleep(ROOM_POLL);
         }
-        if self.is_a_mirrors { check_room(&self.root) } else { Ok(()) }
+        if self.keeps_a_reserve { check_room(&self.root) } else { Ok(()) }
     }
 }
 

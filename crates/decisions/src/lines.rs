@@ -27,8 +27,6 @@ use crate::{
     stream::{Origin, Stream},
 };
 
-/// While a mirror has an entry to sync, the next is held back for up to this long, so that more groups share it.
-const ENTRY_SPACING: Duration = Duration::from_millis(2);
 /// An entry takes another step only within this size, which leaves it within a mirror's quota.
 const ENTRY_BYTES: usize = 7 * PIECE_BYTES / 2;
 /// The next day's stream is begun this long before midnight.
@@ -88,9 +86,6 @@ pub struct World {
 /// What waits to be sent to one mirror.
 struct Queue {
     steps: VecDeque<Numbered>,
-    bytes: usize,
-    /// The number of the last entry, and when it was sent, until the mirror has synced it.
-    unsynced: Option<(u64, Instant)>,
     waker: Option<Waker>,
     has_ended: bool,
     dropped: CancellationToken,
@@ -144,14 +139,9 @@ impl Lines {
         });
         let listen = async {
             while let Some(Synced { number, leaving, .. }) = replies.next().await.transpose()? {
-                self.run(|sequencer, world| {
-                    if let Some(queue) = world.mirrors.get_mut(&line) {
-                        queue.unsynced.take_if(|&mut (sent, _)| sent <= number);
-                    }
-                    match leaving {
-                        true => sequencer.let_go(line, world),
-                        false => sequencer.synced(line, number, world),
-                    }
+                self.run(|sequencer, world| match leaving {
+                    true => sequencer.let_go(line, world),
+                    false => sequencer.synced(line, number, world),
                 });
             }
             Ok(())
@@ -267,17 +257,14 @@ impl World {
     }
 
     fn add_queue(&mut self, dropped: CancellationToken) -> LineId {
-        let (line, (steps, bytes, unsynced, waker, has_ended)) = (self.new_id(), Default::default());
-        self.mirrors.insert(line, Queue { steps, bytes, unsynced, waker, has_ended, dropped });
+        let line = self.new_id();
+        self.mirrors.insert(line, Queue { steps: VecDeque::new(), waker: None, has_ended: false, dropped });
         line
     }
 
     fn push(&mut self, line: LineId, step: Numbered) {
         match (&self.own_disk, self.mirrors.get_mut(&line)) {
-            (_, Some(queue)) => {
-                queue.bytes += size(&step);
-                queue.steps.push_back(step);
-            }
+            (_, Some(queue)) => queue.steps.push_back(step),
             (Some((own, sender)), None) if *own == line => _ = sender.send(step),
             _ => {}
         }
@@ -368,8 +355,7 @@ impl Effects<Named, Group> for World {
 
 impl Queue {
     fn is_due(&self) -> bool {
-        let is_spaced = || self.unsynced.is_none_or(|(_, sent)| sent.elapsed() >= ENTRY_SPACING);
-        self.has_ended || self.bytes >= PIECE_BYTES || (self.bytes > 0 && is_spaced())
+        self.has_ended || !self.steps.is_empty()
     }
 
     fn take_entry(&mut self) -> Option<Entry> {
@@ -380,8 +366,6 @@ impl Queue {
             entry.number = step.0;
             entry.steps.push(step.1);
         }
-        self.bytes -= bytes;
-        self.unsynced = Some((entry.number, Instant::now()));
         (bytes > 0).then_some(entry)
     }
 }

@@ -18,7 +18,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     appender::Appender,
     closing::{FormerSeat, Standing},
-    disk::Disk,
     stream::{Origin, Stream},
 };
 
@@ -81,13 +80,13 @@ pub struct Segment {
 
 impl Segment {
     /// No reader finds it until it is [named](Self::name).
-    pub fn draft(disk: &Disk, folder: &Path, header: &Header) -> io::Result<Self> {
+    pub fn draft(folder: &Path, header: &Header) -> io::Result<Self> {
         let path = folder.join(DRAFT);
         let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&path)?;
         file.try_lock()?;
         file.set_len(0)?;
         let identity = Identity::of(&file.metadata()?);
-        let mut segment = Self { path, appender: disk.append_to(file)?, identity, entry: Vec::new() };
+        let mut segment = Self { path, appender: Appender::new(file)?, identity, entry: Vec::new() };
         segment
             .add(&Entry::Header(header.origin.clone(), identity, Some(header.secret.clone()), None), &[])?;
         segment.add_standing(header.standing)?;
@@ -287,7 +286,7 @@ mod tests {
         let origin = Origin { gateway: "gateway".into(), members: Vec::new() };
         let (stream, secret) = Stream::new(&origin.gateway, chrono::Utc::now()).unwrap();
         let header = Header { stream, origin, secret, standing: Standing::Begun };
-        let segment = Segment::draft(&Disk::of_a_gateway(folder.path()), folder.path(), &header).unwrap();
+        let segment = Segment::draft(folder.path(), &header).unwrap();
         let (reader, _copy) =
             (File::open(&segment.path).unwrap(), segment.appender.file.try_clone().unwrap());
         reader.try_lock_shared().unwrap_err();

@@ -114,7 +114,7 @@ impl Writer {
 
     /// A segment gets its name only once its header is safe, and so are all the decisions of the one `before`.
     fn create(&mut self, header: &Header, first: u64, before: Option<&mut Segment>) -> io::Result<Segment> {
-        let mut segment = Segment::draft(&self.disk, &self.folder, header)?;
+        let mut segment = Segment::draft(&self.folder, header)?;
         self.sync(&mut Vec::from_iter(before.into_iter().chain([&mut segment])))?;
         segment.name(&header.stream, first)?;
         self.has_new_names = true;
