@@ -29,6 +29,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Thin files](thin-files.md): terms that know who holds a record, and where the rest of the pooled gain goes.
 - [Exact sums](exact-sums.md): one digest however the rows are dealt, training across workers, and the slow lesson.
 - [True labels](true-labels.md): training the bank's towers again, without showing it.
+- [Training in bytes](training-in-bytes.md): exact byte products on every processor, their accuracy, and loading a step ahead.
 - [The matrix unit](the-matrix-unit.md): the first layer on AMX, with the same bits.
 
 ## Defences

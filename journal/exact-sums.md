@@ -1,5 +1,7 @@
 # Exact sums, and training across workers
 
+Towers with one output have since moved to [bytes](training-in-bytes.md).
+
 ## The problem
 
 A member's workers must each hold only their own rows, and the digest must not depend on how many there are. Floats add differently in another order, so a step's gradient was summed in 16 parts, cut by position in the step. Those parts have rows from every worker.
