@@ -6,6 +6,7 @@
 # FEED ("50 5000") lists rates of single-row submissions, and BULK ("50000") rates of rows in ten submissions a second.
 # Each run lasts RUN_SECONDS (15). FEATURES (2000) is over all five members. TRIBUNAL and LAB name binaries to use
 # instead of building them. Each line ends with the cores that the member's embedders and the bank's hub used.
+# With STORE_MS, such as "20 300", the stores are on bench/slow_s3.py, and each call takes between those times.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 : "${FEED=50 5000}" "${BULK=50000}" "${RUN_SECONDS:=15}" "${FEATURES:=2000}" "${CUSTOMERS:=50000}" "${TRIBUNAL:=}" "${LAB:=}"
@@ -13,14 +14,21 @@ cd "$(dirname "$0")/.."
 [ -n "$TRIBUNAL" ] && [ -n "$LAB" ] || cargo build --release --quiet --workspace --bin tribunal --bin tribunal-lab
 tribunal=${TRIBUNAL:-target/release/tribunal} lab=${LAB:-target/release/tribunal-lab}
 work=$(mktemp -d) && dir=$work/cluster world=(--customers "$CUSTOMERS" --features "$FEATURES")
-trap '"$tribunal" down --dir "$dir" 2>/dev/null; rm -rf "$work"' EXIT
+trap '"$tribunal" down --dir "$dir" 2>/dev/null; jobs -p | xargs -r kill; rm -rf "$work"' EXIT
 ulimit -n hard
+store=()
+if [ -n "${STORE_MS:=}" ]; then
+  python3 bench/slow_s3.py "$work" &
+  until [ -s "$work/store.toml" ]; do sleep 0.1; done
+  store=(--store "$work/store.toml")
+fi
 
 {
   "$tribunal" synth --out "$work/data" "${world[@]}"
-  "$tribunal" up --dir "$dir" --data "$work/data" --seed 1 --label-epsilon off --detach
+  "$tribunal" up --dir "$dir" --data "$work/data" --seed 1 --label-epsilon off --detach "${store[@]}"
   "$tribunal" train --dir "$dir" --epochs 1
 } >&2
+echo "$STORE_MS" >"$work/delay"
 
 ticks() {
   jq -r ".nodes[] | select(.name | test(\"$1\")) | .pid" "$dir/cluster.json" |

@@ -1,8 +1,8 @@
 //! The protocols as plain state machines: events in, actions out, no sockets, disks or clocks.
 //! The nodes drive them with real ones, and the simulator with faulty ones.
 
-pub mod ballot;
 mod chain;
+pub mod claim;
 mod floor;
 pub mod overlay;
 pub mod presence;

@@ -59,6 +59,8 @@ pub const LONGEST_ASK: Duration = Duration::from_secs(48);
 pub const ASK_SPACING: Duration = Duration::from_millis(25);
 /// A member is asked only so long before the next entry may be written, or its reply would grow stale in the queue.
 pub const ASK_AHEAD: Duration = Duration::from_millis(20);
+/// The longest that the next entry waits for the members that were in the last, where the store is slow.
+pub const REPLIES_GATHERED_FOR: Duration = Duration::from_millis(50);
 pub const ASK_RETRY: Duration = Duration::from_millis(250);
 /// A member that has had more to send for this long is lagging.
 pub const LAGGING_AFTER: Duration = Duration::from_secs(5);

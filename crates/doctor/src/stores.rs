@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use charter::{Charter, Digest, MemberId, Publication, RunId};
 use cluster::{
     folders,
-    store::{Store, StoreConfig},
+    store::{SequenceFolders, Store, StoreConfig},
 };
 use decisions::Day;
 use futures::future::{join_all, try_join_all};
@@ -58,7 +58,7 @@ pub async fn works(member: &str, config: &StoreConfig) -> Finding {
         let failures: Vec<_> = probed.iter().flatten().filter_map(|probe| probe.as_ref().err()).collect();
         let Some(first) = failures.first() else {
             let races = timeout(PATIENCE, try_join_all((0..PROBE_ROUNDS).map(|_| race(&servers)))).await;
-            if let Err(error) = races.with_context(|| format!("put-if-absent took over {PATIENCE:?}"))? {
+            if let Err(error) = races.with_context(|| format!("a race of writers took over {PATIENCE:?}"))? {
                 return Ok(subject.failed(
                     error,
                     "use a store whose servers all list an object at once, or updates can be lost",
@@ -106,19 +106,21 @@ async fn probe(store: &Store) -> anyhow::Result<()> {
     timeout(PATIENCE, probe).await.with_context(|| format!("a server did not answer in {PATIENCE:?}"))?
 }
 
-/// Nodes agree on the order of updates by put-if-absent. So of several writers at once, through any
-/// servers, only one may take a name, and nobody after them.
+/// Nodes agree on the order of updates through the store. So of several writers at once, through any
+/// servers, only one may take a number, and nobody after them.
 async fn race(servers: &[Store]) -> anyhow::Result<()> {
-    let (name, store) = (format!("{PROBES}/{}", Digest::of(&local::random::<16>()?)), &servers[0]);
+    let (folder, store) = (format!("{PROBES}/{}", Digest::of(&local::random::<16>()?)), &servers[0]);
+    let take = async |server: &Store, writer: u8| {
+        let sequence = server.sequence(SequenceFolders::at(&format!("{folder}/votes")));
+        sequence.put(None, 1, vec![writer].into()).await
+    };
     let writers = (0..RACERS).zip(servers.iter().cycle());
-    let taken =
-        join_all(writers.map(|(writer, server)| server.put_if_absent(&name, vec![writer].into()))).await;
-    let taken_late = store.put_if_absent(&name, "late".into()).await;
-    store.delete_even_if_held(&name).await?;
-    store.delete_ballots(PROBES, |other| other == name).await?;
-    // S3 may answer a write that overlaps another with an error.
-    let winners = taken.into_iter().flatten().chain([taken_late?]).filter(|&won| won).count();
-    ensure!(winners <= 1, "it does not honour put-if-absent: {winners} writers each took the same name");
+    let taken = join_all(writers.map(|(writer, server)| take(server, writer))).await;
+    let taken_late = take(store, RACERS).await;
+    try_join_all(store.list(&folder).await?.iter().map(|name| store.delete_even_if_held(name))).await?;
+    // A writer may give up, if the others keep getting in its way.
+    let winners = taken.into_iter().flatten().chain([taken_late?]).flatten().count();
+    ensure!(winners <= 1, "its servers disagree: {winners} writers each took the same number");
     Ok(())
 }
 
@@ -215,7 +217,7 @@ async fn servers_that_each_let_a_writer_take_the_same_name_are_found_out() {
     let server = |name| Store::open(&StoreConfig::folder(&folder.path().join(name))).unwrap();
     race(&[server("shared"), server("shared")]).await.unwrap();
     let error = race(&[server("one"), server("other")]).await.unwrap_err();
-    assert!(error.to_string().contains("put-if-absent"));
+    assert!(error.to_string().contains("2 writers each took"));
 }
 
 #[tokio::test]

@@ -19,7 +19,10 @@ use cluster::{
     store::{Store, StoreError},
     wire,
 };
-use commit::overlay::{Head, Origin};
+use commit::{
+    claim::Claim,
+    overlay::{Head, Origin},
+};
 use data::Roster;
 use futures::future::try_join_all;
 use model::{
@@ -214,6 +217,9 @@ pub struct Reader {
     cursors: Vec<Cursor>,
     added: Vec<Fingerprint>,
     packs: Vec<Span>,
+    /// See [`Shelf::tail`].
+    claim: Option<Claim>,
+    at_hand: Option<Stored>,
 }
 
 impl Reader {
@@ -225,8 +231,15 @@ impl Reader {
             cursors: base.origin.cursors.clone(),
             added: Vec::new(),
             packs: Vec::new(),
+            claim: None,
+            at_hand: None,
             base,
         }
+    }
+
+    /// Spares it a read of the entry that this node has just written.
+    pub fn hand(&mut self, entry: Stored) {
+        self.at_hand = Some(entry);
     }
 
     /// The next few entries on the way to `head`, or `None` once it is there or beyond. While the version has had
@@ -280,12 +293,16 @@ impl Reader {
 
     /// Some entries that begin with `from`, or none if that is lost.
     async fn fetch(&mut self, from: u64, head: &Head) -> Result<Vec<Stored>, StoreError> {
+        let is_due = |it: &Stored| it.head.revision.0 == from && it.head.digest == head.digest;
+        if let Some(entry) = self.at_hand.take().filter(is_due) {
+            return Ok(vec![entry]);
+        }
         let is_packed = |packs: &[Span]| packs.iter().any(|span| span.contains(&from));
         if !is_packed(&self.packs) && head.revision.0.saturating_sub(from) > ALWAYS_LOOSE as u64 {
             self.packs = self.shelf.packs().await?;
         }
         if !is_packed(&self.packs) {
-            let tail = self.shelf.tail(from, head).await?;
+            let tail = self.shelf.tail(from, head, &mut self.claim).await?;
             if tail.first().is_some_and(|entry| entry.head.revision.0 == from) {
                 return Ok(tail);
             }

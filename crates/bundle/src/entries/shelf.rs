@@ -1,11 +1,7 @@
 //! How entries lie in the bank's store.
 //!
-//! Each entry starts as a *loose* object of its own, written only if its name is free. Older ones are then gathered in
-//! *packs*, so that a day of them takes hundreds of reads and not a hundred thousand.
-//!
-//! Deleting an entry frees its name, which a coordinator that has long been paused could then take. So a *mark*
-//! is left before any is deleted, and a write at or below the mark does not count. Nor does a reader believe a
-//! loose entry unless it leads to the head.
+//! Each entry starts as a *loose* object of its own, in a [`Sequence`]. Older ones are then gathered in *packs*, so
+//! that a day of them takes hundreds of reads and not a hundred thousand.
 
 use std::{ops::RangeInclusive, pin::pin};
 
@@ -13,10 +9,14 @@ use bytes::Bytes;
 use charter::{Digest, MemberId, PublicKey, Revision, Secret, Signature, Version};
 use cluster::{
     blocking,
-    store::{Store, StoreError},
+    folders::delete_where,
+    store::{Sequence, SequenceFolders, Store, StoreError, Vote},
     wire,
 };
-use commit::overlay::{Head, Summary};
+use commit::{
+    claim::Claim,
+    overlay::{Head, Summary},
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use schemars::JsonSchema;
@@ -28,6 +28,9 @@ use crate::changes::SignedChanges;
 const LOOSE: &str = "overlay/entries";
 const PACKS: &str = "overlay/packs";
 const MARKS: &str = "overlay/marks";
+const CLAIMS: &str = "overlay/claims";
+/// What a leader of release 4 left there, if it died in a write, holds rows.
+const FORMER_BALLOTS: &str = "overlay/entries-ballots";
 
 const PACK_ENTRIES: usize = 256;
 const PACK_BYTES: usize = 8 << 20;
@@ -124,22 +127,27 @@ pub(super) type Span = RangeInclusive<u64>;
 pub struct Shelf(pub Store);
 
 impl Shelf {
-    /// Returns `false` if another entry has taken this revision. The call may be repeated after an error.
-    pub async fn write(&self, entry: &Stored) -> Result<bool, StoreError> {
-        let (revision, bytes) = (entry.head.revision.0, entry.signed.encode_to_vec().into());
-        Ok(self.0.put_if_absent(&loose_name(revision), bytes).await? && self.mark().await? < revision)
+    fn loose(&self) -> Sequence {
+        self.0.sequence(SequenceFolders { votes: LOOSE.into(), claims: CLAIMS.into(), marks: MARKS.into() })
+    }
+
+    /// Returns `None` if another entry has taken this revision, and otherwise the claim to pass with the next entry.
+    /// The call may be repeated after an error.
+    pub async fn write(&self, claim: Option<Claim>, entry: &Stored) -> Result<Option<Claim>, StoreError> {
+        self.loose().put(claim, entry.head.revision.0, entry.signed.encode_to_vec().into()).await
     }
 
     /// The newest revision that has been used. If its entry is lost or damaged, this has no digest, and the
     /// summary is that of the newest entry which can be read.
     pub async fn newest(&self) -> Result<Head, StoreError> {
         // In this order, because an entry is in a pack and under the mark before it is deleted.
-        let (loose, packs, mark) = (self.loose().await?, self.packs().await?, self.mark().await?);
+        let (loose, packs, mark) =
+            (self.loose().votes().await?, self.packs().await?, self.loose().mark().await?);
         let packed = packs.iter().map(|span| *span.end()).max().unwrap_or(0).max(mark);
-        let revision = Revision(loose.last().copied().unwrap_or(0).max(packed));
+        let revision = Revision(loose.keys().next_back().copied().unwrap_or(0).max(packed));
         let mut found = None;
-        for &number in loose.iter().rev().take_while(|&&number| number > packed) {
-            found = self.entry(number).await?;
+        for (_, vote) in loose.range(packed.saturating_add(1)..).rev() {
+            found = self.entry(vote).await?;
             if found.is_some() {
                 break;
             }
@@ -156,13 +164,37 @@ impl Shelf {
     }
 
     /// The announced head, or the store's newest if that is later, in which case the bank must have signed it.
+    /// Another entry may yet take that one's revision, so whoever serves it or writes after it needs [`Self::settled`].
     pub async fn later_than(&self, announced: Head, bank: &[PublicKey]) -> Result<Head, ReadError> {
         let stored = self.newest().await?;
         let revision = stored.revision;
-        if revision > announced.revision && !self.find(revision).await?.is_by(bank) {
-            return Err(ReadError::Lost(revision));
+        if revision <= announced.revision {
+            return Ok(announced.or_later(stored));
         }
-        Ok(announced.or_later(stored))
+        let entry = Some(self.find(revision).await?).filter(|entry| entry.is_by(bank));
+        Ok(announced.or_later(entry.ok_or(ReadError::Lost(revision))?.head))
+    }
+
+    /// The same, once the newest entry is durable and has its revision for good.
+    pub async fn settled(&self, announced: Head, bank: &[PublicKey]) -> Result<Head, ReadError> {
+        loop {
+            let head = self.later_than(announced.clone(), bank).await?;
+            if head.revision == announced.revision || self.finish(&head).await? {
+                return Ok(head);
+            }
+        }
+    }
+
+    /// Returns `false` if the store's entries have changed meanwhile.
+    async fn finish(&self, head: &Head) -> Result<bool, StoreError> {
+        let is_it = |entry: &Stored| entry.head.digest == head.digest;
+        if let Some(vote) = self.loose().votes().await?.remove(&head.revision.0)
+            && let Some(entry) = self.entry(&vote).await?.filter(is_it)
+            && self.write(Some(vote.claim), &entry).await?.is_some()
+        {
+            return Ok(true);
+        }
+        Ok(self.packed(head.revision).await?.as_ref().is_some_and(is_it))
     }
 
     /// Where to go on from if the entry at this revision is damaged or forged. All that it shows is that its revision
@@ -173,11 +205,11 @@ impl Shelf {
         revision: Revision,
         bank: &[PublicKey],
     ) -> Result<Head, StoreError> {
-        let (mut loose, mut packs, mut found) = (self.loose().await?, self.packs().await?, None);
+        let (mut loose, mut packs, mut found) = (self.loose().votes().await?, self.packs().await?, None);
         while found.is_none()
-            && let Some(number) = loose.pop().filter(|&number| number > known.revision.0)
+            && let Some((_, vote)) = loose.pop_last().filter(|&(number, _)| number > known.revision.0)
         {
-            found = self.entry(number).await?.filter(|entry| entry.is_by(bank));
+            found = self.entry(&vote).await?.filter(|entry| entry.is_by(bank));
         }
         while found.is_none()
             && let Some(span) = packs.pop().filter(|span| *span.end() > known.revision.0)
@@ -189,22 +221,44 @@ impl Shelf {
 
     /// One entry, loose or packed.
     pub(crate) async fn find(&self, revision: Revision) -> Result<Stored, ReadError> {
-        let mut found = self.entry(revision.0).await?;
-        // Under the mark, a loose entry may be a rival that was put after packing had freed its name.
-        if found.is_some() && self.mark().await? >= revision.0 {
-            found = None;
+        match parse(self.loose().chosen(revision.0).await?, revision.0).await {
+            Some(entry) => Ok(entry),
+            None => self.packed(revision).await?.ok_or(ReadError::Lost(revision)),
         }
-        if found.is_none()
-            && let Some(span) = self.packs().await?.iter().rfind(|span| span.contains(&revision.0))
-        {
-            found = self.pack(span).await?.into_iter().find(|entry| entry.head.revision == revision);
-        }
-        found.ok_or(ReadError::Lost(revision))
+    }
+
+    async fn packed(&self, revision: Revision) -> Result<Option<Stored>, StoreError> {
+        let packs = self.packs().await?;
+        let Some(span) = packs.iter().rfind(|span| span.contains(&revision.0)) else { return Ok(None) };
+        Ok(self.pack(span).await?.into_iter().find(|entry| entry.head.revision == revision))
     }
 
     /// The loose entries from `first` to the head. It begins later if some are absent, or do not lead to the head.
-    pub(super) async fn tail(&self, first: u64, head: &Head) -> Result<Vec<Stored>, StoreError> {
-        let reads = stream::iter((first..=head.revision.0).rev()).map(|number| self.entry(number));
+    /// `claim` remembers who wrote the last that were read, since the same writer's need no listing.
+    pub(super) async fn tail(
+        &self,
+        first: u64,
+        head: &Head,
+        claim: &mut Option<Claim>,
+    ) -> Result<Vec<Stored>, StoreError> {
+        let (loose, numbers) = (self.loose(), first..=head.revision.0);
+        if let Some(claim) = *claim
+            && head.revision.0.saturating_sub(first) <= ALWAYS_LOOSE as u64
+        {
+            let tail = self.chain(numbers.clone().map(|it| loose.vote(it, claim)).collect(), head).await?;
+            if tail.first().is_some_and(|entry| entry.head.revision.0 == first) {
+                return Ok(tail);
+            }
+        }
+        let mut votes = Vec::from_iter(loose.votes().await?.into_values());
+        votes.retain(|vote| numbers.contains(&vote.number));
+        *claim = votes.last().map(|vote| vote.claim);
+        self.chain(votes, head).await
+    }
+
+    /// As many of the last of these as lead to the head.
+    async fn chain(&self, votes: Vec<Vote>, head: &Head) -> Result<Vec<Stored>, StoreError> {
+        let reads = stream::iter(votes.into_iter().rev()).map(|vote| async move { self.entry(&vote).await });
         let (mut reads, mut tail) = (pin!(reads.buffered(READS_AT_ONCE)), Vec::<Stored>::new());
         while let Some(Some(entry)) = reads.try_next().await?
             && entry.head.digest == tail.last().map_or(head.digest, |later| later.previous)
@@ -215,10 +269,8 @@ impl Shelf {
         Ok(tail)
     }
 
-    async fn entry(&self, number: u64) -> Result<Option<Stored>, StoreError> {
-        let Some(bytes) = self.0.get(&loose_name(number)).await? else { return Ok(None) };
-        let entry = blocking(|| Stored::parse(wire::StoredEntry::decode(bytes).ok()?)).await;
-        Ok(entry.filter(|entry| entry.head.revision.0 == number))
+    async fn entry(&self, vote: &Vote) -> Result<Option<Stored>, StoreError> {
+        Ok(parse(self.loose().get(vote).await?, vote.number).await)
     }
 
     /// The entries in a pack, or none if it is lost or damaged.
@@ -230,11 +282,6 @@ impl Shelf {
         Ok(if is_whole { entries } else { Vec::new() })
     }
 
-    async fn loose(&self) -> Result<Vec<u64>, StoreError> {
-        let names = self.0.list(LOOSE).await?;
-        Ok(names.iter().filter_map(|name| name.rsplit('/').next()?.parse().ok()).collect())
-    }
-
     /// Oldest first. They overlap if two coordinators have packed at once.
     pub(super) async fn packs(&self) -> Result<Vec<Span>, StoreError> {
         let span = |name: &String| {
@@ -244,19 +291,15 @@ impl Shelf {
         Ok(self.0.list(PACKS).await?.iter().filter_map(span).collect())
     }
 
-    async fn mark(&self) -> Result<u64, StoreError> {
-        Ok(self.0.series(MARKS).list().await?.last().map_or(0, |&(mark, _)| mark))
-    }
-
     /// Packs the older loose entries, and deletes those that no kept version needs. `head` may be out of date.
     pub async fn tidy(&self, head: &Head) -> Result<(), StoreError> {
         let firsts = &head.summary.firsts;
         let needed = firsts.values().min().unwrap_or(&head.revision).0;
-        let (loose, packs, mark) = (self.loose().await?, self.packs().await?, self.mark().await?);
+        let (packs, mark) = (self.packs().await?, self.loose().mark().await?);
         let mut spare = mark.max(needed.saturating_sub(1));
 
         if head.revision.0.saturating_sub(spare) >= (PACK_ENTRIES + ALWAYS_LOOSE) as u64 {
-            let mut tail = self.tail(spare + 1, head).await?;
+            let mut tail = self.tail(spare + 1, head, &mut None).await?;
             tail.truncate(tail.len().saturating_sub(ALWAYS_LOOSE));
             let (mut count, mut bytes) = (0, 0);
             // A pack ends where a version begins, so that it can go when the version before does.
@@ -279,23 +322,20 @@ impl Shelf {
         }
 
         if spare > mark {
-            let marks = self.0.series(MARKS);
-            marks.note(spare, Digest::default()).await?;
-            // The previous mark stays, because a listing can miss both an object and the one that replaces it.
-            marks.delete_below(mark).await?;
+            delete_where(&self.0, FORMER_BALLOTS, |_| true).await?;
         }
-        let loose = loose.into_iter().filter(|&number| number <= spare).map(loose_name);
-        let packs = packs.iter().filter(|span| *span.end() < needed).map(pack_name);
-        for name in loose.chain(packs).collect::<Vec<_>>() {
+        self.loose().delete_through(spare).await?;
+        for name in Vec::from_iter(packs.iter().filter(|span| *span.end() < needed).map(pack_name)) {
             self.0.delete(&name).await?;
         }
-        self.0.delete_ballots(LOOSE, |name| *name <= *loose_name(spare)).await
+        Ok(())
     }
 }
 
-/// Names sort as their numbers do.
-fn loose_name(number: u64) -> String {
-    format!("{LOOSE}/{number:012}")
+async fn parse(bytes: Option<Bytes>, number: u64) -> Option<Stored> {
+    let bytes = bytes?;
+    let entry = blocking(|| Stored::parse(wire::StoredEntry::decode(bytes).ok()?)).await;
+    entry.filter(|entry| entry.head.revision.0 == number)
 }
 
 fn pack_name(span: &Span) -> String {

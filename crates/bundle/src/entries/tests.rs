@@ -32,12 +32,14 @@ fn after(head: &Head, firsts: &[(u64, u64)]) -> Stored {
     Stored::sign((head.revision.next(), head.digest), summary, Vec::new(), &secret("bank"))
 }
 
-async fn extend(shelf: &Shelf, head: &mut Head, through: u64, firsts: &[(u64, u64)]) {
+async fn extend(shelf: &Shelf, head: &mut Head, through: u64, firsts: &[(u64, u64)]) -> Option<Claim> {
+    let mut claim = None;
     while head.revision.0 < through {
         let entry = after(head, firsts);
-        assert!(shelf.write(&entry).await.unwrap());
+        claim = Some(shelf.write(claim, &entry).await.unwrap().unwrap());
         *head = entry.head;
     }
+    claim
 }
 
 async fn read(reader: &mut Reader, head: &Head) -> Result<Vec<u64>, ReadError> {
@@ -53,7 +55,7 @@ async fn packing_changes_nothing_that_is_read_and_entries_go_with_their_version(
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
     let (shelf, mut head) = (Shelf(store.clone()), Head::default());
-    extend(&shelf, &mut head, 10, &[(1, 1)]).await;
+    let slept = extend(&shelf, &mut head, 10, &[(1, 1)]).await;
     let (early, mut slow) = (head.clone(), Reader::new(&store, base(1)));
     read(&mut slow, &early).await.unwrap();
     extend(&shelf, &mut head, 99, &[(1, 1)]).await;
@@ -63,7 +65,7 @@ async fn packing_changes_nothing_that_is_read_and_entries_go_with_their_version(
     assert_eq!(shelf.packs().await.unwrap(), [1..=99, 100..=355, 356..=368]);
     assert_eq!(store.list("overlay/entries").await.unwrap().len(), ALWAYS_LOOSE);
     // A coordinator that has slept since then finds a free name, and what it writes there does not count.
-    assert!(!shelf.write(&after(&early, &[])).await.unwrap());
+    assert_eq!(shelf.write(slept, &after(&early, &[])).await.unwrap(), None);
     assert_eq!(shelf.newest().await.unwrap(), head);
     assert_eq!(read(&mut slow, &head).await.unwrap(), Vec::from_iter(11..=400));
     assert_eq!(read(&mut Reader::new(&store, base(1)), &early).await.unwrap(), Vec::from_iter(1..=10));
@@ -101,11 +103,12 @@ async fn an_old_ledger_and_a_damaged_or_forged_entry_lower_no_floor() {
             let summary = Summary { floors, ..Summary::default() };
             let entry =
                 Stored::sign((last.revision.next(), last.digest), summary, Vec::new(), &secret(signer));
-            assert!(shelf.write(&entry).await.unwrap());
+            assert!(shelf.write(None, &entry).await.unwrap().is_some());
             heads.push(entry.head);
         }
         if !is_forged {
-            shelf.0.put("overlay/entries/000000000003", "rot".into()).await.unwrap();
+            let newest = shelf.0.list("overlay/entries").await.unwrap().remove(2);
+            shelf.0.put(&newest, "rot".into()).await.unwrap();
         }
         let (old, bank) = (heads[1].clone(), &base(1).bank_keys);
         let Err(ReadError::Lost(revision)) = shelf.later_than(old.clone(), bank).await else {
@@ -121,7 +124,7 @@ async fn objects_that_are_put_late_after_their_deletion_change_nothing_that_is_r
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
     let (shelf, mut head, mut objects) = (Shelf(store.clone()), Head::default(), Vec::new());
-    extend(&shelf, &mut head, 149, &[(1, 1), (2, 100)]).await;
+    let slept = extend(&shelf, &mut head, 149, &[(1, 1), (2, 100)]).await;
     let early = head.clone();
     for (through, firsts) in [(300, &[(1, 1), (2, 100)][..]), (600, &[(2, 100)])] {
         extend(&shelf, &mut head, through, firsts).await;
@@ -134,9 +137,9 @@ async fn objects_that_are_put_late_after_their_deletion_change_nothing_that_is_r
     }
     let (tidy, cited) = (store.list("overlay").await.unwrap(), shelf.find(Revision(150)).await.unwrap().head);
     // This one is a rival of the true entry, from a coordinator that has slept.
-    assert!(!shelf.write(&after(&early, &[])).await.unwrap());
+    assert_eq!(shelf.write(slept, &after(&early, &[])).await.unwrap(), None);
     for (bytes, name) in objects {
-        store.put_if_absent(&name, bytes).await.unwrap();
+        store.put(&name, bytes).await.unwrap();
     }
     assert_eq!(shelf.find(Revision(150)).await.unwrap().head, cited);
     assert_eq!(shelf.newest().await.unwrap(), head);

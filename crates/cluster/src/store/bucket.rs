@@ -10,8 +10,7 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, TryStreamExt, future::select_ok};
 use object_store::{
-    Certificate, ClientOptions, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
-    RetryConfig,
+    Certificate, ClientOptions, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum},
     path::Path as Key,
 };
@@ -109,35 +108,19 @@ impl Bucket {
     }
 
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Failure> {
-        self.write(name, bytes, PutMode::Overwrite).await.map(drop)
-    }
-
-    /// Returns `false` if the name is taken. In a fault, a server may return `true` to two callers.
-    pub async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Failure> {
-        self.write(name, bytes, PutMode::Create).await
-    }
-
-    async fn write(&self, name: &str, bytes: Bytes, mode: PutMode) -> Result<bool, Failure> {
         let key = &self.key(name);
         let patience = SILENCE + Duration::from_secs(bytes.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_S);
-        let (bytes, mode) = (&bytes, &mode);
+        let bytes = &bytes;
         let folder = name.rsplit_once('/').map_or("", |(folder, _)| folder);
         let put = |server: &AmazonS3| {
             let server = server.clone();
-            async move {
-                match timeout(patience, server.put_opts(key, bytes.clone().into(), mode.clone().into()))
-                    .await?
-                {
-                    Err(object_store::Error::AlreadyExists { .. }) if *mode == PutMode::Create => Ok(false),
-                    written => Ok(written.map(|_| true)?),
-                }
-            }
+            async move { Ok(timeout(patience, server.put(key, bytes.clone().into())).await??) }
         };
         let doubt = |_: &Failure| {
             self.listed.lock().remove(folder);
         };
-        let is_written = self.ask(name, |server| put(server).inspect_err(doubt)).await?;
-        self.have_listed(folder).await.map(|()| is_written)
+        self.ask(name, |server| put(server).inspect_err(doubt)).await?;
+        self.have_listed(folder).await
     }
 
     /// SeaweedFS stores an object's name before its folder, and makes a folder only for a new name. So after a put that

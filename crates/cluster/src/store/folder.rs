@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use tempfile::{NamedTempFile, PersistError};
+use tempfile::NamedTempFile;
 
 use super::Listed;
 
@@ -77,29 +77,13 @@ impl Folder {
         tokio::time::timeout(DISK_TIMEOUT, crate::blocking(move || work(&folder, &name))).await?
     }
 
-    /// Replaces the object in one step, and returns its file. No file is ever changed in place.
-    pub fn put(&self, name: &str, bytes: &[u8]) -> io::Result<File> {
-        self.write(name, bytes, |draft, path| draft.persist(path))
-    }
-
-    /// Returns `false` if the name is taken.
-    pub fn create(&self, name: &str, bytes: &[u8]) -> io::Result<bool> {
-        let path = self.root.join(name);
-        match self.write(name, bytes, |draft, path| draft.persist_noclobber(path)) {
-            // Whoever took it may not have synced its directory yet.
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-                self.sync_directories_above(&path).map(|()| false)
-            }
-            written => written.map(|_| true),
-        }
-    }
-
     /// Whoever wrote it may not have synced its directory yet.
     pub fn secure(&self, name: &str) -> io::Result<()> {
         self.sync_directories_above(&self.root.join(name))
     }
 
-    fn write(&self, name: &str, bytes: &[u8], persist: Persist) -> io::Result<File> {
+    /// Replaces the object in one step, and returns its file. No file is ever changed in place.
+    pub fn put(&self, name: &str, bytes: &[u8]) -> io::Result<File> {
         self.sweep_drafts();
         fs::create_dir_all(self.drafts())?;
         let mut draft = NamedTempFile::new_in(self.drafts())?;
@@ -114,7 +98,7 @@ impl Folder {
             draft.as_file().sync_all()?;
         }
         let path = self.root.join(name);
-        let file = place(draft, &path, persist)?;
+        let file = place(draft, &path)?;
         if self.durability == Durability::Synced {
             self.sync_directories_above(&path)?;
         }
@@ -211,13 +195,11 @@ impl Folder {
     }
 }
 
-type Persist = fn(NamedTempFile, &Path) -> Result<File, PersistError>;
-
-fn place(mut draft: NamedTempFile, path: &Path, persist: Persist) -> io::Result<File> {
+fn place(mut draft: NamedTempFile, path: &Path) -> io::Result<File> {
     let mut attempts = 1..PLACING_ATTEMPTS;
     loop {
         let made = path.parent().map_or(Ok(()), fs::create_dir_all);
-        match persist(draft, path) {
+        match draft.persist(path) {
             Ok(file) => return Ok(file),
             Err(failed) if failed.error.kind() == ErrorKind::NotFound && attempts.next().is_some() => {
                 draft = failed.file;

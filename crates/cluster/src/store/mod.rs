@@ -10,12 +10,12 @@
 //! some reads find the object and later ones do not. See [`Store::secure`].
 
 pub mod backup;
-mod ballots;
 pub(crate) mod bucket;
 pub(crate) mod folder;
 mod hold;
 mod quota;
 mod replies;
+mod sequence;
 mod series;
 
 use std::{
@@ -37,6 +37,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub use self::{
     hold::{Hold, UPDATES},
+    sequence::{Sequence, SequenceFolders, Vote},
     series::Series,
 };
 use crate::{
@@ -216,46 +217,6 @@ impl Store {
             Place::Bucket(bucket) => bucket.put(name, bytes.clone()).await,
         };
         done.map(|()| Some(bytes)).map_err(|failure| self.unwritten(name, &failure))
-    }
-
-    /// Writes the object unless there is one of that name, and returns whether the name now holds these
-    /// very bytes. So a call may be repeated after an error. Whichever object has the name is durable.
-    ///
-    /// Whoever deletes such objects must see to it that a later put of the name does not count, and should
-    /// also call [`Self::delete_ballots`].
-    pub async fn put_if_absent(&self, name: &str, bytes: Bytes) -> Result<bool, StoreError> {
-        check(name)?;
-        if let Some(quota) = &self.quota {
-            quota.reserve(self, name, bytes.len()).await?;
-        }
-        let held = match self.place {
-            Place::Folder(_) => self.create(name, bytes.clone()).await?,
-            Place::Bucket(_) => self.agree(name, bytes.clone()).await?,
-        };
-        Ok(held == bytes)
-    }
-
-    /// Leaves it to the store to refuse a name that is taken, and returns the bytes that the name now holds.
-    async fn create(&self, name: &str, bytes: Bytes) -> Result<Bytes, StoreError> {
-        // The object in the way may be deleted before it is read. S3 also refuses a write that overlaps another,
-        // which may then fail.
-        for _ in 0..3 {
-            let ours = bytes.clone();
-            let created = match &self.place {
-                Place::Folder(folder) => {
-                    let create = move |folder: &Folder, name: &str| folder.create(name, &ours);
-                    folder.run(name, create).await.map_err(Failure::from)
-                }
-                Place::Bucket(bucket) => bucket.create(name, ours).await,
-            };
-            if created.map_err(|failure| self.unwritten(name, &failure))? {
-                return Ok(bytes);
-            }
-            if let Some(found) = self.get(name).await? {
-                return Ok(found);
-            }
-        }
-        Err(self.unwritten(name, &"another write of it got in the way".into()))
     }
 
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {

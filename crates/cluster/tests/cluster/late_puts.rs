@@ -1,4 +1,4 @@
-//! Put-if-absent against an S3 server that looks for a name and only later writes it, as SeaweedFS does in a fault.
+//! Agreement against an S3 server that looks for a name and only later writes it, as SeaweedFS does in a fault.
 //! It can also show an object that only one of its machines has, as Garage does.
 
 use std::{collections::BTreeMap, fs, sync::Arc, time::Duration};
@@ -6,18 +6,18 @@ use std::{collections::BTreeMap, fs, sync::Arc, time::Duration};
 use axum::{
     Router,
     extract::State,
-    http::{HeaderMap, Method, StatusCode, Uri},
+    http::{Method, StatusCode, Uri},
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
 use charter::{CustomerKey, Digest, Erasure, Secret};
 use cluster::store::{
-    Store, StoreConfig,
+    Sequence, SequenceFolders, Store, StoreConfig,
     backup::{Backup, Restore},
 };
 use parking_lot::Mutex;
 use tempfile::TempDir;
-use tokio::{sync::Notify, task::JoinHandle};
+use tokio::sync::Notify;
 use updates::{LogView, Settings, Submission, Surroundings, UpdateLog};
 
 const NAME: &str = "log/7";
@@ -47,20 +47,11 @@ impl Server {
     }
 }
 
-async fn answer(
-    State(server): State<Arc<Server>>,
-    method: Method,
-    uri: Uri,
-    headers: HeaderMap,
-    body: Bytes,
-) -> Response {
+async fn answer(State(server): State<Arc<Server>>, method: Method, uri: Uri, body: Bytes) -> Response {
     let name = uri.path().trim_start_matches("/bucket").trim_start_matches('/').to_owned();
     let prefix = uri.query().and_then(|query| query.split('&').find_map(|it| it.strip_prefix("prefix=")));
     let found = server.objects.lock().get(&name).cloned();
     let (status, body) = match (method, found) {
-        (Method::PUT, Some(_)) if headers.contains_key("if-none-match") => {
-            (StatusCode::PRECONDITION_FAILED, Bytes::new())
-        }
         (Method::PUT, found) => {
             if found.is_none() {
                 let folder = |name: &str| name.rsplit_once('/').map(|(folder, _)| folder.to_owned());
@@ -110,26 +101,24 @@ fn start() -> (Arc<Server>, Store) {
     (server, Store::open(&config).unwrap())
 }
 
-/// Begins a put-if-absent, and returns once one of its puts has stalled.
-async fn stall(server: &Server, store: &Store, after: usize) -> JoinHandle<bool> {
-    *server.stall_after.lock() = Some(after);
-    let store = store.clone();
-    let put = tokio::spawn(async move { store.put_if_absent(NAME, "first".into()).await.unwrap() });
-    server.stalled.notified().await;
-    put
+fn log(store: &Store) -> Sequence {
+    store.sequence(SequenceFolders::at("log"))
 }
 
 #[tokio::test]
 async fn a_put_that_lands_late_does_not_overwrite_an_acknowledged_one() {
-    // The claim, the vote, and the object itself.
-    for after in 0..3 {
+    // A new writer's claim, its vote, and the vote of one that has its claim.
+    for (has_claim, after) in [(false, 0), (false, 1), (true, 0)] {
         let (server, store) = start();
-        let first = stall(&server, &store, after).await;
-        let second = store.put_if_absent(NAME, "second".into()).await.unwrap();
-        let read = store.get(NAME).await.unwrap().unwrap();
+        let claim = log(&store).put(None, 6, "earlier".into()).await.unwrap().filter(|_| has_claim);
+        *server.stall_after.lock() = Some(after);
+        let own = log(&store);
+        let first = tokio::spawn(async move { own.put(claim, 7, "first".into()).await.unwrap() });
+        server.stalled.notified().await;
+        assert!(log(&store).put(None, 7, "second".into()).await.unwrap().is_some());
         server.woken.notify_one();
-        assert_eq!([first.await.unwrap(), second], [read == "first", read == "second"], "put {after}");
-        assert_eq!(store.get(NAME).await.unwrap().unwrap(), read);
+        assert_eq!(first.await.unwrap(), None, "put {after}");
+        assert_eq!(log(&store).chosen(7).await.unwrap().unwrap(), "second");
     }
 }
 
@@ -158,34 +147,29 @@ async fn an_object_is_listed_although_an_earlier_put_of_it_died_before_it_made_t
 }
 
 #[tokio::test]
-async fn a_name_is_free_again_once_its_object_is_deleted() {
+async fn a_deleted_number_is_never_taken_again_and_its_losers_votes_go_too() {
     let (_server, store) = start();
-    for bytes in ["first", "second"] {
-        assert!(store.put_if_absent(NAME, bytes.into()).await.unwrap());
-        assert_eq!(store.list("").await.unwrap(), [NAME]);
-        store.delete(NAME).await.unwrap();
-    }
+    let slept = log(&store).put(None, 1, "first".into()).await.unwrap();
+    let claim = log(&store).put(None, 2, "second".into()).await.unwrap();
+    log(&store).put(claim, 3, "third".into()).await.unwrap().unwrap();
+    log(&store).delete_through(2).await.unwrap();
+    // A listing can miss both a deleted vote and a new one.
+    store.delete(&store.list("log").await.unwrap()[0]).await.unwrap();
+    assert_eq!(log(&store).put(slept, 2, "rival".into()).await.unwrap(), None);
+    assert_eq!(log(&store).chosen(2).await.unwrap(), None);
+    log(&store).delete_through(2).await.unwrap();
+    assert_eq!(store.list("log").await.unwrap(), [""; 0]);
 }
 
 #[tokio::test]
-async fn a_dead_writers_ballots_go_only_when_their_name_is_chosen() {
+async fn a_writer_whose_claim_a_restore_took_away_outranks_no_successor() {
     let (server, store) = start();
-    stall(&server, &store, 2).await.abort();
-    store.delete_ballots("log", |name| name != NAME).await.unwrap();
-    assert_eq!(store.list("").await.unwrap().len(), 2);
-    store.delete_ballots("log", |name| name == NAME).await.unwrap();
-    assert_eq!(store.list("").await.unwrap(), [""; 0]);
-}
-
-#[tokio::test]
-async fn a_damaged_vote_is_named_and_never_published() {
-    let (server, store) = start();
-    stall(&server, &store, 2).await.abort();
-    let vote = store.list("").await.unwrap().pop().unwrap();
-    store.put(&vote, "rot".into()).await.unwrap();
-    let error = store.put_if_absent(NAME, "second".into()).await.unwrap_err().to_string();
-    assert!(error.contains(&format!("{vote} is damaged")), "{error}");
-    assert_eq!(store.get(NAME).await.unwrap(), None);
+    log(&store).put(None, 1, "first".into()).await.unwrap();
+    let lost = log(&store).put(None, 2, "second".into()).await.unwrap();
+    server.objects.lock().clear();
+    log(&store).put(None, 3, "new".into()).await.unwrap().unwrap();
+    assert_eq!(log(&store).put(lost, 3, "old".into()).await.unwrap(), None);
+    assert_eq!(log(&store).chosen(3).await.unwrap().unwrap(), "new");
 }
 
 /// The log of updates needs no agreement, since each of its names has one writer.

@@ -2,7 +2,7 @@ use std::{fs, path::Path, time::Duration};
 
 use bytes::Bytes;
 use charter::Digest;
-use cluster::store::{Store, StoreConfig, StoreError};
+use cluster::store::{SequenceFolders, Store, StoreConfig, StoreError};
 use futures::future::join_all;
 use servers::{S3, SERVERS};
 use tokio::time::{sleep, timeout};
@@ -87,10 +87,10 @@ async fn one_of_many_takes_a_free_name(store: &Store) {
     // SeaweedFS takes seconds to turn the losers away, so the next race begins meanwhile.
     let race = async |number: u32| {
         sleep(number * Duration::from_millis(250)).await;
-        let name = format!("log/{number}");
-        let take = async |writer: u8| store.put_if_absent(&name, vec![writer].into()).await.unwrap();
+        let log = store.sequence(SequenceFolders::at(&format!("log/{number}")));
+        let take = async |writer: u8| log.put(None, 1, vec![writer].into()).await.unwrap().is_some();
         let taken = join_all((0..6).map(take)).await;
-        let winner = store.get(&name).await.unwrap().unwrap()[0];
+        let winner = log.chosen(1).await.unwrap().unwrap()[0];
         assert_eq!(taken, (0..6).map(|writer| writer == winner).collect::<Vec<_>>());
         assert_eq!(join_all((0..6).map(take)).await, taken);
     };

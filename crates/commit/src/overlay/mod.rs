@@ -5,7 +5,7 @@
 //! *overlay* is its part of those entries. The leading coordinator's [`Sequencer`] decides what to ask each
 //! member, what goes into the next entry, and when gateways may hear of it.
 //!
-//! The store gives each revision its meaning, since an entry is written only if its name is free. The ledger only
+//! The store gives each revision its meaning, by the agreement in [`crate::claim`]. The ledger only
 //! announces the newest [`Head`]. So a new leader, or one whose ledger was restored from a backup, adopts whatever
 //! the store holds, and a deposed leader can at worst add one more good entry.
 //!

@@ -228,8 +228,8 @@ impl<C> Sequencer<C> {
         Ok(())
     }
 
-    /// The next entry, if there is anything to write. It must go to the store only if its name is free. Then call
-    /// [`Self::on_written`], or if the name was taken, start afresh with a new sequencer.
+    /// The next entry, if there is anything to write. It must go to the store only if its revision is free. Then call
+    /// [`Self::on_written`], or if that was taken, start afresh with a new sequencer.
     pub fn draft(&mut self, now: Moment) -> Option<Draft<C>> {
         self.next_entry(false, now)
     }

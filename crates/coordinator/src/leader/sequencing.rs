@@ -21,6 +21,8 @@ pub struct State {
     pub may_write: bool,
     /// When the pace allows the next entry.
     pub next_entry: Instant,
+    /// When the members are to be asked for it.
+    pub next_question: Instant,
     pub lagging: BTreeMap<String, String>,
     /// The members whose embedders have all been failing for some time.
     pub unanswering: BTreeSet<String>,

@@ -242,8 +242,11 @@ impl Replica {
         .await
     }
 
-    pub fn on_written(&mut self) {
-        self.loaded.values_mut().for_each(|following| following.in_doubt = false);
+    pub fn on_written(&mut self, entry: &Stored) {
+        for following in self.loaded.values_mut() {
+            following.in_doubt = false;
+            following.reader.hand(entry.clone());
+        }
     }
 }
 

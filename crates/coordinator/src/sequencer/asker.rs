@@ -98,9 +98,9 @@ impl<'a> Asker<'a> {
                 sleep(rest).await;
             }
             let asked = self.exchange_until_there_are_questions().await;
-            let rest = self.session.state.borrow().next_entry.saturating_duration_since(Instant::now());
-            if rest > timers::ASK_AHEAD {
-                sleep(rest - timers::ASK_AHEAD).await;
+            let due = self.session.state.borrow().next_question;
+            if due > Instant::now() {
+                sleep_until(due).await;
             }
             let began = Instant::now();
             let Err(trouble) = self.ask(asked).await else {

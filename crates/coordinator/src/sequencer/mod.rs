@@ -107,7 +107,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
         };
         known = known.or_later(announced.clone());
         let signers = signers(&leader).await;
-        let head = match shelf(hub).later_than(known.clone(), &signers).await {
+        let head = match shelf(hub).settled(known.clone(), &signers).await {
             Err(ReadError::Lost(revision)) => {
                 is_lost = true;
                 shelf(hub).past_damage(known.clone(), revision, &signers).await.ok()
@@ -142,6 +142,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
             tracks: Vec::new(),
             may_write: has_recalled,
             next_entry: Instant::now(),
+            next_question: Instant::now(),
             lagging: BTreeMap::new(),
             unanswering: BTreeSet::new(),
             barred: BTreeMap::new(),

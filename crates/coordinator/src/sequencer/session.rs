@@ -16,6 +16,7 @@ use cluster::{
 };
 use commit::{
     PresentKeys,
+    claim::Claim,
     overlay::{Head, Origin, Sequencer, Wanted},
 };
 use control::{
@@ -103,10 +104,11 @@ impl<'a> Session<'a> {
 
     pub async fn write(&self, replica: &mut Replica) -> Setback {
         let (mut news, mut pace, mut looked) = (self.state.subscribe(), TokenBucket::new(ENTRIES), None);
+        let mut claim = None;
         loop {
             let turn = async {
                 if self.follow(replica).await? {
-                    self.write_entry(replica, &mut pace).await?;
+                    self.write_entry(replica, &mut pace, &mut claim).await?;
                 }
                 self.announce(&mut looked).await
             };
@@ -148,7 +150,12 @@ impl<'a> Session<'a> {
         Ok(!replica.awaits_peaks())
     }
 
-    async fn write_entry(&self, replica: &mut Replica, pace: &mut TokenBucket) -> Result<(), Setback> {
+    async fn write_entry(
+        &self,
+        replica: &mut Replica,
+        pace: &mut TokenBucket,
+        claim: &mut Option<Claim>,
+    ) -> Result<(), Setback> {
         let hub = &self.leader.hub;
         if !self.state.borrow().may_write {
             return Ok(());
@@ -160,20 +167,24 @@ impl<'a> Session<'a> {
             draft.offers.iter().flat_map(|offer| &offer.changes).map(|changes| changes.rows.len()).sum();
         let entry = replica.examine(draft, hub.secret.clone()).await;
         let _waiting = hub.overlay.begin_to_wait();
-        let shelf = shelf(hub);
+        let (shelf, began) = (shelf(hub), Instant::now());
         let write = || {
-            shelf.write(&entry).inspect_err(|error| tracing::warn!(%error, "cannot write the updates yet"))
+            shelf
+                .write(*claim, &entry)
+                .inspect_err(|error| tracing::warn!(%error, "cannot write the updates yet"))
         };
-        if !retry::until_ok(timers::ENTRY_RETRY, write).await {
-            return Err(Setback::Overtaken);
-        }
-        replica.on_written();
+        *claim = Some(retry::until_ok(timers::ENTRY_RETRY, write).await.ok_or(Setback::Overtaken)?);
+        replica.on_written(&entry);
         hub.last_revision.raise_to(entry.head.revision);
         hub.metrics.revision.set(entry.head.revision.0 as i64);
         // Only small entries are paced. The members' quotas bound the large ones, which catching up needs.
         let rest = if rows < MAX_ROWS / 4 { pace.charge(spacing_ms(rows)) } else { None };
+        // The members in this entry are only now asked again. Those that miss the next one wait for a whole write.
+        let gathering = (began.elapsed() / 2).min(timers::REPLIES_GATHERED_FOR);
         self.state.send_modify(|state| {
-            state.next_entry = Instant::now() + rest.unwrap_or_default();
+            state.next_entry = Instant::now() + rest.unwrap_or_default().max(gathering);
+            state.next_question =
+                Instant::now() + rest.unwrap_or_default().saturating_sub(timers::ASK_AHEAD.max(gathering));
             state.sequencer.on_written(entry.head.digest);
         });
         Ok(())

@@ -101,7 +101,7 @@ impl Views {
         let keys = bank_keys(&bundle.charter, &self.node.charter);
         loop {
             let announced = self.read_head().await?;
-            let head = Shelf(self.store.clone()).later_than(announced.clone(), &keys).await?;
+            let head = Shelf(self.store.clone()).settled(announced.clone(), &keys).await?;
             let now = clock::now();
             if !is_half_collected(&head.summary, &announced.summary, &origin)
                 || now.since(*held_since.get_or_insert(now)) >= limits::COLLECTION_TIMEOUT
@@ -129,7 +129,7 @@ impl Views {
             return Ok(head);
         };
         let (began, keys) = (clock::now(), bank_keys(&bundle.charter, &self.node.charter));
-        let found = Shelf(self.store.clone()).later_than(head, &keys).await;
+        let found = Shelf(self.store.clone()).settled(head, &keys).await;
         if let Err(ReadError::Lost(_)) = found {
             self.report_lost_entries().await;
         }

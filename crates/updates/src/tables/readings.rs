@@ -4,8 +4,7 @@ use std::time::SystemTime;
 
 use charter::{Digest, LogCursor};
 use cluster::{
-    folders::{delete_where, number_at},
-    store::{Store, StoreError},
+    store::{SequenceFolders, Store, StoreError},
     wire,
 };
 use serde::{Deserialize, Serialize};
@@ -46,9 +45,12 @@ impl Reading {
     }
 
     async fn newest_list(store: &Store) -> Result<(Vec<Self>, u64), StoreError> {
-        let number = store.list(LISTS).await?.iter().filter_map(|name| number_at(name, 2)).max();
-        let name = number.map_or(FORMER_LIST.into(), |number| format!("{LISTS}/{number}"));
-        Ok((store.get_json(&name).await?.unwrap_or_default(), number.unwrap_or(0)))
+        let lists = store.sequence(SequenceFolders::at(LISTS));
+        let (number, list) = match lists.votes().await?.pop_last() {
+            Some((number, vote)) => (number, lists.get(&vote).await?),
+            None => (0, store.get(FORMER_LIST).await?),
+        };
+        Ok((list.and_then(|json| wire::document(&json).ok()).unwrap_or_default(), number))
     }
 
     /// A put that failed earlier may have taken the next number after all. This then follows that one.
@@ -58,11 +60,10 @@ impl Reading {
             read.retain(|it| it.digest != self.digest);
             read.push(self.clone());
             let list = wire::json(&&read[read.len().saturating_sub(REMEMBERED_TABLES)..]);
-            if store.put_if_absent(&format!("{LISTS}/{}", number + 1), list).await? {
+            let lists = store.sequence(SequenceFolders::at(LISTS));
+            if lists.put(None, number + 1, list).await?.is_some() {
                 // The list before stays, for a listing that is under way. What is not deleted now goes the next time.
-                let is_old = |name: &str| number_at(name, 2).is_some_and(|it| it < number);
-                delete_where(store, LISTS, is_old).await.ok();
-                store.delete_ballots(LISTS, is_old).await.ok();
+                lists.delete_through(number.saturating_sub(1)).await.ok();
                 return Ok(());
             }
         }

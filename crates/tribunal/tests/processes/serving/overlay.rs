@@ -215,8 +215,7 @@ async fn updates_and_erasures_outlive_failovers_a_restored_ledger_and_lost_entri
 
     // Only a gateway that starts has to read the old entries, and it finds that one is gone.
     let revision = scene.status().await.revision.0;
-    fs::remove_file(scene.cluster.store("bank").join(format!("overlay/entries/{:012}", revision - 2)))
-        .unwrap();
+    fs::remove_file(super::revisions::entry_in(&scene.cluster.store("bank"), revision - 2)).unwrap();
     scene.stop("gateway-1").await;
     scene.start("gateway-1");
     let watch = scene.watch(&[0]);
@@ -243,7 +242,7 @@ async fn a_gateway_that_starts_while_updates_are_collected_anew_waits_for_the_an
     liar.forge(Forgery::Amnesia, Forger::new(&scene.cluster, "telecom-trainer-0").await.unwrap());
     scene.stop("gateway-1").await;
     let began = Instant::now();
-    fs::remove_file(scene.cluster.store("bank").join(format!("overlay/entries/{:012}", 1))).unwrap();
+    fs::remove_file(super::revisions::entry_in(&scene.cluster.store("bank"), 1)).unwrap();
     scene.start("gateway-1");
     // Telecom will not answer again, so this ends only when everyone's patience does.
     eventually("the newcomer is scored", async || ask(1).await.is_some_and(|it| it.risk.is_some())).await;

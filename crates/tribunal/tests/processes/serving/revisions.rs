@@ -286,7 +286,7 @@ async fn no_old_disk_lost_store_or_forged_entry_makes_a_gateway_serve_what_it_sh
     // A coordinator would collect the updates anew.
     scene.kill("coordinator").await;
     let head = scene.operator.head().await.unwrap().revision.0;
-    let entry = |revision: u64| store.join(format!("overlay/entries/{revision:012}"));
+    let entry = |revision: u64| entry_in(&store, revision);
     for revision in [1, head] {
         let intact = fs::read(entry(revision)).unwrap();
         let mut damaged = intact.clone();
@@ -308,6 +308,12 @@ async fn no_old_disk_lost_store_or_forged_entry_makes_a_gateway_serve_what_it_sh
     scene.settle(&[0]).await;
     scene.sample(&[0]).await.assert_all(|answer| answer.revision == Some(head + 1));
     scene.check().await;
+}
+
+/// The file of a loose entry, in a store that has had no rival for it.
+pub fn entry_in(store: &std::path::Path, revision: u64) -> std::path::PathBuf {
+    let mut files = fs::read_dir(store.join("overlay/entries")).unwrap().map(|it| it.unwrap().path());
+    files.find(|file| file.with_extension("").ends_with(format!("{revision:012}"))).unwrap()
 }
 
 async fn refuses_to_start(scene: &mut Scene) {
@@ -360,5 +366,5 @@ async fn plant_entry(scene: &Scene, bank: &str, payroll: Option<&str>) {
     }
     let entry = Stored::sign((head.revision.next(), head.digest), summary, parts, &secret(bank));
     let store = Store::open(&scene.cluster.operator_config().unwrap().store).unwrap();
-    assert!(Shelf(store).write(&entry).await.unwrap());
+    assert!(Shelf(store).write(None, &entry).await.unwrap().is_some());
 }

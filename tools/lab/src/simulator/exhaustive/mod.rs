@@ -1,6 +1,6 @@
 //! Every order of events in the smallest worlds that are interesting, up to a budget of faults.
 
-mod ballots;
+mod claims;
 mod rollout;
 mod training;
 

@@ -1,0 +1,126 @@
+//! How writers agree on a sequence of numbered objects, in a store that cannot be trusted to refuse the second of them.
+//!
+//! An S3 server that was frozen applies a put minutes late, so no name is ever given two meanings. The method is
+//! Multi-Paxos on one disk. It asks only that a listing shows every object whose put had succeeded before it began.
+//!
+//! 1. A writer puts a [`Claim`] above all others, once. It gives up if its number then has other bytes, or is passed.
+//! 2. For each object it puts a *vote*, named by the number and its claim, and lists the claims.
+//! 3. If its own is still the highest, the bytes are *chosen*, and it may go on to the next number.
+//!
+//! Any higher claim was put after that vote, so its writer sees the vote, and puts no other bytes. A chosen object is
+//! therefore always its number's highest vote. Anyone may finish a vote that it finds, by taking the second step again.
+
+use std::{fmt, str::FromStr};
+
+const ROUNDS_PER_NUMBER: u64 = 1000;
+const MAX_RANKED_NUMBER: u64 = 1 << 48;
+
+/// The default is below every claim that is made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Claim {
+    round: u64,
+    writer: u64,
+}
+
+/// What a writer does next. A call that fails may still take effect, and may be made again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Call {
+    /// Read the number's highest vote. The put has failed if that has other bytes, or if a higher number has one.
+    Look,
+    ListClaims,
+    Claim(Claim),
+    Vote(Claim),
+    /// Wait for a random time, to let another writer finish.
+    Pause,
+    /// The put has succeeded, and the next may begin [under](Put::under) this claim.
+    Chosen(Claim),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Stage {
+    /// A writer that has been passed finds that out before it disturbs its successor.
+    Starting,
+    Ranking,
+    Claiming,
+    Claimed,
+    Voting,
+    Voted,
+    Outranked,
+    Chosen,
+}
+
+/// One put of one number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Put {
+    least: Claim,
+    claim: Claim,
+    stage: Stage,
+}
+
+impl Put {
+    /// A claim ranks by the number for which it was made, too. So it is above one that a restore has taken away, whose
+    /// writer may yet put one more vote.
+    pub fn new(number: u64, random: u64) -> Self {
+        let least = Claim { round: number.min(MAX_RANKED_NUMBER) * ROUNDS_PER_NUMBER, writer: random };
+        Self { least, claim: least, stage: Stage::Starting }
+    }
+
+    /// The claim is the one under which this writer's last object was chosen, or that of a vote for these very bytes.
+    #[must_use]
+    pub fn under(self, claim: Claim) -> Self {
+        Self { claim, stage: Stage::Voting, ..self }
+    }
+
+    pub fn call(&self) -> Call {
+        match self.stage {
+            Stage::Starting | Stage::Claimed => Call::Look,
+            Stage::Ranking | Stage::Voted => Call::ListClaims,
+            Stage::Claiming => Call::Claim(self.claim),
+            Stage::Voting => Call::Vote(self.claim),
+            Stage::Outranked => Call::Pause,
+            Stage::Chosen => Call::Chosen(self.claim),
+        }
+    }
+
+    /// The call has been made. `highest` is the highest claim that it showed, if any.
+    pub fn done(&mut self, highest: Option<Claim>) {
+        let highest = highest.unwrap_or_default();
+        self.stage = match self.stage {
+            // A restored store may have a vote without its claim.
+            Stage::Starting => {
+                self.claim = self.claim.max(highest);
+                Stage::Ranking
+            }
+            Stage::Ranking => {
+                let round = self.claim.max(highest).max(self.least).round.saturating_add(1);
+                self.claim = Claim { round, writer: self.least.writer };
+                Stage::Claiming
+            }
+            Stage::Claiming => Stage::Claimed,
+            Stage::Claimed => Stage::Voting,
+            Stage::Voting => Stage::Voted,
+            // A claim that a restore has taken away would not be outranked by the next.
+            Stage::Voted if highest != self.claim => Stage::Outranked,
+            Stage::Voted | Stage::Chosen => Stage::Chosen,
+            Stage::Outranked => Stage::Starting,
+        };
+    }
+}
+
+impl fmt::Display for Claim {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{}-{:016x}", self.round, self.writer)
+    }
+}
+
+impl FromStr for Claim {
+    type Err = ();
+
+    fn from_str(text: &str) -> Result<Self, ()> {
+        let (round, writer) = text.split_once('-').ok_or(())?;
+        Ok(Self {
+            round: round.parse().map_err(drop)?,
+            writer: u64::from_str_radix(writer, 16).map_err(drop)?,
+        })
+    }
+}
