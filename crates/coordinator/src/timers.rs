@@ -61,6 +61,9 @@ pub const ASK_SPACING: Duration = Duration::from_millis(25);
 pub const ASK_AHEAD: Duration = Duration::from_millis(20);
 /// The longest that the next entry waits for the members that were in the last, where the store is slow.
 pub const REPLIES_GATHERED_FOR: Duration = Duration::from_millis(50);
+/// Asking the embedder that takes a member's submissions saves two reads of its store. The wait doubles with each try,
+/// since that embedder may be one that the bank cannot reach.
+pub const TURN_TO_THE_FED_EMBEDDER: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_mins(5));
 pub const ASK_RETRY: Duration = Duration::from_millis(250);
 /// A member that has had more to send for this long is lagging.
 pub const LAGGING_AFTER: Duration = Duration::from_secs(5);

@@ -35,6 +35,8 @@ pub const FOLLOWED_WITHIN: Duration = Duration::from_secs(5);
 pub const LOOK_FOR_BATCHES_EVERY: Duration = Duration::from_millis(200);
 pub const BUSY_LOOK_EVERY: Duration = Duration::from_millis(20);
 pub const BUSY_FOR: Duration = Duration::from_secs(1);
+/// An embedder is taking the member's submissions if it has had one within this long.
+pub const FED_WITHIN: Duration = Duration::from_secs(2);
 pub const TEND_EVERY: Duration = Duration::from_secs(2);
 pub const TIDY_EVERY: Duration = Duration::from_secs(2);
 pub const READ_STAYS_EVERY: Duration = Duration::from_secs(1);
@@ -46,7 +48,7 @@ pub const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 // What the bank asks of an embedder.
 
 /// However often the floor rises, the bank can make this node's disk take no more writes than this allows.
-pub const FLOOR_WRITE_SPACING: Duration = Duration::from_millis(200);
+pub const FLOOR_WRITE_SPACING: Duration = Duration::from_millis(100);
 /// The same for the member's store, and how long a write that it has refused is put off.
 pub const STORE_WRITE_SPACING: Duration = Duration::from_secs(1);
 /// How long a question waits for news, or for a look at the store.

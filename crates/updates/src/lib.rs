@@ -42,7 +42,7 @@ pub use self::{
     expiry::{expire, expired_below},
     fetch::Fetched,
     index::{Index, Known, LoggedRow, Step, StepKind, WriteOff},
-    log::{Settings, UpdateLog},
+    log::{Looked, Settings, UpdateLog},
     numbering::EPOCH_UNIX_US,
     submission::{Appended, Submission},
     surroundings::{Clock, Disk, Objects, Surroundings},

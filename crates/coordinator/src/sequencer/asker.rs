@@ -60,6 +60,7 @@ pub(super) struct Asker<'a> {
     /// The versions in which the member is over its quota, and when it may next be asked about them.
     resting: BTreeMap<Version, Instant>,
     had_no_backlog: Instant,
+    turning: Backoff,
 }
 
 struct Embedder {
@@ -67,6 +68,8 @@ struct Embedder {
     /// How many of each version's roster changes it last said that it holds.
     held: BTreeMap<Version, u64>,
     erasures: Given,
+    /// Since when its replies have said that the submissions go to another.
+    peer_fed_since: Option<Instant>,
 }
 
 impl<'a> Asker<'a> {
@@ -87,6 +90,7 @@ impl<'a> Asker<'a> {
             relayed: AtomicUsize::new(0),
             resting: BTreeMap::new(),
             had_no_backlog: Instant::now(),
+            turning: timers::TURN_TO_THE_FED_EMBEDDER,
         }
     }
 
@@ -180,6 +184,8 @@ impl<'a> Asker<'a> {
         self.patience = if is_slow { self.patience.doubled() } else { timers::ASK_TIMEOUT };
         let (asked, reply) = answered?;
 
+        embedder.peer_fed_since =
+            reply.peer_is_fed.then(|| embedder.peer_fed_since.unwrap_or_else(Instant::now));
         let found = || asked.iter().map(|(question, _)| question.version).zip(&reply.versions);
         embedder.held = found().map(|(version, found)| (version, found.roster_changes_held)).collect();
         let barred = found().filter(|(_, found)| found.is_barred);
@@ -226,8 +232,19 @@ impl<'a> Asker<'a> {
             None => (self.had_no_backlog.elapsed() > timers::LAGGING_AFTER)
                 .then(|| "is working through a backlog".into()),
         };
+        if has_changes && embedder.peer_fed_since.is_none() {
+            self.turning = timers::TURN_TO_THE_FED_EMBEDDER;
+        }
+        // The next embedder must be sent every roster change, which is not worth more than one call.
+        let turns_away = embedder.peer_fed_since.is_some_and(|it| it.elapsed() > self.turning.wait())
+            && lag.is_none()
+            && tracks.len() == 1
+            && embedder.held.values().all(|&held| held <= RELAYED_AT_ONCE as u64);
+        match turns_away {
+            true => self.turning = self.turning.doubled(),
+            false => self.embedder = Some(embedder),
+        }
         self.report(lag);
-        self.embedder = Some(embedder);
         sleep(rest).await;
         Ok(())
     }
@@ -243,6 +260,7 @@ impl<'a> Asker<'a> {
             client: client.max_decoding_message_size(wire::MAX_MESSAGE_BYTES),
             held: BTreeMap::new(),
             erasures: Given::default(),
+            peer_fed_since: None,
         })
     }
 

@@ -36,6 +36,8 @@ use crate::{
     surroundings::work,
 };
 
+const LOOK_SERVES_FOR: Duration = Duration::from_secs(1);
+
 type Guard = dyn Fn() -> BoxFuture<'static, bool> + Send + Sync;
 
 #[derive(Clone)]
@@ -73,6 +75,8 @@ pub struct UpdateLog {
     shown_more: Notify,
     /// The uptime at which a look last found a batch.
     last_found: Mutex<Option<Duration>>,
+    /// The uptime at which this embedder last committed a submission.
+    last_appended: Mutex<Option<Duration>>,
     /// See [`Start::told`].
     told: AtomicU64,
     /// The digest of [`Settings::own_key`].
@@ -80,6 +84,12 @@ pub struct UpdateLog {
     clock: Arc<dyn Clock>,
     guard: Mutex<Box<Guard>>,
     changes: watch::Sender<()>,
+}
+
+/// Since a submission arrived, the clock has been read, and then the store.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Looked {
+    unix_us: u64,
 }
 
 #[derive(Default)]
@@ -120,6 +130,7 @@ impl UpdateLog {
             own_key,
             shown_more: Notify::new(),
             last_found: Mutex::default(),
+            last_appended: Mutex::default(),
             journal: journal.into(),
             told: AtomicU64::default(),
             clock,
@@ -160,6 +171,10 @@ impl UpdateLog {
 
     pub fn since_a_peers_batch(&self) -> Duration {
         self.last_found.lock().map_or(Duration::MAX, |found| self.clock.uptime().saturating_sub(found))
+    }
+
+    pub fn since_own_submission(&self) -> Duration {
+        self.last_appended.lock().map_or(Duration::MAX, |at| self.clock.uptime().saturating_sub(at))
     }
 
     pub fn number_above(&self, position: u64) {
@@ -222,13 +237,32 @@ impl UpdateLog {
         Ok(())
     }
 
+    /// For a submission that has arrived, so that its look need not wait for the commit before it.
+    pub async fn look_ahead(&self) -> Result<Looked> {
+        let unix_us = self.clock.unix_us();
+        self.follow(Depth::Quick).await.map(|()| Looked { unix_us })
+    }
+
     /// One group commit. Each submission that gets a position is in the store and in the journal. After an error, any
     /// of them may yet be applied.
     pub async fn append(&self, submissions: &[Submission]) -> Result<Vec<Appended>> {
+        self.append_after(None, submissions).await
+    }
+
+    /// The same. If each of them has [looked ahead](Self::look_ahead), pass the latest of those looks.
+    pub async fn append_after(
+        &self,
+        looked: Option<Looked>,
+        submissions: &[Submission],
+    ) -> Result<Vec<Appended>> {
         let mut writer = self.writer.lock().await;
         self.require_journal().await?;
-        let unix_us = self.clock.unix_us();
-        self.follow(Depth::Quick).await?;
+        // An old look would leave longer for a peer to take the same ID unseen.
+        let is_recent = self.unfollowed_for().is_some_and(|it| it < LOOK_SERVES_FOR);
+        let Looked { unix_us } = match looked.filter(|_| is_recent) {
+            Some(looked) => looked,
+            None => self.look_ahead().await?,
+        };
         self.mend(&mut writer).await?;
         let mut acknowledged = BTreeSet::new();
         let mut outcomes = Vec::with_capacity(submissions.len());
@@ -256,6 +290,7 @@ impl UpdateLog {
             outcomes.extend(appended);
         }
         self.copy_news_and(acknowledged).await?;
+        *self.last_appended.lock() = Some(self.clock.uptime());
         Ok(outcomes)
     }
 

@@ -136,10 +136,12 @@ impl Home {
             followed.offered.clone_from(&head);
             versions.push(found);
         }
+        let peer_is_fed = self.log.since_a_peers_batch() < timers::FED_WITHIN
+            && self.log.since_own_submission() > timers::FED_WITHIN;
         let index = self.log.index();
         let open_loss = index.gap().map(|loss| loss.to_string()).unwrap_or_default();
         let register = wire::bytes(index.register().digest());
-        (wire::ChangesReply { versions, register, open_loss }, is_idle)
+        (wire::ChangesReply { versions, register, open_loss, peer_is_fed }, is_idle)
     }
 
     async fn find(self: &Arc<Self>, followed: &mut Followed, is_read: bool) -> Result<wire::ChangesFound> {

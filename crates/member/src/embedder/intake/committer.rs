@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use tokio::sync::{mpsc, oneshot};
-use updates::{Appended, Submission};
+use updates::{Appended, Looked, Submission};
 
 use super::{
     Intake,
@@ -13,7 +13,7 @@ use super::{
 };
 use crate::embedder::Home;
 
-type Waiting = (Vec<Submission>, oneshot::Sender<Result<Vec<Appended>, String>>);
+type Waiting = (Vec<Submission>, Option<Looked>, oneshot::Sender<Result<Vec<Appended>, String>>);
 
 /// The queue needs no bound of its own, since each waiting call holds some of the room for bodies.
 pub struct Committer(mpsc::UnboundedSender<Waiting>);
@@ -29,13 +29,16 @@ impl Committer {
 async fn commit(home: Arc<Home>, mut waiting: mpsc::UnboundedReceiver<Waiting>) {
     let mut group = Vec::new();
     while waiting.recv_many(&mut group, usize::MAX).await > 0 {
-        group.retain(|(_, reply)| !reply.is_closed());
+        group.retain(|(.., reply)| !reply.is_closed());
+        let looks: Option<Vec<_>> = group.iter().map(|&(_, looked, _)| looked).collect();
+        let looked = looks.and_then(|it| it.into_iter().max());
         let (mut submissions, mut replies) = (Vec::new(), Vec::new());
-        for (some, reply) in group.drain(..) {
+        for (some, _, reply) in group.drain(..) {
             replies.push((submissions.len()..submissions.len() + some.len(), reply));
             submissions.extend(some);
         }
-        let appended = home.log.append(&submissions).await.map_err(|error| format!("{error:#}"));
+        let appended =
+            home.log.append_after(looked, &submissions).await.map_err(|error| format!("{error:#}"));
         // The bank may already have been told how far this embedder came.
         let appended =
             if home.closed.is_cancelled() { Err("this embedder is stopping".into()) } else { appended };
@@ -47,9 +50,14 @@ async fn commit(home: Arc<Home>, mut waiting: mpsc::UnboundedReceiver<Waiting>) 
 
 impl Intake {
     /// Returns the submission's position, once it is durable.
-    pub async fn commit(&self, posted: &Posted<'_>, submission: Submission) -> Result<u64, Refusal> {
+    pub async fn commit(
+        &self,
+        posted: &Posted<'_>,
+        submission: Submission,
+        looked: Option<Looked>,
+    ) -> Result<u64, Refusal> {
         let _reservation = self.reserve(&submission).await?;
-        self.append(vec![submission.made_after(posted.made_after)]).await.remove(0)
+        self.append(vec![submission.made_after(posted.made_after)], looked).await.remove(0)
     }
 
     /// The result must be held until the submission has been [appended](Self::append).
@@ -68,10 +76,14 @@ impl Intake {
     }
 
     /// They go into one batch, side by side.
-    pub(super) async fn append(&self, submissions: Vec<Submission>) -> Vec<Result<u64, Refusal>> {
+    pub(super) async fn append(
+        &self,
+        submissions: Vec<Submission>,
+        looked: Option<Looked>,
+    ) -> Vec<Result<u64, Refusal>> {
         let rows = Vec::from_iter(submissions.iter().map(Submission::rows));
         let (reply, appended) = oneshot::channel();
-        self.committer.0.send((submissions, reply)).ok();
+        self.committer.0.send((submissions, looked, reply)).ok();
         let appended = appended.await.unwrap_or_else(|error| Err(error.to_string()));
         let outcome = |(at, rows): (usize, usize)| match appended.as_ref().map_err(unavailable)?[at] {
             Appended::At(position) => {

@@ -50,7 +50,7 @@ impl Intake {
         let Some(after) = posted.repair_after else {
             let rows = keys.len();
             let position =
-                self.commit(&posted, self.erasure([posted.id, digest], keys, bounds, None)).await?;
+                self.commit(&posted, self.erasure([posted.id, digest], keys, bounds, None), None).await?;
             return Ok(json!({ "rows": rows, "position": position, "unknown": self.unknown(ids).await }));
         };
         // It was first made long ago, so the rows that have been served since may be later.
@@ -62,8 +62,9 @@ impl Intake {
             [(Digest::of(&posted.id.0), returned, Some(after)), (posted.id, standing, None)]
         {
             if !keys.is_empty() {
-                position =
-                    self.commit(&posted, self.erasure([id, digest], keys, bounds.clone(), made_by)).await?;
+                position = self
+                    .commit(&posted, self.erasure([id, digest], keys, bounds.clone(), made_by), None)
+                    .await?;
             }
         }
         Ok(json!({ "rows": rows, "position": position, "unknown": self.unknown(ids).await }))

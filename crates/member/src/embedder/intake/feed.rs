@@ -13,7 +13,7 @@ use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, sleep_until},
 };
-use updates::Submission;
+use updates::{Looked, Submission};
 
 use super::{
     Intake,
@@ -67,25 +67,25 @@ impl Intake {
         while queue.recv_many(&mut group, MAX_GROUP).await > 0 {
             let began = Instant::now();
             group.retain(|it| !it.reply.is_closed());
-            if let Some(read) = self.read_group(std::mem::take(&mut group)).await {
+            if let Some((read, looked)) = self.read_group(std::mem::take(&mut group)).await {
                 // The next group is read while this one is being stored.
-                tokio::spawn(self.clone().commit_group(read));
+                tokio::spawn(self.clone().commit_group(read, looked));
             }
             sleep_until(began + timers::GROUP_SPACING).await;
         }
     }
 
-    async fn read_group(&self, group: Vec<Waiting>) -> Option<Vec<(Waiting, Read)>> {
+    async fn read_group(&self, group: Vec<Waiting>) -> Option<(Vec<(Waiting, Read)>, Option<Looked>)> {
         let version = self.home.served_version()?;
-        let ((), description) =
-            tokio::try_join!(self.require_fit_to_write(false), self.description()).ok()?;
+        let (looked, description) =
+            tokio::try_join!(self.prepare_to_write(false), self.description()).ok()?;
         let (sealed, is_bank) = (self.home.versions.get(&version).await.ok()?, self.home.is_bank);
         self.home.log.number_above(sealed.highest_position);
         let read = move |rows: &[&LoneRow]| description.lone_rows(rows, is_bank, &sealed.binner);
-        Some(blocking(move || read_together(group, read)).await)
+        Some((blocking(move || read_together(group, read)).await, looked))
     }
 
-    async fn commit_group(self: Arc<Self>, group: Vec<(Waiting, Read)>) {
+    async fn commit_group(self: Arc<Self>, group: Vec<(Waiting, Read)>, looked: Option<Looked>) {
         let submissions = group.iter().map(|(it, read)| {
             Submission::of_line(it.id, it.body, read.rows.clone(), read.line).made_after(it.made_after)
         });
@@ -100,7 +100,9 @@ impl Intake {
                 replies.push((waiting.reply, read, reservation));
             }
         }
-        for (position, (reply, read, _reservation)) in self.append(admitted).await.into_iter().zip(replies) {
+        for (position, (reply, read, _reservation)) in
+            self.append(admitted, looked).await.into_iter().zip(replies)
+        {
             reply.send((position, read)).ok();
         }
     }

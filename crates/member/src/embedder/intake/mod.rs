@@ -33,7 +33,7 @@ use tokio::{
     time::Instant,
 };
 use tokio_util::task::AbortOnDropHandle;
-use updates::Known;
+use updates::{Known, Looked};
 
 use self::{
     committer::Committer,
@@ -147,6 +147,12 @@ impl Intake {
             self.require_served_version_in_store().await?;
         }
         self.require_stay_in_store().await
+    }
+
+    /// The same, alongside the look that a commit needs. One that fails is left for the commit to report.
+    async fn prepare_to_write(&self, is_repair: bool) -> Result<Option<Looked>, Refusal> {
+        let look = async { Ok(self.home.log.look_ahead().await.ok()) };
+        Ok(tokio::try_join!(self.require_fit_to_write(is_repair), look)?.1)
     }
 
     async fn require_stay_in_store(&self) -> Result<(), Refusal> {

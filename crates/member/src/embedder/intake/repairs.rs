@@ -94,7 +94,7 @@ impl Intake {
         });
         match submission.await {
             submission if submission.rows() == 0 => Ok(position),
-            submission => self.commit(posted, submission).await,
+            submission => self.commit(posted, submission, None).await,
         }
     }
 

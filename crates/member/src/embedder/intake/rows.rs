@@ -32,7 +32,7 @@ impl Intake {
             }
             None => return Err(self.no_version().await),
         };
-        self.require_fit_to_write(is_repair).await?;
+        let looked = self.prepare_to_write(is_repair).await?;
         let (digest, pieces, warnings) = match self.parse(&posted, &version).await {
             Ok(parsed) => parsed,
             Err(refusal) => return self.refuse(&posted, &version, refusal).await,
@@ -43,7 +43,8 @@ impl Intake {
         let position = match posted.repair_after {
             Some(after) => self.repair_rows(&posted, after, digest, pieces).await?,
             None => {
-                self.commit(&posted, blocking(move || Submission::of_rows(id, digest, &pieces)).await).await?
+                let submission = blocking(move || Submission::of_rows(id, digest, &pieces)).await;
+                self.commit(&posted, submission, looked).await?
             }
         };
         // `/v1/served` has the outcome too, but nobody waits for a repair to be served.
