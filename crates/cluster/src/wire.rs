@@ -178,6 +178,7 @@ impl Floor {
         };
         cursors.retain(|name, _| charter.member(name).is_some());
         commit::Floor {
+            decided: None,
             version: Version(self.version),
             contents: None,
             entry: None,

@@ -25,7 +25,7 @@ use charter::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Moment, Serving, overlay::Head};
+use crate::{Moment, Phase, Serving, overlay::Head};
 
 /// It is long enough for a standby to take over from a leader that a restored ledger names.
 pub const PATIENCE_FOR_A_LEADER: Duration = Duration::from_secs(5);
@@ -70,6 +70,10 @@ pub struct Floor {
     /// The latest that has been seen. It may be behind the rest, but it is believed from any one member.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub declaration: Option<Declaration>,
+    /// A version to which a switch is decided, with the digest of its contents. A gateway's disk takes this ahead of the
+    /// activation, so that no request waits for the disk. After a restart, it may thus have been served.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub decided: Option<(Version, Digest)>,
 }
 
 /// The leader's word, under the bank's signature, that no gateway will answer from less than this.
@@ -148,6 +152,11 @@ impl Floor {
     pub fn take_if_later(&mut self, declaration: Option<Declaration>) -> bool {
         let later = declaration.filter(|it| it.rank() > self.last_declared());
         later.map(|it| self.declaration = Some(it)).is_some()
+    }
+
+    /// The highest version that a gateway may serve once its disk has this floor.
+    pub fn covers(&self) -> Version {
+        self.decided.map_or(self.version, |(version, _)| version.max(self.version))
     }
 
     pub fn signed_version(&self) -> Option<SignedVersion> {
@@ -279,11 +288,19 @@ pub struct Floors {
     keys: PresentKeys,
     /// The latest declarations, oldest first.
     declared: VecDeque<Declaration>,
+    /// An earlier process left [`Floor::decided`] on the disk.
+    is_decision_inherited: bool,
 }
 
 impl Floors {
     pub fn new(remembered: Floor, keys: PresentKeys) -> Self {
-        Self { own: remembered, keys, ..Self::default() }
+        Self { is_decision_inherited: remembered.decided.is_some(), own: remembered, keys, ..Self::default() }
+    }
+
+    /// Whether an earlier process may have served a version that the ledger still shows as only decided. That stops this
+    /// gateway alone, since the activation has most likely yet to come.
+    pub fn awaits_an_activation(&self) -> bool {
+        self.is_decision_inherited
     }
 
     /// The gateway answers from nothing below this, and says so in its registration.
@@ -355,6 +372,16 @@ impl Floors {
             (own.version, own.contents) = (active.version, Some(contents.digest()));
             let signed = contents.place(bank).and_then(|place| active.signed_versions().nth(place.index()));
             proof = signed.map(|it| (it.manifest, it.signature));
+        }
+        let next = serving.next.as_ref().filter(|next| next.phase == Phase::Decided);
+        let decided = next.map(|it| (it.publication.version, it.publication.manifest.contents.digest()));
+        if let Some((version, contents)) =
+            std::mem::replace(&mut own.decided, decided).filter(|&it| Some(it) != decided)
+            && std::mem::take(&mut self.is_decision_inherited)
+            && version > own.version
+        {
+            (own.version, own.contents, own.proof) = (version, Some(contents), None);
+            proof = None;
         }
         let cursors = own.cursors.keys().map(|member| (member.clone(), CursorSet::default())).collect();
         self.shared.follow(&Floor { version: own.version, proof, cursors, ..Floor::default() });

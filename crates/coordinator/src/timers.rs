@@ -119,7 +119,11 @@ pub const RETIRE_TIMEOUT: Duration = Duration::from_secs(600);
 pub const DECIDE_EVERY: Duration = Duration::from_millis(25);
 pub const DECLARE_EVERY: Duration = Duration::from_millis(40);
 pub const GAP_AWAITED_FOR: Duration = Duration::from_millis(400);
-pub const GAP_POLL: Duration = Duration::from_millis(2);
+pub const LULL_AWAITED_FOR: Duration = Duration::from_secs(1);
+pub const LONGEST_LULL: Duration = Duration::from_secs(3);
+/// How long a decided switch waits for the gateways' disks, and for their reads of the last entry.
+pub const PREPARATION_AWAITED_FOR: Duration = Duration::from_millis(500);
+pub const ACTIVATION_HEARD_WITHIN: Duration = Duration::from_millis(50);
 /// A roll-out that waits longer, for anything but loading, is reported as paused.
 pub const USUAL_ROLLOUT: Duration = Duration::from_secs(3);
 pub const FENCE_TIMEOUT: Duration = Duration::from_secs(1);

@@ -117,7 +117,17 @@ impl Drop for Backing {
         if let Self::Memory(pages) = self
             && let Some(pages) = pages.take_if(|pages| pages.len() > SMALL_BYTES)
         {
-            std::thread::Builder::new().spawn(move || drop(pages)).ok();
+            std::thread::Builder::new().spawn(move || free(pages)).ok();
         }
+    }
+}
+
+/// While the system frees a map, no other thread can change the process's maps. So it is given a little at a time.
+#[expect(unsafe_code, reason = "a map cannot be cut into pieces")]
+fn free(pages: MmapRaw) {
+    for start in (0..pages.len()).step_by(SMALL_BYTES) {
+        let bytes = SMALL_BYTES.min(pages.len() - start);
+        // SAFETY: nothing refers to the map any more.
+        unsafe { pages.unchecked_advise_range(memmap2::UncheckedAdvice::DontNeed, start, bytes) }.ok();
     }
 }

@@ -7,6 +7,8 @@ use crate::{Job, Moment, Phase, PresentKeys, Record, UnchangedTimer};
 
 /// How long everyone waits for a member other than the bank to catch up, where they could go on without it.
 const PATIENCE: Duration = Duration::from_secs(6);
+/// The same for one that a rollback has already waited for in vain, and that has yet to send anything for it.
+const PATIENCE_AFTER_EXCUSAL: Duration = Duration::from_secs(1);
 /// A switch keeps the gap between entries that it began in for this long. With a slow store it would not find another.
 const GAP_KEPT_FOR: Duration = Duration::from_secs(3);
 
@@ -19,6 +21,8 @@ pub struct Wanted {
     /// Oldest first.
     pub kept: Vec<Version>,
     pub is_rollback: bool,
+    /// The member that the next version was signed without, by its place there.
+    pub excused: Option<MemberId>,
     pub is_switching: bool,
     pub keys: PresentKeys,
 }
@@ -32,6 +36,7 @@ impl Wanted {
             next: serving.next.as_ref().map(|next| Origin::of(&next.publication, bank)),
             kept: serving.departed.iter().chain(serving.kept()).map(|kept| kept.version).collect(),
             is_rollback: record.active_run().is_some_and(|run| matches!(run.job, Job::Rollback { .. })),
+            excused: serving.next.as_ref().and_then(|next| Some(next.publication.carried_over?.member)),
             is_switching: record.is_switching(),
             keys: PresentKeys::of(charter),
         }
@@ -423,7 +428,11 @@ impl<C> Sequencer<C> {
 
         // One timer serves all members. Busy ones are briefly late with each entry, and must not restart it.
         let can_do_without = self.wanted.is_rollback && late.len() == 1 && !late.contains(next.bank);
-        if late.is_empty() || can_do_without && self.awaited_for_switch.observe(version, now) >= PATIENCE {
+        let is_silent =
+            |it: MemberId| late.contains(it) && newest.cursors(next)[it.index()] == next.cursors[it.index()];
+        let patience =
+            if self.wanted.excused.is_some_and(is_silent) { PATIENCE_AFTER_EXCUSAL } else { PATIENCE };
+        if late.is_empty() || can_do_without && self.awaited_for_switch.observe(version, now) >= patience {
             self.in_step = Some(version);
             return Ok(());
         }

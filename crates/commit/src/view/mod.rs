@@ -51,7 +51,7 @@ pub struct Viewer<S> {
     /// The gateway's own floor rises with what it applies, and to what is announced when it begins to serve or changes
     /// versions. Requests wait for that, so that none takes back an update or an erasure that has been acknowledged.
     floors: Floors,
-    /// The version in the floor on the disk.
+    /// What the floor on the disk [covers](Floor::covers).
     remembered: Version,
     is_disk_failing: bool,
     /// The versions that the ledger names.
@@ -100,6 +100,8 @@ pub struct GatewayStatus {
     pub floor: Floor,
     /// The version that it last saw active.
     pub serving: Option<Version>,
+    /// The revision at which it could answer from the decided version, without waiting for its disk or the store.
+    pub prepared: Option<Revision>,
     /// The members that are not present for the newest version which it has loaded.
     pub lacking: MemberSet,
     /// The charter that gives those members their places.
@@ -205,7 +207,13 @@ impl<S: Loaded> Viewer<S> {
         self.is_stopping = true;
     }
 
-    /// The disk has taken a floor with this version. With `None` it has refused one, or is taking too long.
+    /// The floor that the disk is to take next. From now on the disk may hold that one or the last.
+    pub fn floor_to_write(&mut self) -> Floor {
+        self.remembered = self.remembered.min(self.floors.own().covers());
+        self.floors.own().clone()
+    }
+
+    /// The disk has taken a floor that covers this version. With `None` it has refused one, or is taking too long.
     pub fn on_floor_written(&mut self, version: Option<Version>) {
         self.remembered = version.unwrap_or(self.remembered);
         self.is_disk_failing = version.is_none();
@@ -214,7 +222,10 @@ impl<S: Loaded> Viewer<S> {
     pub fn status(&self, now: Moment) -> GatewayStatus {
         let Tenure { lease, ready, leader_wait, .. } = &self.tenure;
         let newest = self.versions.values().rfind(|it| it.offered().is_some());
+        let decided = self.floors.own().decided.filter(|&(version, _)| version <= self.remembered);
+        let prepared = decided.and_then(|(version, _)| self.versions.get(&version)?.offered());
         GatewayStatus {
+            prepared: prepared.map(|snapshot| snapshot.progress().revision),
             registration: lease.registration(*ready),
             floor: self.floors.own().clone(),
             serving: lease.version(),

@@ -256,3 +256,27 @@ fn a_report_waits_for_two_members_but_never_for_any_one() {
         assert!(reported(&kept) >= 7, "one of {others} holds it back");
     }
 }
+
+#[test]
+fn a_decided_version_on_the_disk_counts_as_served_only_after_a_restart() {
+    let next = commit::Next { publication: publication(2, BOTH), phase: commit::Phase::Decided };
+    let decided = Serving { next: Some(next), ..serving(1) };
+    let mut running = having_served(1, &head(0, 0));
+    running.on_record(&decided, "bank");
+    let on_the_disk = running.own().clone();
+    assert_eq!((on_the_disk.covers(), running.awaits_an_activation()), (Version(2), false));
+    running.on_record(&serving(1), "bank");
+    assert_eq!(running.own().covers(), Version(1), "it knows that it never served version 2");
+
+    for then_active in [1, 2] {
+        let mut restarted = Floors::new(on_the_disk.clone(), PresentKeys::default());
+        restarted.on_record(&decided, "bank");
+        assert!(restarted.awaits_an_activation());
+        assert_eq!([restarted.own().version, restarted.shared().version], [Version(1); 2]);
+        restarted.on_record(&serving(then_active), "bank");
+        assert!(!restarted.awaits_an_activation());
+        let namesake = Publication { version: Version(2), ..publication(7, BOTH) };
+        let offered = [publication(1, BOTH), namesake, publication(2, BOTH)];
+        assert_eq!(offered.map(|it| restarted.own().admits(&it)), [false, false, true]);
+    }
+}

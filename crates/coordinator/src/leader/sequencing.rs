@@ -32,18 +32,22 @@ pub struct State {
 
 /// The state of the sequencer's session, while it has one.
 #[derive(Default)]
-pub struct Sequencing(Mutex<Weak<watch::Sender<State>>>);
+pub struct Sequencing {
+    state: Mutex<Weak<watch::Sender<State>>>,
+    /// Held from an entry's draft until its announcement. A switch takes it, to fall between two entries.
+    pub turn: Arc<tokio::sync::Mutex<()>>,
+}
 
 impl Sequencing {
     /// The session lasts until the result is dropped.
     pub fn begin(&self, state: State) -> Arc<watch::Sender<State>> {
         let state = Arc::new(watch::Sender::new(state));
-        *self.0.lock() = Arc::downgrade(&state);
+        *self.state.lock() = Arc::downgrade(&state);
         state
     }
 
     pub fn state(&self) -> Option<Arc<watch::Sender<State>>> {
-        self.0.lock().upgrade()
+        self.state.lock().upgrade()
     }
 
     pub fn lagging(&self) -> BTreeMap<String, String> {

@@ -1,6 +1,7 @@
 //! Drives the roll-out state machine against the ledger, and declares updates served once the gateways have them.
 
 mod fence;
+mod lull;
 
 use std::{convert::Infallible, sync::Arc};
 
@@ -22,9 +23,10 @@ use control::{
 use futures::future::OptionFuture;
 use tokio::{
     sync::{Mutex, MutexGuard},
-    time::sleep,
+    time::{sleep, timeout},
 };
 
+use self::lull::Lull;
 use crate::{hub::Hub, leader::Leader, sequencer, timers};
 
 type Listing = Vec<(String, GatewayStatus)>;
@@ -124,6 +126,7 @@ impl Gateways {
         let charter = leader.hub.charter();
         let (keep_versions, lease) = (charter.keep_versions, charter.serving.lease());
         let (mut progressed, mut hold) = (clock::now(), None);
+        let mut lull = None;
         while let record = leader.record()
             && let Some(next) = &record.serving.next
         {
@@ -148,7 +151,7 @@ impl Gateways {
                 }
                 Err(_) => (None, false),
             };
-            match OptionFuture::from(decision.map(|it| heed_updates(leader, version, it))).await {
+            match OptionFuture::from(decision.map(|it| heed_updates(leader, version, it, &mut lull))).await {
                 Some(Decision::Enter(phase)) => {
                     if phase == Phase::Announced {
                         tracing::warn!(
@@ -162,12 +165,20 @@ impl Gateways {
                     continue;
                 }
                 Some(Decision::Activate) => {
+                    let is_prepared = |it: &GatewayStatus| {
+                        it.registration.ready != Some(version)
+                            || it.prepared >= Some(leader.sequencing.announced().unwrap_or_default())
+                    };
+                    self.give_a_moment(leader, is_prepared).await;
                     let activate = move |record: &mut Record| {
                         record.run_mut().reach(Stage::Ended, clock::unix_ms());
                         record.activate(keep_versions, lease);
                     };
                     leader.update(activate).await;
                     tracing::info!(version = version.0, "serving");
+                    if let Some(lull) = lull.take() {
+                        lull.end_soon();
+                    }
                 }
                 Some(Decision::Wait(_)) if is_loading => (progressed, hold) = (clock::now(), None),
                 Some(Decision::Wait(delay)) if clock::now().since(progressed) > timers::USUAL_ROLLOUT => {
@@ -180,6 +191,19 @@ impl Gateways {
             sleep(timers::DECIDE_EVERY).await;
         }
         Ok(())
+    }
+
+    /// Waits a little for every gateway that is answering to have come so far. Only the speed of answers rests on it.
+    async fn give_a_moment(&self, leader: &Leader, has_come: impl Fn(&GatewayStatus) -> bool) {
+        let wait = async {
+            let mut registrations = leader.hub.ledger.changes(&[GATEWAYS]);
+            while self.look(leader).await.is_ok_and(|(rollout, gateways)| {
+                gateways.iter().any(|(key, it)| !has_come(it) && !rollout.is_silent(key))
+            }) {
+                registrations.wait(timers::DECIDE_EVERY).await;
+            }
+        };
+        timeout(timers::PREPARATION_AWAITED_FOR, wait).await.ok();
     }
 
     /// Lists the gateways, each with its key.
@@ -231,15 +255,34 @@ fn below_the_floor(version: Version, served: Version) -> Outcome {
 
 /// Holds a switch back until the next version has the members' updates. That is asked again at the last step,
 /// in case another leader's entry has come between.
-async fn heed_updates(leader: &Leader, version: Version, decision: Decision) -> Decision {
-    let Decision::Enter(phase @ (Phase::Switching | Phase::Decided)) = decision else { return decision };
-    // A busy member is late for as long as each entry takes to write and announce, so this looks for a moment between two.
-    let began = clock::now();
-    let mut allowed = sequencer::allow_phase(leader, version, phase);
-    while allowed.is_err() && clock::now().since(began) < timers::GAP_AWAITED_FOR {
-        sleep(timers::GAP_POLL).await;
-        allowed = sequencer::allow_phase(leader, version, phase);
+async fn heed_updates(
+    leader: &Leader,
+    version: Version,
+    decision: Decision,
+    lull: &mut Option<Lull>,
+) -> Decision {
+    let Decision::Enter(phase) = decision else { return decision };
+    let mut held = lull.take();
+    if phase == Phase::Announced {
+        return decision;
     }
+    // A busy member is late for as long as each entry takes to write and announce, so this asks between two.
+    let began = clock::now();
+    let allowed = loop {
+        let held = match held.take().filter(Lull::lasts) {
+            None => Lull::begin(leader).await,
+            held => held,
+        };
+        match sequencer::allow_phase(leader, version, phase) {
+            Ok(()) => {
+                *lull = held;
+                break Ok(());
+            }
+            refused if clock::now().since(began) >= timers::GAP_AWAITED_FOR => break refused,
+            Err(_) => drop(held),
+        }
+        sleep(timers::DECIDE_EVERY).await;
+    };
     match (allowed, phase) {
         (Ok(()), _) => decision,
         (Err(late), Phase::Switching) => Decision::Wait(Delay::Updates(late)),

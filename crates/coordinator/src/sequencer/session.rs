@@ -107,7 +107,9 @@ impl<'a> Session<'a> {
         let mut claim = None;
         loop {
             let turn = async {
-                if self.follow(replica).await? {
+                let is_at_the_head = self.follow(replica).await?;
+                let _turn = self.leader.sequencing.turn.lock().await;
+                if is_at_the_head {
                     self.write_entry(replica, &mut pace, &mut claim).await?;
                 }
                 self.announce(&mut looked).await

@@ -226,7 +226,7 @@ impl Views {
         let mut status = self.status.subscribe();
         let mut failures = Failures::default();
         loop {
-            let floor = status.borrow().floor.clone();
+            let floor = self.tell(|viewer, _| viewer.floor_to_write());
             let mut write = pin!(self.floor_file.write(&floor));
             let written = match timeout(self.disk_patience, &mut write).await {
                 Ok(written) => written,
@@ -235,7 +235,7 @@ impl Views {
                     write.await
                 }
             };
-            self.tell(|viewer, _| viewer.on_floor_written(written.is_ok().then_some(floor.version)));
+            self.tell(|viewer, _| viewer.on_floor_written(written.is_ok().then_some(floor.covers())));
             match failures.note(written, "cannot remember what has been served") {
                 Some(()) => drop(status.wait_for(|it| it.floor != floor).await),
                 None => sleep(limits::FLOOR_RETRY).await,
