@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::{
     net::TcpListener,
     sync::{broadcast, mpsc, oneshot},
+    time::{Duration, Instant, sleep},
 };
 use tokio_util::sync::CancellationToken;
 use tonic::{Request, Response, Status, Streaming, service::Routes};
@@ -38,6 +39,10 @@ use crate::{
 
 /// The most writes that are synced together.
 const MAX_GROUP: usize = 256;
+/// The rest after a sync is this part of its time. No caller could make use of one below the shortest.
+const REST_PART: u32 = 10;
+const SHORTEST_REST: Duration = Duration::from_millis(5);
+const LONGEST_REST: Duration = Duration::from_millis(50);
 /// A watch that falls this many changes behind is ended, and its client begins another.
 const MAX_UNSENT_CHANGES: usize = 4 * MAX_GROUP;
 const MAX_WATCHED_RANGES: usize = 64;
@@ -123,6 +128,7 @@ impl Embedded {
     }
 
     /// All the writes that come during one sync share the next, so a slow disk delays each by two syncs at most.
+    /// A slow disk also rests a little after each, or a caller that writes again at once would always just miss the next.
     async fn write_in_groups(
         self: &Arc<Self>,
         mut queue: mpsc::Receiver<Write>,
@@ -144,12 +150,17 @@ impl Embedded {
                 }
                 Ok(replies)
             };
+            let began = Instant::now();
             let written = self.with_records(write).await.map_err(unavailable);
+            let rest = (began.elapsed() / REST_PART).min(LONGEST_REST);
             for header in written.iter().flatten().filter_map(|reply| reply.header) {
                 self.confirmed.fetch_max(header.revision, SeqCst);
             }
             for (at, caller) in callers.into_iter().enumerate() {
                 caller.send(written.as_ref().map(|replies| replies[at]).map_err(Status::clone)).ok();
+            }
+            if rest >= SHORTEST_REST {
+                sleep(rest).await;
             }
         }
     }

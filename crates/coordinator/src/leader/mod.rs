@@ -5,7 +5,7 @@ pub mod sequencing;
 
 use std::{
     pin::pin,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -42,8 +42,7 @@ pub struct Leader {
     /// Random. The coins of noisy labels and the nonces of runs derive from it.
     pub coin_key: Secret,
     seat: LedgerRevision,
-    /// The record as the ledger has it. The lock is held across each write, which that entry fences. Writes of other
-    /// keys share it, and so can share a sync of the ledger's disk.
+    /// The record as the ledger has it. That entry fences every write. The lock is held across each write of the record.
     written: Arc<RwLock<(Record, Entry)>>,
     mirrored: watch::Sender<Arc<Record>>,
     /// What this leader last wrote under [`COPIED`].
@@ -118,8 +117,29 @@ impl Leader {
         value: Bytes,
         at: LedgerRevision,
     ) -> Result<Option<LedgerRevision>, LedgerError> {
+        self.put_fenced(key, |_| value.clone(), &[(LEADER, self.seat), (key, at)]).await
+    }
+
+    /// The next change of the record does not wait for this, so the two can share a sync of the ledger's disk. Only if
+    /// that change has overtaken it is it tried again, and then the record stands still.
+    async fn put_fenced(
+        &self,
+        key: &str,
+        value: impl Fn(&Record) -> Bytes,
+        unchanged: &[(&str, LedgerRevision)],
+    ) -> Result<Option<LedgerRevision>, LedgerError> {
+        let (first, fence) = {
+            let written = self.written.read().await;
+            (value(&written.0), written.1.clone())
+        };
+        if let Some(revision) = self.hub.ledger.put_while(key, first, unchanged, Some(&fence)).await? {
+            return Ok(Some(revision));
+        }
         let written = self.written.read().await;
-        self.hub.ledger.put_while(key, value, &[(LEADER, self.seat), (key, at)], Some(&written.1)).await
+        if written.1 == fence {
+            return Ok(None);
+        }
+        self.hub.ledger.put_while(key, value(&written.0), unchanged, Some(&written.1)).await
     }
 
     /// Waits for the writes of callers that gave up, and returns the record after them.
@@ -201,8 +221,7 @@ impl Leader {
         let mut copied = self.copied.lock().await;
         let newest = self.record().active_run().and_then(|run| Some((run.id, run.commits.last()?.step)));
         if newest > *copied {
-            let (written, seat) = (self.written.read().await, [(LEADER, self.seat)]);
-            let put = self.hub.ledger.put_while(COPIED, wire::json(&newest), &seat, Some(&written.1)).await;
+            let put = self.put_fenced(COPIED, |_| wire::json(&newest), &[(LEADER, self.seat)]).await;
             if let Ok(Some(_)) = put {
                 *copied = newest;
             }
@@ -251,25 +270,33 @@ impl Leader {
         retry::until_ok(timers::BEAT, || self.promptly(attempt()).inspect_err(hold)).await
     }
 
+    fn pulse(&self, record: &Record) -> Pulse {
+        let pulse = self.progress.pulse(self.hub.charter(), record, *self.hub.reach.borrow());
+        let (vouches, remembered) = (self.hub.vouches(), self.hub.highest_floor.get());
+        let is_ailing = self.hub.lacks_served.load(Relaxed) || self.hub.is_disk_hung.load(Relaxed);
+        let is_cut_off = is_ailing || self.hub.overlay.is_stalled() || self.sequencing.lacks_a_member();
+        let lagging = self.sequencing.lagging();
+        let lost_erasures = self.hub.overlay.erasures.lost();
+        Pulse { lagging, lost_erasures, is_cut_off, vouches, remembered, ..pulse }
+    }
+
     pub async fn beat(self: Arc<Self>) {
         loop {
             self.show_commit().await;
-            let written = self.written.read().await;
-            let pulse = self.progress.pulse(self.hub.charter(), &written.0, *self.hub.reach.borrow());
-            let (vouches, remembered) = (self.hub.vouches(), self.hub.highest_floor.get());
-            let is_ailing = self.hub.lacks_served.load(Relaxed) || self.hub.is_disk_hung.load(Relaxed);
-            let is_cut_off = is_ailing || self.hub.overlay.is_stalled() || self.sequencing.lacks_a_member();
-            let lagging = self.sequencing.lagging();
-            let lost_erasures = self.hub.overlay.erasures.lost();
-            let pulse = Pulse { lagging, lost_erasures, is_cut_off, vouches, remembered, ..pulse };
-            self.hub.metrics.show(&written.0, &pulse);
-            self.hub.metrics.count_pause(&written.0, &pulse, timers::BEAT);
-            let (seat, began) = ([(LEADER, self.seat)], clock::now());
-            let put = self.hub.ledger.put_while(PULSE, wire::json(&pulse), &seat, Some(&written.1)).await;
-            drop(written);
+            let began = OnceLock::new();
+            let pulse = |record: &Record| {
+                let pulse = self.pulse(record);
+                self.hub.metrics.show(record, &pulse);
+                if began.set(clock::now()).is_ok() {
+                    self.hub.metrics.count_pause(record, &pulse, timers::BEAT);
+                }
+                wire::json(&pulse)
+            };
+            let put = self.put_fenced(PULSE, pulse, &[(LEADER, self.seat)]).await;
             match put {
                 Ok(Some(_)) => {
-                    *self.write_time.lock() = clock::now().since(began);
+                    *self.write_time.lock() =
+                        began.get().map_or(Duration::ZERO, |&it| clock::now().since(it));
                     self.hub.node.note_contact();
                 }
                 Ok(None) => self.deposed.cancel(),
