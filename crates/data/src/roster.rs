@@ -99,7 +99,9 @@ impl Roster {
             (RosterSalt(SALT.read_array(&file)?), Digest(LIST_DIGEST.read_array(&file)?));
         let count = rows.div_ceil(ROWS_PER_BUCKET);
         let mut starts = vec![0; count + 1];
-        bytemuck::cast_slice(&fingerprints).iter().for_each(|it| starts[bucket(it, count) + 1] += 1);
+        bytemuck::cast_slice(&fingerprints)
+            .iter()
+            .for_each(|it: &Fingerprint| starts[bucket(it.stable(), count) + 1] += 1);
         (0..count).for_each(|bucket| starts[bucket + 1] += starts[bucket]);
         Ok(Self { file, fingerprints, buckets: starts.into(), salt, list_digest })
     }
@@ -173,7 +175,7 @@ impl Roster {
         for at in 0..count + 2 * LAG {
             if let Some(key) = keys.next() {
                 let wanted = key.fingerprint(&self.salt);
-                prefetch(self.buckets.get(bucket(&wanted, self.buckets.len() - 1)));
+                prefetch(self.buckets.get(bucket(wanted.stable(), self.buckets.len() - 1)));
                 ring[at % RING] = (key, wanted);
             }
             if (LAG..count + LAG).contains(&at) {
@@ -191,14 +193,20 @@ impl Roster {
 
     /// The rows of the customers who have this [stable key](Fingerprint::stable). There is nearly always one at most.
     pub fn rows_with(&self, stable: u64) -> impl Iterator<Item = Row> {
-        let first = self.fingerprints().partition_point(|it| it.stable() < stable);
+        let rows = self.rows_in_bucket(stable);
+        let first = rows.start + self.fingerprints()[rows].partition_point(|it| it.stable() < stable);
         let count = self.fingerprints()[first..].iter().take_while(|it| it.stable() == stable).count();
         (first as u32..(first + count) as u32).map(Row)
     }
 
     #[inline]
     fn bucket_of(&self, fingerprint: &Fingerprint) -> Range<usize> {
-        let bucket = bucket(fingerprint, self.buckets.len() - 1);
+        self.rows_in_bucket(fingerprint.stable())
+    }
+
+    #[inline]
+    fn rows_in_bucket(&self, stable: u64) -> Range<usize> {
+        let bucket = bucket(stable, self.buckets.len() - 1);
         self.buckets[bucket] as usize..self.buckets[bucket + 1] as usize
     }
 
@@ -245,8 +253,8 @@ impl Roster {
 
 /// Divides the range of prefixes into `count` equal parts.
 #[inline]
-fn bucket(fingerprint: &Fingerprint, count: usize) -> usize {
-    ((u128::from(fingerprint.stable()) * count as u128) >> u64::BITS) as usize
+fn bucket(stable: u64, count: usize) -> usize {
+    ((u128::from(stable) * count as u128) >> u64::BITS) as usize
 }
 
 impl fmt::Debug for Roster {
