@@ -96,6 +96,8 @@ struct Tenure {
 pub struct GatewayStatus {
     #[serde(flatten)]
     pub registration: Registration,
+    /// Names a lock that its process holds for life.
+    pub lock: Option<Digest>,
     /// It will answer from nothing below this.
     pub floor: Floor,
     /// The version that it last saw active.
@@ -225,6 +227,7 @@ impl<S: Loaded> Viewer<S> {
         let decided = self.floors.own().decided.filter(|&(version, _)| version <= self.remembered);
         let prepared = decided.and_then(|(version, _)| self.versions.get(&version)?.offered());
         GatewayStatus {
+            lock: None,
             prepared: prepared.map(|snapshot| snapshot.progress().revision),
             registration: lease.registration(*ready),
             floor: self.floors.own().clone(),

@@ -36,7 +36,8 @@ impl Views {
             self.keep_reading(),
             self.keep_registering(),
             self.follow_updates(),
-            self.follow_the_leader()
+            self.follow_the_leader(),
+            self.end_dead_leases()
         )
         .0
     }
@@ -158,7 +159,11 @@ impl Views {
     async fn register(self: &Arc<Self>) -> anyhow::Result<GatewayStatus> {
         let (views, key) = (self.clone(), self.key.clone().lock_owned().await);
         let (status, began) = self.tell(|viewer, now| (viewer.status(now), now));
-        let sent = GatewayStatus { registration: status.registration.sent_at(began), ..status.clone() };
+        let sent = GatewayStatus {
+            registration: status.registration.sent_at(began),
+            lock: self.folder_lock.as_ref().map(|it| it.name),
+            ..status.clone()
+        };
         let put = tokio::spawn(async move {
             let put = views.ledger.put(&key, wire::json(&sent), &[]).await;
             put.map(|_| views.tell(|viewer, _| viewer.on_registered(Some(began))))

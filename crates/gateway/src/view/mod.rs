@@ -7,6 +7,7 @@ mod ledger;
 mod loading;
 mod members;
 mod pings;
+mod succession;
 
 use std::{collections::BTreeMap, convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
@@ -59,6 +60,7 @@ pub struct Views {
     bundles: Cache,
     metrics: Arc<Metrics>,
     floor_file: FloorFile,
+    folder_lock: Option<succession::FolderLock>,
     timers: Timers,
     /// How long a request waits for a read of the ledger when the lease does not cover it, or for replies to pings.
     patience: Duration,
@@ -95,6 +97,7 @@ impl Views {
             bundles,
             metrics,
             floor_file,
+            folder_lock: succession::FolderLock::take(&node.data_dir),
             timers,
             patience: Duration::from_millis(limits.deadline_ms),
             disk_patience: Duration::from_millis(limits.log_timeout_ms),

@@ -32,6 +32,26 @@ async fn an_erasure_is_served_after_each_of_the_hubs_nodes_has_restarted_in_turn
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_that_is_back_after_a_crash_ends_its_old_lease_and_no_other() {
+    let mut scene = Scene::with_the_longest_leases().await;
+    let ledger = scene.ledger();
+    let registered = async || {
+        Vec::from_iter(ledger.list(keys::GATEWAYS).await.unwrap_or_default().into_iter().map(|it| it.key))
+    };
+    let mut before = Vec::new();
+    while before.len() < 2 {
+        before = registered().await;
+    }
+    scene.kill("gateway").await;
+    scene.start("gateway-0");
+    eventually(
+        "its new lease has replaced the old",
+        async || matches!(&registered().await[..], [own, other] if *own != before[0] && *other == before[1]),
+    )
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_gateway_that_is_told_to_stop_goes_on_answering_while_the_other_is_starting() {
     let mut scene = Scene::up().await;
     scene.stop("gateway-0").await;
