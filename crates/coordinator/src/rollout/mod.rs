@@ -203,7 +203,10 @@ impl Gateways {
                 registrations.wait(timers::DECIDE_EVERY).await;
             }
         };
-        timeout(timers::PREPARATION_AWAITED_FOR, wait).await.ok();
+        // A slower ledger could bring no news in time.
+        if *leader.write_time.lock() < timers::PREPARATION_AWAITED_FOR / 2 {
+            timeout(timers::PREPARATION_AWAITED_FOR, wait).await.ok();
+        }
     }
 
     /// Lists the gateways, each with its key.

@@ -60,6 +60,7 @@ pub async fn work(
     record.serving.permits(run.job, charter, &filed)?;
     leader.progress.set_resuming(run.stage() > Stage::Ingest && !run.is_approved());
     let began = Instant::now();
+    let mut begun = None;
     let task = match run.job {
         _ if run.is_approved() => Task::Sign,
         Job::Train { epochs } => Task::Train(pin_labels(leader, queues, run, None).await?, epochs),
@@ -83,8 +84,9 @@ pub async fn work(
             let nominate = move |record: &mut Record| {
                 record.run_mut().nominate(candidate, report);
                 record.run_mut().warn(&bank, &warning);
+                record.term = record.term.next();
             };
-            leader.update(nominate).await;
+            begun = Some(leader.update(nominate).await.term);
             Task::Sign
         }
     };
@@ -100,7 +102,10 @@ pub async fn work(
         return Ok(Ending::Exported(*file));
     }
     let head_start = began.elapsed();
-    let term = leader.update(|record| record.term = record.term.next()).await.term;
+    let term = match begun {
+        Some(term) => term,
+        None => leader.update(|record| record.term = record.term.next()).await.term,
+    };
     leader.hub.metrics.terms.inc();
     let attempt = Attempt {
         leader,

@@ -23,11 +23,12 @@ use control::{
     clock,
     ledger::keys::{self, LOST_ENTRIES, OVERLAY},
 };
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, sleep_until, timeout},
 };
+use tokio_util::sync::CancellationToken;
 
 use super::recall;
 use crate::{
@@ -112,7 +113,17 @@ impl<'a> Session<'a> {
                 if is_at_the_head {
                     self.write_entry(replica, &mut pace, &mut claim).await?;
                 }
-                self.announce(&mut looked).await
+                // A slow ledger must not also delay the loading of a new version.
+                let announced = CancellationToken::new();
+                let announce = self.announce(&mut looked).inspect(|_| announced.cancel());
+                let follow = async {
+                    while timeout(timers::BEAT / 4, announced.cancelled()).await.is_err() {
+                        self.follow(replica).await?;
+                    }
+                    Ok(())
+                };
+                let (announced, followed) = tokio::join!(announce, follow);
+                announced.and(followed)
             };
             if let Err(setback) = turn.await {
                 return setback;
