@@ -25,5 +25,10 @@ Each had a fresh trial with its disks in memory, 300 requests and 100 updates a 
 | neither, on a release build of `38859476` | shared, at a load of 100 | none ended | 73, 37, 72, and 541 still waited | 1,142, 0, 1,064 | 258, 0, 220 |
 | the relay alone, on a test build | shared, at 200 to 270 | 38, 39, 40 | 13, 15, 17, and 38 still waited | 0 | 305, 285, 1,135, nearly all late |
 | both, on a test build | eight of its own | 4.8, 4.9, 5.2 | 4.1, 5.9, 4.4 | 0 | 0 |
+| the same | eight of its own | 5.8, 4.6, 5.8 | 3.6, 4.5, 4.2 | 0 | 0 |
+| the same | shared, at 270 to 330 | **21**, 9.8, **30** | 13, 8, 13, and 169 still waited | 0 | 2,077, 5,270, 881, mostly late |
+
+In the last row whole seconds of requests were missed, which need no store, so we lay it on the load. We had no run without the fault beside it.
+A recorded run with 17 kills and 12 pauses of Garage servers and nodes was clean, and its 13 backups had all 2,877 acknowledgements that were sought in them. Its relays closed connections only to servers that were paused.
 
 **What is left.** The relay shares its server's machine, so a silent machine still costs the 13 s of `tcp_retries2=5`. A server whose disk hangs is cut off only once it stops taking connections, which was not tried.

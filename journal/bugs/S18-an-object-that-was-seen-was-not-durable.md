@@ -18,6 +18,8 @@ Garage also lists an object that was deleted while one server was down, though a
 | `restore`, run again, passed over what the first run had half written. | Lose an object after a restore that had succeeded. |
 | Tidying trusted a mark of dropped rows, a longer note of new customers, or a merged list of embedders. A trainer trusted a head of the chain. | Forget that mark, note, list or head. |
 
+A writer also deleted its ballots once it had seen their object, so one revision could have gone to two entries. Ballots have been replaced, and a leader or gateway now puts an unannounced entry again before it believes it.
+
 These needed nothing. A backup lists all that was acknowledged. Loose batches are deleted only by whoever put their pack.
 Tables, checkpoints, draws and bundles are named by a digest that is handed on only after the put. A mirror that finds a gateway's file in the store keeps a copy, and looks for the file each minute.
 
@@ -25,4 +27,4 @@ Tables, checkpoints, draws and bundles are named by a digest that is handed on o
 
 **What is left.** A batch that nobody acknowledged can still be served, and then vanish. The journals put it back, with a warning that now names this cause. If they are lost too, or a backup from that moment is restored without them, it is reported as a loss.
 
-**Tests.** Three are marked S18, for the first three rows, in `decisions`, `updates` and `cluster`. The last row has none of its own.
+**Tests.** Three are marked S18, for the first three rows, in `decisions`, `updates` and `cluster`. Each was seen to fail without its fix. The last row has none of its own.
