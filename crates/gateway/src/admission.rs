@@ -85,24 +85,31 @@ impl Admission {
         Self { deadline, small_calls: ThreadLocal::new(), large_calls: ThreadLocal::new() }
     }
 
-    /// Waits until this thread has room for an account's call. Keep the permit until the answers are in the log.
-    pub async fn admit(&self, account: usize, applications: usize) -> Result<Permit, Refusal> {
+    fn room_for(&self, applications: usize) -> &Arc<Room> {
         let (rooms, places_per_ms) = match applications {
             ..=SMALL_CALL_APPLICATIONS => (&self.small_calls, PLACES_PER_MS),
             _ => (&self.large_calls, LARGE_CALL_PLACES_PER_MS),
         };
-        let room = rooms.get_or(|| {
+        rooms.get_or(|| {
             let places = places_per_ms.saturating_mul(self.deadline.as_millis() as usize);
             Arc::new(Room { places, short_wait: self.deadline / 2, queues: Mutex::default() })
-        });
+        })
+    }
+
+    /// `None` if the call would have to wait, for a place or for its turn.
+    pub fn admit_at_once(&self, account: usize, applications: usize) -> Option<Permit> {
+        let room = self.room_for(applications);
+        let permit = room.take_places(account, applications, &mut room.queues.lock());
+        permit.filter(|permit| permit.turns_to_wait_for().is_none())
+    }
+
+    /// Waits until this thread has room for an account's call. Keep the permit until the answers are in the log.
+    pub async fn admit(&self, account: usize, applications: usize) -> Result<Permit, Refusal> {
+        let room = self.room_for(applications);
         let granted = {
             let mut queues = room.queues.lock();
-            if queues.len() <= account {
-                queues.resize_with(account + 1, Queue::default);
-            }
-            if room.has_place_for(account, &queues) {
-                queues[account].taken += applications;
-                return Ok(Permit { room: room.clone(), account, applications });
+            if let Some(permit) = room.take_places(account, applications, &mut queues) {
+                return Ok(permit);
             }
             let (turn, granted) = oneshot::channel();
             queues[account].forget_departed();
@@ -118,17 +125,17 @@ impl Admission {
 }
 
 impl Permit {
+    fn turns_to_wait_for(&self) -> Option<Arc<Semaphore>> {
+        let (mut queues, now) = (self.room.queues.lock(), Instant::now());
+        queues[self.account].last_begun = Some(now);
+        let is_busy = |queue: &&Queue| queue.last_begun.is_some_and(|at| now - at < BUSY_FOR);
+        let own = &queues[self.account];
+        (own.taken > CALLS_PER_PASS && queues.iter().filter(is_busy).count() > 1).then(|| own.turns.clone())
+    }
+
     /// Waits until the work may begin.
     pub async fn take_turn(&self) {
-        let turns = {
-            let (mut queues, now) = (self.room.queues.lock(), Instant::now());
-            queues[self.account].last_begun = Some(now);
-            let is_busy = |queue: &&Queue| queue.last_begun.is_some_and(|at| now - at < BUSY_FOR);
-            let own = &queues[self.account];
-            (own.taken > CALLS_PER_PASS && queues.iter().filter(is_busy).count() > 1)
-                .then(|| own.turns.clone())
-        };
-        if let Some(turns) = turns {
+        if let Some(turns) = self.turns_to_wait_for() {
             let _turn = Box::pin(turns.acquire()).await;
             yield_now().await;
         }
@@ -146,6 +153,21 @@ impl Drop for Permit {
 }
 
 impl Room {
+    fn take_places(
+        self: &Arc<Self>,
+        account: usize,
+        applications: usize,
+        queues: &mut Vec<Queue>,
+    ) -> Option<Permit> {
+        if queues.len() <= account {
+            queues.resize_with(account + 1, Queue::default);
+        }
+        self.has_place_for(account, queues).then(|| {
+            queues[account].taken += applications;
+            Permit { room: self.clone(), account, applications }
+        })
+    }
+
     /// An account that has no place always gets one. So a call only ever waits behind its own account's,
     /// and one of those will let it in.
     fn has_place_for(&self, account: usize, queues: &[Queue]) -> bool {

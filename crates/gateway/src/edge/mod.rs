@@ -111,9 +111,11 @@ impl Site for Api {
         let holder = visit.authorize(Permission::Score).ok().filter(|_| body.len() <= MAX_SINGLE_BYTES)?;
         let one = request::single(body, holder.permissions).ok().filter(|it| !it.get(0).receipt)?;
         visit.note_read(body.len());
+        let call = self.edge.begin(one, &visit);
         let answering = async move {
-            let reply = v1::answer(&self.edge, &visit, one).await;
-            let (status, json) = reply.unwrap_or_else(|it| (it.status(), reply::error_json(&it).into()));
+            let (status, json) = (self.edge.answers(call, &visit).await)
+                .and_then(|answers| v1::reply_to_one(&answers, None))
+                .unwrap_or_else(|it| (it.status(), reply::error_json(&it).into()));
             visit.settle(status, json.len(), false).await;
             (status, json)
         };

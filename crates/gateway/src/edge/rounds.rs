@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 
 use super::{Edge, request::Rejection, visit::Visit};
 use crate::{
+    admission::Permit,
     answer::{Answer, Refusal},
     application::{Applications, Details},
     limits::{EXPLANATION_WEIGHT, ROUND_APPLICATIONS, SMALL_CALL_APPLICATIONS},
@@ -46,6 +47,12 @@ struct Call {
     rows: usize,
     began: Instant,
     reply: oneshot::Sender<Result<Answers, Rejection>>,
+}
+
+/// A call that is on its way. It is kept small, since a thousand may be waiting for the log, and crowd the cache.
+pub enum Begun {
+    InARound { _permit: Permit, began: Instant, answered: oneshot::Receiver<Result<Answers, Rejection>> },
+    YetToBeAdmitted(Box<Applications>),
 }
 
 /// Is shown a large call's answers while the log is still syncing them, so nothing that it makes may be sent yet.
@@ -85,17 +92,32 @@ impl Rounds {
 }
 
 impl Edge {
-    /// Every protocol gets its answers here, so none can send one that is not in the decision log.
+    /// Every protocol gets its answers here or from [`Self::score_and_write`], so none can send one that is not in the decision log.
     /// The runtime must have a single thread, as those that serve clients do.
-    pub fn score(
-        self: &Arc<Self>,
-        applications: Applications,
-        visit: &Visit,
-    ) -> impl Future<Output = Result<Answers, Rejection>> {
-        self.score_with(applications, visit, None)
+    pub async fn answers(self: &Arc<Self>, mut call: Begun, visit: &Visit) -> Result<Answers, Rejection> {
+        match &mut call {
+            Begun::InARound { began, answered, .. } => account_for(answered.await.ok(), *began, visit),
+            Begun::YetToBeAdmitted(applications) => {
+                Box::pin(self.score(std::mem::take(applications), visit, None)).await
+            }
+        }
     }
 
-    /// What `write` makes of [`Self::score`]'s answers. A large call's worker writes a draft while the disks sync, and
+    /// A small call that need not wait joins its round at once.
+    pub fn begin(self: &Arc<Self>, applications: Applications, visit: &Visit) -> Begun {
+        let (account, rows, weight) = (visit.account(), applications.len(), weight(&applications));
+        let is_plain = weight <= SMALL_CALL_APPLICATIONS && !wants_receipts(&applications);
+        let Some(_permit) = is_plain.then(|| self.admission.admit_at_once(account.number, weight)).flatten()
+        else {
+            return Begun::YetToBeAdmitted(applications.into());
+        };
+        visit.note_applications(rows);
+        let (began, (reply, answered)) = (Instant::now(), oneshot::channel());
+        self.join(account, applications, Call { rows, began, reply });
+        Begun::InARound { _permit, began, answered }
+    }
+
+    /// What `write` makes of a call's answers. A large call's worker writes a draft while the disks sync, and
     /// the answers are in its cache. The draft is used only if the log then takes them.
     pub async fn score_and_write<T: Send + 'static>(
         self: &Arc<Self>,
@@ -111,14 +133,14 @@ impl Edge {
             let write = write.clone();
             Box::new(move |answers: &Answers| _ = drafted.send(write(answers))) as Drafter
         });
-        let answers = self.score_with(applications, visit, drafter).await?;
+        let answers = self.score(applications, visit, drafter).await?;
         Ok(match draft.try_recv() {
             Ok(draft) if answers.judged.first_record.get().is_some() => draft,
             _ => visit.account().work(is_large, move || write(&answers)).await,
         })
     }
 
-    async fn score_with(
+    async fn score(
         self: &Arc<Self>,
         applications: Applications,
         visit: &Visit,
@@ -133,9 +155,7 @@ impl Edge {
         }
         if let Err(refusal) = permit {
             self.reply(Judged::refused(applications, refusal), vec![call], false);
-        } else if applications.details().iter().any(|it| it.receipt)
-            && account.spend(Resource::Receipts, 1).is_err()
-        {
+        } else if wants_receipts(&applications) && account.spend(Resource::Receipts, 1).is_err() {
             self.reply(Judged::refused(applications, Refusal::Overload), vec![call], true);
         } else if weight > SMALL_CALL_APPLICATIONS {
             Box::pin(self.clone().decide(
@@ -147,12 +167,7 @@ impl Edge {
         } else {
             self.join(account, applications, call);
         }
-        let answers = answered.await.unwrap_or(Err(Rejection::Unwritable));
-        tracing::debug!(elapsed = ?began.elapsed(), "logged");
-        if !answers.as_ref().is_ok_and(|answers| !answers.is_over_quota) {
-            visit.note_applications(0);
-        }
-        answers
+        account_for(answered.await.ok(), began, visit)
     }
 
     /// A round has a task of its own, so that no client ends it by hanging up.
@@ -229,6 +244,24 @@ impl Edge {
             first += rows;
         }
     }
+}
+
+fn wants_receipts(applications: &Applications) -> bool {
+    applications.details().iter().any(|it| it.receipt)
+}
+
+/// A call that was turned away through its client's fault is charged as overhead.
+fn account_for(
+    reply: Option<Result<Answers, Rejection>>,
+    began: Instant,
+    visit: &Visit,
+) -> Result<Answers, Rejection> {
+    let answers = reply.unwrap_or(Err(Rejection::Unwritable));
+    tracing::debug!(elapsed = ?began.elapsed(), "logged");
+    if !answers.as_ref().is_ok_and(|answers| !answers.is_over_quota) {
+        visit.note_applications(0);
+    }
+    answers
 }
 
 /// The log's bytes are charged once they are known, so here it is enough that they are not in debt.

@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     answer::{AnswerJson, Refusal, json::Json},
-    application::{Applications, Details},
+    application::Details,
 };
 
 /// Room for one answer in JSON, and for its panels and drivers.
@@ -44,22 +44,19 @@ pub async fn score(edge: &Arc<Edge>, visit: &Visit, body: Body) -> Result<Respon
     let permissions = visit.authorize(Permission::Score)?.permissions;
     let one = request::single(&body::read_small(visit, body).await?, permissions)?;
     let wants_receipt = one.get(0).receipt;
-    let (status, reply) = answer(edge, visit, one).await?;
+    let answers = edge.answers(edge.begin(one, visit), visit).await?;
+    let receipt = if wants_receipt { Box::pin(receipt(edge, visit, answers.clone())).await? } else { None };
+    let (status, reply) = reply_to_one(&answers, receipt.as_deref())?;
     Ok(if wants_receipt { json(status, body::hold(visit, reply)?) } else { json(status, reply) })
 }
 
-/// The reply to a list of one application.
-pub async fn answer(
-    edge: &Arc<Edge>,
-    visit: &Visit,
-    one: Applications,
+pub fn reply_to_one(
+    answers: &Answers,
+    receipt: Option<&Receipt>,
 ) -> Result<(StatusCode, Vec<u8>), Rejection> {
-    let (reply_bytes, wants_receipt) = (room(&one), one.get(0).receipt);
-    let answers = edge.score(one, visit).await?;
-    let receipt = if wants_receipt { Box::pin(receipt(edge, visit, answers.clone())).await? } else { None };
-    let (answer, mut reply) =
-        (answers.iter().next().ok_or(Rejection::Unwritable)?, Vec::with_capacity(reply_bytes));
-    answer.write_json(receipt.as_deref(), &mut Json(&mut reply));
+    let answer = answers.iter().next().ok_or(Rejection::Unwritable)?;
+    let mut reply = Vec::with_capacity(ANSWER_BYTES + more_room(answer.asked.details));
+    answer.write_json(receipt, &mut Json(&mut reply));
     Ok((answer.refusal().map_or(StatusCode::OK, Refusal::status), reply))
 }
 
@@ -90,7 +87,8 @@ pub async fn score_batch(
     let permissions = visit.authorize(Permission::Score)?.permissions;
     let parse = move |body: &[u8]| request::batch(body, permissions);
     let (applications, mut share) = body::read_batch(&visit, request.into_body(), parse).await?;
-    let reply_bytes = room(&applications);
+    let reply_bytes =
+        applications.len() * ANSWER_BYTES + applications.details().iter().map(more_room).sum::<usize>();
     share.grow(reply_bytes)?;
     let write = move |answers: &Answers| {
         let mut reply = Vec::with_capacity(reply_bytes);
@@ -107,11 +105,8 @@ pub async fn score_batch(
     Ok(json(StatusCode::OK, share.hold_until_sent(reply, visit.caller.clone())))
 }
 
-fn room(applications: &Applications) -> usize {
-    let more = |Details { id, fields, explain, .. }: &Details| {
-        fields.len().min(MAX_FIELDS) * FIELD_BYTES
-            + id.as_ref().map_or(0, |id| 2 * id.len())
-            + if *explain { PANELS_BYTES } else { 0 }
-    };
-    applications.len() * ANSWER_BYTES + applications.details().iter().map(more).sum::<usize>()
+fn more_room(Details { id, fields, explain, .. }: &Details) -> usize {
+    fields.len().min(MAX_FIELDS) * FIELD_BYTES
+        + id.as_ref().map_or(0, |id| 2 * id.len())
+        + if *explain { PANELS_BYTES } else { 0 }
 }
