@@ -53,6 +53,8 @@ class Way(NamedTuple):
 
 WAYS = {
     "http1": Way("/v1/score", 1, False),
+    # The plain path leaves a request with a query to hyper.
+    "http1-hyper": Way("/v1/score?hyper", 1, False),
     "http2": Way("/v1/score", 1, True),
     "batch": Way("/v1/score/batch", 1000, False),
     "kserve": Way(INFER, 1000, False),
