@@ -242,7 +242,10 @@ async fn a_gateway_that_cannot_write_refuses_by_every_protocol_until_it_can() {
     // Each protocol is the first to meet a fault, so none is refused merely because another found it.
     for (protocol, fault) in ["failing", "full", "hung", "failing"].into_iter().enumerate() {
         fs::write(dir.join(fault), "").unwrap();
-        for (path, body) in requests(&customer, "never-sent").into_iter().cycle().skip(protocol).take(4) {
+        let small = requests(&customer, "never-sent").into_iter().cycle().skip(protocol).take(4);
+        // Its reply is drafted before the log has answered.
+        let large = json!({"customer_ids": vec![&customer; 100]}).to_string();
+        for (path, body) in small.chain([("/v1/score/batch", large.into())]) {
             let (status, reply) = client.post(0, path, body).await.unwrap();
             let reply = String::from_utf8_lossy(&reply);
             assert!(!reply.contains("approve") && !reply.contains("decline"), "{fault}: {reply}");
