@@ -175,7 +175,7 @@ impl Merge {
     /// `roster` must be the task's own rows.
     pub fn run(&self, roster: RosterSlice) -> Result<(Vec<Bytes>, u64), DataError> {
         let (rows, width, mut records) = (&self.rows, self.keys.columns, 0);
-        let places = rows_of(&self.keys.entries()?, roster);
+        let places = roster.find(self.keys.entries()?.iter().map(Entry::key));
         let heights = rows.clone().step_by(SHARD_ROWS).map(|first| SHARD_ROWS.min(rows.end - first));
         let mut shards: Vec<_> =
             heights.map(|height| SHARD.zeros_in_memory(&[height, width])).collect::<Result<_, _>>()?;
@@ -262,14 +262,9 @@ fn parts_of(roster: &Roster, rows: &Range<usize>) -> Range<usize> {
     first..last + 1
 }
 
-fn rows_of(entries: &[Entry], roster: RosterSlice) -> Vec<Option<u32>> {
-    let find = roster.finder();
-    entries.iter().map(|entry| find(&entry.key())).collect()
-}
-
 /// The positions of the live ones that are not on the roster.
 fn strangers_among(entries: &[Entry], roster: RosterSlice) -> Vec<usize> {
-    let rows = rows_of(entries, roster);
+    let rows = roster.find(entries.iter().map(Entry::key));
     (0..entries.len()).filter(|&at| rows[at].is_none() && entries[at].is_live()).collect()
 }
 

@@ -223,9 +223,18 @@ impl Crew {
 
     /// Those that take tasks just now, by name.
     pub fn workers(&self) -> Vec<Worker> {
+        self.workers_that(Hand::takes_tasks)
+    }
+
+    /// The same, with those that rest.
+    pub fn present(&self) -> Vec<Worker> {
+        self.workers_that(Hand::is_heard)
+    }
+
+    fn workers_that(&self, are_wanted: fn(&Hand) -> bool) -> Vec<Worker> {
         let all = self.shared.workers.lock();
         let mut workers =
-            Vec::from_iter(all.values().filter(|it| it.takes_tasks()).filter_map(|it| it.worker.clone()));
+            Vec::from_iter(all.values().filter(|it| are_wanted(it)).filter_map(|it| it.worker.clone()));
         workers.retain(|it| !self.left_out.contains(&it.address));
         workers.sort_by(|a, b| a.name.cmp(&b.name));
         workers
@@ -284,7 +293,10 @@ impl Crew {
                 Some(latest) => tokio::select! {
                     Some((at, ended)) = attempts.next() => {
                         unfinished.retain(|&other| other != at);
-                        let Some(result) = ended else { continue };
+                        let Some(result): Option<Result<_, _>> = ended else { continue };
+                        if result.as_ref().is_ok_and(T::was_held_up) {
+                            return result;
+                        }
                         // One that hangs would otherwise be free again, and hold up the next task just as long.
                         for (hand, began) in unfinished.iter().filter(|&&it| it < at).map(|&it| &tried[it]) {
                             hand.rest(began.elapsed());
@@ -393,6 +405,7 @@ impl Crew {
         let Some(worker) = &slot.1.worker else { return Some(task.run(self.shared.shop.clone()).await) };
         let began = Instant::now();
         match self.call(worker, task).await {
+            Ok(output) if T::was_held_up(&output) => Some(Ok(output)),
             Ok(output) => {
                 self.shared.delegated.get_or_create(&[("kind", T::KIND)]).inc();
                 let took = began.elapsed();

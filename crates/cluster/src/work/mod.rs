@@ -42,6 +42,11 @@ pub trait Task: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
         2
     }
 
+    /// Whether an output says that another node has held the task up, so that no attempt was slow by its own fault.
+    fn was_held_up(_output: &Self::Output) -> bool {
+        false
+    }
+
     fn run(self, shop: Arc<Workshop>) -> impl Future<Output = Result<Self::Output, Self::Error>> + Send;
 }
 

@@ -222,7 +222,7 @@ impl Crew {
         let tell = async |worker: Worker| {
             in_time(MESSAGE_TIMEOUT, PilesClient::new(worker.channel).clear(id.to_wire())).await
         };
-        join_all(self.workers().into_iter().map(tell)).await;
+        join_all(self.present().into_iter().map(tell)).await;
     }
 }
 

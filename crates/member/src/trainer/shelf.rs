@@ -52,7 +52,7 @@ pub struct Keeper {
 
 impl Keeper {
     pub fn put(&self, run: Digest, parts: Vec<Bytes>) -> io::Result<()> {
-        let (pile, mut workers) = (self.pile, self.crew.as_ref().map(Crew::workers).unwrap_or_default());
+        let (pile, mut workers) = (self.pile, self.crew.as_ref().map(Crew::present).unwrap_or_default());
         let first = usize::from(run.0[0]) % workers.len().max(1);
         workers.rotate_left(first);
         for worker in workers {
@@ -158,6 +158,10 @@ impl<T: OnKeys> Task for Placed<T> {
 
     fn at_once(&self, threads: usize) -> usize {
         self.task.at_once(threads)
+    }
+
+    fn was_held_up(output: &Self::Output) -> bool {
+        output.is_err()
     }
 
     async fn run(mut self, shop: Arc<Workshop>) -> Result<Self::Output, TrainerError> {
