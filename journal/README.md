@@ -60,8 +60,9 @@ early model in PyTorch, whose figures are marked as such.
 - [Broken data](broken-data.md): comparing each file with the last, accepting a change once, and keeping the roster out of it.
 - [Reading exports](reading-exports.md): what has one meaning, and what is refused.
 - [Ingest in stretches](ingest-in-stretches.md): by row group, and merged by ranges of keys.
-- [Workers](workers.md): one scheduler, and an ingest whose sorted runs pass through the store.
+- [Workers](workers.md): one scheduler, and an ingest whose sorted runs first passed through the store.
 - [A night in shards](a-night-in-shards.md): the roster, the draw and the alerts a shard at a time, and what memory still grows.
+- [The shuffle](the-shuffle.md): a table crosses the network once, and its sorted runs stay on the workers' disks.
 - [A night's waits](a-nights-waits.md): a timeline of every process, five waits that it showed, and what still limits workers.
 - [Disk and memory at full size](disk-and-memory-at-full-size.md): one copy of each large object, and each role measured at 16 and 64 million customers.
 
