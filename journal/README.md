@@ -117,6 +117,8 @@ early model in PyTorch, whose figures are marked as such.
 
 ## Operation
 - [Two of three](two-of-three.md): the decision log on any two disks, and how a stream is closed.
+- [A late site](a-late-site.md): answering without the far mirror, while it stays in the stream.
+- [The line to a mirror](the-line-to-a-mirror.md): plain TLS in place of gRPC, and what else shortened the wait.
 - [Two sites](two-sites.md): a store that outlasts either, and what losing and cutting them found.
 - [A decision's record](the-decision-record.md), its ID and its Parquet.
 - [Look-ups in the log](look-ups-in-the-log.md): one decision among 100 million.
