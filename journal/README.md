@@ -103,7 +103,9 @@ early model in PyTorch, whose figures are marked as such.
 - [One view](one-view.md): a machine that decides what a gateway answers from.
 - [A plainer coordinator](a-plainer-coordinator.md): its parts, how it follows the ledger, and what an idle cluster costs.
 - [The lean core](lean-core.md): what each change to a request's path gained.
-- [The plain path](plain-path.md): HTTP/1.1 without hyper, for one request.
+- [The plain path](plain-path.md): HTTP/1.1 and HTTP/2 without hyper, for one request.
+- [Columns and lanes](columns-and-lanes.md): a batch, stage by stage, beside the prototype.
+- [Idle threads](idle-threads.md): why memory grew with no leak.
 - [What stops a gateway](serving-limits.md): the release beside 4.0.0, and what each layer of a request costs.
 - [One list of embedders](one-list-of-embedders.md): copies that merge by union.
 

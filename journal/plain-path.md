@@ -25,6 +25,21 @@ It was to be kept if it reached nginx. **It did not**: it gave about half here, 
 
 With 1,024 connections, the handshakes took the whole of each turn, at nginx too.
 
+## HTTP/2 without hyper
+
+hyper gives each stream a task, which holds the request's head until it is answered. With a thousand waiting for the log, all of that has left the cache by then.
+`cluster/src/net/http2.rs` uses the `h2` crate itself, so no parser is ours. A plain request joins its round as it is read, and waits within its connection's task. Any other still gets a task.
+
+| on a busy machine, with the disks in memory | µs at the gateway | thousand a second |
+|---|---|---|
+| hyper | 13.5, 15.6 | 111, 127 |
+| `h2`, in the same run | 9.1, 11.3 | 175, 167 |
+| later, with the mirrors' new lines, and each request's wait in a large future | 8.8, 9.6 | 205, 196 |
+| **in a small one** | 8.5, 8.9, 7.8, 8.7 | 217, 214, 253, 224 |
+| nginx, in that later run | 14.6, 14.2 | 137, 140 |
+
+Over HTTP/1.1 the small future took 21 and 23 µs to between 17 and 20, where nginx had 10 and 11. The kernel has 57% of that on the clients' threads alone, which is all that nginx spends. **So 1.0 is out of reach of any change in user space alone.**
+
 ## Held to hyper
 
 A seeded test sends the same mutated requests, cut in the same places, to a listener with the plain path and to one without, and compares every byte of the replies. CI runs 10,000 conversations, and a million passed once.

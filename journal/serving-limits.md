@@ -95,7 +95,9 @@ Each log below has 50 decisions a customer, as [the one of 100 million](look-ups
 
 We took the second row's slow runs for the cost of fresh memory, with no profile. The last took 0.15 to 0.18 s in all. **We have no figure at 100 million**: that run passed the 220 s that we gave it, filling included, and printed nothing.
 
-## Memory has not been seen to level off
+## Memory had not been seen to level off
+
+[The cause was idle threads](idle-threads.md), and is mended.
 
 Each gateway had 5,000 requests a second on a very busy machine. These are MB of anonymous memory, and in brackets the pages that were not all zeros.
 

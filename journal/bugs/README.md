@@ -7,7 +7,6 @@ what an independent attempt to break the fix found, and what the fix cost. A *ca
 
 These leads were read from the code, or seen only in passing, and nobody has followed them:
 
-- A gateway's memory [grew for 53 minutes](../serving-limits.md#memory-has-not-been-seen-to-level-off).
 - At 250 million customers, [the second of a switch](../the-number-at-the-target.md) missed 29,945 requests, and a returning mirror was dropped again and again for two minutes.
 - A writer that dies together with its SeaweedFS server may leave its folder unmended, and so out of listings (S15).
 - One paused SeaweedFS server stalls updates for 80 to 90 s.
