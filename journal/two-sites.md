@@ -11,7 +11,7 @@ Our SeaweedFS recipe ignored sites, and takes no writes for 90 s after a server 
 | Our own replication over two stores, with the ledger as arbiter | Not built. It is a second consensus protocol, in every reader and writer. |
 | **Garage 2.2, with a copy at each of three sites** | Chosen. A write needs any two, so what is saved in an outage is still on two sites. It has no masters and no etcd of its own. |
 
-So the third site holds data, where the plan gave it only votes. [Our ballots](../crates/commit/src/ballot.rs) already do without `If-None-Match`.
+So the third site holds data, where the plan gave it only votes. Our ballots already did without `If-None-Match`.
 
 Garage reads from its nearest peer, and turns to the other only after `rpc_timeout_msec`. With one server frozen and a timeout of 2 s, no call failed in 45 s:
 those through one survivor took up to 0.23 s, and all through the other 2 s. A peer counts as down only after about a minute of pings.
