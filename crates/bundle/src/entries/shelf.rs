@@ -189,8 +189,9 @@ impl Shelf {
     async fn finish(&self, head: &Head) -> Result<bool, StoreError> {
         let is_it = |entry: &Stored| entry.head.digest == head.digest;
         if let Some(vote) = self.loose().votes().await?.remove(&head.revision.0)
-            && let Some(entry) = self.entry(&vote).await?.filter(is_it)
-            && self.write(Some(vote.claim), &entry).await?.is_some()
+            && let Some((bytes, claim)) = self.loose().get_with_claim(&vote).await?
+            && let Some(entry) = parse(Some(bytes), vote.number).await.filter(is_it)
+            && self.write(Some(claim), &entry).await?.is_some()
         {
             return Ok(true);
         }

@@ -35,6 +35,8 @@ pub struct Vote {
     pub number: u64,
     pub claim: Claim,
     name: String,
+    /// The next lower vote for the same number.
+    outranked: Option<Box<Self>>,
 }
 
 impl Store {
@@ -105,7 +107,12 @@ impl Sequence {
 
     /// The highest vote for each number. The last may not be chosen yet, and those up to the mark count for nothing.
     pub async fn votes(&self) -> Result<BTreeMap<u64, Vote>, StoreError> {
-        Ok(self.every_vote().await?.into_iter().map(|vote| (vote.number, vote)).collect())
+        let mut highest = BTreeMap::new();
+        for vote in self.every_vote().await? {
+            let outranked = highest.remove(&vote.number).map(Box::new);
+            highest.insert(vote.number, Vote { outranked, ..vote });
+        }
+        Ok(highest)
     }
 
     async fn every_vote(&self) -> Result<Vec<Vote>, StoreError> {
@@ -115,7 +122,7 @@ impl Sequence {
                 Some((number, claim)) => (number, claim.parse().ok()?),
                 None => (leaf, Claim::default()),
             };
-            Some(Vote { number: number.parse().ok()?, claim, name })
+            Some(Vote { number: number.parse().ok()?, claim, name, outranked: None })
         };
         let mut votes =
             Vec::from_iter(self.store.list(&self.folders.votes).await?.into_iter().filter_map(parse));
@@ -125,11 +132,23 @@ impl Sequence {
 
     /// The vote that the writer with this claim would have put, for a reader that would save itself a listing.
     pub fn vote(&self, number: u64, claim: Claim) -> Vote {
-        Vote { number, claim, name: format!("{}/{number:012}.{claim}", self.folders.votes) }
+        Vote { number, claim, name: format!("{}/{number:012}.{claim}", self.folders.votes), outranked: None }
     }
 
     pub async fn get(&self, vote: &Vote) -> Result<Option<Bytes>, StoreError> {
-        self.store.get(&vote.name).await
+        Ok(self.get_with_claim(vote).await?.map(|(bytes, _)| bytes))
+    }
+
+    /// A vote whose put was cut short may be listed and yet not found. It must not hide a chosen one below it.
+    pub async fn get_with_claim(&self, vote: &Vote) -> Result<Option<(Bytes, Claim)>, StoreError> {
+        let mut next = Some(vote);
+        while let Some(vote) = next {
+            if let Some(bytes) = self.store.get(&vote.name).await? {
+                return Ok(Some((bytes, vote.claim)));
+            }
+            next = vote.outranked.as_deref();
+        }
+        Ok(None)
     }
 
     /// An object that is known to have been chosen, unless it has been deleted.

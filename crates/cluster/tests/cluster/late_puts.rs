@@ -32,6 +32,8 @@ struct Server {
     unlisted: Mutex<Vec<String>>,
     /// Objects of which no put has ended.
     half_written: Mutex<Vec<String>>,
+    /// Objects that are listed, and that no read finds.
+    unfound: Mutex<Vec<String>>,
     stalled: Notify,
     woken: Notify,
 }
@@ -50,7 +52,7 @@ impl Server {
 async fn answer(State(server): State<Arc<Server>>, method: Method, uri: Uri, body: Bytes) -> Response {
     let name = uri.path().trim_start_matches("/bucket").trim_start_matches('/').to_owned();
     let prefix = uri.query().and_then(|query| query.split('&').find_map(|it| it.strip_prefix("prefix=")));
-    let found = server.objects.lock().get(&name).cloned();
+    let found = server.objects.lock().get(&name).cloned().filter(|_| !server.unfound.lock().contains(&name));
     let (status, body) = match (method, found) {
         (Method::PUT, found) => {
             if found.is_none() {
@@ -159,6 +161,18 @@ async fn a_deleted_number_is_never_taken_again_and_its_losers_votes_go_too() {
     assert_eq!(log(&store).chosen(2).await.unwrap(), None);
     log(&store).delete_through(2).await.unwrap();
     assert_eq!(store.list("log").await.unwrap(), [""; 0]);
+}
+
+#[tokio::test]
+async fn a_vote_that_is_listed_and_not_found_hides_no_chosen_one() {
+    let (server, store) = start();
+    for _ in 0..2 {
+        log(&store).put(None, 1, "chosen".into()).await.unwrap().unwrap();
+    }
+    let highest = store.list("log").await.unwrap().remove(1);
+    server.unfound.lock().push(highest);
+    assert_eq!(log(&store).put(None, 1, "rival".into()).await.unwrap(), None);
+    assert_eq!(log(&store).chosen(1).await.unwrap().unwrap(), "chosen");
 }
 
 #[tokio::test]
