@@ -116,6 +116,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Reasons by position](reasons-by-position.md): a decision names the rows that it scored.
 - [New applicants](new-applicants.md): keeping the rows of people whom the bank may yet add.
 - [Fresh rows](fresh-rows.md): thousands of single submissions a second.
+- [A slow store](a-slow-store.md): an entry in two calls, a switch that no request waits for, and quicker rollbacks.
 
 ## Operation
 - [Two of three](two-of-three.md): the decision log on any two disks, and how a stream is closed.

@@ -79,7 +79,7 @@ The model of 250 million had an AUC of .754, against .758 unprotected and .719 f
 
 Misses fell in 98 of 2,100 seconds. **We cannot say how many are the hosts' doing**, since no bare ping ran beside the load. Several bursts came just as a gateway's or a client's host took over 4 of its cores, and so did the switch. These may be ours:
 
-- **The switch waits for the store.** Each change to the ledger's record is copied to the store before the next, and a put took 20 to 300 ms here. About 0.3 s of requests were missed at both sites. At 40 million the switch missed none.
+- **The switch waits for the store.** Each change to the ledger's record is copied to the store before the next, and a put took 20 to 300 ms here. About 0.3 s of requests were missed at both sites. At 40 million the switch missed none. [That guess proved wrong](a-slow-store.md#the-switch).
 - **A silent mirror costs more than a whole site.** Groups wait 100 ms for the other site, which leaves little of 150 when the p99 is already 60.
 - **A mirror that returns is dropped again and again**, about every 6 s for a minute or two, while it fetches a roster of 4 GB. Decisions are then on one site only, as `status` says.
 

@@ -53,3 +53,5 @@ writes, and the bytes are sent twice. That lengthens each append to a log of upd
 that shared one overloaded machine, one client's single rows went from 21 to 8 a second, and eight clients' from 93 to 36. Those figures include the cost of the embedders'
 journals, and come from one run of 8 s each. Each embedder makes one more listing every 5 s. Stores gain the
 folders `updates/log-ballots` and `overlay/entries-ballots`, which are nearly always empty.
+
+**Since 5.0.0** a writer [claims once](../a-slow-store.md), and there are no ballots.
