@@ -54,6 +54,7 @@ Three other things happen at the activation.
 The first row is a small program that maps memory in one thread while another frees. The second had 3,000 requests a second, and gateways whose syncs took 100 ms. We do not know which of these struck at 250 million.
 
 A gateway that restarts with a decided version on its disk may have served it. While the ledger still says `decided`, it refuses and tells nobody, since a raised floor would stop every gateway for as long as the store was away. On any other record, that version becomes its floor.
+A restarted gateway already refused while the store's copy said `decided`, until some coordinator activated. The wait for the disks makes that state last up to 500 ms longer.
 
 ## A gateway that comes back
 
