@@ -9,6 +9,7 @@ These leads were read from the code, or seen only in passing, and nobody has fol
 
 - At 250 million customers, [the second of a switch](../the-number-at-the-target.md) missed 29,945 requests, and a returning mirror was dropped again and again for two minutes.
 - A writer that dies together with its SeaweedFS server may leave its folder unmended, and so out of listings (S15).
+- On a saturated disk, `tribunal relay` took all three live Garage servers for frozen, 31 times in four minutes. They were failing calls anyway, and nobody has compared that with no relay.
 - One paused SeaweedFS server stalls updates for 80 to 90 s.
 - A feed that leaves no gap between entries may delay a switch of version on a slow ledger.
 - Batches that a thief made up still need a repair after a new key, if the member took a submission meanwhile, or has over 12 streams.
@@ -20,6 +21,7 @@ These have no test, or have not been tried:
 
 - The intake's 503 while a restore fills an empty store.
 - Withholding a stranger's row under a version that lacks a loss which was repaired with `--in-table`.
+- The two open bugs in [the README](../../README.md#known-issues). For `check`, a head would have to say that its overlay began again, and receipts carry the head.
 - The container image and the systemd units, as installed.
 - The fence and seniority in the simulator.
 
