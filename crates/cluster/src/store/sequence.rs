@@ -17,6 +17,8 @@ const PAUSES: u32 = 12;
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// A listing would miss every claim above its writer's only if this many were made while it lasted.
 const CLAIMS_KEPT: usize = 32;
+/// A listing would miss every mark only if this many in a row were cut short, or were left while it lasted.
+const MARKS_KEPT: usize = 32;
 
 /// The folders of one sequence.
 pub struct SequenceFolders {
@@ -191,8 +193,9 @@ impl Sequence {
             marks.note(number, Digest::default()).await?;
         }
         if number > mark {
-            // The previous mark stays, because a listing can miss both an object and the one that replaces it.
-            marks.delete_below(mark).await?;
+            for (old, digest) in marks.list().await?.into_iter().rev().skip(MARKS_KEPT).rev() {
+                marks.delete(old, digest).await?;
+            }
             for claim in self.claims().await?.into_iter().rev().skip(CLAIMS_KEPT).rev() {
                 self.store.delete(&self.claim_name(claim)).await?;
             }

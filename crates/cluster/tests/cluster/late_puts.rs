@@ -175,6 +175,24 @@ async fn a_vote_that_is_listed_and_not_found_hides_no_chosen_one() {
     assert_eq!(log(&store).chosen(1).await.unwrap().unwrap(), "chosen");
 }
 
+/// S18.
+#[tokio::test]
+async fn a_mark_that_was_cut_short_does_not_replace_a_durable_one() {
+    let (server, store) = start();
+    let slept = log(&store).put(None, 1, "first".into()).await.unwrap();
+    for number in 2..=5 {
+        log(&store).put(None, number, "chosen".into()).await.unwrap().unwrap();
+    }
+    log(&store).delete_through(2).await.unwrap();
+    let [cut_short, new] = [3, 4].map(|number| format!("log-marks/{number}-{}", Digest::default()));
+    server.write_half(&cut_short, Bytes::new());
+    log(&store).delete_through(4).await.unwrap();
+    assert_eq!(log(&store).put(slept, 2, "rival".into()).await.unwrap(), None);
+    // A listing that overlaps that tidying need show neither.
+    server.unlisted.lock().extend([cut_short, new]);
+    assert_eq!(log(&store).chosen(2).await.unwrap(), None);
+}
+
 #[tokio::test]
 async fn a_writer_whose_claim_a_restore_took_away_outranks_no_successor() {
     let (server, store) = start();
