@@ -46,9 +46,13 @@ impl Reading {
 
     async fn newest_list(store: &Store) -> Result<(Vec<Self>, u64), StoreError> {
         let lists = store.sequence(SequenceFolders::at(LISTS));
-        let (number, list) = match lists.votes().await?.pop_last() {
-            Some((number, vote)) => (number, lists.get(&vote).await?),
-            None => (0, store.get(FORMER_LIST).await?),
+        let mut votes = lists.votes().await?;
+        let (number, list) = loop {
+            let Some((number, vote)) = votes.pop_last() else { break (0, store.get(FORMER_LIST).await?) };
+            // One whose put was cut short may be listed and yet not found.
+            if let Some(list) = lists.get(&vote).await? {
+                break (number, Some(list));
+            }
         };
         Ok((list.and_then(|json| wire::document(&json).ok()).unwrap_or_default(), number))
     }

@@ -377,6 +377,18 @@ async fn a_late_put_does_not_make_a_member_forget_that_its_exports_have_gone_bac
     assert_eq!(member.position("1,1 2,5").await, None, "a table without the update was taken to have it");
 }
 
+/// S18.
+#[tokio::test]
+async fn a_list_that_is_listed_and_not_found_hides_no_earlier_one() {
+    let member = Member::new();
+    member.state("1,1 2,2", 0).await.unwrap();
+    let cut_short = member.folder.path().join("store/tables/read/000000000002.1-0000000000000000");
+    std::os::unix::fs::symlink("nowhere", cut_short).unwrap();
+    assert_eq!(member.store.list("tables/read").await.unwrap().len(), 2);
+    member.state("1,1 2,3", 0).await.unwrap();
+    assert_eq!(Reading::all(&member.store).await.unwrap().len(), 2);
+}
+
 /// S7.
 #[tokio::test]
 async fn a_table_that_is_read_again_gets_a_list_that_outranks_a_failed_put() {
