@@ -23,6 +23,12 @@ The model check passed at once, and missed two faults that it does not model:
 - A restore took a frozen leader's claim away. Its successor claimed a lower round, and the old leader's one last vote then outranked a chosen entry. A claim now ranks by the revision at which it was made, too. A test found this.
 - [A vote that was cut short](bugs/S18-an-object-that-was-seen-was-not-durable.md) can be listed and not found. A writer took its number for free, although a chosen vote lay below. Readers now go down to the highest that they can read. A review found this.
 
+The [model](../tools/lab/src/simulator/exhaustive/claims.rs) now has the second, with tidying and a reader. Any object that was sent and is not durable, deleted ones too, may be found or not by each call. It has 1.3 million states, takes about 10 s, and catches ten planted flaws.
+It has no restores, and assumes that a listing misses fewer new claims or marks than are kept. Extending it showed two more faults, each with a test that failed before its fix:
+
+- Two marks were kept. If the older had been cut short, a listing that overlapped one tidying could show none, and a reader then believed a loser's vote. Now 32 are kept. Putting the older again would not help a listing that had already begun. The model shows this with two marks, and passes with three.
+- A member whose newest list of tables was listed and not found took it for empty, and forgot every table that it had read. It now goes down to the newest that it can read. This was found by reading, since the model has no such lists.
+
 These are from `tribunal-lab churn --rate 5000 --seconds 15`. Each is the time until served, as p50 and p99 in ms. Three or four trials shared the cores.
 
 | | 10 to 140 ms | 20 to 300 ms |
