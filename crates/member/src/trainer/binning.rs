@@ -35,8 +35,9 @@ pub struct Reading {
     pub bins: Arc<RowBinner>,
     /// The digest under which the store has those bins, if workers are to help.
     pub stored_bins: Option<Digest>,
-    /// Where the runs go if they are not, and if they are.
-    pub spill: Option<Spill>,
+    /// Where the runs go if they are not. Holding it would keep all its files until the last shard is made.
+    pub spill: Weak<Spill>,
+    /// Where they go otherwise.
     pub pile: PileId,
     /// The turn in which it began, and where to wait for another.
     pub turns: (Weak<OwnedMutexGuard<()>>, Arc<Mutex<()>>),
@@ -194,9 +195,10 @@ impl Task for Bin {
         let spill = Spill::on_shelf(move |run, parts| keeper.put(run, parts));
         let done = move |rows, copy| Binned { rows, made: kept.made.lock().clone(), copy };
         if let Some((it, _, turn)) = own {
+            let spill = it.spill.upgrade().unwrap_or_else(|| spill.into());
             return in_background(move || {
-                let (spill, _turn) = (it.spill.as_ref().unwrap_or(&spill), turn);
-                Ok(done(task.run((&it.source, &it.bins, spill), &cancelled)?, None))
+                let _turn = turn;
+                Ok(done(task.run((&it.source, &it.bins, &spill), &cancelled)?, None))
             })
             .await;
         }

@@ -128,9 +128,10 @@ impl Home {
         };
         let sort = async |(source, sought)| {
             let scratch = self.node.data_dir.clone();
-            let spill = blocking(move || stored_bins.is_none().then(|| Spill::on_disk(&scratch)))
+            let own = blocking(move || stored_bins.is_none().then(|| Spill::on_disk(&scratch).map(Arc::new)))
                 .await
                 .transpose()?;
+            let spill = own.as_ref().map(Arc::downgrade).unwrap_or_default();
             let (pile, turns) = (PileId::new(wanted.run), (Arc::downgrade(&turn), self.reader.turn.clone()));
             let reading = Reading { source, sought, bins: bins.clone(), stored_bins, spill, pile, turns };
             Arc::new(reading).sort(&self.crew).await

@@ -213,7 +213,7 @@ impl Runs {
     /// Those who can read the runs. Workers cannot, if any lies on the trainer's own disk.
     pub fn crew(&self) -> Crew {
         let held = &self.places.read().expect("no change panics").held;
-        if self.reading.spill.is_some() || held.contains_key(&None) {
+        if self.reading.stored_bins.is_none() || held.contains_key(&None) {
             self.crew.alone()
         } else {
             self.crew.clone()
