@@ -40,7 +40,7 @@ Two builds that did not differ gave rates 15% apart on this machine, so most of 
 | **A large reply is drafted while the log syncs**, by the worker that scored it. | 3.2 and 4.1 µs | 4.5 and 3.7 µs: no gain seen, but these disks took no time |
 | all five | 3.4, 4.7, 3.7 and 4.7 µs | 4.5 and 3.7 µs |
 
-So **the whole is within the noise here**. [The release's figures](serving-limits.md) are from a quiet machine.
+So **the whole is within the noise here**. On a machine of its own, [the release](serving-limits.md#the-release) then gave 2.36, with the log's own changes.
 For 200,000 customers, by `/v1/score/batch` and by KServe, the builds before and after gave the same 93 MB of replies, byte for byte.
 
 ## What gained nothing

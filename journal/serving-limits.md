@@ -2,7 +2,40 @@
 
 **The problem.** [Five ratios missed their targets](one-machine.md#one-gateway-on-two-cores), and nobody had timed scoring since [the bundle was packed](the-bundle-in-shards.md). **They all still miss.**
 
-## The release beside 4.0.0
+## The release
+
+Release builds of `a64ba490`, 4.0.0 and the baseline took turns on a virtual AMD EPYC of 32 cores that ran nothing else. Its host was not quiet: *waited* is how long the virtual cores waited for the host's.
+The first five rows are seven turns with 2 million customers. They and the baseline's first run waited 221 s, hence the wide ranges. The rest are three turns of `bench/edge.py` with 500,000, which waited 3 s.
+
+| one gateway on two cores | median | range, or thousands a second | `0ad0b2d4` | target |
+|---|---|---|---|---|
+| HTTP/1.1, over nginx | **0.60** | 0.44 to 0.79 | 0.63 | 1.0 |
+| HTTP/2, over nginx | **1.27** | 0.65 to 1.84 | 1.11 | 1.4 |
+| batches, over 4.0.0 | **2.36** | 2.02 to 2.65 | 1.87 | 4 |
+| applicants for each second of processor, likewise | **3.50** | 2.81 to 3.99 | 2.47 | 6 |
+| 4.0.0's median wait, over ours | **2.60** | 0.33 to 5.65 | 2.12 | 3 |
+| KServe batches, over 4.0.0 | **1.86** | 541, 640, 684 against 300, 344, 354 | 1.71 | 3.6 |
+| HTTP/1.1 on hyper alone, over nginx | **0.62** | 69, 74, 78 against 113, 118, 127. Release 4.0.0 had 51, 55, 57 | | 0.7 |
+| HTTP/1.1 with TLS, over nginx with TLS | 0.66 | 46, 47, 50 against 62, 71, 74 | 0.68 | |
+| HTTP/2, likewise | 2.08 | 157, 181, 181 against 73, 87, 102 | 1.60 | |
+
+Every target is still missed. [Batches](columns-and-lanes.md) and [HTTP/2](plain-path.md#http2-without-hyper) have their own entries.
+
+| `bench/number.sh`, three runs each | the baseline `462aec2c`, which kept no log | `a64ba490` | `a64ba490`, with `HISTORY` |
+|---|---|---|---|
+| `RATE`, and `CUSTOMERS` | 30,000; 1 million | the same | 150,000; 2 million |
+| late or unanswered | 2,479; 0; 0 | 0; 0; 0 | **14,125**; 0; **208** |
+| unanswered | | | 11,934; 0; 194 |
+| p99, ms | 65.8; 6.9; 6.8 | 50.6; 9.7; 13.3 | **74.8; 35.5; 52.6** |
+| the same in the worst 10 s | 139.4; 16.7; 15.7 | 62.6; 22.3; 27.6 | 141.3; 51.6; 76.2 |
+| on time a second, in the worst 10 s | 29,678; 29,926; 29,926 | 29,926 in each | 148,653; 149,896; 149,895 |
+| the first night, s | 13.3; 8.6; 8.6 | 16.4; 7.9; 8.6 | 9.6; 9.8; 14.2 |
+| the surviving gateway's peak, MB | 196; 139; 139 | 332; 306; 296 | 527; 531; 518 |
+| waited, s | 221; 3; 3 | 385; 59; 150, with the next column | |
+
+`check` recomputed all 17,987,872 answers of the last column, bit for bit. No run reached the new version. In its two calm runs **the baseline had the shorter tail, and half the memory**.
+
+## An earlier build beside 4.0.0
 
 Release builds of `0ad0b2d4` and `afbae697` took turns on a virtual AMD EPYC of 32 cores that ran nothing else. A gateway had two cores.
 The first five rows are five turns with 2 million customers, in a run whose virtual cores waited 157 s for the host's. The rest are three turns of `bench/edge.py` with 500,000.
@@ -108,7 +141,7 @@ Each gateway had 5,000 requests a second on a very busy machine. These are MB of
 
 Two thirds is empty room in transparent huge pages. But the rest also grew by 2 to 4 MB a minute, and was flat only for the last six. That may be buffers that keep their size after each stall, or a leak. We have not timed a gateway without huge pages.
 
-## Beside the baseline
+## That earlier build beside the baseline
 
 `RATE=30000 CUSTOMERS=1000000 bench/number.sh`, in turns, with the whole cluster and its load on eight cores. A test suite ran on the other cores and the same disk, at a load of 44 to 202, so these say little.
 

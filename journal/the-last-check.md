@@ -35,10 +35,10 @@ Payroll was missing, and so named, after a rollback to a version that its store 
 | the brief's case: 30,000 a second, p99 | 150 ms | 40 ms |
 | a changed row is served, at p99 | 1 s | 0.2 s on one machine, and **2 to 14 s** on S3 |
 | memory at 250 million, without mapped files | 16 GB, and 24 for a gateway | 9.4 and 14.8 |
-| a gateway's memory levels off | shown | **not shown** |
-| over nginx: HTTP/1.1, hyper alone, HTTP/2 | 1.0, 0.7, 1.4 | **0.63, 0.36, 1.11** |
-| over 4.0.0: batches, processor time, median wait, KServe | 4, 6, 3, 3.6 | **1.87, 2.47, 2.12, 1.71** |
-| late at 150,000 a second on one machine, of 6 million | none | **0 to 131,818** |
+| a gateway's memory levels off | shown | [shown, for 45 minutes](idle-threads.md) |
+| over nginx: HTTP/1.1, hyper alone, HTTP/2 | 1.0, 0.7, 1.4 | **0.60, 0.62, 1.27** |
+| over 4.0.0: batches, processor time, median wait, KServe | 4, 6, 3, 3.6 | **2.36, 3.50, 2.60, 1.86** |
+| late at 150,000 a second on one machine, of 6 million | none | **0 to 14,125** |
 | one customer among 100 million decisions | 1 s | **not measured** since the last change; 0.18 s among 20 million |
 | the idle cluster | less than half a core | 0.36 |
 | 8 workers over 1: refit, training | 6, 4.5 | **2.5, 2.1** |
