@@ -26,6 +26,8 @@ Each of two gateways was offered 5,000 requests a second. The load average was 1
 
 The coordinator's one step came with no new block in use, and with 94 MiB more in huge pages. We take it for the kernel's joining small pages into huge ones.
 
+A later build, with the new HTTP/2 and the mirrors' new lines, answered all of 5,000 requests a second on time for 42 minutes, with its disks in memory. From the fourth minute on, the gateway held 92 to 122 MiB, the mirrors 32 to 47, and a coordinator 82 to 85.
+
 | not built | why |
 |---|---|
 | no huge pages | It [hid two thirds of the growth](serving-limits.md#memory-had-not-been-seen-to-level-off), and did not stop it. |
