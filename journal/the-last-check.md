@@ -41,10 +41,10 @@ Payroll was missing, and so named, after a rollback to a version that its store 
 | late at 150,000 a second on one machine, of 6 million | none | **0 to 14,125** |
 | one customer among 100 million decisions | 1 s | **not measured** since the last change; 0.18 s among 20 million |
 | the idle cluster | less than half a core | 0.36 |
-| 8 workers over 1: refit, training | 6, 4.5 | **2.5, 2.1** |
-| 8 cores over 1 | 5 | **3.0** to 6.1 |
-| training, over PyTorch | 2 | **1.05** |
-| ingest, over pyarrow | 3 at most | 1.7 to 2.6 if wide, and **7.7** if narrow |
+| 8 workers over 1: refit, training | 6, 4.5 | **2.7, 2.7** |
+| 8 cores over 1 | 5 | **4.6** |
+| training, over PyTorch | 2 | **1.6** |
+| ingest, over pyarrow | 3 at most | 2.6 if wide, and **8.3** if narrow |
 | 40 million × 400 with four workers: training, refit | 180 and 100 s | **768 and 582 s** |
 | a bundle's bytes a customer | 42 and 36 | 36.6 and 31.7 |
 | `score --all` | 2 million a second | 3.6 million at 2 million customers, and **1.9** at 1 million |

@@ -52,15 +52,47 @@ Members already binned while the coordinator read its IDs. But at 250 million, 2
 A trainer asked its store for each shard in turn, put them all, put them again for the version, fetched them again and read them back.
 
 The bank names its inputs in every term, so they now wait on the trainer's disk. The version's copy is put while the table is merged, and read back while that is sealed. A task brings its own rows of the roster.
-The coordinator stores its copy with the version from the start, and only reads it back later. None of this has been timed at that size.
+The coordinator stores its copy with the version from the start, and only reads it back later. None of this has been timed by itself at that size.
 
-With three narrow members of 4 million on 8 cores, which is the fixed part alone, a refit went from 7.6 to 6.1 s and a training from 8.8 to 9.2 s. The disk was shared, and another refit before the change took 20 s, so that shows little.
-A timeline of the refit has 2.0 s of reading IDs and labels, 1.0 of merging, 0.8 of sealing, 1.4 of checking seals and examining, and 0.6 for the report.
-**About a third of the processor's time there is BLAKE3 on single blocks**: the coordinator hashes each ID six times, and each member's leaves again. Its library cannot hash many short inputs at once.
+With three narrow members of 4 million on 8 cores, which is the fixed part alone, three refits took 4.9 to 12.0 s before and 4.6 to 5.6 s after. The disk was shared, so that shows no gain for certain.
+A timeline of a slower build's refit has 2.0 s of reading IDs and labels, 1.0 of merging, 0.8 of sealing, 1.4 of checking seals and examining, and 0.6 for the report.
+**Over a quarter of the processor's time there is BLAKE3 on single blocks**: the coordinator hashes each ID six times, and each member's leaves again. Its library cannot hash many short inputs at once.
 The same holds [a narrow table's ingest](ingest-in-stretches.md#what-cannot-go), which was not worked on. Keeping the keys would take 8 GB at full size.
 
 ## What failed
 
 - **Resting whoever lagged.** One paused worker held up every task that needed its rows. All the others were then rested as stragglers, and the trainer finished the ingest alone. A task that reports a loss now counts against nobody.
 - **Finding each key in a slice of the roster by itself** took twice as long as the whole roster's search, which works in stages. It now does too.
-- **Sorting the report's applicants**, so that their verdicts would be predictable, left that part at about 3 s of processor time in a build without link-time optimisation. Its parts do now run side by side.
+- **Sorting the report's applicants**, so that their verdicts would be predictable, took that part only from 1.37 to 1.23 s of processor time, in one run each. It could go again.
+- **Keeping the whole reading**, to bin from again, also kept a lone trainer's sorted rows until its last shard. That filled a disk at 40 million. After 0, 20 and 40 of 46 shards they now take 126, 80 and 21 MB, where they stayed at 126. No test guards this.
+
+## The release's figures
+
+These are all the runs of `a64ba490` with that last fix, on an otherwise idle virtual Zen 3 with 32 cores. It also has the towers' training in bytes. Each size gave one digest.
+The three rounds of `bench/cores.sh` ran side by side, and beside `bench/ingest.py`, each on 8 cores of its own.
+
+| seconds | a training | a refit | ratios of medians | aims |
+|---|---|---|---|---|
+| **`bench/workers.py`**, 4 million × 400, in two epochs of steps of 32,768: 1 worker | 30.1, 26.0, 30.4 | 18.7, 16.7, 19.1 | | |
+| 8 workers | 11.1, 10.0, 11.4 | 6.9, 6.5, 7.0 | **2.7, 2.7** | 4.5, 6 |
+| 2 million × 1,600: 1 worker | 54.5 | 34.2 | | |
+| 8 workers | 16.3 | 9.9 | **3.3, 3.5** | |
+| **`bench/cores.sh 400000`**: 1 core | 62.7, 65.5, 62.4 | 20.3, 21.0, 19.6 | | |
+| 8 cores | 13.5, 14.1, 13.1 | 4.1, 3.7, 4.0 | **4.6**, 5.0 | 5 |
+
+The wider table has twice the shared work and half the customers, so that fixed waits count for less. Its ratio is still low, since **eight workers use one and a half times the processor time of one**: 86 s against 57 for its refit.
+Only they send rows over TLS, and they share one machine's memory and disk. We did not profile that.
+
+| **`bench/training.sh`** | thousand rows a second | median over PyTorch's |
+|---|---|---|
+| PyTorch 2.10 from conda-forge, with 1 thread a process | 162, 166, 210 | |
+| with 2 | 122, 135, 142 | |
+| ours, with no commits | 301, 335, 348 | 2.0 |
+| with a commit every 32 steps | 313, 252, 264 | **1.6**, where the aim is 2 |
+
+| **`bench/ingest.py`**: processor seconds, the best and worst of three | pyarrow | ours | best over best |
+|---|---|---|---|
+| 1M × 400 | 3.18 to 3.78 | 8.13 to 8.57 | 2.6 |
+| 8M × 10 | 0.61 to 0.73 | 5.09 to 5.29 | **8.3** |
+| CSV, 0.26M × 200 | 3.03 to 3.10 | 8.54 to 8.69 | 2.8 |
+| CSV, 2M × 10 | 1.22 to 1.32 | 5.89 to 6.72 | **4.8** |
