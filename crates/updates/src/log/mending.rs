@@ -109,7 +109,7 @@ impl UpdateLog {
         let mut wanted = self.index().to_put_back().clone();
         if let Some(Loss { first, last }) = wanted.positions() {
             tracing::warn!(
-                "the store lacks the updates at positions {first} to {last}, as after a restore or a write that was \
+                "the store has lost the updates at positions {first} to {last}, as after a restore or a write that was \
                  cut short, and this embedder's journal puts them back"
             );
         }
