@@ -21,7 +21,7 @@ These have no test, or have not been tried:
 
 - The intake's 503 while a restore fills an empty store.
 - Withholding a stranger's row under a version that lacks a loss which was repaired with `--in-table`.
-- The two open bugs in [the README](../../README.md#known-issues). For `check`, a head would have to say that its overlay began again, and receipts carry the head.
+- The open bugs in [the README](../../README.md#known-issues). For `check`, a head would have to say that its overlay began again, and receipts carry the head. The false loss was [seen once](../the-last-attempt-to-break-it.md), on a mock store. By reading, `Shelf::later_than` takes a newest vote that is listed and not found for a lost entry.
 - The container image and the systemd units, as installed.
 - The fence and seniority in the simulator.
 
