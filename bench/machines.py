@@ -6,8 +6,8 @@
     machines.py watch FOLDER HOST                                  prints what its nodes use, once a second
 
 LAYOUT has the `[[machines]]` of `up --machines`, with two more roles, `etcd` and `store`. A store whose servers name sites
-keeps a copy at each, and any other keeps one copy. DISK holds what must outlast a loss of power. BULK holds the nodes'
-caches, and four fifths of a store's blocks. Needs etcd, garage, nginx and openssl on the PATH.
+keeps a copy at each, behind `tribunal relay`, and any other keeps one copy. DISK holds what must outlast a loss of power. BULK
+holds the nodes' caches, and four fifths of a store's blocks. Needs tribunal, etcd, garage, nginx and openssl on the PATH.
 """
 
 import json
@@ -67,7 +67,7 @@ def nodes(folder: Path, host: str) -> list[dict[str, Any]]:
 
 def plan_store(folder: Path, member: str) -> dict[str, Any]:
     every = enumerate(machines(folder, "store"))
-    servers, keys = {FIRST_STORE_PORT + 3 * at: it for at, it in every if it["member"] == member}, folder / member
+    servers, keys = {FIRST_STORE_PORT + 4 * at: it for at, it in every if it["member"] == member}, folder / member
     output(BENCH / "servers.sh", "keys", keys, hosts(list(servers.values())))
     access = {"access_key_id": "GK" + secrets.token_hex(12), "secret_access_key": secrets.token_hex(32)}
     (keys / "access.toml").write_text(table(access))
@@ -92,8 +92,9 @@ def plan_store(folder: Path, member: str) -> dict[str, Any]:
         config |= {
             "metadata_dir": f"{own}/disk/meta",
             "replication_factor": len({it["zone"] for it in roles}),
+            "block_size": "8M",
             "rpc_secret_file": f"{keys}/rpc-secret",
-            "rpc_bind_addr": f"0.0.0.0:{port + 1}",
+            "rpc_bind_addr": f"127.0.0.1:{port + 3}" if "site" in server else f"0.0.0.0:{port + 1}",
             "rpc_public_addr": f"{server['host']}:{port + 1}",
             "bootstrap_peers": peers,
         }
@@ -145,6 +146,10 @@ def start(folder: Path, host: str, disk: str, bulk: str) -> None:
         (own / "disk/meta").mkdir(exist_ok=True)
         for key in ("node_key", "node_key.pub"):
             shutil.copy(own / key, own / "disk/meta")
+        config = tomllib.loads((own / "garage.toml").read_text())
+        front = config["rpc_public_addr"].replace(host, "0.0.0.0", 1)
+        if front != config["rpc_bind_addr"]:
+            detach(own / "relay.log", "tribunal", "relay", "--listen", front, "--to", config["rpc_bind_addr"])
         quietly = ["env", "RUST_LOG=warn"]
         detach(own / "garage.log", *quietly, "garage", "--config", own / "garage.toml", "server")
         detach(own / "nginx.log", "nginx", "-e", "stderr", "-c", own / "nginx.conf")

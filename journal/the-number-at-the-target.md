@@ -133,3 +133,14 @@ One member had 40 million rows by 413, as 25 GB of Parquet in its store, beside 
 **On this store, workers made the night longer.** Each used under 400 s of processor time in both runs together, while the busiest store servers were saturated. A training reads the file three times: for the sample, the digest and the bins.
 Every later task then reads small ranges of each of 281 sorted runs, and a range of 1 KB took 0.35 s. We first blamed the large blocks, which was wrong. Fewer and longer runs, or fetching them from the workers' own disks, is what to try next.
 One worker against eight was not run, since it would have measured the store.
+
+## The second visit
+
+The runs above found a switch that waited for the store, mirrors that were dropped, slow changed rows, and workers that were slower than none. Each has been redrawn since, and so have the mirrors' transport and files, and the way that entries are agreed.
+All of that was tested on one machine, which can neither hold 250 million customers nor drop unsynced writes.
+
+1. With the same layout and faults, is any answer wrong or missing from the log, now that mirrors write past the page cache?
+2. Do the switch, a silent mirror and a returning one still cost answers, and how soon is a changed row served on S3?
+3. Which misses are the hosts'? [`bench/stalls.py`](../bench/stalls.py) runs beside the load, with no part of Tribunal in it.
+4. Do four workers now train 40 million by 400 from Parquet within 180 s, and refit it within 100 s?
+5. Does the brief's case still hold?
