@@ -144,3 +144,4 @@ All of that was tested on one machine, which can neither hold 250 million custom
 3. Which misses are the hosts'? [`bench/stalls.py`](../bench/stalls.py) runs beside the load, with no part of Tribunal in it.
 4. Do four workers now train 40 million by 400 from Parquet within 180 s, and refit it within 100 s?
 5. Does the brief's case still hold?
+6. If the workers miss, is it the store? The same workers then get one on larger machines.
