@@ -25,16 +25,16 @@ Payroll was missing, and so named, after a rollback to a version that its store 
 | | target | measured |
 |---|---|---|
 | customers | 250 million | 250 million, with 40 columns |
-| on time a second, in the worst 10 s | 100,000 | **95,562** |
-| late through one fault | none | **0.04% and 0.14%** |
+| on time a second, in the worst 10 s | 100,000 | **99,547** |
+| late through one fault | none | none for a gateway, a mirror or an embedder, **1,556 and 2,122** for a site, and **3,102** at the switch |
 | late through a fault of a site, at 30,000 a second on one machine | none | none in six faults, and **131** in one |
 | missed behind nginx | under 0.1% | none on 20 cores, and **up to 1%** on 8 |
 | a rollback beside one slow disk | 10 s | 4.4 s, but **13.5 and 20 s** for a member's store and the ledger |
-| p99 | 25 ms | **64 and 73 ms** |
-| referred under `offer` | 5% | 1.0% |
-| the brief's case: 30,000 a second, p99 | 150 ms | 40 ms |
-| a changed row is served, at p99 | 1 s | 0.2 s on one machine, and **2 to 14 s** on S3 |
-| memory at 250 million, without mapped files | 16 GB, and 24 for a gateway | 9.4 and 14.8 |
+| p99 | 25 ms | **36 and 37 ms** |
+| referred under `offer` | 5% | 1.1% |
+| the brief's case: 30,000 a second, p99 | 150 ms | 31 ms |
+| a changed row is served, at p99 | 1 s | 0.2 s on one machine, and typically **5 s** on S3, or **44 s** after a switch |
+| memory at 250 million, without mapped files | 16 GB, and 24 for a gateway | 8.9 and 14.7 |
 | a gateway's memory levels off | shown | [shown, for 45 minutes](idle-threads.md) |
 | over nginx: HTTP/1.1, hyper alone, HTTP/2 | 1.0, 0.7, 1.4 | **0.60, 0.62, 1.27** |
 | over 4.0.0: batches, processor time, median wait, KServe | 4, 6, 3, 3.6 | **2.36, 3.50, 2.60, 1.86** |
@@ -45,7 +45,7 @@ Payroll was missing, and so named, after a rollback to a version that its store 
 | 8 cores over 1 | 5 | **3.0** to 6.1 |
 | training, over PyTorch | 2 | **1.05** |
 | ingest, over pyarrow | 3 at most | 1.7 to 2.6 if wide, and **7.7** if narrow |
-| 40 million × 400 with four workers: training, refit | 180 and 100 s | **768 and 582 s** |
+| 40 million × 400 with four workers: training, refit | 180 and 100 s | 142 and **108 s** on a large store, and **256 and 235 s** on a small one |
 | a bundle's bytes a customer | 42 and 36 | 36.6 and 31.7 |
 | `score --all` | 2 million a second | 3.6 million at 2 million customers, and **1.9** at 1 million |
 | the share of the pooled gain | 60%, and an aim of 80% | 69% to 76% |

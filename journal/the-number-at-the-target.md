@@ -1,5 +1,7 @@
 # The number at the target
 
+[The second visit](#the-second-visit) has the current figures.
+
 ## The question
 
 Nothing in 5.0.0 had run above 8 million customers, and every figure for memory and disk at 250 million was a straight line from there. Nor had a build with two mirrors met a real loss of power, which drops unsynced writes.
@@ -13,7 +15,7 @@ One machine cannot answer this: the stores and caches of 250 million customers t
 ## The answer
 
 **With 250 million customers and 100,000 applications a second, `371dfa0e` gave 95,562 correct, full answers a second within 150 ms in its worst 10 s, and referred 1.0%.**
-No answer was wrong, degraded or missing from the log. The size and the memory meet their targets. The wait, freshness and workers miss theirs. Each run was made once, and no later commit has run at this size.
+No answer was wrong, degraded or missing from the log. The size and the memory meet their targets. The wait, freshness and workers miss theirs. Each run was made once.
 
 | | target | measured |
 |---|---|---|
@@ -139,9 +141,104 @@ One worker against eight was not run, since it would have measured the store.
 The runs above found a switch that waited for the store, mirrors that were dropped, slow changed rows, and workers that were slower than none. Each has been redrawn since, and so have the mirrors' transport and files, and the way that entries are agreed.
 All of that was tested on one machine, which can neither hold 250 million customers nor drop unsynced writes.
 
-1. With the same layout and faults, is any answer wrong or missing from the log, now that mirrors write past the page cache?
+1. With the same layout and faults, is any answer wrong or missing from the log, now that mirrors have a new line and new files?
 2. Do the switch, a silent mirror and a returning one still cost answers, and how soon is a changed row served on S3?
 3. Which misses are the hosts'? [`bench/stalls.py`](../bench/stalls.py) runs beside the load, with no part of Tribunal in it.
 4. Do four workers now train 40 million by 400 from Parquet within 180 s, and refit it within 100 s?
 5. Does the brief's case still hold?
 6. If the workers miss, is it the store? The same workers then get one on larger machines.
+
+### What it found
+
+**`99010c26` gave 99,547 correct, full answers a second within 150 ms in its worst 10 s, for 250 million customers.** All 242,396,792 answers of the three runs were recomputed, and each had its own decision in the log, which had no gap.
+The p99, freshness and the refit still miss their targets. Each run under load was made once. Four fixes came later, and only the last has run here, in one trainer.
+
+| | a second | seconds | late, shed or degraded | worst 10 s, on time a second | p50, p99 in ms | referred |
+|---|---|---|---|---|---|---|
+| 40 million: a gateway lost, a retrain and its switch | 30,000 | 1,080 | 117 | 29,807 | 6, 31 | 32% |
+| 250 million: three faults, a retrain and its switch | 100,000 | 1,200 | 3,225 | 99,666 | 8, 36 | 0.4% |
+| half a minute later: each site lost for five minutes | 100,000 | 900 | 3,678 | 99,547 | 8, 37 | 1.1% |
+
+The layouts and faults were the same, but for `tribunal relay` before the bank's Garage servers. **The machines were others, and their speeds vary twofold**, so not every gain is the code's.
+The three consortiums ran side by side on 125 machines, for 478 core-hours. At 250 million one client began 25 to 35 s after the other, and every fault fell while both were sending.
+
+| where the requests were missed at 250 million | before | now |
+|---|---|---|
+| a gateway, for 40 s | 223 | 0 |
+| a mirror, for 40 s | 12,578 | 0 |
+| a member's embedder, for 40 s | 1 | 0 |
+| the switch | 29,945 | 3,102 |
+| south: as it fell, while away, and as it returned | 1,667, 26,330 and 202 | 1,556, 0 and 0 |
+| north, with the leader | 376, 29,147 and 49,652 | 1,379, 743 and 0 |
+| with no fault | 29,939 | 122 in one second, and one degraded answer |
+
+No mirror was dropped again after its return. **The switch still costs answers.** The new version's first answer came 90 ms after the old one's last request was sent. At 40 million that was 79 ms, and 114 answers were up to 13 ms late, where none had been.
+
+### Whose misses they are
+
+The probe ran on the gateways', mirrors' and clients' machines. Clients pinged their gateways, and gateways both mirrors.
+
+| seconds at 250 million in which | how many | missed | their median p99 in each run, ms |
+|---|---|---|---|
+| a timer stood still for 50 ms | 1 | 0 | 67 |
+| else a ping took 50 ms | 60 | 608 | 44, 48 |
+| else either took 20 ms | 543 | 1,636, of which 1,379 as north fell | 32, 39 |
+| neither did | 1,557 | 4,659 | 20, 19 |
+
+**So the hosts do not explain the misses at the switch, or as a site falls.** The 743 came while one site carried everything and pings took 39 to 69 ms. In the median calm second the p99 is within its target.
+Pings share the load's tunnel, so a slow one may be our own traffic's doing. The probe does not see disks, the ledger or the members.
+
+### Changed rows
+
+| until served, in half minutes | the median one's p50, s | p99 in the best, the median and the worst |
+|---|---|---|
+| 40 million | 1.4 | 1.3, 5.1, 42 |
+| 250 million with the retrain: before | 2.3 | 2.3, 7.8, 73 |
+| now | 1.3 | 0.9, 5.5, 48 |
+| losing sites: before | 1.5 | 2.2, 5.6, 80 |
+| now | 0.8 | 1.0, 5.0, 70 |
+
+No submission failed. The median has nearly halved, but the tail has hardly moved. Much of it comes before a row is durable: 1.6 s at p99 in the retrain, and 4.3 s in every half minute while north was away.
+The worst figures follow the loss of a gateway or a site. This loss of power keeps the kernel, so a returning gateway ended its old lease. After a real reboot that would have to run out.
+
+- **For two minutes after the switch, the p99 was 20 to 44 s**, where it had been 6 to 9. Three of the bank's 12 store servers were near their limit, and we did not find out why. We also released 20 other machines just then.
+- The first version took no changed row for 70 s, while its roster was fetched.
+
+### Nights and memory
+
+| seconds | ingest | training and refit | sealing | roll-out | all | before |
+|---|---|---|---|---|---|---|
+| 40 million by 2,000 | 353 | 124 | 155 | 14 | **646** | 415 |
+| under load | 471 | 110 | 171 | 104 | **855** | 583 |
+| 250 million by 40 | 448 | 34 | 222 | 73 | 777 | 729 |
+| under load and faults | 445 | 31 | 295 | 213 | 984 | 1,091 |
+
+Each size gave one digest. The roll-out waited 85 s for the embedders to catch up, where it had waited 125, and the leader used 1.1 cores for most of that. But the part before it grew from 56 to 124 s.
+
+**At 40 million the trainers filled their 26 GB**, and fetched shards again. A trainer without workers kept all its sorted rows until its last shard was made. `9adebbd0` frees them as it goes.
+With that commit in the wide member's trainer below, the disk's use rose by 19 GB and it did not fill. The nights of 2,000 columns were not repeated.
+
+| own memory at its peak, GB | gateway | leader | standby | trainer | embedder |
+|---|---|---|---|---|---|
+| 40 million | 4.1 | 1.7 | 1.0 | 1.3 | 0.6 |
+| 250 million | 14.7, and 8 afterwards | 8.9, or 27 with mapped files | 3.3 | 2.2 | 1.1 |
+
+Of one gateway's 7.0 GB, 6.9 were in huge pages. A gateway used 1.3 cores at 25,000 a second, and at most 3.8.
+
+### Workers again
+
+| seconds, in turn | trainings | refits | a refit with no workers |
+|---|---|---|---|
+| before | 768 | 582 | 449 |
+| a store of 16 servers of 2 cores, as then | 188, 256, 257 | 216, 235, 257 | 335, with a full disk |
+| 12 servers with 90 cores in all | 141, 142, 155 | 107, 108, 124 | 285, with `9adebbd0` |
+
+All 14 gave one digest. The stores now had blocks of 8 MB and no compression. **On the small store both targets are missed, and on the large one only the refit's.**
+One of the small store's machines was slow and saturated, while the others used under half their cores. Each worker then used about 150 s of processor time a run, 3 GB of memory and 10 GB of disk.
+Of the quickest refit's 107 s, 27 passed before the coordinator had read its IDs, 75 until ingest ended, and 25 in sealing.
+
+### Leads that nobody has followed
+
+- With no fault under way, the bank's second embedder twice warned that the store lacked 0.2 s of updates, and put them back from its journal. We do not know whether they had been acknowledged.
+- Two gateways refused 123 requests for too few members, at least 32 of them with no fault under way. The clients tried again, and none ended as a refusal.
+- The bank's Garage servers logged 1,619 failed handshakes in half an hour, probably the relay's probes.

@@ -7,7 +7,7 @@ what an independent attempt to break the fix found, and what the fix cost. A *ca
 
 These leads were read from the code, or seen only in passing, and nobody has followed them:
 
-- At 250 million customers, [the second of a switch](../the-number-at-the-target.md) missed 29,945 requests, and a returning mirror was dropped again and again for two minutes.
+- At 250 million customers, [a switch](../the-number-at-the-target.md#the-second-visit) missed 3,102 requests, and changed rows then took up to 44 s. With no fault, an embedder twice found updates missing from a busy Garage, and put them back from its journal.
 - A writer that dies together with its SeaweedFS server may leave its folder unmended, and so out of listings (S15).
 - On a saturated disk, `tribunal relay` took all three live Garage servers for frozen, 31 times in four minutes. They were failing calls anyway, and nobody has compared that with no relay.
 - One paused SeaweedFS server stalls updates for 80 to 90 s.
