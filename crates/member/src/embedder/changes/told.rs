@@ -71,6 +71,10 @@ impl Told {
             .filter(|it| is_asked && it.roster_changes.len() as u64 >= it.since.roster_changes)
     }
 
+    pub fn has_a_next_version(&self) -> bool {
+        self.versions.len() > 1
+    }
+
     pub(super) fn take_in(
         &mut self,
         questions: Vec<Question>,

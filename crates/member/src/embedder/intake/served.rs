@@ -9,7 +9,7 @@ use cluster::blocking;
 use data::Rows;
 use serde::Serialize;
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use updates::{
     Index, LoggedRow,
     rule::{Logged, Verdict},
@@ -174,6 +174,13 @@ impl Intake {
     /// At the bank, those whom it has tried to add with a row that is withheld.
     pub async fn new_customers(&self) -> Result<Value, Refusal> {
         self.home.log.look().await.map_err(unavailable)?;
+        // A switch may just have ended, which only the coordinator's next question will show.
+        let switch = async {
+            while self.home.told.lock().await.has_a_next_version() {
+                sleep(timers::SWITCH_POLL).await;
+            }
+        };
+        timeout(timers::SWITCH_AWAITED_FOR, switch).await.ok();
         let not_asked = || unavailable("the coordinator is not asking this embedder");
         let version = self.home.told.lock().await.active().ok_or_else(not_asked)?.signed.clone();
         let (sealed, table) = self.home.versions.with_table(&version).await.map_err(unavailable)?;
