@@ -102,7 +102,12 @@ impl Intake {
             let after = (is_pinged && pinged.cursors.contains_key(member)).then_some(ends);
             (member.clone(), ErasureBounds { ends, after })
         };
-        pinged.cursors.keys().chain(stored.floors.keys()).map(bounds).collect()
+        // Just after a switch, the newest entry may still have a member that the served version lacks.
+        let is_current = is_pinged
+            && pinged.contents.is_some()
+            && stored.cursors.keys().all(|&version| version <= pinged.version);
+        let others = stored.floors.keys().filter(|_| !is_current);
+        pinged.cursors.keys().chain(others).map(bounds).collect()
     }
 
     /// An erasure stands even for these, since an older version or a later file may have the customer.
