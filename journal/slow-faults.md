@@ -132,3 +132,36 @@ Each of the three servers was frozen for 70 s, on four cores for each trial. Wit
 
 **So the race may be a trade, and not only a gain.** Six runs each cannot settle that. Our guess is that all calls go to the quick survivor, whose pings then slow down, until it too takes the frozen peer for its nearest.
 We took it out, since scoring matters more than a quick rollback. It came back once [a relay](a-frozen-s3-server.md) made Garage count a frozen peer as down sooner.
+
+## The release's check
+
+A release build of `99010c26`, with its disks in memory, on eight cores of a machine at a load of 100 to 460. Each ran once, and every answer was in the log.
+
+| missed, of 104,900 to 404,886 | client | a second | |
+|---|---|---|---|
+| the bank's disks sync in 20 ms; both mirrors in 30 ms; the only mirror is 40 ms away | ours | 30,000 | 0; 0; 0 |
+| the same, with 15 ms for the first | ours | 15,000 | 0; 0; 0 |
+| the same | `deploy/nginx.conf`, with four workers and no TLS | 15,000 | 0; 0; 0 |
+| a gateway syncs in 100 ms; its disk hangs; it is 100 ms away; 300 ms | the same | | 0; 0; 0; 0 |
+| gateways restart 1 s apart; twice over with no pause; all nodes, each once the last is ready | the same | | 0; 0; 0 |
+| a gateway syncs in 100 ms; it is 300 ms away; the bank's disks sync in 15 ms; gateways restart 1 s apart | 4.0.0's nginx.conf, with one worker | 15,000 | 0; **26%**; **2.7%**; 0 |
+
+The last row's controls missed 0.8%, 29%, 1.6% and 0.3%, since [one worker is too few](slow-or-overloaded.md). The other controls missed nothing.
+
+The next had 1,000 requests a second, three trials at a time.
+
+| fault | rollback, s | slowest update, s | requests missed |
+|---|---|---|---|
+| the disk hangs at the leader; a standby; a gateway | 3.8; 1.1; 2.1 | 2.5; 0.5; 0.9 | 1; 0; 0 |
+| at the bank's trainer; a member's; a mirror; a member's embedder | 4.8; 5.0; 2.5; 1.0 | 0.5; 0.4; 2.2; 2.2 | 0 |
+| the leader syncs in 500 ms; it is 300 ms away; a gateway is | 1.4; 7.0; 4.5 | 0.7; 5.1; 2.6 | 0 |
+| the ledger syncs in 30 ms with eight gateways; in 100 ms; in 500 ms | 1.9; 2.2; 8.9 | 1.4; 1.5; 6.6 | 0 |
+| in 100 ms with eight gateways; in 500 ms for 75 s | none | 1.3; 3.4 | 0 |
+| a member's only store hangs for 20 s | 7.7 | 20.0 | **52%**, all degraded, from the switch until the store returned |
+| the only ledger, the only store, or both, are away for 75 s | none | over 75 | 20%; 12%; 20%, all after 60 s |
+
+Before that, a test build met these behind `deploy/nginx.conf`, at 3,000 or 5,000 a second:
+
+- **Gateways restarted with no pause, on a ledger that synced in 500 ms, or was restarting too.** None was missed, on `0ad0b2d4` either. But there the lost leaves kept 410 updates unserved, where the slowest now took 1.7 s.
+- **Gateways restarted twice over.** None was missed.
+- **Every node restarted, without waiting for any.** 146 of 135,134 were late, at one moment. Embedders do not wait for each other as gateways do.

@@ -71,3 +71,21 @@ In all of them its own record was clean, the log was whole, `check` passed, and 
 The 131 came from the surviving gateway, about when the returning nodes started on the same cores. We did not show that this was the cause.
 The 6.5% above did not recur, so it very likely came from the load. The first fault also ran on a test build, with a high priority at a load of 300. Nothing was lost, and it missed 2 requests while north was away, and 21,298 in five seconds of its return.
 Three more runs on that machine were stopped by hand. A cut of 6 s at 1,000 a second, to try the script, was clean.
+
+## The release's check
+
+The same on `99010c26`, with eight cores for each trial, on a machine at a load of 20 to 500. In all of them the record was clean, the log was whole, and `check` passed.
+
+| fault | missed, of 9.9 million | in the stretch before it | longest erasure, s | a refresh meanwhile, s |
+|---|---|---|---|---|
+| the link cut both ways | 0 | 0 | 3.5 | 7.9 |
+| from north to south | 0 | 0 | 3.3 | 6.7 |
+| from south to north | **8,933**, within six seconds | 0 | 1.9 | 4.8 |
+| north lost, back with old disks, on cores that the test suite was using too | **67%** | 88% | 71 | 16 |
+| with empty disks, likewise | **67%** | 82% | 71 | 16 |
+| with old disks, again, on cores of its own | 0 | 0 | 71 | 7.5 |
+| south lost, back with empty disks | **610**, in one second, 28 s after its return began | 0 | 68 | 5.3 |
+
+Nearly all of the 8,933 were sent late by the client. At about that time we moved two other trials onto its cores, which is the likely cause. It was not run again.
+The 610 came mostly from the surviving gateway, and are unexplained. With the 131 above, that makes two returns of six that cost a second.
+Two more runs were stopped as they began, and south did not return with old disks on this build.
