@@ -107,7 +107,10 @@ impl Intake {
             && pinged.contents.is_some()
             && stored.cursors.keys().all(|&version| version <= pinged.version);
         let others = stored.floors.keys().filter(|_| !is_current);
-        pinged.cursors.keys().chain(others).map(bounds).collect()
+        // So may a gateway that has yet to read of the switch's end.
+        let is_switching = is_pinged && (pinged.decided.is_some() || pinged.contents.is_none());
+        let stays = |member: &&String| !is_switching || self.home.node.charter.member(member).is_some();
+        pinged.cursors.keys().chain(others).filter(stays).map(bounds).collect()
     }
 
     /// An erasure stands even for these, since an older version or a later file may have the customer.
