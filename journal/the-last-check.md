@@ -20,6 +20,16 @@ The witness was clean on all-stores 560002, no-coordinator 560003, ledger-and-st
 **It reported P41 broken on member-store 560001**, for 31 answers about one customer, and blamed the insurer. The decision log shows the insurer's latest position and bytes in each.
 Payroll was missing, and so named, after a rollback to a version that its store had lost. The twin has no answer for a member's stand-in, and these figures happened to equal those of another combination of rows. An independent reader came to the same view. We did not run that family again.
 
+## The check repeated
+
+Much changed after that, so we checked again.
+
+- **The witness**, on `99010c26`, was clean on ten families, with the seeds 570001 to 570011. **Expel, 570009, reported P41**, for 46 answers about one customer. Two readers again found the right row in the log, beside a missing member's stand-in.
+- **The cases**, on `9adebbd0`: 129 held, and none broke. Three more held once a warning had its old words back. One was not put to the test. The audit was not run again.
+- **The suite never passed whole.** A partial run, on a saturated disk at a load of 600, failed the tutorial on a refusal for overload, and an old ledger's test on an extra change of leader. The next was stopped 19 tests from the end of the processes. It failed only the full store's pause, whose terms took over 10 s beside a release build.
+  The third failed two tests, each of which then failed one copy in ten. A list of new customers came from the version before a switch. And an erased row of a member that had left was not withheld.
+  By reading, the erasure had ended it instead, with a bound from before the switch, which is also safe. We never caught that in a log. Leaving out the newest entry's bound still failed 2 copies of 42, so we left out a switching gateway's too.
+
 ## The targets
 
 | | target | measured |
@@ -39,7 +49,7 @@ Payroll was missing, and so named, after a rollback to a version that its store 
 | over nginx: HTTP/1.1, hyper alone, HTTP/2 | 1.0, 0.7, 1.4 | **0.60, 0.62, 1.27** |
 | over 4.0.0: batches, processor time, median wait, KServe | 4, 6, 3, 3.6 | **2.36, 3.50, 2.60, 1.86** |
 | late at 150,000 a second on one machine, of 6 million | none | **0 to 14,125** |
-| one customer among 100 million decisions | 1 s | **not measured** since the last change; 0.18 s among 20 million |
+| one customer among 100 million decisions | 1 s | 0.40 to 0.75 s |
 | the idle cluster | less than half a core | 0.36 |
 | 8 workers over 1: refit, training | 6, 4.5 | **2.7, 2.7** |
 | 8 cores over 1 | 5 | **4.6** |
@@ -49,8 +59,8 @@ Payroll was missing, and so named, after a rollback to a version that its store 
 | a bundle's bytes a customer | 42 and 36 | 36.6 and 31.7 |
 | `score --all` | 2 million a second | 3.6 million at 2 million customers, and **1.9** at 1 million |
 | the share of the pooled gain | 60%, and an aim of 80% | 69% to 76% |
-| the log of updates, in lines | about 4,000 | **6,100** |
-| the suite, and a release build's processor time | 12 and 28 minutes | **20 and 45** |
+| the log of updates, in lines | about 4,000 | **11,325**, counted as 4.0.0's 8,000 were |
+| the suite, and a release build's processor time | 12 and 28 minutes | **20 and 57** |
 | the README and the manual, in words | about 1,000 and 25,000 | 1,130 and **28,100** |
 
-After those runs came the change to the drain, a path in `doctor`, and the removal of [the race of S3 servers](slow-faults.md). The suite has not been run whole on two cores, and the container image was not built.
+The suite has not been run whole on two cores, and the container image was not built.
