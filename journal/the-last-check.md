@@ -37,9 +37,9 @@ Much changed after that, so we checked again.
 | customers | 250 million | 250 million, with 40 columns |
 | on time a second, in the worst 10 s | 100,000 | **99,547** |
 | late through one fault | none | none for a gateway, a mirror or an embedder, **1,556 and 2,122** for a site, and **3,102** at the switch |
-| late through a fault of a site, at 30,000 a second on one machine | none | none in six faults, and **131** in one |
-| missed behind nginx | under 0.1% | none on 20 cores, and **up to 1%** on 8 |
-| a rollback beside one slow disk | 10 s | 4.4 s, but **13.5 and 20 s** for a member's store and the ledger |
+| late through a fault of a site, at 30,000 a second on one machine | none | none in three faults, and **610** in one. Three more, on shared cores, missed up to **67%** |
+| missed behind nginx | under 0.1% | none in ten faults |
+| a rollback beside one slow disk | 10 s | 1.0 to 8.9 s |
 | p99 | 25 ms | **36 and 37 ms** |
 | referred under `offer` | 5% | 1.1% |
 | the brief's case: 30,000 a second, p99 | 150 ms | 31 ms |
