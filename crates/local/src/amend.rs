@@ -204,7 +204,8 @@ impl LocalCluster {
         newcomers.retain(|name| self.nodes.iter().all(|node| node.member != *name));
         let count =
             |role| self.nodes.iter().filter(|it| (&it.member, it.role) == (&model.member, role)).count();
-        let (posts, _ports) = posts::of_newcomers(&newcomers, count(Role::Trainer), count(Role::Worker))?;
+        let (posts, _ports) =
+            posts::of_newcomers(&self.dir, &newcomers, count(Role::Trainer), count(Role::Worker))?;
         founding.write_intakes(&posts)?;
         let ledger = self.operator_config()?.ledger;
         posts.iter().map(|post| founding.node(post, &posts, &ledger, &enlist.coordinators)).collect()

@@ -76,6 +76,7 @@ impl LocalCluster {
         }
         let mut founding = Founding::new(settings, None, dir)?;
         let (mut posts, _ports) = posts::on_loopback(
+            &founding.dir,
             &founding.charter,
             (settings.replicas, settings.workers),
             settings.ledger.is_none() && !settings.two_sites,

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     net::{Ipv4Addr, SocketAddr},
+    path::Path,
 };
 
 use charter::{Charter, Role};
@@ -61,6 +62,7 @@ impl Machines {
 
 /// Replicas of every role on this machine, on the ports that a former cluster had if those are free.
 pub fn on_loopback(
+    dir: &Path,
     charter: &Charter,
     (replicas, workers): (usize, usize),
     embeds_ledger: bool,
@@ -71,16 +73,22 @@ pub fn on_loopback(
     hub.roles.splice(..0, embeds_ledger.then_some(Role::Ledger));
     let members = charter.members.iter().map(|member| of_member(&member.name, replicas, workers));
     let former = former.and_then(|former| former.nodes.first()?.address.parse::<SocketAddr>().ok());
-    on_free_ports([hub].into_iter().chain(members).collect(), reserved, former.map(|address| address.port()))
+    on_free_ports(
+        dir,
+        [hub].into_iter().chain(members).collect(),
+        reserved,
+        former.map(|address| address.port()),
+    )
 }
 
 /// The nodes of members that join a cluster on this machine.
 pub fn of_newcomers(
+    dir: &Path,
     members: &[String],
     replicas: usize,
     workers: usize,
 ) -> anyhow::Result<(Vec<Post>, Ports)> {
-    on_free_ports(members.iter().map(|member| of_member(member, replicas, workers)).collect(), 0, None)
+    on_free_ports(dir, members.iter().map(|member| of_member(member, replicas, workers)).collect(), 0, None)
 }
 
 fn of_member(member: &str, replicas: usize, workers: usize) -> Machine {
@@ -96,13 +104,14 @@ fn this_machine(member: &str, roles: [Role; 2], replicas: usize) -> Machine {
 
 /// The `reserved` ports are those just below the first post's.
 fn on_free_ports(
+    dir: &Path,
     machines: Vec<Machine>,
     reserved: u16,
     preferred: Option<u16>,
 ) -> anyhow::Result<(Vec<Post>, Ports)> {
     let roles = machines.iter().flat_map(|machine| &machine.roles);
     let count: u16 = roles.map(|&role| 2 + u16::from(role == Role::Embedder)).sum();
-    let mut ports = Ports::claim(reserved + count, preferred)?;
+    let mut ports = Ports::claim(dir, reserved + count, preferred)?;
     (0..reserved).for_each(|_| _ = ports.take());
     Ok((posts(&machines, || ports.take()), ports))
 }
