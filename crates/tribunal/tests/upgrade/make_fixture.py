@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """Makes the stopped consortium that `processes/onboarding/former_release.rs` upgrades.
 
+    make_fixture.py 5.0.0.tar.xz PROGRAM-5.0.0
     make_fixture.py 4.0.0.tar.xz PROGRAM-4.0.0
     make_fixture.py 1.0.0.tar.xz PROGRAM-4.0.0 PROGRAM-1.0.0
 
-The last program lives through a history, and is stopped and packed. Release 4.0.0 is then started on what it left and
+The last program lives through a history, and is stopped and packed. The first is then started on what it left and
 asked some questions, and its answers are packed too, as `steps.json`. The test asks today's program the same.
 
 In the packed configurations and steps, `{root}`, `{program}` and `{port N}` stand for what the test fills in. The
@@ -60,6 +61,7 @@ class Consortium:
         self.steps: list[dict[str, Any]] = []
         for folder in ("data", "files"):
             (root / folder).mkdir()
+        self.is_release_5 = self.run("--version").split()[-1].startswith("5.")
 
     def cells(self, label: int) -> list[object]:
         level, trend = (round(self.random.gauss(1.5 * label, 1), 3) for _ in range(2))
@@ -96,7 +98,7 @@ class Consortium:
     def submit(self, member: str, name: str, *arguments: str) -> None:
         self.submissions[name] = [*arguments, "--id", name, "--json"]
         # After a loss, a new ID is taken only if its sender vouches for it.
-        reply = self.command(*self.submissions[name], *["--made-after", 1 << 32] * self.has_had_a_loss)
+        reply = self.command(*self.submissions[name], *["--made-after", 1 << 52] * self.has_had_a_loss)
         self.positions[member] = json.loads(reply)["position"]
 
     def update(self, member: str, name: str, *customers: str) -> Path:
@@ -260,8 +262,13 @@ def history(it: Consortium) -> None:
     file = it.update("bank", "lost-return", "returned-by-repair")
     time.sleep(SWEEP_SECONDS)
     it.restore("bank", loses_journals=True)
-    erasures = ("--erase", "erased-by-repair", "--returned", "returned-by-repair")
-    it.command("repair", "lost-updates", "--member", "bank", file, *erasures, "--give-up")
+    if it.is_release_5:
+        it.command("repair", "lost-updates", "--member", "bank", "--erase", "erased-by-repair", "--give-up")
+        it.erase("erasure-made-again", "returned-by-repair")
+        it.update("bank", "return-made-again", "returned-by-repair")
+    else:
+        erasures = ("--erase", "erased-by-repair", "--returned", "returned-by-repair")
+        it.command("repair", "lost-updates", "--member", "bank", file, *erasures, "--give-up")
     it.settle()
 
     live_through(it, "late")
@@ -270,6 +277,10 @@ def history(it: Consortium) -> None:
     it.change("insurer", "next-insurer", "while-expelled", "late-updated", "late-erased")
     reasons = (f'[[reason]]\ncode = "{name}"\ntext = "Your {name}"\ncolumns = ["{name}"]\n' for name in COLUMNS)
     (it.root / "files" / "codes.toml").write_text("\n".join(reasons))
+    if it.is_release_5:
+        tables = ("--table", it.root / "data/telecom.csv", "--labels", it.root / "data/bank.csv")
+        it.run("grade", "fit", *tables, "--out", it.root / "files/grader.json")
+        it.command("backup", "--member", "retailer", "--out", it.root / "files/backup")
     it.crash_gateway()
 
 
@@ -285,7 +296,8 @@ def ask_about_the_past(it: Consortium) -> None:
         for member in ("bank", "telecom", "payroll") if "returned" in application else ("payroll",):
             what, slopes = f"{member}'s reasons for {application}", files / f"{application}-{member}.json"
             moment = ("--version", decision["version"], "--revision", decision["revision"])
-            position = ("--position", decision["positions"][members.index(member)])
+            row = decision["positions"][members.index(member)]
+            position = ("--position", "null" if row is None else row)
             it.ask_cluster(what, "export", "slopes", "--member", member, *moment, *position, "--out", slopes, keep=())
             asked = ("--config", it.dir / f"nodes/{member}-trainer-0.toml", "--slopes", slopes, decision["customer_id"])
             it.ask(what, "reasons", "--json", *asked)
@@ -308,6 +320,13 @@ def questions(it: Consortium) -> None:
     it.ask_scores("the served version")
     it.ask_cluster("the status", "status", "--json", keep=status)
     ask_about_the_past(it)
+    if it.is_release_5:
+        graded = ("--table", it.root / "data/telecom.csv", "--grader", it.root / "files/grader.json")
+        it.ask("the grades", "grade", "reasons", "--json", *graded, *BYSTANDERS[:20])
+        it.ask_cluster("a restore", "restore", "--member", "retailer", it.root / "files/backup", keep=())
+        for application in ("late-updated-at-last", "late-added-at-last"):
+            asked = ("decisions", "--receipt", "--application-id", application)
+            it.ask_cluster(f"the receipt of {application}", *asked, keep=ANSWER)
 
     for era in ERAS:
         for name in (f"{era}-first-rows", f"{era}-erasure", f"{era}-returns"):

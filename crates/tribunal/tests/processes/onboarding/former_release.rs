@@ -1,4 +1,5 @@
-//! What earlier releases stored opens whole, and gives the answers that release 4.0.0 gave from it.
+//! What earlier releases stored opens whole, and gives the answers that they gave from it. Release 4.0.0 answers for
+//! release 1.0.0.
 //!
 //! `tests/upgrade/make_fixture.py` has the consortium's history, and the questions. Whoever changes a stored format
 //! sees to it that the history writes it and that a question reads it.
@@ -50,6 +51,11 @@ struct Upgraded {
 }
 
 #[tokio::test]
+async fn what_release_5_stored_gives_the_same_answers() {
+    upgrade_from("5.0.0", 0).await;
+}
+
+#[tokio::test]
 async fn what_release_4_stored_gives_the_same_answers() {
     upgrade_from("4.0.0", 7).await;
 }
@@ -73,7 +79,7 @@ async fn upgrade_from(release: &str, codes_within_noise: usize) {
     let lost = Vec::from_iter(differences.extract_if(.., |it| it.ends_with(LOST_CODE)));
     assert!(differences.is_empty(), "{}", differences.join("\n"));
     assert_eq!(lost.len(), codes_within_noise, "{}", lost.join("\n"));
-    upgraded.export_old_and_new_decisions().await;
+    upgraded.export_old_and_new_decisions(release).await;
 
     for node in &upgraded.cluster.nodes {
         let log = node.log();
@@ -118,7 +124,7 @@ impl Upgraded {
             .output();
         success(unpacked.expect("this test needs `tar` and `xz`"));
 
-        let mut ports = Ports::claim(PORTS, None).unwrap();
+        let mut ports = Ports::claim(&dir, PORTS, None).unwrap();
         let mut blanks =
             vec![("{root}".to_owned(), text(root).to_owned()), ("{program}".into(), PROGRAM.into())];
         blanks.extend((0..PORTS).map(|at| (format!("{{port {at}}}"), ports.take().port().to_string())));
@@ -175,7 +181,7 @@ impl Upgraded {
 
     /// From the sample, and under the authority that the former release made. No other node restarts.
     async fn add_worker(&self) -> (tokio::process::Child, Ports) {
-        let (dir, mut ports) = (&self.cluster.dir, Ports::claim(2, None).unwrap());
+        let (dir, mut ports) = (&self.cluster.dir, Ports::claim(&self.cluster.dir, 2, None).unwrap());
         let [keys, out, file] = ["keys/telecom", "worker", "worker.toml"].map(|name| dir.join(name));
         success(
             tribunal(&["keys", "issue", "--keys", text(&keys), "--role", "worker", "--out", text(&out)])
@@ -225,7 +231,7 @@ impl Upgraded {
     }
 
     /// Today's files have more columns.
-    async fn export_old_and_new_decisions(&self) {
+    async fn export_old_and_new_decisions(&self, release: &str) {
         let file = self.cluster.dir.join("decisions.parquet");
         // This only waits for the newest. It fails, since unpacked segments are copies, which close no stream.
         self.command(&["decisions", "--check"]).await;
@@ -236,9 +242,8 @@ impl Upgraded {
         let tables = ParquetRecordBatchReaderBuilder::try_new(fs::File::open(file).unwrap()).unwrap().build();
         tables.unwrap().for_each(|table| exported.write(&table.unwrap()).unwrap());
         assert!(exported.into_inner() == printed.as_bytes());
-        for is_old in [true, false] {
-            assert!(printed.contains(&format!(r#""positions_are_cursors":{is_old}"#)));
-        }
+        let has = |is_old| printed.contains(&format!(r#""positions_are_cursors":{is_old}"#));
+        assert_eq!([has(true), has(false)], [release != "5.0.0", true]);
     }
 
     async fn command(&self, arguments: &[&str]) -> std::process::Output {
