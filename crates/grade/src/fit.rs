@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, bail, ensure};
 use charter::{Charter, CustomerKey, Epsilon};
-use data::{Preprocessing, Source, has_record};
+use data::{Gauges, Preprocessing, Source, has_record};
 use model::{LoneTower, auc_behind, is_plausible, rate_behind, standard_error};
 use serde::Serialize;
 
@@ -35,7 +35,7 @@ pub struct Findings {
     pub auc: f64,
     /// The same if there had been no limit on exposure.
     pub auc_without_limit: f64,
-    /// By column, for this grader together with the earlier ones. See [`Preprocessing::exposure`].
+    /// By column, read or not, for this grader together with the earlier ones. See [`Gauges::exposure`].
     pub exposure: BTreeMap<String, f64>,
     /// In standard deviations of the score.
     pub band_width: f32,
@@ -50,14 +50,21 @@ pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grade
     // The exposures are measured on rows that whoever made the labels has no say in.
     let customers = table.sample(sample::most_rows(table.features(true).len()))?;
     let known = known_groups(&table, settings.earlier, &customers)?;
+    let (mut gauges, mut warnings) = (Gauges::default(), Vec::new());
+    gauges.add(&table, &customers)?;
+    for (name, alone) in table.each_ignored() {
+        // A column may be ignored just because it cannot be read, as one of lists.
+        if let Err(error) = gauges.add(&alone, &customers) {
+            warnings.push(format!("the exposure of the ignored column `{name}` is not known: {error}"));
+        }
+    }
     let table = table.without(|column| settings.charter.is_some_and(|charter| charter.bans(column)));
     let preprocessing = Preprocessing::fit(&table, true)?;
     ensure!(preprocessing.inputs() > 0, "the table has no column that varies and that a grader may read");
 
     let mut lesson = learn(&table, &preprocessing, labels, settings.label_epsilon)?;
     let (cells, doubts) = sample::cells(&table, &preprocessing, &customers)?;
-    let means = preprocessing.bin_means(&table, &customers)?;
-    let mut warnings = std::mem::take(&mut lesson.warnings);
+    warnings.append(&mut lesson.warnings);
     warnings.extend(doubts.iter().map(data::Doubt::with_advice));
 
     let unplaced = Bands::around([].into_iter(), BAND_WIDTH);
@@ -74,10 +81,8 @@ pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grade
     let limit = settings.max_exposure.unwrap_or(1.0);
     let (exposure, is_silent) = loop {
         let grades: Vec<_> = scores.iter().map(|&score| Some(grader.bands.grade(score?))).collect();
-        let exposure =
-            grader.preprocessing.exposure(&cells, &Vec::from_iter(known.iter().zip(&grades)), &means);
-        let exposure: BTreeMap<_, _> =
-            grader.preprocessing.columns().map(String::from).zip(exposure).collect();
+        let groups = known.iter().zip(&grades).map(|(known, grade)| grade.map(|grade| (known, grade)));
+        let exposure = gauges.exposure(&Vec::from_iter(groups));
         let is_silent = grades.iter().flatten().all(|&grade| grade == 0);
         match exposure.iter().find(|&(_, &exposure)| exposure > limit) {
             Some((column, exposure)) if is_silent => bail!(

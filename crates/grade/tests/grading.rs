@@ -215,6 +215,43 @@ fn neither_a_banned_column_nor_the_order_of_rows_changes_a_grader() {
 }
 
 #[test]
+fn the_limit_holds_for_a_column_that_is_banned_or_ignored_or_has_a_stray_word() {
+    const LIMIT: f64 = 0.4;
+    let (member, mut charter) = (Member::new(), Charter::new(Vec::new(), "bank", 0));
+    charter.banned_columns = vec!["age".into()];
+    let age = |person: &Person| person.late + 0.3 * person.height;
+    let table = |stray: usize| {
+        let line = |(id, it): (usize, &Person)| {
+            let age = if id == stray { "refused".into() } else { age(it).to_string() };
+            format!("{id},{age},{},{}\n", it.late + it.income, it.late - it.income)
+        };
+        member.file("table.csv", "age,one,other", member.people.iter().enumerate().map(line))
+    };
+    let ignoring = member.folder.path().join("table.toml");
+    fs::write(&ignoring, "source = 'table.csv'\nignore = ['age']").unwrap();
+    for how in ["banned", "ignored", "worded"] {
+        let open = || match how {
+            "ignored" => Source::at(&ignoring).unwrap(),
+            _ => table(if how == "worded" { 7 } else { ROWS }),
+        };
+        let charter = (how == "banned").then_some(&charter);
+        let settings = Settings { max_exposure: Some(LIMIT), charter, ..PLAIN };
+        let (grader, findings) = grade::fit(open(), &member.labels(|it| it.defaults), &settings).unwrap();
+        let customers = Vec::from_iter((0..ROWS as u64).map(CustomerId::from));
+        let mut by_grade = BTreeMap::<_, (f64, f64)>::new();
+        for (notice, person) in grader.notices(&open(), &customers).unwrap().iter().zip(&member.people) {
+            let (rows, sum) = by_grade.entry(notice.grade).or_default();
+            (*rows, *sum) = (*rows + 1.0, *sum + age(person));
+        }
+        // Its mean is 0.
+        let between: f64 = by_grade.values().map(|(rows, sum)| sum * sum / rows).sum();
+        let explained = between / member.people.iter().map(|it| age(it).powi(2)).sum::<f64>();
+        assert!((0.2..LIMIT + 0.01).contains(&explained), "{how}: {explained}");
+        assert!((findings.exposure["age"] - explained).abs() < 0.01, "{how}: {findings:?}");
+    }
+}
+
+#[test]
 fn reasons_name_the_raw_column_that_made_a_grade_high() {
     let member = Member::new();
     let (grader, _) = member.fit(|it| it.defaults, PLAIN);

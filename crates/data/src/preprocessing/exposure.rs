@@ -1,17 +1,33 @@
 //! How much of each column is given away by saying which group a row is in.
 
+use std::collections::BTreeMap;
+
 use charter::{CustomerKey, Input};
 use rayon::prelude::*;
 
-use super::{Bins, MISSING, Preprocessing, has_record};
-use crate::{DataError, Source};
+use super::{Bins, Column, MISSING, Preprocessing, numbers::NumberBins};
+use crate::{
+    DataError, Source,
+    source::{Cells, Notation, Value},
+};
 
-/// Neighbouring columns share a cache line, so one task counts them together.
-const COLUMNS_PER_TASK: usize = 16;
+/// Among words, fewer numbers than this are measured as numbers only if they are most of the cells. A few numbers in
+/// many groups would look exposed by chance.
+const ENOUGH_NUMBERS: usize = 1000;
 
-/// For each column of numbers, the mean raw value in each of its bins, in standard deviations from the column's mean.
-/// It tells more than the bins do, so it is never stored.
-pub struct BinMeans(Vec<[f64; 256]>);
+/// Some customers' cells, in bins that serve only to measure what is given away. A column that a grader never reads is
+/// exposed by those that go with it, so these do not depend on any grader's.
+#[derive(Default)]
+pub struct Gauges(Vec<Gauge>);
+
+/// One way to look at a column.
+struct Gauge {
+    column: String,
+    /// One for each customer.
+    cells: Vec<u8>,
+    /// For numbers, the mean raw value in each bin, in standard deviations from the column's mean.
+    means: Option<[f64; 256]>,
+}
 
 /// How many numbers a bin has met, and their mean.
 #[derive(Clone, Copy, Default)]
@@ -20,57 +36,118 @@ struct Mean {
     mean: f64,
 }
 
-impl Preprocessing {
-    /// Reads the values of these customers, whose keys must rise.
-    pub fn bin_means(&self, source: &Source, customers: &[CustomerKey]) -> Result<BinMeans, DataError> {
-        let mut means = vec![[Mean::default(); 256]; self.columns.len()];
-        source.scan(&self.columns().collect::<Vec<_>>(), |batch| {
-            let is_chosen: Vec<_> =
-                batch.ids.keys.iter().map(|key| customers.binary_search(key).is_ok()).collect();
-            (&mut means, &self.columns, &batch.columns).into_par_iter().for_each(|(means, column, cells)| {
-                let Bins::Numbers(bins) = &column.bins else { return };
-                let Ok(numbers) = cells.numbers(column.notation_for(cells)) else { return };
-                for ((cell, number), &is_chosen) in
-                    bins.index().bin(&numbers).into_iter().zip(numbers).zip(&is_chosen)
-                {
-                    if is_chosen && number.is_finite() {
-                        let Mean { count, mean } = &mut means[usize::from(cell)];
-                        *count += 1.0;
-                        *mean += number / *count - *mean / *count;
-                    }
-                }
-            });
+/// A column while it is read.
+struct Reading<'a> {
+    column: &'a Column,
+    cells: Vec<u8>,
+    means: [Mean; 256],
+    /// In a column of categories, the cells that are numbers, by customer.
+    numbers: Vec<(usize, f64)>,
+}
+
+impl Gauges {
+    /// Reads every feature of these customers, whose keys must rise.
+    pub fn add(&mut self, source: &Source, customers: &[CustomerKey]) -> Result<(), DataError> {
+        let fitted = Preprocessing::fit(source, true)?;
+        let mut readings = Vec::from_iter(fitted.columns.iter().map(|it| Reading::of(it, customers.len())));
+        source.scan(&Vec::from_iter(fitted.columns()), |batch| {
+            let places = Vec::from_iter(batch.ids.keys.iter().map(|key| customers.binary_search(key).ok()));
+            readings.par_iter_mut().zip(&batch.columns).for_each(|(it, cells)| it.add(cells, &places));
             Ok(())
         })?;
-        Ok(BinMeans(means.iter().map(standardise).collect()))
+        self.0.par_extend(readings.into_par_iter().flat_map_iter(Reading::finish));
+        Ok(())
     }
 
-    /// For each of [`Self::columns`], the share of its variance that lies between the groups. That is the
-    /// R² of the best possible guess from the group alone, so no decoder can do better on these rows.
+    /// For each column, the share of its variance that lies between the groups. That is the R² of the best possible
+    /// guess from the group alone, so no decoder can do better on these rows.
     ///
     /// A number is taken both as its bin's mean and as its normal score, since a skewed column gives away more of the
     /// first, and one with a heavy tail more of the second. Each category counts as a column of its own, and so does
-    /// whether the cell is null. The most exposed of these gives the figure. Rows that are all null are left out, since
-    /// the bank is told of those outright. `cells` has a row for each of `groups`.
-    pub fn exposure(&self, cells: &[u8], groups: &[impl Ord + Sync], means: &BinMeans) -> Vec<f64> {
-        let width = self.columns.len();
-        let mut order =
-            Vec::from_iter((0..groups.len()).filter(|row| has_record(&cells[row * width..][..width])));
+    /// whether the cell is null. The most exposed of these gives the figure. Customers with no group are left out, since
+    /// the bank is told outright who has no record.
+    pub fn exposure(&self, groups: &[Option<impl Ord + Sync>]) -> BTreeMap<String, f64> {
+        let mut order = Vec::from_iter((0..groups.len()).filter(|&row| groups[row].is_some()));
         order.par_sort_by_key(|&row| &groups[row]);
-        let tasks = self.columns.par_chunks(COLUMNS_PER_TASK).enumerate().map(|(task, columns)| {
-            let columns = columns.iter().zip(&means.0[task * COLUMNS_PER_TASK..]);
-            let mut splits: Vec<_> = columns.map(|(column, means)| Split::new(&column.bins, means)).collect();
-            for group in order.chunk_by(|&a, &b| groups[a] == groups[b]) {
-                for row in group {
-                    let cells = &cells[row * width + task * COLUMNS_PER_TASK..];
-                    splits.iter_mut().zip(cells).for_each(|(split, &cell)| split.add(cell));
-                }
-                splits.iter_mut().for_each(Split::end_group);
+        let groups = Vec::from_iter(order.chunk_by(|&a, &b| groups[a] == groups[b]));
+        let measure = |gauge: &Gauge| {
+            let mut split = Split::new(gauge.means.as_ref());
+            for group in &groups {
+                group.iter().for_each(|&row| split.add(gauge.cells[row]));
+                split.end_group();
             }
-            splits.iter().map(Split::exposure).collect::<Vec<_>>()
-        });
-        tasks.collect::<Vec<_>>().concat()
+            split.exposure()
+        };
+        let mut most = BTreeMap::<String, f64>::new();
+        for (gauge, exposure) in self.0.iter().zip(self.0.par_iter().map(measure).collect::<Vec<_>>()) {
+            let most = most.entry(gauge.column.clone()).or_default();
+            *most = most.max(exposure);
+        }
+        most
     }
+}
+
+impl<'a> Reading<'a> {
+    fn of(column: &'a Column, customers: usize) -> Self {
+        Self { column, cells: vec![MISSING; customers], means: [Mean::default(); 256], numbers: Vec::new() }
+    }
+
+    /// `places` has each cell's customer, if they are one of those that are measured.
+    fn add(&mut self, cells: &Cells, places: &[Option<usize>]) {
+        let numbers = numbers_among(cells, self.column.notation_for(cells));
+        let (bytes, are_categories) = match &self.column.bins {
+            Bins::Numbers(bins) => (bins.index().bin(&numbers), false),
+            Bins::Categories(bins) => (bins.bin(cells).unwrap_or_default(), true),
+            Bins::Nothing => return,
+        };
+        for ((place, byte), number) in places.iter().zip(bytes).zip(numbers) {
+            let Some(place) = *place else { continue };
+            self.put(place, byte, number);
+            self.numbers.extend((are_categories && number.is_finite()).then_some((place, number)));
+        }
+    }
+
+    fn put(&mut self, place: usize, byte: u8, number: f64) {
+        self.cells[place] = byte;
+        if number.is_finite() {
+            let Mean { count, mean } = &mut self.means[usize::from(byte)];
+            *count += 1.0;
+            *mean += number / *count - *mean / *count;
+        }
+    }
+
+    /// One word makes categories of a column of numbers, nearly all of them "other". So it is measured both ways.
+    fn finish(self) -> impl Iterator<Item = Gauge> {
+        let present = self.cells.iter().filter(|&&it| it != MISSING).count();
+        let as_numbers = (self.numbers.len() > ENOUGH_NUMBERS.min(present / 2)).then(|| {
+            let numbers = Vec::from_iter(self.numbers.iter().map(|it| it.1));
+            let bytes = NumberBins::fit(numbers.clone()).index().bin(&numbers);
+            let mut reading = Self::of(self.column, self.cells.len());
+            self.numbers
+                .iter()
+                .zip(bytes)
+                .for_each(|(&(place, number), byte)| reading.put(place, byte, number));
+            reading.gauge(true)
+        });
+        let are_numbers = matches!(self.column.bins, Bins::Numbers(_));
+        as_numbers.into_iter().chain([self.gauge(are_numbers)])
+    }
+
+    fn gauge(self, are_numbers: bool) -> Gauge {
+        let means = are_numbers.then(|| standardise(&self.means));
+        Gauge { column: self.column.name.clone(), cells: self.cells, means }
+    }
+}
+
+/// Any other cell is NaN. One with two meanings gets either, which is near enough to measure by.
+fn numbers_among(cells: &Cells, known: Notation) -> Vec<f64> {
+    let read = |text: Option<&[u8]>| match cells.notation().or(known).or(Notation::POINT).read(text?) {
+        Value::Number(number) | Value::Time(number) => Some(number),
+        Value::Null | Value::Ambiguous | Value::Word => None,
+    };
+    cells
+        .numbers(known)
+        .unwrap_or_else(|_| cells.text().iter().flatten().map(|it| read(it).unwrap_or(f64::NAN)).collect())
 }
 
 /// A bin that has met no finite number counts as the column's mean.
@@ -112,8 +189,7 @@ struct Sums {
 }
 
 impl<'a> Split<'a> {
-    fn new(bins: &Bins, means: &'a [f64; 256]) -> Self {
-        let means = matches!(bins, Bins::Numbers(_)).then_some(means);
+    fn new(means: Option<&'a [f64; 256]>) -> Self {
         Self { means, values: Variance::default(), nulls: Variance::default() }
     }
 

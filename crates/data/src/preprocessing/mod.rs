@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use self::numbers::NumberBins;
 pub use self::{
     binner::RowBinner,
-    exposure::BinMeans,
+    exposure::Gauges,
     lookalikes::{Search, Sifted},
 };
 pub(crate) use self::{

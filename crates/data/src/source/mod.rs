@@ -262,11 +262,6 @@ impl Source {
         }
     }
 
-    /// The date of its newest file. It proves nothing, and is only good for raising a doubt.
-    pub fn written(&self) -> SystemTime {
-        self.files.iter().map(|file| file.written).max().unwrap_or(SystemTime::UNIX_EPOCH)
-    }
-
     /// Another machine's table is cut into the same stretches, and read in the same way, if this is the same.
     pub fn outline(&self) -> Digest {
         let files = Vec::from_iter(self.files.iter().map(|file| (&file.name, file.len)));
@@ -327,6 +322,18 @@ impl Source {
     pub fn without(mut self, is_left_out: impl Fn(&str) -> bool) -> Self {
         self.columns.retain(|name, _| !is_left_out(name));
         self
+    }
+
+    /// Each column that the description ignores, as the only feature of the same file.
+    pub fn each_ignored(&self) -> impl Iterator<Item = (&str, Self)> {
+        let is_a_feature = |name: &&String| {
+            ![ID_COLUMN, LABEL_COLUMN, self.description.label_column()].contains(&name.as_str())
+        };
+        self.ignored.iter().filter(is_a_feature).map(|name| {
+            let mut alone = self.clone().without(|it| it != ID_COLUMN && !marks_deletions(it));
+            alone.columns.insert(name.clone(), name.clone());
+            (name.as_str(), alone)
+        })
     }
 
     /// The same file, in which the ID `42.0` is `42`.
