@@ -32,6 +32,8 @@ The fix let the file's date hold that integer back, which halted the next night 
 
 ## What it costs
 
+[E3](bugs/6-E3-a-stale-export-discarded-updates.md) has since removed the last trust in a date, and in the table before.
+
 A date no longer holds a table back. So an older export that no run has read, and that is copied in with a new date, passes for a newer one also on the night after a table that was dated before its updates.
 On every other night it already did. The two cannot be told apart from the file, and stating the position avoids it.
 

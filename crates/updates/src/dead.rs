@@ -60,7 +60,7 @@ pub(crate) fn dead_rows(index: &Index, needs: &Needs, waits: &Waits, customer: &
     let is_settled = needs.tables.iter().all(|table| {
         table.hold(customer, register) == Hold::Speaks
             && (is_bank || table.sealed_row(customer, register).is_some())
-            && candidates.iter().all(|row| history.is_in(&table.contains, row))
+            && candidates.iter().all(|row| history.is_in(&table.contains.by_statement(), row))
     });
     let is_stranger = !is_bank
         && needs.added.as_ref().is_some_and(|added| !added.contains(customer))

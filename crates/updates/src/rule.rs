@@ -63,20 +63,19 @@ impl Contains {
         Self { stated, ..Self::NOTHING }
     }
 
+    /// What the table's owner has vouched for. The log lets go of no row for less, since a table that states nothing
+    /// must be compared with it.
+    #[must_use]
+    pub fn by_statement(&self) -> Self {
+        Self::up_to(self.stated)
+    }
+
     pub fn has(&self, batch: BatchId, position: u64) -> bool {
         position <= self.stated || self.compared.contains(batch)
     }
 
     pub fn includes(&self, other: &Self) -> bool {
         self.stated >= other.stated && other.compared.marks().all(|mark| self.reaches(mark))
-    }
-
-    /// No more than both contain.
-    #[must_use]
-    pub fn common_with(&self, other: &Self) -> Self {
-        let own = self.compared.marks().filter(|&mark| other.reaches(mark));
-        let others = other.compared.marks().filter(|&mark| self.reaches(mark));
-        Self { stated: self.stated.min(other.stated), compared: LogCursor::new(own.chain(others), 0) }
     }
 
     fn reaches(&self, (stream, mark): (StreamId, StreamMark)) -> bool {

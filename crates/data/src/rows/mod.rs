@@ -25,7 +25,7 @@ const NOTATION: &str = "notation";
 /// Takes its place where the decimal mark is all that there is to say, which keeps a small update small.
 const DECIMAL_MARK: &str = "decimal";
 /// The column that says which rows a change feed had marked as deleted, if it could have. No CSV file can have the name.
-const WITHDRAWN: &str = "\0withdrawn";
+pub(crate) const WITHDRAWN: &str = "\0withdrawn";
 /// The key, among the rows' metadata, that says that no bare number in them was acknowledged as a duration.
 const NO_BARE_SECONDS: &str = "units";
 /// A small Parquet file can hold a vast table.

@@ -10,8 +10,8 @@ use charter::CustomerKey;
 use rayon::prelude::*;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{Cells, Source, Value, find_columns};
-use crate::{DataError, Preprocessing, Rows, preprocessing::Column as Fitted};
+use super::{Cells, Source, Value, find_columns, marks_deletions};
+use crate::{DataError, Preprocessing, Rows, preprocessing::Column as Fitted, rows::WITHDRAWN};
 
 /// Every whole number below this fits an `f32`.
 const EXACT_IN_F32: f64 = (1 << f32::MANTISSA_DIGITS) as f64;
@@ -22,7 +22,7 @@ pub struct Comparison {
     is_label_holder: bool,
     /// The table's features.
     columns: Vec<Column>,
-    /// For each shape of update, which of those it has. The others are not compared.
+    /// For each shape of update, which of those it has. The others are not compared. The first has all.
     shapes: Vec<Vec<bool>>,
     latest: HashMap<CustomerKey, Update>,
 }
@@ -35,7 +35,8 @@ struct Column {
 
 struct Update {
     shape: usize,
-    hash: u64,
+    /// `None` if no row of the table can show that it has this update.
+    hash: Option<u64>,
     is_withdrawn: bool,
 }
 
@@ -47,7 +48,7 @@ impl Comparison {
             fitted: at.map(|at| preprocessing.column(at).clone()),
         };
         let columns = names.iter().zip(find_columns(&names, &fitted)).map(column).collect();
-        Self { is_label_holder, columns, shapes: Vec::new(), latest: HashMap::new() }
+        Self { is_label_holder, columns, shapes: vec![vec![true; names.len()]], latest: HashMap::new() }
     }
 
     /// These rows replace any earlier ones of their customers.
@@ -59,15 +60,18 @@ impl Comparison {
             let found = cells.map(|cells| column.hashes(&cells, &Vec::from_iter(0..rows.len())));
             hashes.iter_mut().zip(found.unwrap_or_default()).for_each(|(row, cell)| *row ^= cell);
         }
+        // If each has a column that the other lacks, that may be one column under two names, and the very one that changed.
+        let features = rows.names().into_iter().filter(|&name| name != WITHDRAWN && !marks_deletions(name));
+        let may_be_renamed = has.contains(&false) && features.count() > has.iter().filter(|&&it| it).count();
         let shape = self.shapes.iter().position(|known| *known == has).unwrap_or_else(|| {
             self.shapes.push(has);
             self.shapes.len() - 1
         });
-        let updates = hashes.into_iter().zip(rows.withdrawn()).map(|(hash, is_withdrawn)| Update {
-            shape,
-            hash,
-            is_withdrawn,
-        });
+        let updates =
+            hashes.into_iter().zip(rows.withdrawn()).map(|(hash, is_withdrawn)| match is_withdrawn {
+                true => Update { shape: 0, hash: Some(NULL), is_withdrawn },
+                false => Update { shape, hash: (!may_be_renamed).then_some(hash), is_withdrawn },
+            });
         self.latest.extend(rows.customers().map(|customer| customer.key()).zip(updates));
     }
 
@@ -80,6 +84,9 @@ impl Comparison {
         if self.latest.is_empty() {
             return Ok(0);
         }
+        // At the label holder, any row that is not deleted makes a customer, even one of nulls.
+        let roster_differs =
+            |update: &Update, has_row| self.is_label_holder && has_row == update.is_withdrawn;
         let mut differing = 0;
         table.scan(&Vec::from_iter(self.columns.iter().map(|it| it.name.as_str())), |batch| {
             let keys = batch.ids.keys.iter().enumerate();
@@ -93,14 +100,15 @@ impl Comparison {
             for (at, update) in updates.iter().enumerate() {
                 let differs = |way: usize| {
                     let shared = columns.iter().zip(&self.shapes[update.shape]).filter(|(_, has)| **has);
-                    shared.fold(NULL, |row, (cells, _)| row ^ cells[way][at]) != update.hash
+                    Some(shared.fold(NULL, |row, (cells, _)| row ^ cells[way][at])) != update.hash
                 };
-                differing += usize::from(differs(0) && differs(1));
+                let is_deleted = batch.deleted.as_ref().is_some_and(|marks| marks[places[at]]);
+                differing += usize::from(differs(0) && differs(1) || roster_differs(update, !is_deleted));
             }
             Ok(())
         })?;
-        // A row that is absent is one of nulls, except at the label holder, where any row makes a customer.
-        let needs_row = |it: &&Update| self.is_label_holder && !it.is_withdrawn || it.hash != NULL;
+        // A row that is absent is one of nulls.
+        let needs_row = |it: &&Update| it.hash != Some(NULL) || roster_differs(it, false);
         Ok(differing + self.latest.values().filter(needs_row).count())
     }
 }

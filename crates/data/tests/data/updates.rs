@@ -37,6 +37,34 @@ fn an_update_in_csv_is_compared_with_a_table_in_parquet_by_its_values() {
     assert_eq!(differing("0,1,0.1,7\n1,gold,2.001,7\n2,gold,0,7\n3,gold,,7"), 4);
 }
 
+/// For how many customers a table in CSV differs from an update in CSV.
+fn differing(table: &str, update: &str, is_label_holder: bool) -> usize {
+    let (table, update) = (open(table), open(update));
+    let fit = |source| Preprocessing::fit(source, is_label_holder).unwrap();
+    let mut comparison = Comparison::new(&table, &fit(&table), is_label_holder);
+    comparison.update(&update.whole_rows(is_label_holder, &RowBinner::new(fit(&update)), 10).unwrap()[0]);
+    comparison.differing(&table).unwrap()
+}
+
+#[test]
+fn a_row_of_nulls_at_the_label_holder_is_not_a_deletion_nor_the_reverse() {
+    let table = "customer_id,debt,__deleted\n0,,false\n1,,true\n2,5,false\n";
+    for (update, at_the_bank) in [("0,,true", 1), ("1,,false", 1), ("0,,false\n1,,true\n3,,true", 0)] {
+        let update = format!("customer_id,debt,__deleted\n{update}\n2,5,false\n");
+        assert_eq!([true, false].map(|is_bank| differing(table, &update, is_bank)), [at_the_bank, 0]);
+    }
+}
+
+#[test]
+fn a_column_that_may_have_been_renamed_proves_no_update_but_a_deletion() {
+    let update = "customer_id,debt,years,__deleted\n0,9,7,false\n1,,,true\n";
+    assert_eq!(differing("customer_id,arrears,years\n0,1,7\n", update, false), 1);
+    assert_eq!(differing("customer_id,arrears,years\n0,1,7\n1,1,\n", update, false), 2);
+    for sound in ["customer_id,years\n0,7\n", "customer_id,debt,years,more\n0,9,7,1\n"] {
+        assert_eq!(differing(sound, update, false), 0, "{sound}");
+    }
+}
+
 #[test]
 fn a_large_f32_equals_the_digits_that_it_is_written_with() {
     let debts = column("debt", Float32Array::from(vec![Some(856_408_064.0), Some(1.0), None]));

@@ -46,7 +46,8 @@ impl Home {
             Err(_) if self.versions.kept().await? != kept => return Ok(()),
             tables => tables?,
         };
-        tables::will_drop(&self.store, &Vec::from_iter(tables.iter().map(|it| it.contains.clone()))).await?;
+        tables::will_drop(&self.store, &Vec::from_iter(tables.iter().map(|it| it.contains.by_statement())))
+            .await?;
         if self.versions.kept().await?.iter().any(|it| !kept.contains(it)) {
             return Ok(());
         }

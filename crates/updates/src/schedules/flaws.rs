@@ -151,11 +151,11 @@ pub const FLAWS: &[(Flaw, &str)] = &[
     (Flaw::AnswerInGap, "send B0 256; finish B0 339; collect B1 555; old_site B0 466"),
     (
         Flaw::ThinReturns,
-        "erase B1 10; finish B1 53; send B1 280; step B1 493; step B1 396; publish B1 536; finish B1 669; publish B1 549; collect B0 513; thin B0 413; publish B1 415",
+        "erase B1 10; finish B1 53; send B1 280; step B1 493; step B1 396; finish B1 669; publish B1 535; publish B1 549; collect B0 513; thin B0 413; publish B1 415",
     ),
     (
         Flaw::ThinNewestTable,
-        "send B0 895; retry B1 267; finish B1 996; publish B1 5; collect_part B1 359; thin B1 408; roll_back B1 620",
+        "send B0 895; retry B1 267; finish B1 996; publish B1 4; collect_part B1 359; thin B1 408; roll_back B1 620",
     ),
     (
         Flaw::ThinRepeats,

@@ -157,8 +157,8 @@ impl World {
             truth.exported = self.now;
         } else if how == 2 {
             // It has the rows that the store has, and may have nothing else.
-            log.require_no_loss_beyond(&contains).ok()?;
-            contains = log.with_every_row(contains);
+            log.require_no_loss().ok()?;
+            (contains, truth) = (log.with_every_row(), Export::default());
             truth.compared.extend(self.oracle.batches_that(party, |it| log.view.index().held().contains(it)));
             if self.has(Flaw::ScalarCompared) {
                 contains.stated = contains.stated.max(log.position());
@@ -203,8 +203,7 @@ impl World {
             };
             tables = heeded.iter().map(as_members).collect();
         }
-        let contains = tables.iter().map(|table| table.contains.clone());
-        self.dropped[party].extend(contains.reduce(|one, other| one.common_with(&other)));
+        self.dropped[party].extend(tables.iter().map(|it| it.contains.stated).min().map(Contains::up_to));
 
         let (served, now) = (self.hub.parties[party].cursor.clone().unwrap(), self.now);
         let needs = |newest| Needs {

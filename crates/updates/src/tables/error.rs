@@ -8,11 +8,11 @@ use crate::Loss;
 pub enum TableError {
     #[error(
         "cannot tell which updates its table contains. In the table's TOML file, add `contains_updates = {head}` if \
-         it was exported after them all, `contains_updates = {since}` if it has none since that position, or else \
+         it was exported after them all, `contains_updates = 0` if it has none, or else \
          the position of the last that it has (see docs/updates.md). The table has changed or its store has forgotten \
          it, and {differing} of its rows differ from the latest updates"
     )]
-    InDoubt { since: u64, head: u64, differing: usize },
+    InDoubt { head: u64, differing: usize },
     #[error(
         "its table states `contains_updates = {stated}`, which no update was given. State the position that \
          `update --json` printed for the last that it has. Its log of updates ends at position {head}"
@@ -38,15 +38,12 @@ pub enum TableError {
     )]
     FollowsARepair { lost: u64, head: u64 },
     #[error(
-        "cannot tell which updates its table contains, since the one before it lacked some that its log no longer \
-         keeps. If this one has them, state `contains_updates = {dropped}` or more in its TOML file"
+        "cannot tell which updates its table contains. In the table's TOML file, add `contains_updates = {head}` if \
+         it was exported after them all, or else the position of the last that it has (see docs/updates.md). The \
+         table has changed, and cannot be compared with the updates up to position {dropped}, which its log no longer \
+         keeps"
     )]
-    FollowsOneTooOld { dropped: u64 },
-    #[error(
-        "cannot tell which updates its table contains. State its `contains_updates` in its TOML file, which is {head} \
-         if it has them all (see docs/updates.md). It is dated before the last table, so it may be an older export"
-    )]
-    DatedEarlier { head: u64 },
+    FollowsDroppedRows { dropped: u64, head: u64 },
     #[error(
         "its table contains the updates up to position {position}, but a repair has handed in those up to {lost} \
          without their positions, so nobody can tell which of them it has; export a table that has them all, and state \

@@ -5,9 +5,10 @@
 //!
 //! 1. The table's description states a position.
 //! 2. An earlier run read the same bytes, and found what they contain.
-//! 3. The table has each customer's latest update that the last table lacked. It then contains the batches that were
-//!    compared, and what the last table did. None of those updates may be lost, even if a repair has made up for them.
-//!    A table that is dated before the last one may be an older export, and does not get this far on trust.
+//! 3. The table has each customer's latest update. It then contains the batches that were compared. What the table
+//!    before it contained proves nothing, since this one may come from a stale replica. So no update may be lost, even
+//!    if a repair has made up for it, and the log may have let go of none. It keeps each customer's latest until every
+//!    kept table [states](Contains::by_statement) that it contains it.
 //! 4. Otherwise the run halts. A row that differs from its update may be older or newer, and only its owner knows.
 //!
 //! A stated position must be 0, or lie among those that the log has given out or reported as lost. A run also halts on
@@ -64,9 +65,7 @@ pub async fn find(
     let found = match (table.source.stated_position()?, known) {
         (Some(stated), _) => check_statement(log, &table, stated, &readings, signed).await?,
         (None, Some(known)) => Found { contains: known.contains(), warning: None },
-        (None, None) => {
-            Found { contains: compare(log, &table, readings.last(), signed).await?, warning: None }
-        }
+        (None, None) => Found { contains: compare(log, &table).await?, warning: None },
     };
     // One that is too old is remembered too, since the next export may be made from it.
     // So is one that is already the last, or a put that failed in an earlier run could yet come after it.
@@ -120,27 +119,14 @@ async fn check_statement(
     Ok(Found { contains, warning })
 }
 
-async fn compare(
-    log: &MembersLog,
-    table: &Arc<Table>,
-    last: Option<&Reading>,
-    signed: Option<&Contains>,
-) -> Result<Contains, TableError> {
-    // A table that was read and never signed may show that the exports have gone back, and this may follow it.
-    let earlier = last.map(Reading::contains).into_iter().chain(signed.cloned());
-    let inherited = earlier.reduce(|one, other| one.common_with(&other)).unwrap_or_default();
-    if let Some(dropped) = dropped::lacked_by(log.store(), &inherited).await? {
-        return Err(TableError::FollowsOneTooOld { dropped });
+async fn compare(log: &MembersLog, table: &Arc<Table>) -> Result<Contains, TableError> {
+    let head = log.position();
+    if let Some(dropped) = dropped::lacked_by(log.store(), &Contains::NOTHING).await? {
+        return Err(TableError::FollowsDroppedRows { dropped, head });
     }
-    log.require_no_loss_beyond(&inherited)?;
-    let (since, head) = (inherited.highest_position(), log.position());
-    let differing = log.differing(table, &inherited).await?;
-    if differing > 0 {
-        return Err(TableError::InDoubt { since, head, differing });
+    log.require_no_loss()?;
+    match log.differing(table, &Contains::NOTHING).await? {
+        0 => Ok(log.with_every_row()),
+        differing => Err(TableError::InDoubt { head, differing }),
     }
-    // The inherited updates were not compared, and only a table that follows the last one need have them.
-    if since > 0 && last.is_some_and(|last| table.source.written() < last.written) {
-        return Err(TableError::DatedEarlier { head });
-    }
-    Ok(log.with_every_row(inherited))
 }

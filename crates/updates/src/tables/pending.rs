@@ -98,37 +98,26 @@ impl MembersLog {
         }
     }
 
-    /// Adds the batches up to the last row. Later ones are left out, so that a later table which states the position of the
+    /// The batches up to the last row. Later ones are left out, so that a later table which states the position of the
     /// last update contains no less.
-    pub(crate) fn with_every_row(&self, Contains { stated, compared }: Contains) -> Contains {
-        let (index, mut marks) = (self.view.index(), BTreeMap::from_iter(compared.marks()));
-        for row in
-            index.customers().flat_map(|customer| index.history(&customer)).filter(|it| it.position > stated)
-        {
+    pub(crate) fn with_every_row(&self) -> Contains {
+        let (index, mut marks) = (self.view.index(), BTreeMap::<_, StreamMark>::new());
+        for row in index.customers().flat_map(|customer| index.history(&customer)) {
             let mark = marks.entry(row.batch.stream).or_default();
             *mark = StreamMark::whole(mark.number.max(row.batch.number), mark.position.max(row.position));
         }
         // These may have rows that the index omits, since later ones have replaced them.
         let last = marks.values().map(|mark| mark.position).max().unwrap_or(0);
-        let earlier = index.cursor().marks().filter(|(_, mark)| (stated + 1..=last).contains(&mark.position));
-        Contains { stated, compared: LogCursor::new(marks.into_iter().chain(earlier), 0) }
+        let earlier = index.cursor().marks().filter(|(_, mark)| (1..=last).contains(&mark.position));
+        Contains { stated: 0, compared: LogCursor::new(marks.into_iter().chain(earlier), 0) }
     }
 
     /// Lost updates cannot be compared, and would outrank the table if a journal brought them back.
-    pub(crate) fn require_no_loss_beyond(&self, table: &Contains) -> Result<(), TableError> {
+    pub(crate) fn require_no_loss(&self) -> Result<(), TableError> {
         let index = self.view.index();
-        let lacks = |batches: &LogCursor| !table.includes(&Contains { stated: 0, compared: batches.clone() });
-        if let Some(loss) =
-            index.gap().filter(|loss| loss.last > table.stated && lacks(&index.gaps().cursor()))
-        {
-            return Err(TableError::Lost(loss));
-        }
-        let beyond = index
-            .write_offs()
-            .into_iter()
-            .filter(|it| it.loss.last > table.stated && lacks(&it.batches.cursor()));
+        index.gap().map_or(Ok(()), |loss| Err(TableError::Lost(loss)))?;
         let follows = |lost| Err(TableError::FollowsARepair { lost, head: index.cursor().position() });
-        beyond.map(|it| it.loss.last).max().map_or(Ok(()), follows)
+        index.write_offs().into_iter().map(|it| it.loss.last).max().map_or(Ok(()), follows)
     }
 
     /// Fails if a repair has handed in rows that may be older than this table, or newer.
@@ -145,15 +134,15 @@ impl MembersLog {
         Ok(())
     }
 
-    /// For how many customers the table lacks the latest update, of those outside `inherited`.
+    /// For how many customers the table lacks the latest update, of those outside `left_out`.
     pub(super) async fn differing(
         &self,
         table: &Arc<Table>,
-        inherited: &Contains,
+        left_out: &Contains,
     ) -> Result<usize, TableError> {
         let comparison = Comparison::new(&table.source, &table.preprocessing, table.is_label_holder);
         let (comparison, table) =
-            (self.fold_pending(inherited, comparison, Comparison::update).await?, table.clone());
+            (self.fold_pending(left_out, comparison, Comparison::update).await?, table.clone());
         Ok(blocking(move || comparison.differing(&table.source)).await?)
     }
 

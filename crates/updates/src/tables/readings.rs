@@ -1,7 +1,5 @@
 //! The tables that a member's runs have read, and what each contained.
 
-use std::time::SystemTime;
-
 use charter::{Digest, LogCursor};
 use cluster::{
     store::{SequenceFolders, Store, StoreError},
@@ -22,7 +20,6 @@ const REMEMBERED_TABLES: usize = 4096;
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Reading {
     pub digest: Digest,
-    pub written: SystemTime,
     /// See [`Contains::stated`].
     position: u64,
     #[serde(default)]
@@ -32,7 +29,7 @@ pub struct Reading {
 impl Reading {
     pub fn of(table: &Table, contains: &Contains) -> Self {
         let Contains { stated: position, compared } = contains.clone();
-        Self { digest: table.digest, written: table.source.written(), position, compared }
+        Self { digest: table.digest, position, compared }
     }
 
     pub fn contains(&self) -> Contains {

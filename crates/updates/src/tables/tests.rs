@@ -156,7 +156,8 @@ async fn a_table_that_is_copied_or_put_back_contains_what_it_did_whatever_its_da
     let update = append(&member.embedder("disk").await, member.rows("1,7")).await;
     assert_eq!(member.position("1,1 2,2").await, Some(0));
     assert_eq!(member.position("1,7 2,3").await, Some(update));
-    assert_eq!(member.position("1,8 2,3").await, Some(update), "it has moved on from the update");
+    assert_eq!(member.position("1,7 2,4").await, Some(update));
+    assert_eq!(member.position("1,8 2,3").await, None, "it may be older than the update, or newer");
     assert_eq!(member.position("1,1 2,2").await, Some(0));
 }
 
@@ -176,7 +177,8 @@ async fn a_changed_table_contains_the_updates_only_if_it_has_each_customers_late
     }
     assert_eq!(member.position("2,6.0 1,7e0").await, Some(last));
     member.signed = Some(member.state("1,5 2,6", first).await.unwrap().contains);
-    assert_eq!(member.position("1,7 2,0").await, Some(last), "the first was contained");
+    assert_eq!(member.position("1,7 2,2").await, None, "only the last table was said to contain the first");
+    assert_eq!(member.position("1,7 2,6 4,4").await, Some(last));
 }
 
 #[tokio::test]
@@ -209,13 +211,16 @@ async fn a_stated_position_counts_only_if_the_log_has_given_it_out() {
 }
 
 #[tokio::test]
-async fn a_table_that_is_dated_earlier_than_the_last_must_state_its_position() {
-    let mut member = Member::new();
-    append(&member.embedder("disk").await, member.rows("1,7")).await;
-    member.export("1,7").await.unwrap();
-    member.age = HOUR;
-    assert!(member.export("1,8").await.unwrap_err().to_string().contains("older export"));
-    assert_eq!(member.state("1,8", 0).await.unwrap().contains, Contains::NOTHING);
+async fn a_table_that_lacks_an_update_which_the_last_one_had_must_state_its_position_whatever_its_date() {
+    for age in [Duration::ZERO, HOUR] {
+        let mut member = Member::new();
+        let update = append(&member.embedder("disk").await, member.rows("1,7")).await;
+        member.signed = Some(member.export("1,7").await.unwrap());
+        member.age = age;
+        assert_eq!(member.position("1,8").await, None);
+        assert_eq!(member.position("1,7 2,8").await, Some(update));
+        assert_eq!(member.state("1,8", 0).await.unwrap().contains, Contains::NOTHING);
+    }
 }
 
 #[tokio::test]
@@ -232,8 +237,10 @@ async fn only_a_statement_takes_a_table_past_lost_updates() {
         let older = member.export("1,1").await.expect("an earlier run has found what this one contains");
         let stated = member.state("1,8", lost).await.unwrap().contains;
         let later = append(&log, member.rows("2,3")).await;
-        let (same, next) = (member.export("1,8").await.unwrap(), member.export("1,9 2,3").await.unwrap());
-        assert_eq!(next.highest_position(), later);
+        let same = member.export("1,8").await.unwrap();
+        let halt = member.export("1,9 2,3").await.expect_err("it may be from before the lost update");
+        assert!(matches!(halt, TableError::Lost(_) | TableError::FollowsARepair { .. }), "{halt}");
+        let next = member.state("1,9 2,3", later).await.unwrap().contains;
         member.embedder("away").await;
         for (table, is_outranked) in [(older, true), (stated, false), (same, false), (next, false)] {
             assert_eq!(member.is_outranked(&table).await, is_outranked, "{table:?}");
@@ -259,7 +266,8 @@ async fn a_table_from_before_the_rows_that_were_dropped_is_refused() {
     let (log, mut positions) = (member.embedder("disk").await, Vec::new());
     for debt in 1..=9 {
         positions.push(append(&log, member.rows(&format!("1,{debt}"))).await);
-        will_drop(&member.store, &[member.export(&format!("1,{debt}")).await.unwrap()]).await.unwrap();
+        let table = member.state(&format!("1,{debt}"), positions[debt - 1]).await.unwrap();
+        will_drop(&member.store, &[table.contains]).await.unwrap();
     }
     will_drop(&member.store, &[Contains::up_to(positions[1])]).await.unwrap();
     for halt in
@@ -267,9 +275,9 @@ async fn a_table_from_before_the_rows_that_were_dropped_is_refused() {
     {
         assert!(matches!(halt, TableError::TooOld { dropped, .. } if dropped == positions[8]), "{halt}");
     }
-    assert!(matches!(member.export("1,30").await, Err(TableError::FollowsOneTooOld { .. })));
+    assert!(matches!(member.export("1,30").await, Err(TableError::FollowsDroppedRows { .. })));
     member.state("1,30", positions[8]).await.unwrap();
-    assert_eq!(member.position("1,40").await, Some(positions[8]));
+    assert!(matches!(member.export("1,40").await, Err(TableError::FollowsDroppedRows { .. })));
     assert!(member.store.list("updates/dropped").await.unwrap().len() < 6);
 }
 
@@ -309,7 +317,7 @@ async fn neither_a_journal_nor_a_repair_outranks_a_table_that_was_compared_with_
         let mut member = Member::new();
         append(&member.embedder("away").await, member.rows("1,7")).await;
         member.export("1,7").await.unwrap();
-        let newer = member.export("1,8").await.unwrap();
+        let newer = member.export("1,7 2,8").await.unwrap();
         let ([lost], log) = member.lose(["1,7"]).await;
         match is_repaired {
             true => _ = append(&log, member.rows("1,7.0").repaired_at(lost, false)).await,
@@ -333,12 +341,12 @@ async fn a_row_that_turns_up_later_outranks_a_compared_table_but_not_one_that_st
 }
 
 #[tokio::test]
-async fn u127_a_later_table_may_move_on_from_updates_that_the_last_one_had_before_they_were_sent() {
+async fn u127_a_table_that_is_dated_before_its_updates_does_not_halt_the_next_night() {
     let mut member = Member { age: 2 * HOUR, ..Member::new() };
     append(&member.embedder("disk").await, member.rows("1,7")).await;
     member.signed = Some(member.export("1,7 2,2").await.unwrap());
     member.age = Duration::ZERO;
-    assert!(!member.is_outranked(&member.export("1,8 2,2").await.unwrap()).await);
+    assert!(!member.is_outranked(&member.export("1,7 2,8").await.unwrap()).await);
 }
 
 #[tokio::test]

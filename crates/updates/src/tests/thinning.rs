@@ -147,6 +147,8 @@ async fn omitted_rows_are_read_again_when_an_older_batch_turns_up_or_their_succe
     let contains = Contains { stated: 0, compared: cursor(&log) };
     send(&log, rows("added,2")).await;
     log.tidy(needs(&log, 1, [VersionTable { contains, ..member.table(&log, 0) }])).await.unwrap();
+    assert_eq!(served(&log, "ann").await, Some(older), "the next table must be compared with it too");
+    log.tidy(needs(&log, 2, [member.table(&log, older)])).await.unwrap();
     assert_eq!(served(&log, "ann").await, None, "it is left to the table");
 
     let successor = member.names(shelf::LOG).pop().unwrap();

@@ -67,14 +67,26 @@ async fn no_date_decides_which_updates_a_table_contains() {
 
     export_dated_early(risky);
     night_gives(risky, "this table has the update").await;
+
+    // However many versions have had the update, an export with a fresh date must still show it.
+    for _ in 0..3 {
+        consortium.refresh_and_sweep(others.next().unwrap()).await;
+    }
+    consortium.export("payroll", &[(customer, safe)]);
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["payroll", "1 of its rows differ"]);
+    consortium.export("payroll", &[(customer, risky), (others.next().unwrap(), risky)]);
+    night_gives(risky, "this one has changed, and has the update").await;
+
     export_dated_early(safe);
+    consortium.state_position("payroll", position);
     night_gives(safe, "this one has moved on from it").await;
 
-    // The log drops the update once every kept version's table contains it, so the first table will no longer do.
+    // The log drops the update once every kept version's table states it, so the first table will no longer do.
     for _ in 0..3 {
         consortium.refresh_and_sweep(others.next().unwrap()).await;
     }
     assert!(!consortium.has_in_its_log("payroll", customer).await);
+    fs::remove_file(file.with_extension("toml")).unwrap();
     fs::write(&file, &first).unwrap();
     assert_fails_naming(consortium.command(&["refresh"]).await, &["payroll", "no longer keeps"]);
 }
