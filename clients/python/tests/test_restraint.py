@@ -154,3 +154,18 @@ def test_the_other_site_is_asked_only_while_the_callers_own_fails(monkeypatch: p
             scorer.score_many([1])
             scorer.score_many([2])
     assert asked == [near, near, near, far, far, near, near]
+
+
+@pytest.mark.parametrize("variable", ["HTTP_PROXY", "all_proxy"])
+def test_plain_http_never_goes_through_a_web_proxy(troubled, monkeypatch, variable):
+    troubled.awake.set()
+    with socket.create_server(("127.0.0.1", 0)) as proxy:
+        proxy.setblocking(False)
+        monkeypatch.setenv(variable, f"http://127.0.0.1:{proxy.getsockname()[1]}")
+        for name in ("NO_PROXY", "no_proxy"):
+            monkeypatch.delenv(name, raising=False)
+        with Client(troubled.urls, "token", http2=False) as scorer, pytest.raises(Unavailable):
+            scorer.score(42)
+        with pytest.raises(BlockingIOError):
+            proxy.accept()
+    assert troubled.requests

@@ -84,11 +84,13 @@ impl Endpoint {
     fn new(url: &str, gateways: &Gateways, http: Http) -> Result<Self> {
         let uri: Uri = url.parse()?;
         let (authority, tls, default_port) = match (uri.scheme_str(), uri.authority(), uri.path()) {
-            (Some("http"), Some(authority), "/") => (authority, None, 80),
+            (Some("http"), Some(authority), "/") if charter::is_loopback(authority.host()) => {
+                (authority, None, 80)
+            }
             (Some("https"), Some(authority), "/") => {
                 (authority, Some(connector(gateways.authority_pem.as_deref(), http)?), 443)
             }
-            _ => bail!("write the URL as http://HOST:PORT or https://HOST:PORT"),
+            _ => bail!("write the URL as https://HOST:PORT, or as http://HOST:PORT on loopback"),
         };
         let authorization = format!("Bearer {}", gateways.token);
         Ok(Self {

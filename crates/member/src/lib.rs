@@ -13,6 +13,7 @@ mod listing;
 mod notes;
 mod nulls;
 mod precision;
+mod raw_columns;
 pub mod reasons;
 mod share;
 mod signed;

@@ -50,6 +50,9 @@ class Gateway:
         self.is_unfit = False
         self._authority = Path(authority).read_bytes() if authority and address.scheme == "https" else None
         self._version = pyqwest.HTTPVersion.HTTP2 if http2 else pyqwest.HTTPVersion.HTTP1
+        # A web proxy that the environment names would read plain HTTP. pyqwest ignores those only if it is given a
+        # proxy, so it gets one that applies to no plain request.
+        self._proxy = pyqwest.Proxy(url, scheme="https") if address.scheme == "http" else None
         self._transport = self._new_transport()
 
     def post(self, path: str, headers: Mapping[str, str], body: bytes, timeout_s: float) -> tuple[int, bytes]:
@@ -76,6 +79,7 @@ class Gateway:
             tls_ca_cert=self._authority,
             tls_include_system_certs=self._authority is None,
             http_version=self._version,
+            proxy=self._proxy,
             pool_idle_timeout=None,
             pool_max_idle_per_host=self.connections,
             max_connections_per_address=1 if self._version == pyqwest.HTTPVersion.HTTP2 else None,

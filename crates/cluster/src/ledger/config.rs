@@ -7,10 +7,7 @@ use super::LedgerError;
 use crate::{
     files,
     identity::{Credentials, Identity, Peer, tls},
-    net::{
-        self,
-        client::{self, Watched},
-    },
+    net::client::{self, Watched},
 };
 
 /// etcd hangs up on a client that pings it when idle, or more often than every five seconds.
@@ -66,7 +63,7 @@ impl LedgerConfig {
                 let tls = files.client().map_err(|error| invalid(format!("{error:#}")))?;
                 Ok(client::Dialler::new(tls, host.trim_matches(['[', ']']))?.channel(endpoint))
             }
-            None if net::is_loopback(&host) => Ok(client::in_the_clear(endpoint)),
+            None if charter::is_loopback(&host) => Ok(client::in_the_clear(endpoint)),
             None => Err(invalid(format!("etcd at {address} is not on loopback, so it needs `tls`"))),
         }
     }

@@ -18,7 +18,7 @@ mod server;
 mod sips;
 mod unread;
 
-use std::{net::IpAddr, os::fd::AsFd, time::Duration};
+use std::{os::fd::AsFd, time::Duration};
 
 pub use channel::Channel;
 pub use client::channel;
@@ -71,9 +71,4 @@ pub fn mark_low_delay(socket: &impl AsFd) {
     let socket = socket2::SockRef::from(socket);
     socket.set_tos_v4(TRAFFIC_CLASS).ok();
     socket.set_tclass_v6(TRAFFIC_CLASS).ok();
-}
-
-/// Whether a URL's host is this machine, the only place that plain text may go.
-pub(crate) fn is_loopback(host: &str) -> bool {
-    host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }

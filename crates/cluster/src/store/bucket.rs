@@ -93,10 +93,7 @@ impl Bucket {
         };
         let server = |endpoint: Option<&str>| {
             let builder = match endpoint {
-                Some(endpoint) => builder
-                    .clone()
-                    .with_config(AmazonS3ConfigKey::S3Endpoint, endpoint)
-                    .with_allow_http(is_plain(endpoint)?),
+                Some(endpoint) => at_endpoint(builder.clone(), endpoint)?,
                 None => builder.clone(),
             };
             let endpoint = endpoint.unwrap_or("Amazon S3").to_owned();
@@ -390,11 +387,17 @@ fn builder(config: &StoreConfig, connect_timeout: Duration) -> Result<AmazonS3Bu
         .with_unsigned_payload(true))
 }
 
-fn is_plain(endpoint: &str) -> Result<bool, String> {
+fn at_endpoint(builder: AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Builder, String> {
     let uri = endpoint.parse::<http::Uri>().unwrap_or_default();
+    let builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
     match (uri.scheme_str(), uri.host()) {
-        (Some("https"), _) => Ok(false),
-        (Some("http"), Some(host)) if net::is_loopback(host) => Ok(true),
+        (Some("https"), _) => Ok(builder.with_allow_http(false)),
+        // A web proxy that the environment names would read plain HTTP. The client ignores those only if it is given a
+        // proxy, so it gets one that does not apply to this host.
+        (Some("http"), Some(host)) if charter::is_loopback(host) => Ok(builder
+            .with_allow_http(true)
+            .with_proxy_url(endpoint)
+            .with_proxy_excludes(host.trim_matches(['[', ']']))),
         _ => Err(format!("the endpoint {endpoint:?} must be https://host:port, or http:// on loopback")),
     }
 }

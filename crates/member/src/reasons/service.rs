@@ -30,6 +30,7 @@ use super::{
 use crate::{
     archive::Snapshot,
     notes::{Notes, unix_time},
+    raw_columns::RawColumns,
 };
 
 /// The most that one request may ask about. Each request reads the version's table once.
@@ -49,7 +50,7 @@ pub type Answered = Result<Release, String>;
 pub struct Releaser(Arc<Desk>);
 
 struct Desk {
-    member: String,
+    raw_columns: RawColumns,
     consent: Option<ReasonCodes>,
     store: Store,
     notes: Notes,
@@ -68,13 +69,13 @@ struct Recent {
 
 impl Releaser {
     pub(crate) fn new(
-        member: &str,
+        raw_columns: RawColumns,
         consent: Option<ReasonCodes>,
         store: Store,
         notes: Notes,
     ) -> Result<Self> {
         consent.as_ref().map(|it| config::read::<Codebook>(&it.codes)).transpose()?;
-        Ok(Self(Arc::new(Desk { member: member.into(), consent, store, notes, turn: Mutex::default() })))
+        Ok(Self(Arc::new(Desk { raw_columns, consent, store, notes, turn: Mutex::default() })))
     }
 }
 
@@ -95,7 +96,7 @@ impl reasons_server::Reasons for Releaser {
         let wire::ReleaseRequest { slopes_json, asked_json } = request.into_inner();
         let (slopes, asked): (Slopes, Vec<Asked>) =
             (wire::document(&slopes_json)?, wire::document(&asked_json)?);
-        if slopes.member != self.0.member || asked.len() > MAX_ASKED {
+        if slopes.member != self.0.raw_columns.member || asked.len() > MAX_ASKED {
             return Err(Status::invalid_argument("the request is for another member, or too long"));
         }
         let (desk, (replies, mut sent)) = (self.0.clone(), mpsc::channel(1));
@@ -139,7 +140,8 @@ impl Desk {
         fresh.dedup();
         let (mut rows, mut scales) = (HashMap::new(), None);
         if !fresh.is_empty() && recent.today() < limit {
-            let snapshot = Snapshot::load(self.store.clone(), &self.member, slopes.signed_as).await?;
+            let snapshot = Snapshot::load(self.store.clone(), &slopes.member, slopes.signed_as).await?;
+            self.raw_columns.allow(&snapshot.preprocessing).await?;
             let (found, peers) = snapshot.rows_at(&fresh, &slopes).await?;
             rows.extend(fresh.into_iter().zip(found));
             scales = Some(Arc::new(Scales::new(snapshot, slopes, peers).await?));

@@ -14,10 +14,11 @@ use cluster::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{grading::is_raw, session::Session};
+use super::session::Session;
 use crate::{
     error::TrainerError,
     notes::{Notes, unix_time},
+    raw_columns::is_raw,
 };
 
 /// [`Notes`], numbered by the Unix time in seconds. Like the bank's knowledge, they outlive every run.

@@ -1,30 +1,22 @@
-//! Refusing a raw table, unless its member has consented and does not grade.
-//!
-//! A run goes on with the table that it has pinned, and it is the bank that says when a run is over. So a table that is
-//! stored already is refused too, or the bank could train on the raw columns for ever.
+//! Holding a run to what its member allows of its [raw columns](crate::raw_columns).
 
 use std::sync::Arc;
 
 use cluster::blocking;
-use data::{GRADE_COLUMN, Preprocessing};
+use data::Preprocessing;
 use tokio::time::{sleep, timeout};
 
-use super::session::Session;
-use crate::{error::TrainerError, timers};
-
-pub fn is_raw(bins: &Preprocessing) -> bool {
-    bins.columns().any(|column| column != GRADE_COLUMN)
-}
+use super::{Home, session::Session};
+use crate::{
+    error::TrainerError,
+    raw_columns::{RawColumns, is_raw},
+    timers,
+};
 
 impl Session {
     /// Call this before the table that these bins made is put to any use.
     pub async fn refuse_if_graded(&self, bins: &Preprocessing) -> Result<(), TrainerError> {
-        if !self.home.consent.covers(bins.columns()) {
-            return Err(TrainerError::NoConsent);
-        }
-        let is_graded =
-            is_raw(bins) && timeout(timers::COLUMNS_TIMEOUT, self.file_is_graded()).await == Ok(true);
-        if is_graded { Err(TrainerError::NowGraded) } else { Ok(()) }
+        self.home.raw_columns().allow(bins).await
     }
 
     /// Spares the member a reading of its whole table, if the names of its columns show that it would be refused.
@@ -50,18 +42,21 @@ impl Session {
         let session = self.clone();
         let watch = async move {
             sleep(timers::READ_COLUMNS_EVERY).await;
-            while !session.file_is_graded().await {
+            while !session.home.raw_columns().file_is_graded().await {
                 sleep(timers::READ_COLUMNS_EVERY).await;
             }
             session.ended.cancel();
         };
         tokio::spawn(self.ended.clone().run_until_cancelled_owned(watch));
     }
+}
 
-    /// It reads only the names of the columns.
-    async fn file_is_graded(&self) -> bool {
-        let home = self.home.clone();
-        let find = move || cluster::tables::find(&home.data, home.node.identity.name());
-        blocking(move || find().is_ok_and(|file| file.features(false) == [GRADE_COLUMN])).await
+impl Home {
+    pub(super) fn raw_columns(&self) -> RawColumns {
+        RawColumns {
+            consent: self.consent,
+            data: self.data.clone(),
+            member: self.node.identity.name().into(),
+        }
     }
 }

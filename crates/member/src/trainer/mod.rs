@@ -96,7 +96,6 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
     let cache = node.cache_of(store.clone())?;
     let disk = Store::open(&StoreConfig::folder(&node.data_dir.join("consent")))?;
     let releases = Notes::open(&store, &disk, RELEASES);
-    let releaser = Releaser::new(node.identity.name(), config.reason_codes, store.clone(), releases.clone())?;
     let home = Home {
         crew: Crew::new(Workshop::new(node.clone(), cache.clone(), config.data.clone())),
         data: config.data,
@@ -116,6 +115,12 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         headway: AtomicBool::default(),
         node: node.clone(),
     };
+    let releaser = Releaser::new(
+        home.raw_columns(),
+        config.reason_codes,
+        home.cache.store().clone(),
+        home.releases.clone(),
+    )?;
     let enlistment = enlistment.telling(last_run.clone(), home.crew.clone());
     let witness = Witness::new(home.cache.store().clone());
     let (store, member) = (home.cache.store().clone(), node.identity.name().to_owned());

@@ -26,6 +26,7 @@ mod history;
 mod intake;
 mod interfaces;
 mod kubernetes;
+mod leaks;
 mod monitor;
 mod movable_clock;
 mod no_record;

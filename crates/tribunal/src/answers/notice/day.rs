@@ -11,7 +11,7 @@ use charter::{CustomerId, Version};
 use cluster::files::Readers;
 use decisions::{Day, Search};
 use futures::future::join_all;
-use member::reasons::Release;
+use member::reasons::{Answered, Asked, Release};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -69,33 +69,41 @@ impl Writing {
                     .cloned(),
             )
         };
-        // A member is asked for codes only if the notice would name it without them, since each question names an applicant.
+        let draft = |decision: &Decision, questions: &BTreeMap<String, Questions>| {
+            let mut releases = handed_in(decision);
+            let released = |member| self.answer_of(questions, decision, member)?.clone().ok();
+            releases.extend(decision.rows.keys().filter_map(released));
+            Notice::of(decision, &releases, self.most)
+        };
+        // Each question names an applicant, so a member is asked only once the notice is sure to name it. That holds for
+        // the first whose codes it lacks, since no weaker member's code can outweigh that one's first.
         let mut questions = BTreeMap::<String, Questions>::new();
-        for decision in &decisions {
-            for member in Notice::of(decision, &handed_in(decision), self.most).lacks {
-                if self.why_not_ask(decision, &member).is_none() {
-                    let asked = (decision.customer, decision.rows[&member].position);
-                    questions.entry(member).or_default().insert((decision.version, asked), None);
-                }
+        loop {
+            let next = |decision: &Decision| {
+                let is_open = |member: &String| {
+                    self.why_not_ask(decision, member).is_none()
+                        && self.answer_of(&questions, decision, member).is_none()
+                };
+                let member = draft(decision, &questions).lacks.into_iter().find(is_open)?;
+                Some((question(decision, &member), member))
+            };
+            let mut round = BTreeMap::<String, Questions>::new();
+            for (question, member) in decisions.iter().filter_map(next) {
+                round.entry(member).or_default().insert(question, None);
             }
+            if round.is_empty() {
+                break;
+            }
+            self.ask(&mut round).await;
+            round.into_iter().for_each(|(member, its)| questions.entry(member).or_default().extend(its));
         }
-        self.ask(&mut questions).await;
 
         let mut lacking = BTreeMap::<_, BTreeMap<_, _>>::new();
         let mut write = |decision: &Decision| {
-            let answer_of = |member: &String| {
-                let asked = (decision.customer, decision.rows[member].position);
-                questions
-                    .get(member)?
-                    .get(&(decision.version, asked))?
-                    .as_ref()
-                    .filter(|_| self.why_not_ask(decision, member).is_none())
-            };
-            let mut releases = handed_in(decision);
-            releases.extend(decision.rows.keys().filter_map(|member| answer_of(member)?.clone().ok()));
-            let notice = Notice::of(decision, &releases, self.most);
+            let notice = draft(decision, &questions);
             for member in &notice.lacks {
-                let why = answer_of(member).and_then(|it| it.as_ref().err()).map(String::as_str);
+                let answer = self.answer_of(&questions, decision, member);
+                let why = answer.and_then(|it| it.as_ref().err()).map(String::as_str);
                 let why = why.or(self.why_not_ask(decision, member)).unwrap_or("it was not asked");
                 *lacking.entry(member.clone()).or_default().entry(why.to_owned()).or_default() += 1;
             }
@@ -186,10 +194,18 @@ impl Writing {
         }
     }
 
+    fn answer_of<'a>(
+        &self,
+        questions: &'a BTreeMap<String, Questions>,
+        decision: &Decision,
+        member: &String,
+    ) -> Option<&'a Answered> {
+        let answer = questions.get(member)?.get(&question(decision, member))?;
+        answer.as_ref().filter(|_| self.why_not_ask(decision, member).is_none())
+    }
+
+    /// Gives every question an answer, which may be why there are no codes.
     async fn ask(&self, questions: &mut BTreeMap<String, Questions>) {
-        if questions.is_empty() {
-            return;
-        }
         let bar = progress_bar().with_message("asking the members for their codes");
         bar.set_length(questions.values().map(|it| it.len() as u64).sum());
         match Asker::new(&self.target.cluster).await {
@@ -202,6 +218,10 @@ impl Writing {
                 .for_each(|it| *it = Some(Err(format!("{error:#}")))),
         }
     }
+}
+
+fn question(decision: &Decision, member: &String) -> (Version, Asked) {
+    (decision.version, (decision.customer, decision.rows[member].position))
 }
 
 fn write_lines(file: &std::fs::File, notices: &[Notice]) -> Result<()> {

@@ -1,0 +1,143 @@
+//! What must not reach the bank, a member or a stranger in plain use.
+
+use std::{collections::BTreeSet, fs, net::TcpListener, path::Path, time::SystemTime};
+
+use client::Application;
+use cluster::config::{Consent, ReasonCodes, RoleConfig, TrainerConfig};
+use data::{Source, synth};
+use serde_json::Value;
+use tokio::process::Command;
+
+use crate::support::*;
+
+const TERMS: [&str; 2] = ["privacy.label_epsilon = 'off'", "cutoff = 0.05"];
+
+impl Consortium {
+    async fn restart_trainer(&mut self, member: &str, edit: impl FnOnce(&mut TrainerConfig)) {
+        let node = self.nodes(&format!("{member}-trainer")).remove(0);
+        edit_config(&node, |config| {
+            let RoleConfig::Trainer(trainer) = &mut config.role else { panic!("it is no trainer") };
+            edit(trainer);
+        });
+        self.kill(&node.name).await;
+        self.start(&node.name);
+        self.ready(&node.name).await;
+    }
+
+    /// Each of the member's columns is its own code.
+    async fn consent_to_codes(&mut self, member: &str) {
+        let (table, codes) = (Source::at(&self.file(member)).unwrap(), self.cluster.dir.join(member));
+        let code = |name| format!("[[reason]]\ncode = '{name}'\ntext = ''\ncolumns = ['{name}']\n");
+        fs::write(&codes, String::from_iter(table.features(true).into_iter().map(code))).unwrap();
+        self.restart_trainer(member, |it| it.reason_codes = Some(ReasonCodes { codes, daily_limit: 10_000 }))
+            .await;
+    }
+
+    /// Some hundreds of customers apply. Returns the day.
+    async fn take_applications(&self) -> String {
+        let seconds_left = || 86_400 - SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() % 86_400;
+        eventually("midnight is not near", async || seconds_left() > 300).await;
+        let applications =
+            Vec::from_iter(self.customers()[..400].iter().map(|&it| Application::new(it, false)));
+        self.client().decide_all(&applications).await.unwrap();
+        report::day_of(control::clock::unix_ms()).to_string()
+    }
+
+    /// The customers for whom the member has released codes, by its own record.
+    async fn released_by(&self, member: &str) -> BTreeSet<String> {
+        let config = &self.cluster.node(&format!("{member}-trainer-0")).unwrap().config;
+        let audit = success(tribunal(&["audit", "--json", "--config", text(config)]).await);
+        let audit: Value = serde_json::from_str(&audit).unwrap();
+        audit["releases"].as_array().unwrap().iter().map(|it| it["customer_id"].to_string()).collect()
+    }
+}
+
+#[tokio::test]
+async fn a_member_hears_of_exactly_the_declines_whose_notices_name_it() {
+    let mut consortium = Consortium::under(small_world(), &TERMS).await;
+    for member in MEMBERS {
+        consortium.consent_to_codes(member).await;
+    }
+    consortium.train().await;
+    let day = consortium.take_applications().await;
+    let written: Value = consortium.json(&["notice", "write", "--day", &day]).await;
+    assert_eq!(written["complete"], written["written"], "{}", written["lacking"]);
+    for member in MEMBERS {
+        let names_it = |notice: &&Value| {
+            notice["reasons"].as_array().unwrap().iter().any(|reason| reason["member"] == member)
+        };
+        let notices = written["notices"].as_array().unwrap().iter();
+        let named = BTreeSet::from_iter(notices.filter(names_it).map(|it| it["customer_id"].to_string()));
+        assert!(!named.is_empty());
+        assert_eq!(consortium.released_by(member).await, named, "{member}");
+    }
+}
+
+#[tokio::test]
+async fn no_code_is_released_for_raw_columns_once_their_member_grades_or_withdraws_its_consent() {
+    let world = synth::Settings { members: 3, features: 18, ..small_world() };
+    let mut consortium = Consortium::under(world, &TERMS).await;
+    consortium.consent_to_codes("telecom").await;
+    consortium.train().await;
+    let day = consortium.take_applications().await;
+    let is_released = async |consortium: &Consortium| {
+        success(consortium.command(&["notice", "write", "--day", &day]).await);
+        !consortium.released_by("telecom").await.is_empty()
+    };
+
+    consortium.restart_trainer("telecom", |it| it.consent = Some(Consent::default())).await;
+    assert!(!is_released(&consortium).await, "it has withdrawn its consent");
+
+    consortium.restart_trainer("telecom", |it| it.consent = Some(Consent::FULL)).await;
+    let (table, labels) = (consortium.file("telecom"), consortium.file("bank"));
+    let [raw, grader] = ["raw.parquet", "grader"].map(|name| consortium.cluster.dir.join(name));
+    fs::rename(&table, &raw).unwrap();
+    let grade = async |arguments: &[&str], out: &Path| {
+        success(
+            tribunal(&[&["grade"], arguments, &["--table", text(&raw), "--out", text(out)]].concat()).await,
+        )
+    };
+    grade(&["fit", "--labels", text(&labels)], &grader).await;
+    grade(&["apply", "--grader", text(&grader)], &table).await;
+    assert!(!is_released(&consortium).await, "it grades");
+
+    fs::rename(&raw, &table).unwrap();
+    assert!(is_released(&consortium).await);
+}
+
+/// It says nothing, and counts its callers.
+fn silent_listener() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    (listener, url)
+}
+
+#[tokio::test]
+async fn an_s3_server_on_loopback_is_not_called_through_a_web_proxy() {
+    let ((server, endpoint), (proxy, proxy_url)) = (silent_listener(), silent_listener());
+    let folder = tempfile::tempdir().unwrap();
+    let description = folder.path().join("table.toml");
+    fs::write(folder.path().join("key.toml"), "access_key_id = 'a'\nsecret_access_key = 'b'").unwrap();
+    let s3 = format!("s3 = {{ endpoints = ['{endpoint}'], credentials = 'key.toml' }}");
+    fs::write(&description, format!("source = 's3://bucket/table.csv'\n{s3}")).unwrap();
+    let mut doctor = Command::new(PROGRAM);
+    doctor.args(["doctor", "--table", text(&description)]).kill_on_drop(true);
+    let _doctor = doctor.env("HTTP_PROXY", proxy_url).env_remove("NO_PROXY").env_remove("no_proxy").spawn();
+    eventually("the server is called", async || {
+        assert!(proxy.accept().is_err(), "the proxy was called");
+        server.accept().is_ok()
+    })
+    .await;
+}
+
+#[test]
+fn no_token_or_row_is_sent_to_another_machine_in_the_clear() {
+    let intake = |url: &str| client::Intake::new(vec![url.into()], "token".into(), None).map(drop);
+    for sound in ["http://127.0.0.3:7006", "http://localhost:7006", "http://[::1]:7006", "https://a.example"]
+    {
+        intake(sound).unwrap();
+    }
+    let refusal = intake("http://embedder.example:7006").unwrap_err();
+    assert!(format!("{refusal:#}").contains("loopback"), "{refusal:#}");
+}
