@@ -120,7 +120,7 @@ pub async fn audit(store: &Store, member: &str, releases_since: u64) -> Result<A
     {
         damaged_notes += usize::from(note.is_none());
         let given =
-            |Released { release, question }| Given { unix_seconds, by_hand: question.is_none(), release };
+            |Released { release, question, .. }| Given { unix_seconds, by_hand: question.is_none(), release };
         releases.extend(note.into_iter().flatten().map(given));
     }
     let trainings = allowance::spent(store).await?;

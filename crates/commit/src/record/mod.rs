@@ -55,7 +55,7 @@ pub struct Record {
     pub numbered: Version,
     pub serving: Serving,
     pub nights: Nights,
-    /// How many scheduled nights have kept the towers since new towers were last published.
+    /// How many scheduled nights have kept the towers since new ones were last published, or a night tried to train some.
     pub refit_nights: u32,
     /// When the served version was published, by the wall clock.
     pub published_unix_ms: Option<u64>,
@@ -200,22 +200,30 @@ impl Record {
     /// would have to use stale noisy labels, nights keep the towers, and the heads learn today's labels at no ε.
     /// `None` if the night must wait for a candidate's approval, having no served model to refresh.
     pub fn nightly_job(&self, schedule: &Schedule, charter: Digest, labels_are_stale: bool) -> Option<Job> {
+        let served_under = self.serving.active.as_ref().map(|it| it.manifest.contents.charter);
         // An amendment may have changed the model's shape, or what the members are willing to disclose.
-        let has_towers =
-            self.serving.active.as_ref().is_some_and(|it| it.manifest.contents.charter == charter);
+        let has_towers = served_under == Some(charter);
         let are_due = self.refit_nights >= schedule.towers_every_nights - 1 && !labels_are_stale;
+        let have_just_failed = self.runs.last().is_some_and(|run| {
+            matches!(run.job, Job::Train { .. })
+                && run.charter == charter
+                && run.outcome != Some(Outcome::Served)
+        });
         if self.waiting().is_some() {
             has_towers.then_some(Job::Refresh)
-        } else if has_towers && !are_due && !self.serves_reversed_towers() {
+        } else if self.serves_reversed_towers() || served_under.is_none() {
+            Some(Job::Train { epochs: None })
+        } else if has_towers && !are_due || have_just_failed && self.refit_nights == 0 {
             Some(Job::Refit)
         } else {
             Some(Job::Train { epochs: None })
         }
     }
 
-    /// Starts a night's run. Towers stay due until a run publishes some, so a failed night is tried again.
+    /// Starts a night's run. Each training shows the bank more of the members' columns, and spends their consent. So one
+    /// that fails begins the interval again too, and the nights after it bring the served model up to date.
     pub fn start_night(&mut self, run: Run, night: Night) {
-        self.refit_nights += u32::from(!matches!(run.job, Job::Train { .. }));
+        self.refit_nights = if matches!(run.job, Job::Train { .. }) { 0 } else { self.refit_nights + 1 };
         self.nights.mark(night);
         self.push_run(Run { is_exempt: run.job == Job::Refresh, ..run });
     }

@@ -59,6 +59,7 @@ impl Operator {
                 (_, Some(_)) => None,
                 (_, None) => Some(Order {
                     accepted_changes,
+                    cleared: waiting.cleared.clone(),
                     // No weights are served under another charter than the one that they were made for.
                     charter: Some(waiting.charter),
                     ..Order::new(seen.record.last_run().next(), Job::Refresh)

@@ -18,9 +18,12 @@ pub struct Released {
     pub release: Release,
     /// A digest of all that the answer depended on. A release by hand has none, and counts against no limit.
     pub question: Option<Digest>,
+    /// The daily limit that was in force, or 0 if that is not known.
+    #[serde(default)]
+    pub limit: usize,
 }
 
 pub async fn note_by_hand(store: &Store, releases: &[Release]) -> Result<(), StoreError> {
-    let released = releases.iter().map(|it| Released { release: it.clone(), question: None });
+    let released = releases.iter().map(|it| Released { release: it.clone(), question: None, limit: 0 });
     Notes::in_store(store, RELEASES).keep(unix_time().as_secs(), &Vec::from_iter(released)).await
 }

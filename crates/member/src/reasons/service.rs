@@ -62,7 +62,7 @@ struct Desk {
 struct Recent {
     seen: HashSet<(u64, Digest)>,
     /// By its question, the latest answer and its day.
-    answers: HashMap<Digest, (u64, Release)>,
+    answers: HashMap<Digest, (u64, Released)>,
     /// By day. A damaged note may have had a whole piece.
     counts: BTreeMap<u64, usize>,
 }
@@ -159,7 +159,7 @@ impl Desk {
             }
             if let Some(scales) = scales.clone().filter(|_| !due.is_empty()) {
                 let codebook = codebook.clone();
-                let released = blocking(move || scales.release(&codebook, due)).await?;
+                let released = blocking(move || scales.release(&codebook, due, limit)).await?;
                 self.notes.keep(unix_time().as_secs(), &released).await?;
                 // The bank could ask two trainers at once, so each writes before it looks, and at least one sees the other.
                 recent.catch_up(&self.notes).await?;
@@ -188,11 +188,12 @@ impl Scales {
         &self,
         codebook: &Codebook,
         due: Vec<(Digest, CustomerId, ScoredRow)>,
+        limit: usize,
     ) -> Result<Vec<Released>> {
         let release = |(question, customer, ScoredRow { cells, cited, .. })| {
             let effects = self.notice(customer, &cells, None).effects;
             let release = codebook.release(&self.slopes, customer, cited, &effects)?;
-            Ok(Released { release, question: Some(question) })
+            Ok(Released { release, question: Some(question), limit })
         };
         due.into_par_iter().map(release).collect()
     }
@@ -206,17 +207,18 @@ impl Recent {
             let day = seconds / DAY_SECONDS;
             let count =
                 note.as_ref().map_or(PIECE, |it| it.iter().filter(|it| it.question.is_some()).count());
-            self.answers
-                .extend(note.into_iter().flatten().filter_map(|it| Some((it.question?, (day, it.release)))));
+            self.answers.extend(note.into_iter().flatten().filter_map(|it| Some((it.question?, (day, it)))));
             *self.counts.entry(day).or_default() += count;
             self.seen.insert((seconds, digest));
         }
         Ok(())
     }
 
-    /// What was noted on a day that went past the limit may never have been sent, so it is not sent now.
+    /// What was noted on a day that went past both the limit of that time and today's may never have been sent, so it is
+    /// not sent now.
     fn answer(&self, question: Digest, limit: usize) -> Option<&Release> {
-        self.answers.get(&question).filter(|(day, _)| self.counts[day] <= limit).map(|(_, release)| release)
+        let (day, noted) = self.answers.get(&question)?;
+        (self.counts[day] <= noted.limit.max(limit)).then_some(&noted.release)
     }
 
     /// The day is UTC's. A note from the future counts too, so that a clock which goes back frees nothing.

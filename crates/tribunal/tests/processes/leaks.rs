@@ -105,6 +105,19 @@ async fn no_code_is_released_for_raw_columns_once_their_member_grades_or_withdra
     assert!(is_released(&consortium).await);
 }
 
+#[tokio::test]
+async fn lowering_the_daily_limit_takes_back_no_code_that_was_released() {
+    let world = synth::Settings { members: 3, features: 18, ..small_world() };
+    let mut consortium = Consortium::under(world, &TERMS).await;
+    consortium.consent_to_codes("telecom").await;
+    consortium.train().await;
+    let write = ["notice", "write", "--day", &consortium.take_applications().await];
+    let written: Value = consortium.json(&write).await;
+    assert!(consortium.released_by("telecom").await.len() > 1);
+    consortium.restart_trainer("telecom", |it| it.reason_codes.as_mut().unwrap().daily_limit = 1).await;
+    assert!(consortium.json::<Value>(&write).await == written);
+}
+
 /// It says nothing, and counts its callers.
 fn silent_listener() -> (TcpListener, String) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();

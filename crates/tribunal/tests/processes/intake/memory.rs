@@ -141,6 +141,39 @@ async fn an_alert_that_updates_raised_lasts_until_it_is_cleared() {
 }
 
 #[tokio::test]
+async fn a_clearing_that_is_approved_only_after_a_night_still_clears() {
+    let hour = (std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() / 3600 + 12) % 24;
+    let schedule = format!("schedule.at_utc = '{hour:02}:00'");
+    let terms = ["privacy.label_epsilon = 'off'", "gates.approval = true", &schedule];
+    let mut consortium = Consortium::under(world(), &terms).await;
+    consortium.restart_with_a_movable_clock("coordinator").await;
+    let operator = consortium.operator();
+    let until = async |what, holds: &dyn Fn(&commit::Record) -> bool| {
+        eventually(what, async || operator.record().await.is_ok_and(|record| holds(&record))).await
+    };
+    until("the schedule begins", &|record| !record.nights.done().is_empty()).await;
+    let train = tokio::spawn(consortium.command(&["train"]));
+    until("the candidate waits", &|record| record.waiting().is_some()).await;
+    success(consortium.command(&["approve"]).await);
+    success(train.await.unwrap());
+    let ([cleared, other, _], risky) = consortium.safe_and_risky().await;
+    for customer in [cleared, other] {
+        consortium.update_with("payroll", customer, risky).await;
+        consortium.update_with("payroll", customer, customer).await;
+    }
+
+    let clear = ["repair", "clear-alerts", "--member", "payroll", cleared.as_str()];
+    let clearing = tokio::spawn(consortium.command(&clear));
+    until("the clearing waits", &|record| record.waiting().is_some()).await;
+    consortium.go_to_day(1);
+    until("the night is served", &|record| record.serving.version() == Some(charter::Version(2))).await;
+    assert!(consortium.has_a_replay(cleared).await);
+    success(consortium.command(&["approve"]).await);
+    success(clearing.await.unwrap());
+    assert_eq!([consortium.has_a_replay(cleared).await, consortium.has_a_replay(other).await], [false, true]);
+}
+
+#[tokio::test]
 async fn a_second_alert_outlasts_a_rollback_to_the_version_that_cleared_the_first() {
     let consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
     consortium.train().await;

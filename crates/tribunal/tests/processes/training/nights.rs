@@ -138,3 +138,26 @@ async fn towers_are_trained_every_third_night_and_the_heads_follow_the_labels_in
 
     assert_eq!([night(4).await.0.job, night(5).await.0.job], [Job::Train { epochs: None }, Job::Refit]);
 }
+
+#[tokio::test]
+async fn after_a_night_whose_towers_fail_the_next_ones_refit_until_towers_are_due_again() {
+    let calendar = Calendar::up(3).await;
+    calendar.until("the schedule begins", |record| !record.nights.done().is_empty()).await;
+    let mut nights = Vec::new();
+    for day in 1..=7 {
+        let (table, away) =
+            (calendar.consortium.file("telecom"), calendar.consortium.cluster.dir.join("away"));
+        if day == 4 {
+            std::fs::rename(&table, &away).unwrap();
+        }
+        calendar.consortium.go_to_day(day as i64);
+        let ended = |record: &Record| record.last_run() == RunId(day) && record.active_run().is_none();
+        let run = calendar.until("the night ends", ended).await.runs.pop().unwrap();
+        nights.push((run.job != Job::Refit, run.outcome == Some(Outcome::Served)));
+        if day == 4 {
+            std::fs::rename(away, table).unwrap();
+        }
+    }
+    let [trains, refits, fails] = [(true, true), (false, true), (true, false)];
+    assert_eq!(nights, [trains, refits, refits, fails, refits, refits, trains]);
+}

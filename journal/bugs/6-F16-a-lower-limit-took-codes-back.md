@@ -1,0 +1,13 @@
+# Lowering `daily_limit` took back codes that had been released (F16)
+
+**Found by** a tester (a model) of a lender's work.
+
+**How it showed.** 148 notices had the telecom's code, and none did once it had lowered its limit and the day was written again.
+
+**Cause.** An answer from a day that went past the limit is withheld, since it may never have been sent. Earlier days were judged by today's limit.
+
+**Fix.** Each release is noted with the limit of its time.
+
+**Test.** `lowering_the_daily_limit_takes_back_no_code_that_was_released`.
+
+**Cost.** One more field in those notes. Notes from 5.0.0 lack it, and are still judged by today's limit.
