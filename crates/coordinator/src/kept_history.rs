@@ -14,9 +14,9 @@ use cluster::{
 use futures::{StreamExt, TryStreamExt, stream};
 use model::alerts::{History, Watch, WatchBuilder, WatchPart};
 
-use crate::attachments;
+use crate::{attachments, overlay::absent::AbsentAlerts};
 
-/// The kind of attachment that holds the index of a version's history.
+/// The kind of attachment that holds the index of a version's history. Its header has the [`AbsentAlerts`].
 pub const KIND: &str = "alert-history";
 
 /// Where a version's history has its shards.
@@ -29,6 +29,7 @@ pub struct KeptHistory {
     folder: String,
     members: usize,
     files: Files,
+    pub absent: AbsentAlerts,
 }
 
 enum Files {
@@ -44,7 +45,10 @@ impl KeptHistory {
             return Ok(None);
         };
         let (members, rows) = (manifest.contents.members.len(), manifest.customers as usize);
-        let files = match Index::from_bytes(&file) {
+        let index = Index::from_bytes(&file);
+        let header = index.as_ref().map(|it| it.header.clone()).unwrap_or_default();
+        let Some(absent) = blocking(move || AbsentAlerts::from_bytes(&header)).await else { return Ok(None) };
+        let files = match index {
             Some(index) => Some(Files::Sharded(index)),
             None => blocking(move || History::from_bytes(&file, members, rows))
                 .await
@@ -53,7 +57,7 @@ impl KeptHistory {
                 .map(Files::Whole),
         };
         let folder = shards(manifest.contents.run);
-        Ok(files.map(|files| Self { store: store.clone(), folder, members, files }))
+        Ok(files.map(|files| Self { store: store.clone(), folder, members, files, absent }))
     }
 
     /// The history of these `rows` of some roster. For each of them, `earlier` gives the same customer's row in this
@@ -102,8 +106,11 @@ pub fn same_rows(rows: Range<usize>) -> Vec<Option<Row>> {
 
 /// Builds what works out the alerts of the rows that are updated after a version was sealed. This reads every embedding,
 /// which takes seconds at full size. It does without any of the history that is lost.
-pub async fn watch(cache: &Cache, bundle: Arc<Bundle>) -> Result<Watch, StoreError> {
-    let kept = KeptHistory::open(cache.store(), &bundle.publication.manifest).await?;
+pub async fn watch(
+    cache: &Cache,
+    bundle: Arc<Bundle>,
+    kept: Option<&KeptHistory>,
+) -> Result<Watch, StoreError> {
     let sealed = bundle.clone();
     let mut builder = blocking(move || {
         // No member is told the nonce, so none can know which rows its outliers are measured against.
@@ -120,7 +127,7 @@ pub async fn watch(cache: &Cache, bundle: Arc<Bundle>) -> Result<Watch, StoreErr
     })
     .await;
     let part = async |rows: Range<usize>| {
-        let history = match &kept {
+        let history = match kept {
             Some(kept) => kept.gather(rows.clone(), same_rows(rows.clone())).await?,
             None => None,
         };

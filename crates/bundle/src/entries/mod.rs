@@ -344,11 +344,15 @@ fn check(
             }
             let known = added.len();
             added.extend(base.additions(&changes.changes.roster_changes));
-            for wire::InheritedPeak { member: named, row, peak, outlasts_ending } in part.peaks {
+            for wire::InheritedPeak { member: named, row, peak, outlasts_ending, is_raised } in part.peaks {
                 let owner = member.or(named.try_into().ok().map(MemberId));
                 let owner = owner.filter(|it| it.index() < cursors.len())?;
                 base.customers([added, &[]])(Row(row))?;
-                peaks.push((owner, Row(row), Inherited { peak: peak.try_into().ok()?, outlasts_ending }));
+                peaks.push((
+                    owner,
+                    Row(row),
+                    Inherited { peak: peak.try_into().ok()?, outlasts_ending, is_raised },
+                ));
             }
             signed.push((member, changes, known));
         }

@@ -1,6 +1,7 @@
 //! What every coordinator keeps of the updates: a [`Replica`] of the wanted versions' overlays, so that a standby can
 //! take over in seconds.
 
+pub mod absent;
 pub mod erasures;
 mod handover;
 pub mod peaks;

@@ -29,6 +29,7 @@ use charter::{CustomerKey, Digest, Life, MemberId, MemberSet, Publication, Revis
 use cluster::{Node, blocking};
 use model::alerts::Steps;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::erasures::Erasures;
@@ -38,12 +39,12 @@ use crate::timers;
 const QUEUE: usize = 4096;
 const HEADER_BYTES: usize = 32 + 8 + 8;
 const RISE_BYTES: usize = 1 + 8 + 8 + 2;
-/// The extensions of a version's own file, and of what [`keep_owed`] writes.
+/// The extensions of a version's own file, and of what [`PeakFile::owe`] writes.
 pub const OWN: &str = "";
 pub const OWED: &str = "owed";
 
 /// Whose a peak is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Owner {
     pub member: MemberId,
     /// The customer's stable key.
@@ -54,7 +55,7 @@ pub struct Owner {
 
 /// Stands for one of a customer's lives. Release 4 knew no lives, so for its versions, entries and peaks this is
 /// the position in the bank's log at which the customer got their place. The highest bit tells the two apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LifeTag(u64);
 
 impl LifeTag {
@@ -90,6 +91,7 @@ pub struct PeakFile {
 
 enum Request {
     Note(Revision, Vec<Rise>),
+    Owe(Peaks),
     Recall(Revision, Sender<Peaks>),
 }
 
@@ -112,7 +114,16 @@ impl PeakFile {
         }
     }
 
-    /// The peaks from before the revision at which the version's entries now begin. There are none unless entries have
+    /// Keeps the peaks that the version has yet to take over, since it may be kept for longer than the versions that they
+    /// come from. The first copy stays.
+    pub fn owe(&self, peaks: Peaks) {
+        if !peaks.is_empty() {
+            self.requests.try_send(Request::Owe(peaks)).ok();
+            self.lost.lock().take();
+        }
+    }
+
+    /// The peaks that the version is owed, and those from before the revision at which its entries now begin, if some have
     /// been lost. The disk is read again whenever either number has changed. This blocks.
     pub fn lost_before(&self, first: Revision, files_taken: usize) -> Arc<Peaks> {
         let mut lost = self.lost.lock();
@@ -163,20 +174,6 @@ pub async fn keep_copy(
 ) -> io::Result<()> {
     let path = folder.join(name(publication)).with_extension(extension);
     on_disk(move || replace(&path, &records)).await
-}
-
-/// Keeps the peaks that a rollback's version has yet to take over, since it may be kept for longer than the versions
-/// that they come from. The first copy stays, and nothing waits for it.
-pub fn keep_owed(folder: &Path, publication: &Publication, (peaks, members): PeaksFor) {
-    let path = folder.join(name(publication)).with_extension(OWED);
-    thread::spawn(move || {
-        let owed = peaks.iter().filter(|(of, _)| members.contains(of.member)).map(|(&of, &peak)| (of, peak));
-        if !path.exists()
-            && let Err(error) = replace(&path, &record(Revision(0), &Vec::from_iter(owed)))
-        {
-            tracing::warn!(%error, "cannot keep the alerts' peaks on this disk");
-        }
-    });
 }
 
 fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
@@ -234,6 +231,14 @@ fn serve(path: &Path, inbox: &Receiver<Request>) -> io::Result<()> {
                     match file.write_all_at(&record, end) {
                         Ok(()) => (end, last) = (end + record.len() as u64, revision),
                         Err(error) => tracing::warn!(%error, "cannot keep the alerts' peaks on this disk"),
+                    }
+                }
+                Request::Owe(peaks) => {
+                    let owed = path.with_extension(OWED);
+                    if !owed.exists()
+                        && let Err(error) = replace(&owed, &record(Revision(0), &Vec::from_iter(peaks)))
+                    {
+                        tracing::warn!(%error, "cannot keep the alerts' peaks on this disk");
                     }
                 }
                 Request::Recall(first, reply) => _ = reply.send(recall(path, first)?),

@@ -1,22 +1,24 @@
-//! The peaks of the versions that rollbacks have replaced, for a member that has yet to catch up since.
+//! The peaks of the versions that rollbacks have replaced, until a run has taken them in.
 //!
-//! A rollback may switch without one member. When that member returns it sends only its latest rows, and the version
-//! that knew what they had fallen from is no longer served.
+//! A peak crosses to a rollback's version with the row that its member sends. But that version may not know the customer,
+//! so every `replay` is owed to it. And a rollback may switch without one member. When that member returns it sends only
+//! its latest rows, so it is owed its other peaks too.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::{collections::BTreeMap, mem, path::Path, sync::Arc};
 
-use charter::{Charter, MemberSet, Publication, Revision, Version};
+use charter::{Charter, MAX_MEMBERS, MemberSet, Publication, Revision, Version};
 use cluster::{blocking, cache::Cache, retry};
 use commit::{
     Job, Outcome, Record,
     overlay::{Head, Origin},
 };
 use futures::{FutureExt, future::BoxFuture};
+use model::alerts::Scope;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    peaks::{self, Peaks, PeaksFor},
+    peaks::{self, PeakFile, Peaks, PeaksFor},
     track::Track,
 };
 use crate::{error::RunError, timers};
@@ -32,36 +34,48 @@ pub fn by_rollbacks(record: &Record) -> Vec<&Publication> {
     (1..line.len()).rev().take_while(is_rollback).map(|at| line[at - 1]).collect()
 }
 
-/// What a replaced version's rows had fallen from, by its `track` if that is at hand, and by this coordinator's disk.
-/// That includes what the version was still owed itself, by versions that may no longer be kept.
-pub async fn peaks_of(
+/// What some replaced versions' rows had fallen from.
+#[derive(Default)]
+pub struct Legacy {
+    pub peaks: Peaks,
+    /// Those behind a `replay`, and those that the versions were still owed themselves, by ones that may no longer be kept.
+    pub alerts: Peaks,
+}
+
+/// By the version's `track` if that is at hand, and by this coordinator's disk.
+pub async fn legacy_of(
     (cache, charter, folder): (&Cache, &Charter, &Path),
     (publication, head): (&Publication, &Head),
     mut track: Option<Arc<Track>>,
-) -> Result<Peaks, RunError> {
+) -> Result<Legacy, RunError> {
     let version = publication.version;
     if track.is_none() {
         track = Track::at(cache, charter, publication, (head.revision, head)).await?;
     }
     let first = head.summary.firsts.get(&version).copied().filter(|_| track.is_some());
-    let mut found = peaks::read(folder, publication, first.unwrap_or(Revision(u64::MAX))).await;
-    match track {
-        Some(track) => peaks::merge(&mut found, blocking(move || track.leapt_from()).await),
-        None => {
-            tracing::error!(%version, "a replaced version or its updates are lost, so its alerts may end")
-        }
-    }
-    Ok(found)
+    let mut peaks = peaks::read(folder, publication, first.unwrap_or(Revision(u64::MAX))).await;
+    let Some(track) = track else {
+        tracing::error!(%version, "a replaced version or its updates are lost, so its alerts may end");
+        return Ok(Legacy { alerts: peaks.clone(), peaks });
+    };
+    let read = move || {
+        let mut alerts = track.still_owed(&peaks);
+        peaks::merge(&mut alerts, track.replays(Scope::OnUpdates));
+        peaks::merge(&mut peaks, track.leapt_from());
+        Legacy { peaks, alerts }
+    };
+    Ok(blocking(read).await)
 }
 
 #[derive(Default)]
 pub struct Replaced {
     active: Option<Version>,
-    /// The members whose rows take the peaks over. No rollback changes a member's place.
+    /// The members whose rows take all of the `peaks` over. No rollback changes a member's place.
     owed: MemberSet,
     /// Each version that has been asked for, and since when, for as long as it is still being read.
-    versions: BTreeMap<Version, Option<(Instant, AbortOnDropHandle<Peaks>)>>,
+    versions: BTreeMap<Version, Option<(Instant, AbortOnDropHandle<Legacy>)>>,
     peaks: Arc<Peaks>,
+    alerts: Arc<Peaks>,
     /// The last version for which they have been sent to the disk.
     kept_for: Option<Version>,
 }
@@ -91,17 +105,15 @@ impl Replaced {
         let unanswered = summary.unanswered(&origin, summary.roster_changes(&origin));
         let unanswered = unanswered.iter().filter(|&member| is_new || self.owed.contains(member));
         self.owed = summary.behind(&origin).iter().chain(unanswered).collect();
-        if is_new && self.owed.is_empty() {
-            (self.versions, self.peaks) = Default::default();
-        }
-        for publication in replaced.into_iter().filter(|_| !self.owed.is_empty()) {
+        for publication in replaced {
             self.versions.entry(publication.version).or_insert_with(|| {
                 let (cache, charter, folder) = (cache.clone(), charter.clone(), folder.to_owned());
                 let (track, publication, head) =
                     (take_track(publication.version), publication.clone(), head.clone());
                 let read = async move {
                     let track = track.await;
-                    let read = || peaks_of((&cache, &charter, &folder), (&publication, &head), track.clone());
+                    let read =
+                        || legacy_of((&cache, &charter, &folder), (&publication, &head), track.clone());
                     retry::until_ok_warning(
                         "cannot read a replaced version's alerts yet",
                         timers::LOAD_RETRY,
@@ -114,30 +126,41 @@ impl Replaced {
         }
         for reading in self.versions.values_mut() {
             if let Some(read) = reading.as_mut().and_then(|(_, task)| task.now_or_never()) {
-                peaks::merge(Arc::make_mut(&mut self.peaks), read.unwrap_or_default());
+                let Legacy { peaks, alerts } = read.unwrap_or_default();
+                peaks::merge(Arc::make_mut(&mut self.peaks), peaks);
+                peaks::merge(Arc::make_mut(&mut self.alerts), alerts);
                 *reading = None;
             }
         }
-        let is_complete = !self.owed.is_empty() && self.versions.values().all(Option::is_none);
-        if is_complete && self.kept_for.replace(active.version) != Some(active.version) {
-            peaks::keep_owed(folder, active, (self.peaks.clone(), self.owed));
+    }
+
+    /// Sends all that the served version is owed to its file, as soon as that has been read.
+    pub fn keep_in(&mut self, files: &BTreeMap<Version, Arc<PeakFile>>) {
+        if let Some(file) = self.active.and_then(|it| files.get(&it))
+            && self.versions.values().all(Option::is_none)
+            && mem::replace(&mut self.kept_for, self.active) != self.active
+        {
+            let mut owed = Peaks::clone(&self.alerts);
+            let unsent = self.peaks.iter().filter(|(of, _)| self.owed.contains(of.member));
+            peaks::merge(&mut owed, unsent.map(|(&of, &peak)| (of, peak)));
+            file.owe(owed);
         }
     }
 
     /// Whether a row that was examined now could miss its peak.
     pub fn is_awaited(&self) -> bool {
-        !self.owed.is_empty()
-            && self
-                .versions
-                .values()
-                .flatten()
-                .any(|(since, _)| since.elapsed() < timers::REPLACED_PEAKS_AWAITED_FOR)
+        self.versions
+            .values()
+            .flatten()
+            .any(|(since, _)| since.elapsed() < timers::REPLACED_PEAKS_AWAITED_FOR)
     }
 
     /// The peaks for this version's rows. A version that a run has made since has
     /// them in its history instead.
-    pub fn owed_to(&self, version: Version, is_rollback: bool) -> PeaksFor {
-        let is_heir = is_rollback || self.active == Some(version);
-        (self.peaks.clone(), if is_heir { self.owed } else { MemberSet::EMPTY })
+    pub fn owed_to(&self, version: Version, is_rollback: bool) -> Vec<PeaksFor> {
+        match is_rollback || self.active == Some(version) {
+            true => vec![(self.peaks.clone(), self.owed), (self.alerts.clone(), MemberSet::all(MAX_MEMBERS))],
+            false => Vec::new(),
+        }
     }
 }

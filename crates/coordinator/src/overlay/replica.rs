@@ -112,6 +112,7 @@ impl Replica {
             catch_up.boxed()
         };
         self.replaced.follow((&self.cache, &self.charter, &self.peak_folder), (record, head), take_track);
+        self.pass_on_late_alerts(record, head).await;
         self.manifests.retain(|&version, manifest| {
             record.serving.wanted().any(|it| it.version == version && it.manifest == *manifest)
         });
@@ -123,6 +124,7 @@ impl Replica {
         for publication in record.serving.wanted() {
             self.load(publication, record);
         }
+        self.replaced.keep_in(&self.peak_files);
         for (version, following) in &mut self.loaded {
             match following.catch_up(head, &self.peak_files[version]).await {
                 Err(ReadError::Restarted(_)) => {
@@ -135,6 +137,20 @@ impl Replica {
         }
         let outdated = self.loaded.iter().find(|(_, following)| following.track.tally().lacks_positions);
         outdated.map_or(Ok(()), |(&version, _)| Err(ReadError::Outdated(version)))
+    }
+
+    /// A run lists the alerts of those whom its roster lacks, but more are raised until its version takes over. Those of
+    /// customers who have no place in it by then would be forgotten with the track of the version before.
+    async fn pass_on_late_alerts(&mut self, record: &Record, head: &Head) {
+        let Some((active, before)) = record.serving.active.as_ref().zip(record.serving.past.last()) else {
+            return;
+        };
+        let Some(mut earlier) = self.loaded.remove(&before.version) else { return };
+        let Some(heir) = self.loaded.get(&active.version).map(|it| it.track.clone()) else { return };
+        // If its last entries cannot be read, it still knows of the alerts before them.
+        earlier.catch_up(head, &self.peak_files[&before.version]).await.ok();
+        let file = self.peak_files[&active.version].clone();
+        blocking(move || file.owe(heir.replays_off_the_roster(&earlier.track))).await;
     }
 
     fn load(&mut self, publication: &Publication, record: &Record) {
@@ -223,10 +239,8 @@ impl Replica {
         blocking(move || {
             let parts =
                 batches.iter().flat_map(|(track, (changes, late), earlier, (file, first, taken), owed)| {
-                    let lost = [
-                        (file.lost_before(*first, *taken), MemberSet::all(track.signed.len())),
-                        owed.clone(),
-                    ];
+                    let mut lost = owed.clone();
+                    lost.push((file.lost_before(*first, *taken), MemberSet::all(track.signed.len())));
                     let (parts, rises) = track.examine(
                         revision,
                         (changes, late),

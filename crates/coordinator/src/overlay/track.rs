@@ -17,7 +17,7 @@ use charter::{
 use cluster::{blocking, cache::Cache, wire};
 use commit::overlay::Head;
 use futures::TryFutureExt;
-use model::alerts::{Inherited, Switch, Trace, Watch};
+use model::alerts::{Inherited, Scope, Steps, Switch, Trace, Watch};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -26,7 +26,10 @@ use super::{
     peaks::{self, LifeTag, Owner, Peaks, PeaksFor, Rise},
     sealed_lives::SealedLives,
 };
-use crate::{error::RunError, kept_history};
+use crate::{
+    error::RunError,
+    kept_history::{self, KeptHistory},
+};
 
 /// The alerts' own threads. In the common pool, an update would wait behind whole stages of a run.
 static EXAMINERS: LazyLock<ThreadPool> =
@@ -54,6 +57,9 @@ pub struct Tally {
     places: BTreeSet<(u64, Row)>,
     /// The latest life of each added customer who was ever erased.
     returned: HashMap<Fingerprint, (CustomerKey, Life)>,
+    /// The peaks that wait for a customer's next place: the version's [`AbsentAlerts`](super::absent::AbsentAlerts), and those
+    /// of an added customer's earlier place.
+    waiting: Peaks,
     /// Who was behind at the revision that [`Track::at`] has read up to.
     pub behind: Option<MemberSet>,
     /// How many rows each member has sent.
@@ -69,10 +75,12 @@ impl Track {
         charter: &Charter,
         publication: &Publication,
     ) -> Result<Self, BundleError> {
-        let (bundle, sealed_lives) = tokio::try_join!(
+        let (bundle, sealed_lives, kept) = tokio::try_join!(
             Bundle::load(cache, charter, publication.clone()),
             SealedLives::load(cache.store(), &publication.manifest.contents, charter).err_into(),
+            KeptHistory::open(cache.store(), &publication.manifest).err_into(),
         )?;
+        let waiting = kept.as_ref().map(|it| it.absent.peaks()).unwrap_or_default();
         let signed = publication.places_in(charter).into_iter().zip(publication.signed_versions());
         Ok(Self {
             base: Base::of(&bundle).into(),
@@ -80,23 +88,32 @@ impl Track {
             signed: signed.map(|(place, signed)| place.map(|_| signed)).collect(),
             towers: publication.manifest.contents.towers.clone(),
             sealed_lives,
-            tally: RwLock::default(),
-            watch: kept_history::watch(cache, bundle.into()).await?.into(),
+            tally: Tally { waiting, ..Tally::default() }.into(),
+            watch: kept_history::watch(cache, bundle.into(), kept.as_ref()).await?.into(),
         })
     }
 
-    /// The version as it stood at `revision`, read afresh. `None` if the store has lost some of it.
+    /// The version with none of its updates, read afresh. `None` if the store has lost some of it.
+    pub async fn sealed(
+        cache: &Cache,
+        charter: &Charter,
+        publication: &Publication,
+    ) -> Result<Option<Arc<Self>>, RunError> {
+        match Self::load(cache, charter, publication).await {
+            Ok(track) => Ok(Some(track.into())),
+            Err(BundleError::Store(error)) if !error.is_lost() => Err(error.into()),
+            Err(_) => Ok(None),
+        }
+    }
+
+    /// The same, as it stood at `revision`.
     pub async fn at(
         cache: &Cache,
         charter: &Charter,
         publication: &Publication,
         (revision, head): (Revision, &Head),
     ) -> Result<Option<Arc<Self>>, RunError> {
-        let track = match Self::load(cache, charter, publication).await {
-            Ok(track) => Arc::new(track),
-            Err(BundleError::Store(error)) if !error.is_lost() => return Err(error.into()),
-            Err(_) => return Ok(None),
-        };
+        let Some(track) = Self::sealed(cache, charter, publication).await? else { return Ok(None) };
         let mut reader = Reader::new(cache.store(), track.base.clone());
         loop {
             let mut entries = match reader.next(head).await {
@@ -138,17 +155,66 @@ impl Track {
     }
 
     /// Every peak that a row would take over from this version.
-    pub fn leapt_from(&self) -> Vec<Rise> {
+    pub fn leapt_from(&self) -> Peaks {
+        self.by_owner(|watch, member| watch.all_leapt_from(member).collect())
+    }
+
+    /// The peaks behind this version's `replay` alerts, also of customers whose place has ended.
+    pub fn replays(&self, scope: Scope) -> Peaks {
+        self.by_owner(|watch, member| watch.replays(member, scope).collect())
+    }
+
+    /// Those that updates have raised under the version before, for customers whom this one's roster lacks. The bank cannot
+    /// have cleared them.
+    pub(super) fn replays_off_the_roster(&self, earlier: &Self) -> Peaks {
+        let reseat = |(owner, peak): Rise| {
+            let member = self.base.origin.place(&earlier.base.origin.members[owner.member.index()])?;
+            self.base
+                .roster
+                .rows_with(owner.stable)
+                .next()
+                .is_none()
+                .then_some((Owner { member, ..owner }, peak))
+        };
+        earlier.replays(Scope::SinceSeal).into_iter().filter_map(reseat).collect()
+    }
+
+    /// Those of these peaks, and of the ones that wait for a place here, that no row has taken over.
+    pub fn still_owed(&self, more: &Peaks) -> Peaks {
+        let (watch, tally, mut owed) = (self.watch.lock(), self.tally(), Peaks::new());
+        let is_owed = |&(owner, &peak): &(&Owner, &Steps)| {
+            let has_it =
+                |row| self.life_of(&tally, row) == owner.life && watch.peak(owner.member, row) >= peak;
+            !self.places(&tally, owner.stable).into_values().any(has_it)
+        };
+        peaks::merge(
+            &mut owed,
+            tally.waiting.iter().chain(more).filter(is_owed).map(|(&of, &peak)| (of, peak)),
+        );
+        owed
+    }
+
+    /// Files the peaks that `find` gives for each member's rows under their customers, if those have no later row.
+    fn by_owner(&self, find: impl Fn(&Watch, MemberId) -> Vec<(Row, Steps)>) -> Peaks {
         let (watch, tally) = (self.watch.lock(), self.tally());
-        let (customers, mut peaks) = (self.base.customers([&tally.added, &[]]), Vec::new());
+        let (customers, mut peaks) = (self.base.customers([&tally.added, &[]]), Peaks::new());
         for member in MemberSet::all(self.signed.len()).iter() {
             let of = |(row, peak)| {
                 let customer = customers(row).filter(|it| self.places(&tally, it.stable())[it] == row)?;
                 Some((Owner { member, stable: customer.stable(), life: self.life_of(&tally, row) }, peak))
             };
-            peaks.extend(watch.all_leapt_from(member).filter_map(of));
+            peaks::merge(&mut peaks, find(&watch, member).into_iter().filter_map(of));
         }
         peaks
+    }
+
+    /// The peaks in the place that a customer had until now. The bank ends an added customer's place when it withdraws its
+    /// record, and that is no erasure.
+    fn left_behind(&self, watch: &Watch, tally: &Tally, customer: Fingerprint) -> Vec<Rise> {
+        let Some(&row) = self.places(tally, customer.stable()).get(&customer) else { return Vec::new() };
+        let (stable, life) = (customer.stable(), self.life_of(tally, row));
+        let of = |member| (Owner { member, stable, life }, watch.peak(member, row));
+        MemberSet::all(self.signed.len()).iter().map(of).filter(|&(_, peak)| peak > Steps::MIN).collect()
     }
 
     /// Whether this version knows of an erasure that has ended this life of the customer's.
@@ -203,8 +269,8 @@ impl Track {
         peaks
     }
 
-    /// The peaks that these changed rows had reached in entries that are lost, or under a version that is gone, if they are
-    /// higher than the present ones.
+    /// The peaks that these changed rows had reached in entries that are lost, under a version that is gone, or in an earlier
+    /// place, if they are higher than the present ones.
     fn recalled(
         &self,
         rows: impl Iterator<Item = (MemberId, Row)>,
@@ -215,13 +281,14 @@ impl Track {
         let customers = self.base.customers([&tally.added, &[]]);
         let recall = |(member, row)| {
             let (customer, lost) = (customers(row)?, lost.iter().filter(|it| it.1.contains(member)));
-            let found = lost.flat_map(|(peaks, _)| peaks::of(peaks, member, customer.stable()));
+            let sources = lost.map(|(peaks, _)| &**peaks).chain([&tally.waiting]);
+            let found = sources.flat_map(|peaks| peaks::of(peaks, member, customer.stable()));
             let standing = found.filter(|(owner, _)| !self.has_ended(&tally, customer, owner.life, erasures));
             let peak = standing.map(|(_, &peak)| peak).max()?;
             (peak > watch.peak(member, row)).then_some((
                 member,
                 row,
-                Inherited { peak, outlasts_ending: true },
+                Inherited { peak, outlasts_ending: true, is_raised: true },
             ))
         };
         rows.filter_map(recall).collect()
@@ -271,6 +338,8 @@ impl Track {
             touched.extend(&changes.rows);
 
             let mut tally = self.tally.write();
+            let left = Vec::from_iter(added.iter().flat_map(|&it| self.left_behind(&watch, &tally, it)));
+            peaks::merge(&mut tally.waiting, left);
             tally.lacks_positions |= changes.lack_positions();
             tally.roster_changes.extend(&changes.roster_changes);
             tally.places.extend(added.iter().map(Fingerprint::stable).zip((first..).map(Row)));
@@ -334,12 +403,14 @@ impl Track {
         let alerts =
             self.base.sign_alerts(revision, &alerts, self.base.customers([&tally.added, &[]]), secret);
         let mut alerts = alerts.expect("only verified rows are touched");
-        let sent = |&(member, row, Inherited { peak, outlasts_ending }): &Peak| wire::InheritedPeak {
-            member: member.0.into(),
-            row: row.0,
-            peak: peak.into(),
-            outlasts_ending,
-        };
+        let sent =
+            |&(member, row, Inherited { peak, outlasts_ending, is_raised }): &Peak| wire::InheritedPeak {
+                member: member.0.into(),
+                row: row.0,
+                peak: peak.into(),
+                outlasts_ending,
+                is_raised,
+            };
         if let Some(first) = alerts.first_mut() {
             first.peaks = late.iter().map(sent).collect();
         }

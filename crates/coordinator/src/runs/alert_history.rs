@@ -2,6 +2,7 @@
 //!
 //! A run starts from the history of the served version. So a rollback takes the history back too, and a
 //! candidate that is never published leaves no mark on it. The run then adds what updates have said since.
+//! The alerts of those whom its roster lacks [wait beside it](crate::overlay::absent).
 //! It carries nothing over from one of a customer's lives to another.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
@@ -20,7 +21,7 @@ use commit::{
 };
 use data::Roster;
 use futures::{StreamExt, TryStreamExt, stream};
-use model::alerts::{History, Steps, Trace};
+use model::alerts::{History, Scope, Steps, Trace};
 
 use super::{attempt::Attempt, labels::Pinned};
 use crate::{
@@ -28,8 +29,9 @@ use crate::{
     kept_history::{KIND, KeptHistory, same_rows},
     overlay::{
         SealedLives, Track,
-        peaks::{self, LifeTag, Peaks},
-        replaced,
+        absent::{AbsentAlerts, Waiting},
+        peaks::{self, LifeTag, Owner, Peaks},
+        replaced::{self, Legacy},
     },
 };
 
@@ -52,12 +54,12 @@ impl Attempt<'_> {
     }
 
     /// Stores the history to compare this run's seals with in [`carried`], and returns a digest for each shard of this
-    /// run's roster. Its loss must not stop every later version, so an older one is used, or none, and the operator is warned.
-    pub async fn alert_history(&self, pinned: &Pinned) -> Result<Vec<Digest>, RunError> {
+    /// run's roster, and the alerts of those who are not on it. Its loss must not stop every later version, so an older one is used, or none, and the operator is warned.
+    pub async fn alert_history(&self, pinned: &Pinned) -> Result<(Vec<Digest>, AbsentAlerts), RunError> {
         let serving = self.leader.record().serving.clone();
-        let said = match &serving.active {
+        let (said, absent) = match &serving.active {
             Some(served) => self.updates(served, pinned).await?,
-            None => Vec::new(),
+            None => Default::default(),
         };
         let clearance = self.pinned(|run| run.cleared.clone());
         let chosen = clearance.iter().flat_map(|it| &it.customers).filter_map(|&id| pinned.roster.row(id));
@@ -90,7 +92,7 @@ impl Attempt<'_> {
         if let Some(clearance) = &since.clearance {
             self.warn_of_uncleared(clearance, &cleared.concat(), &pinned.roster).await;
         }
-        Ok(digests)
+        Ok((digests, absent))
     }
 
     /// Returns each shard's digest, and its rows that were cleared. `None` if some of the `earlier` history is lost.
@@ -123,7 +125,7 @@ impl Attempt<'_> {
         &self,
         served: &Publication,
         pinned: &Pinned,
-    ) -> Result<Vec<(Row, MemberId, Said)>, RunError> {
+    ) -> Result<(Vec<(Row, MemberId, Said)>, AbsentAlerts), RunError> {
         let hub = &self.leader.hub;
         let head = hub.announced().await;
         let revision = self.pinned(|run| run.examined_through).unwrap_or(head.revision);
@@ -140,56 +142,85 @@ impl Attempt<'_> {
                 self.warn(self.charter().bank(), warning).await;
             }
         }
-        let unsent = self.unsent_peaks(served, track.as_deref(), (revision, &head)).await?;
+        let Legacy { peaks: unsent, alerts: mut owed } =
+            self.owed_to(served, track.as_deref(), (revision, &head)).await?;
+        let contents = served.manifest.contents.clone();
+        // Someone who leaves the roster may have a sealed alert.
+        if track.is_none() && contents.roster != pinned.inputs.roster {
+            track = Track::sealed(&hub.overlay.cache, self.charter(), served).await?;
+        }
+        let listed =
+            KeptHistory::open(self.store(), &served.manifest).await?.map(|it| it.absent).unwrap_or_default();
         let (charter, roster, customers) =
             (hub.node.charter.clone(), pinned.roster.clone(), pinned.customers.clone());
-        let (contents, is_present_life) = (served.manifest.contents.clone(), self.is_present_life(pinned));
+        let (erasures, is_present_life) = (hub.overlay.erasures.clone(), self.is_present_life(pinned));
         Ok(blocking(move || {
             let find = |stable, life| {
                 let namesakes = roster.rows_with(stable).map(|row| (customers.key(row), row));
                 Vec::from_iter(namesakes.filter(|&(customer, _)| is_present_life(customer, life)))
             };
+            let rows_of = |owner: &Owner| find(owner.stable, owner.life).into_iter().map(|(_, row)| row);
+            let reseated = |owner: Owner| {
+                Some(Owner { member: charter.member(&contents.members[owner.member.index()])?, ..owner })
+            };
+            peaks::merge(&mut owed, listed.peaks());
+            let (owed, raised) = match &track {
+                Some(track) => (track.still_owed(&owed), track.replays(Scope::All)),
+                None => (owed, Peaks::new()),
+            };
+
             let mut said = Vec::new();
             for member in charter.everyone().iter() {
                 let traces = track.iter().flat_map(|it| it.traces(charter.name(member), find));
                 said.extend(traces.map(|(row, trace)| (row, member, Said::Trace(trace))));
-                let place = contents.place(charter.name(member));
-                for (owner, &peak) in unsent.iter().filter(|(owner, _)| Some(owner.member) == place) {
-                    let rows = find(owner.stable, owner.life).into_iter();
-                    said.extend(rows.map(|(_, row)| (row, member, Said::Peak(peak))));
-                }
+            }
+            let news = unsent.iter().map(|(&owner, &peak)| (owner, Said::Peak(peak)));
+            let news = news.chain(owed.iter().map(|(&owner, &peak)| (owner, Said::Replay(peak))));
+            for (owner, news) in news.filter_map(|(owner, news)| Some((reseated(owner)?, news))) {
+                said.extend(rows_of(&owner).map(|row| (row, owner.member, news)));
             }
             said.sort_by_key(|&(row, ..)| row);
-            said
+
+            let lifetime = charter.policy.alert_versions;
+            let raised =
+                raised.into_iter().map(|(owner, peak)| (owner, Waiting { peak, versions: lifetime }));
+            let owed = owed
+                .into_iter()
+                .filter_map(|(owner, peak)| Some((owner, listed.next(&owner, peak, lifetime)?)));
+            // What is still owed is higher than any peak that the version has for the same customer, so it comes last.
+            let absent = raised.chain(owed).filter(|(owner, _)| rows_of(owner).next().is_none());
+            let absent = absent.filter_map(|(owner, it)| Some((reseated(owner)?, it)));
+            (said, AbsentAlerts(absent.collect()).without_the_erased(&erasures))
         })
         .await)
     }
 
-    /// The peaks that the served version has yet to take over, since a member has not sent it those rows after a loss or
-    /// a rollback. The next version is never sent them if its table contains them.
-    async fn unsent_peaks(
+    /// What the served version may have yet to take over after a loss or a rollback, since it does not know a customer, or a
+    /// member has not sent it those rows. The next version is never sent them if its table contains them.
+    async fn owed_to(
         &self,
         served: &Publication,
         track: Option<&Track>,
         (revision, head): (Revision, &Head),
-    ) -> Result<Peaks, RunError> {
+    ) -> Result<Legacy, RunError> {
         let (hub, record) = (&self.leader.hub, self.leader.record());
         let (folder, origin) = (peaks::folder(&hub.node), Origin::of(served, &self.charter().label_holder));
         let first = head.summary.firsts.get(&served.version).copied().filter(|_| track.is_some());
-        let mut unsent = peaks::read(&folder, served, first.unwrap_or(revision.next())).await;
+        let on_disk = peaks::read(&folder, served, first.unwrap_or(revision.next())).await;
+        let mut owed = Legacy { peaks: on_disk.clone(), alerts: on_disk };
         let behind: Option<MemberSet> = track.and_then(|it| it.tally().behind);
         let behind = behind.unwrap_or_else(|| head.summary.below_floors(&origin, &origin.cursors));
-        if !behind.is_empty() {
-            for earlier in replaced::by_rollbacks(&record) {
-                let found =
-                    replaced::peaks_of((&hub.overlay.cache, self.charter(), &folder), (earlier, head), None);
-                peaks::merge(
-                    &mut unsent,
-                    found.await?.into_iter().filter(|(owner, _)| behind.contains(owner.member)),
-                );
-            }
+        for earlier in replaced::by_rollbacks(&record) {
+            let Legacy { peaks, alerts } =
+                replaced::legacy_of((&hub.overlay.cache, self.charter(), &folder), (earlier, head), None)
+                    .await?;
+            peaks::merge(
+                &mut owed.peaks,
+                peaks.into_iter().filter(|(owner, _)| behind.contains(owner.member)),
+            );
+            peaks::merge(&mut owed.alerts, alerts);
         }
-        Ok(unsent)
+        Ok(owed)
     }
 
     async fn warn_of_uncleared(&self, clearance: &Clearance, cleared: &[Row], roster: &Roster) {
@@ -256,6 +287,8 @@ struct Since {
 enum Said {
     Trace(Trace),
     Peak(Steps),
+    /// The peak behind an alert that the served version has no row for.
+    Replay(Steps),
 }
 
 impl Since {
@@ -266,10 +299,20 @@ impl Since {
         for &(Row(row), member, said) in &self.said[from..to] {
             match said {
                 Said::Trace(trace) => history.take_in(member, Row(row - first), trace),
-                Said::Peak(peak) => history.raise(member, Row(row - first), peak),
+                Said::Peak(peak) | Said::Replay(peak) => history.raise(member, Row(row - first), peak),
             }
         }
+        let cleared = self.clear(history);
+        for &(Row(row), member, _) in self.said[from..to].iter().filter(|it| matches!(it.2, Said::Replay(_)))
+        {
+            history.resume(member, Row(row - first));
+        }
+        cleared
+    }
+
+    fn clear(&self, history: &mut History) -> Vec<Row> {
         let Some(Clearance { member, customers, withdrawals }) = &self.clearance else { return Vec::new() };
+        let first = history.rows().start as u32;
         let on_roster = |Row(row)| Row(first + row);
         let is_chosen = |row| customers.is_empty() || self.chosen.contains(&on_roster(row));
         let cleared = match withdrawals {

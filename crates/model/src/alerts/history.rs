@@ -166,6 +166,16 @@ impl History {
         }
     }
 
+    /// Notes that a `replay` on this row was raised under a version that the history knows nothing of, so that no crowd
+    /// or overhaul excuses it. Its peak must have been [raised](Self::raise). An alert that has just been cleared stays so.
+    pub fn resume(&mut self, member: MemberId, row: Row) {
+        let past = &mut self.members[member.index()];
+        if !past.is_alerted(row.0 as usize) && !past.cleared.contains(&row) {
+            // The next view is a leap from this one, which starts the count of versions again.
+            past.ages.insert(row, Age { versions: 1, view: past.peaks[row.0 as usize] });
+        }
+    }
+
     /// Ends the member's `replay` and `anomaly` alerts on the rows that are chosen, and returns those that had one.
     pub fn clear_alerts(&mut self, member: MemberId, is_chosen: impl Fn(Row) -> bool) -> Vec<Row> {
         let MemberHistory { ages, peaks, sealed_ages, sealed_peaks, cleared, .. } =

@@ -72,6 +72,18 @@ pub struct Inherited {
     pub peak: Steps,
     /// If this version's history has ended an alert on the row, that was an earlier alert.
     pub outlasts_ending: bool,
+    /// A `replay` may have been raised on it already, so no threshold that updates have lifted counts for it.
+    pub is_raised: bool,
+}
+
+/// Which of a version's `replay` alerts are meant.
+#[derive(Clone, Copy)]
+pub enum Scope {
+    All,
+    /// Those that an update has had a part in, under any version.
+    OnUpdates,
+    /// Those on rows that have changed under this version. They are found without a pass over the roster.
+    SinceSeal,
 }
 
 struct Past {
@@ -92,6 +104,9 @@ struct Past {
     /// The rows in which an update has set a peak, which the next history may never hear of.
     peaked: Records,
     outlying: Records,
+    /// The changed rows whose fall exceeds a threshold, each with the one that it first exceeded. It is judged by that
+    /// until it is taken back, so a member that lifts its threshold ends no alert.
+    fallen: HashMap<Row, Steps>,
     threshold: Threshold,
     safest: Safest,
 }
@@ -148,6 +163,7 @@ impl WatchBuilder {
             ever_updated: Records::none(rows),
             peaked: Records::none(rows),
             outlying: Records::none(rows),
+            fallen: HashMap::new(),
             threshold: Threshold::new(0, heads.own_head(member).scale, rows, count),
             safest: Safest::among(&Counts::default(), count),
         };
@@ -249,6 +265,8 @@ impl Watch {
         for (at, (&row, view)) in rows.iter().zip(views).enumerate() {
             self.set(id, row, (view, has_record(at)), outliers.binary_search(&at).is_ok());
         }
+        // All of these rows' rises count first, so that their order does not matter.
+        rows.iter().for_each(|&row| self.judge_fall(id, row, false));
     }
 
     /// The member's sealed embedding counts again. That is an update like any other, so it may be a leap.
@@ -256,6 +274,7 @@ impl Watch {
         let (past, at) = (&self.pasts[id.index()], row.0 as usize);
         if let Some(sealed) = self.sealed_marks(id.index(), row).filter(|_| past.changed.holds(at)) {
             self.set(id, row, (sealed.view, past.sealed_records.holds(at)), false);
+            self.judge_fall(id, row, false);
         }
     }
 
@@ -276,6 +295,18 @@ impl Watch {
             past.peaked.set(at, true);
         }
         past.moved.insert(row, Marks { view, peak });
+    }
+
+    /// Brings [`Past::fallen`] up to date for a row whose view or peak has moved.
+    fn judge_fall(&mut self, id: MemberId, row: Row, is_raised: bool) {
+        let Marks { view, peak } = self.marks(id.index(), row);
+        let is_raised = is_raised || self.sealed(row.0 as usize).is_some_and(|it| it.replay.contains(id));
+        let Past { fallen, threshold: Threshold { sealed, now, .. }, .. } = &mut self.pasts[id.index()];
+        let first_exceeded = fallen.remove(&row);
+        let threshold = if is_raised { *sealed } else { first_exceeded.unwrap_or(*now) };
+        if peak.saturating_sub(view) > threshold {
+            fallen.insert(row, threshold);
+        }
     }
 
     fn is_added(&self, row: Row) -> bool {
@@ -301,13 +332,30 @@ impl Watch {
 
     /// The same, for every row that has one and that the member may send again. A rollback forgets what only seals have said.
     pub fn all_leapt_from(&self, id: MemberId) -> impl Iterator<Item = (Row, Steps)> {
-        let Past { changed, ever_updated, .. } = &self.pasts[id.index()];
+        self.rows_in(id, Scope::OnUpdates).filter_map(move |row| Some((row, self.leapt_from(id, row)?)))
+    }
+
+    /// The rows that have a `replay` on the member, each with the peak that it has fallen from.
+    pub fn replays(&self, id: MemberId, scope: Scope) -> impl Iterator<Item = (Row, Steps)> {
+        self.rows_in(id, scope).filter_map(move |row| {
+            // In an alert's last version, the peak has already come down to the view.
+            let Marks { view, peak } = self.marks(id.index(), row);
+            (peak > view && self.alerts(row).replay.contains(id)).then_some((row, peak))
+        })
+    }
+
+    /// Every row that may have such an alert.
+    fn rows_in(&self, id: MemberId, scope: Scope) -> Box<dyn Iterator<Item = Row> + '_> {
+        let Past { changed, ever_updated, fallen, .. } = &self.pasts[id.index()];
         let may_have = move |&at: &usize| {
             changed.holds(at)
-                || self.sealed(at).is_some_and(|it| it.replay.contains(id) && ever_updated.holds(at))
+                || self.sealed(at).is_some_and(|it| it.replay.contains(id))
+                    && (matches!(scope, Scope::All) || ever_updated.holds(at))
         };
-        let rows = (0..self.rows()).filter(may_have).map(|at| Row(at as u32));
-        rows.filter_map(move |row| Some((row, self.leapt_from(id, row)?)))
+        match scope {
+            Scope::SinceSeal => Box::new(fallen.keys().copied()),
+            _ => Box::new((0..self.rows()).filter(may_have).map(|at| Row(at as u32))),
+        }
     }
 
     /// What a row that has just been updated takes over from the same member and customer under an earlier version.
@@ -318,28 +366,42 @@ impl Watch {
         switch: Switch,
     ) -> Option<Inherited> {
         let (ours, theirs) = (&self.pasts[id.index()], &earlier.pasts[their_id.index()]);
-        let mut peak = earlier.leapt_from(their_id, their_row)?;
+        // An added customer has no history, so only a peak says that the member has held a record of them.
+        let is_withdrawn =
+            theirs.held.holds(their_row.0 as usize) && !theirs.records.holds(their_row.0 as usize);
+        let if_withdrawn = || (is_withdrawn && self.is_added(row)).then(|| earlier.peak(their_id, their_row));
+        let mut peak = earlier.leapt_from(their_id, their_row).or_else(if_withdrawn)?;
         // Other towers see an unchanged row differently, and no seal shows that of an added customer. The bank cannot
         // tell whether the row is unchanged, so the peak follows the view only as far as honest views are known to move.
-        let is_alerted = || earlier.alerts(their_row).replay.contains(their_id);
-        if switch.other_towers && earlier.is_added(their_row) && !is_alerted() {
+        let is_raised = earlier.alerts(their_row).replay.contains(their_id);
+        if switch.other_towers && earlier.is_added(their_row) && !is_raised {
             let before = earlier.marks(their_id.index(), their_row).view;
             let drift = before.saturating_sub(self.marks(id.index(), row).view);
             peak = peak.saturating_sub(drift.clamp(0, ours.threshold.sealed.max(theirs.threshold.sealed)));
         }
         // The earlier version began with every other ending, so a peak that it has must have come after that.
         let outlasts_ending = !(switch.is_successor && ours.just_ended.contains(&row));
-        Some(Inherited { peak, outlasts_ending })
+        Some(Inherited { peak, outlasts_ending, is_raised })
     }
 
     /// Takes over what [`Self::inheritance`] gave, unless that alert has ended in this version.
-    pub fn inherit(&mut self, id: MemberId, row: Row, Inherited { peak, outlasts_ending }: Inherited) {
-        let Marks { view, peak: present } = self.marks(id.index(), row);
+    pub fn inherit(
+        &mut self,
+        id: MemberId,
+        row: Row,
+        Inherited { peak, outlasts_ending, is_raised }: Inherited,
+    ) {
+        let (Marks { view, peak: present }, is_added) = (self.marks(id.index(), row), self.is_added(row));
         let past = &mut self.pasts[id.index()];
+        if is_added {
+            past.held.set(row.0 as usize, true);
+            past.peaked.set(row.0 as usize, true);
+        }
         let is_accepted =
             past.ended.get(&row).is_some_and(|age| age.still_accepts(view, past.threshold.sealed));
         if outlasts_ending || !is_accepted {
             past.moved.insert(row, Marks { view, peak: peak.max(present) });
+            self.judge_fall(id, row, is_raised);
         }
     }
 
@@ -379,12 +441,10 @@ impl Watch {
         let views =
             ByMember::of_views(count, |at| self.pasts[at].records.holds(row).then_some(marks[at].view));
         alerts.replay = those(&|at| {
-            let (member, Threshold { sealed, now, .. }) = (MemberId(at as u8), &self.pasts[at].threshold);
-            // A member that lifts its threshold does not thereby end an alert that was sealed.
-            let (was_raised, borne_out) = (alerts.replay.contains(member), falls.middle_of_others(at)[1]);
+            let (member, fallen) = (MemberId(at as u8), self.pasts[at].fallen.get(&Row(row as u32)));
             match changed.contains(member) {
-                true => is_leap(falls.steps[at], borne_out, if was_raised { *sealed } else { *now }),
-                false => was_raised,
+                true => fallen.is_some_and(|&it| is_leap(falls.steps[at], falls.middle_of_others(at)[1], it)),
+                false => alerts.replay.contains(member),
             }
         });
         // The seal's test looks at whole bands of customers, which one row cannot repeat. So its finding stands.

@@ -259,6 +259,28 @@ fn updates_lift_a_threshold_only_so_far_and_end_no_sealed_alert() {
 }
 
 #[test]
+fn lifting_a_threshold_ends_no_alert_that_an_update_has_raised_even_at_a_switch() {
+    for mut world in World::published() {
+        let (victims, honest) = (victims(200), world.opinions[LIAR.index()].clone());
+        let (mut active, mut next, mut late) = (world.watch(), world.watch(), world.watch());
+        world.set(LIAR, &victims, |row| honest[row] - 0.9);
+        world.send(&mut active, LIAR, &victims, true);
+        let before = replayed(&watched(&active), &victims);
+
+        let decoys: Vec<_> = everyone_but(&victims).into_iter().take(2000).collect();
+        world.set(LIAR, &decoys, |_| 3.0);
+        for watch in [&mut active, &mut next, &mut late] {
+            world.send(watch, LIAR, &decoys, true);
+            world.send(watch, LIAR, &victims, true);
+        }
+        hand_over(&active, &mut next, &victims, ROLLBACK);
+        let [active, next, late] = [active, next, late].map(|it| replayed(&watched(&it), &victims));
+        assert!(late < before, "the threshold was not lifted");
+        assert_eq!([active, next], [before; 2]);
+    }
+}
+
+#[test]
 fn a_new_customer_has_no_record_until_a_majority_hold_one_and_all_but_one_have_answered() {
     let mut world = World::published().next().unwrap();
     let mut watch = world.watch();

@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use super::*;
 
 impl Consortium {
-    async fn has_a_replay(&self, customer: CustomerId) -> bool {
+    pub(super) async fn has_a_replay(&self, customer: CustomerId) -> bool {
         let alerts = self.ask_each(customer).await.remove(0).alerts;
         alerts.iter().any(|it| it.kind == AlertKind::Replay && it.member.as_deref() == Some("payroll"))
     }
@@ -36,7 +36,7 @@ impl Consortium {
     }
 
     /// Three customers whom payroll finds safe and has no alert on, and the one whom it finds riskiest.
-    async fn safe_and_risky(&self) -> ([CustomerId; 3], CustomerId) {
+    pub(super) async fn safe_and_risky(&self) -> ([CustomerId; 3], CustomerId) {
         let mut answers = self.client().score_all(&self.customers(), true).await.unwrap();
         answers.retain(|it| it.alerts.is_empty());
         let driver =
@@ -623,4 +623,15 @@ async fn a_standby_hands_over_the_peaks_of_a_version_that_is_no_longer_kept() {
     consortium.ready("coordinator").await;
     consortium.start("payroll-embedder");
     consortium.payroll_returns_to_its_alert([leaper, honest]).await;
+}
+
+/// No node has the peak any more, and nothing tells which of the rows that are collected anew had one.
+#[tokio::test]
+#[should_panic(expected = "open bug K12")]
+async fn lost_entries_end_no_alert_even_if_every_coordinator_has_lost_its_disk() {
+    let (mut consortium, [leaper, honest], _) = with_the_peaks_only_at_a_standby().await;
+    consortium.start("payroll-embedder");
+    consortium.ready("payroll-embedder").await;
+    consortium.update_with("payroll", honest, honest).await;
+    assert!(consortium.has_a_replay(leaper).await, "open bug K12: the alert has ended");
 }

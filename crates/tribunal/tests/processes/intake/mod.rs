@@ -1,5 +1,6 @@
 //! A member's side of updates: handing rows in, new customers, erasure, and faults on the way.
 
+mod absences;
 mod backlogs;
 mod cut_short;
 mod far_positions;

@@ -1,0 +1,228 @@
+//! An alert waits for a customer whom the served version does not have.
+
+use client::AlertKind;
+
+use super::*;
+
+/// A consortium whose bank's table lacks `absent`, of whom the other members have rows.
+struct Scene {
+    consortium: Consortium,
+    /// The bank's table with everyone in it.
+    everyone: Records,
+    absent: CustomerId,
+    /// Payroll finds these two safe, as it does the absent one. They are in the bank's table.
+    listed: [CustomerId; 2],
+    risky: CustomerId,
+}
+
+impl Scene {
+    /// Version 2 is served.
+    async fn new(terms: &[&str]) -> Self {
+        let consortium =
+            Consortium::under(world(), &[&["privacy.label_epsilon = 'off'"], terms].concat()).await;
+        publish(&consortium, "train").await;
+        let ([absent, listed @ ..], risky) = consortium.safe_and_risky().await;
+        let everyone = Records::read(&consortium.file("bank")).unwrap();
+        let scene = Self { consortium, everyone, absent, listed, risky };
+        scene.refresh_without(&[absent]).await;
+        scene
+    }
+
+    /// The bank's table contains all its updates, and lacks these customers.
+    async fn export_without(&self, gone: &[CustomerId]) {
+        let kept = self.consortium.customers().into_iter().filter(|it| !gone.contains(it));
+        self.everyone
+            .borrowed(kept.map(|it| (it, it)))
+            .unwrap()
+            .write(&self.consortium.file("bank"))
+            .unwrap();
+        self.consortium.state_all_updates("bank").await;
+    }
+
+    async fn refresh_without(&self, gone: &[CustomerId]) {
+        self.export_without(gone).await;
+        publish(&self.consortium, "refresh").await;
+    }
+
+    async fn add(&self, customer: CustomerId) {
+        let file = self.consortium.cluster.dir.join("addition.parquet");
+        self.everyone.borrowed([(customer, customer)].into_iter()).unwrap().write(&file).unwrap();
+        success(self.consortium.command(&["update", "--member", "bank", text(&file)]).await);
+    }
+
+    async fn delete(&self, customer: CustomerId) {
+        self.consortium.delete("bank", customer).await;
+    }
+
+    async fn leap(&self, customer: CustomerId) {
+        self.consortium.update_with("payroll", customer, self.risky).await;
+        self.consortium.update_with("payroll", customer, customer).await;
+        assert!(self.has_a_replay(customer).await, "the leap has raised no alert");
+    }
+
+    async fn has_a_replay(&self, customer: CustomerId) -> bool {
+        self.consortium.until_all_have_answered(customer).await;
+        self.consortium.has_a_replay(customer).await
+    }
+}
+
+impl Consortium {
+    pub(super) async fn delete(&self, member: &str, customer: CustomerId) {
+        let file = self.cluster.dir.join("deletion.csv");
+        fs::write(&file, format!("customer_id,__deleted\n{customer},true\n")).unwrap();
+        success(self.command(&["update", "--member", member, text(&file)]).await);
+    }
+
+    pub(super) async fn until_all_have_answered(&self, customer: CustomerId) {
+        let is_full = |it: &Answer| it.risk.is_some() && it.missing.is_empty();
+        eventually("the members have answered", async || self.ask_each(customer).await.iter().all(is_full))
+            .await;
+    }
+
+    /// Orders a run, and returns once it has ended or its candidate waits for approval.
+    pub(super) async fn order(&self, command: &str) -> tokio::task::JoinHandle<std::process::Output> {
+        let (run, operator) = (tokio::spawn(self.command(&[command])), self.operator());
+        let waits = async || operator.record().await.unwrap().waiting().is_some();
+        eventually("the candidate is made", async || run.is_finished() || waits().await).await;
+        run
+    }
+}
+
+/// Approves the candidate, if the charter asks for that.
+pub(super) async fn publish(consortium: &Consortium, command: &str) {
+    let run = consortium.order(command).await;
+    if !run.is_finished() {
+        success(consortium.command(&["approve"]).await);
+    }
+    success(run.await.unwrap());
+}
+
+#[tokio::test]
+async fn a_replay_outlasts_the_banks_deleting_and_adding_a_customer() {
+    let scene = Scene::new(&[]).await;
+    scene.add(scene.absent).await;
+    scene.leap(scene.absent).await;
+    scene.delete(scene.absent).await;
+    scene.add(scene.absent).await;
+    assert!(scene.has_a_replay(scene.absent).await, "the alert has ended");
+}
+
+#[tokio::test]
+async fn a_replay_waits_for_a_customer_whom_the_banks_tables_lack() {
+    let scene = Scene::new(&[]).await;
+    let (added, [by_update, by_table]) = (scene.absent, scene.listed);
+    let (all, consortium) = ([added, by_update, by_table], &scene.consortium);
+    scene.add(added).await;
+    for customer in all {
+        scene.leap(customer).await;
+        scene.delete(customer).await;
+    }
+    consortium.state_all_updates("payroll").await;
+    for _ in 0..2 {
+        scene.refresh_without(&all).await;
+    }
+    for customer in [added, by_update] {
+        scene.add(customer).await;
+        assert!(scene.has_a_replay(customer).await, "the alert has ended");
+    }
+    scene.refresh_without(&[]).await;
+    for customer in all {
+        assert!(scene.has_a_replay(customer).await, "the alert has ended in the table");
+    }
+    success(consortium.command(&["repair", "clear-alerts", "--member", "payroll", "--all"]).await);
+    scene.refresh_without(&[]).await;
+    for customer in all {
+        assert!(!scene.has_a_replay(customer).await, "the alert cannot be cleared");
+    }
+}
+
+#[tokio::test]
+async fn a_sealed_replay_waits_too_until_an_erasure_or_its_last_version() {
+    let scene = Scene::new(&["policy.alert_versions = 3"]).await;
+    let (consortium, [erased, late]) = (&scene.consortium, scene.listed);
+    let (all, honest) = ([scene.absent, erased, late], fs::read(consortium.file("payroll")).unwrap());
+    consortium.export("payroll", &all.map(|it| (it, scene.risky)));
+    scene.refresh_without(&[]).await;
+    fs::write(consortium.file("payroll"), honest).unwrap();
+    scene.refresh_without(&[]).await;
+    for customer in all {
+        assert!(scene.has_a_replay(customer).await);
+    }
+    scene.refresh_without(&all).await;
+    scene.add(scene.absent).await;
+    assert!(scene.has_a_replay(scene.absent).await, "the alert has ended");
+
+    success(consortium.command(&["erase", erased.as_str()]).await);
+    scene.add(erased).await;
+    consortium.update_with("payroll", erased, erased).await;
+    assert!(!scene.has_a_replay(erased).await, "the erased rows have raised an alert");
+    for _ in 0..3 {
+        scene.refresh_without(&[late]).await;
+    }
+    scene.add(late).await;
+    assert!(!scene.has_a_replay(late).await, "the alert never ends");
+}
+
+/// The absent customer comes with version 3, and leaps there. Version 4 is a rollback to one that lacks them.
+async fn rolled_back_past_the_customer(terms: &[&str]) -> Scene {
+    let scene = Scene::new(terms).await;
+    scene.refresh_without(&[]).await;
+    scene.leap(scene.absent).await;
+    success(scene.consortium.command(&["rollback"]).await);
+    scene
+}
+
+#[tokio::test]
+async fn a_replay_outlasts_a_rollback_to_a_version_that_lacks_the_customer() {
+    let mut scene = rolled_back_past_the_customer(&[]).await;
+    scene.consortium.stop("coordinator").await;
+    fs::remove_dir_all(scene.consortium.nodes("coordinator")[0].data_dir.join("peaks")).unwrap();
+    fs::remove_dir_all(scene.consortium.cluster.store("bank").join("handed-peaks")).ok();
+    scene.consortium.start("coordinator");
+    scene.consortium.state_all_updates("payroll").await;
+    scene.refresh_without(&[]).await;
+    assert!(scene.has_a_replay(scene.absent).await, "the alert has ended");
+}
+
+#[tokio::test]
+async fn a_replay_outlasts_undoing_that_rollback() {
+    let scene = rolled_back_past_the_customer(&["keep_versions = 1"]).await;
+    for _ in 0..2 {
+        success(scene.consortium.command(&["rollback"]).await);
+        assert!(scene.has_a_replay(scene.absent).await, "the alert has ended");
+        success(scene.consortium.command(&["rollback"]).await);
+    }
+    scene.add(scene.absent).await;
+    assert!(scene.has_a_replay(scene.absent).await, "the alert has ended for the added customer");
+}
+
+#[tokio::test]
+async fn a_replay_that_comes_after_the_candidate_was_examined_waits_too() {
+    let scene = Scene::new(&["gates.approval = true"]).await;
+    let run = scene.consortium.order("refresh").await;
+    scene.add(scene.absent).await;
+    scene.leap(scene.absent).await;
+    scene.delete(scene.absent).await;
+    success(scene.consortium.command(&["approve"]).await);
+    success(run.await.unwrap());
+    scene.add(scene.absent).await;
+    assert!(scene.has_a_replay(scene.absent).await, "the alert has ended");
+}
+
+#[tokio::test]
+async fn no_record_goes_on_naming_who_withdrew_an_added_customers_record() {
+    let consortium = Consortium::under(world(), &[]).await;
+    consortium.train().await;
+    let (added, donor) = ("newcomer".parse().unwrap(), consortium.customers()[0]);
+    for member in ["bank", "telecom", "payroll"] {
+        consortium.update_with(member, added, donor).await;
+    }
+    consortium.delete("payroll", added).await;
+    for command in ["status", "refresh", "refresh", "rollback"] {
+        success(consortium.command(&[command]).await);
+        consortium.until_all_have_answered(added).await;
+        let alerts = consortium.ask_each(added).await.remove(0).alerts;
+        let named = alerts.iter().filter(|it| it.kind == AlertKind::NoRecord).map(|it| it.member.as_deref());
+        assert_eq!(Vec::from_iter(named), [Some("payroll")], "after {command}");
+    }
+}

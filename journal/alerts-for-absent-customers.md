@@ -1,0 +1,39 @@
+# Alerts for absent customers
+
+## Problem
+
+The alert history has a row for each customer on a version's roster, and a version's watch one for each place that it has added. A peak moved between those only when a member sent a row that both sides knew.
+So any gap ended a `replay`: the bank's delete and insert, one table without the customer, or a rollback to a version from before they came. In each of those, ten of ten replays became certified approvals.
+
+## The rule
+
+A peak goes by member, customer and life. A version *owes* it until some row there has taken it over, and each run settles what is owed: into the history if the customer is on its roster, and otherwise into a list beside it.
+
+| what is owed | where it is kept |
+|---|---|
+| The alerts of those whom the run's roster lacked | The header of the history's index, so it is lost, backed up and retired with that |
+| All peaks of an added customer's earlier place | Worked out from the version's entries |
+| The alerts of versions that rollbacks have replaced | Worked out from those versions while they are kept, and on the coordinators' disks |
+| Alerts off the roster that were raised after the run had read the served version | The coordinators' disks |
+
+## Options
+
+These were weighed by reading, and only the chosen ones were built.
+
+| option | why not |
+|---|---|
+| Keep an added customer's place through a withdrawal | It mends one gap of three, and changes the embedders and the gateways. |
+| List every peak of everyone who leaves | That is five entries for each leaver, where under 1% have an alert. Old peaks under new towers would also give honest customers alerts when they return. |
+| Owe all of a replaced version's peaks to every member | It would undo the allowance for other towers that added customers get at a switch. A peak that already has an alert gets no such allowance, so those are safe to owe. |
+| List an alert for ever | The list would only grow. It ends after `alert_versions`, by when it would have ended on the roster. |
+| A file of its own for the list | Its loss could not be told from a version that an earlier release made. |
+
+A returning alert is marked as raised in the history. Otherwise ten customers who return together, with one peak and one view, count as a crowd and are excused.
+
+## What is left
+
+A peak that had raised no alert does not wait through a version that lacks the customer, who then counts as new.
+
+If the bank's store loses entries and every coordinator loses its disk, the peaks of those entries are nowhere. `intake::memory::lost_entries_end_no_alert_even_if_every_coordinator_has_lost_its_disk` shows it. Two ways out were weighed, and neither was tried.
+An alert on every row that is collected anew would accuse honest members for a whole day's updates after any restore onto new machines, and the bank could only clear the real ones with them.
+A member's own account of its earlier rows is worthless if it lies. What should work is an encrypted copy of the peaks at several members, as they have of the register of erasures.
