@@ -32,7 +32,7 @@ The largest gap with a history is .004. The model is also better for new applica
 ## Wrong guesses
 
 We expected that only the gate on AUC had to be waived for the first candidate with a history. In the process test, that candidate was rejected for a drift of 5.7, since the model before it had put nearly every risk near 0 or 1.
-No comparison is now made on that night.
+For a time no comparison was made on that night, which [let a broken history through](gates-that-cannot-be-measured.md).
 
 ## What is left
 

@@ -29,7 +29,7 @@ pub enum Gate {
 pub enum Finding {
     Passed,
     Failed,
-    /// There was nothing to compare the candidate with.
+    /// There was no version to compare the candidate with, or it could not be compared and the operator accepted that.
     Waived,
 }
 
@@ -40,26 +40,39 @@ pub struct Check {
     /// As it was judged. For the AUC that is with noise.
     pub measured: Option<f64>,
     pub finding: Finding,
+    /// The candidate has its own figures, but they cannot be compared with the served version's.
+    #[serde(default)]
+    pub is_incomparable: bool,
 }
 
-/// A candidate that cannot be measured fails. One that has nothing to be compared with passes the
-/// gates that compare, or else no version could be the first, or follow one whose answers were lost.
+/// What is known of a candidate beside the version that it must match.
+#[derive(Clone, Copy)]
+pub struct Standard<'a> {
+    pub comparison: Option<&'a Comparison>,
+    /// There is none if the log has no recent application.
+    pub swap_set: Option<&'a SwapSet>,
+    /// Whether the operator has said, for this run, that the bank's data has changed on purpose.
+    pub is_change_accepted: bool,
+}
+
+/// A fall in the AUC is measured on at least so many labels, or on half of the candidate's.
+const MIN_COMPARED: usize = 100;
+
+/// A gate that cannot be measured fails. Those that compare are waived if there is no `standard`, or else no version
+/// could be the first. Otherwise only a person can waive one, and only one that cannot be measured.
 /// `noise` is a secret draw from the Laplace distribution with a scale of 1 / ε.
-pub fn check(
-    gates: &Gates,
-    figures: Option<&Figures>,
-    comparison: Option<&Comparison>,
-    swap_set: Option<&SwapSet>,
-    noise: f64,
-) -> Vec<Check> {
+pub fn check(gates: &Gates, figures: Option<&Figures>, standard: Option<Standard>, noise: f64) -> Vec<Check> {
+    let comparison = standard.and_then(|it| it.comparison);
     let drop = |pair: Pair| pair.served - pair.candidate;
     let blur = |[repaid, defaulted]: [usize; 2]| noise * (1.0 / repaid as f64 + 1.0 / defaulted as f64);
     let auc = figures.and_then(|it| it.served.as_ref()).map(|it| it.auc + blur(it.outcomes));
-    let auc_drop =
-        comparison.and_then(|it| Some(drop(it.auc?) - (1.0 + gates.max_auc_drop?) * blur(it.outcomes)));
+    let needed = figures.map_or(MIN_COMPARED, |it| MIN_COMPARED.min(it.labelled / 2));
+    let auc_drop = comparison
+        .filter(|it| it.outcomes.iter().sum::<usize>() >= needed)
+        .and_then(|it| Some(drop(it.auc?) - (1.0 + gates.max_auc_drop?) * blur(it.outcomes)));
     let certified = figures.map(|it| it.at_cutoff.certified());
     let (has_labels, has_customers) = (auc.is_some(), certified.is_some());
-    let changed = swap_set.and_then(SwapSet::changed);
+    let changed = standard.and_then(|it| it.swap_set.map_or(Some(0.0), SwapSet::changed));
     let measures = [
         (Gate::MinAuc, gates.min_auc, has_labels, auc),
         (Gate::MinCertified, gates.min_certified, has_customers, certified),
@@ -73,14 +86,15 @@ pub fn check(
         (Gate::MaxDrift, gates.max_drift, has_customers, comparison.map(|it| it.drift)),
         (Gate::MaxChangedActions, gates.max_changed_actions, true, changed),
     ];
-    let check = |(gate, limit, can_be_measured, measured): (Gate, Option<f64>, bool, Option<f64>)| {
+    let check = |(gate, limit, has_figures, measured): (Gate, Option<f64>, bool, Option<f64>)| {
         let limit = limit?;
         let finding = match measured {
             Some(measured) if gate.admits(measured, limit) => Finding::Passed,
-            None if can_be_measured => Finding::Waived,
+            None if has_figures && standard.is_none_or(|it| it.is_change_accepted) => Finding::Waived,
             _ => Finding::Failed,
         };
-        Some(Check { gate, limit, measured, finding })
+        let is_incomparable = measured.is_none() && has_figures && standard.is_some();
+        Some(Check { gate, limit, measured, finding, is_incomparable })
     };
     measures.into_iter().filter_map(check).collect()
 }
@@ -91,6 +105,17 @@ impl Gate {
             Self::MinAuc | Self::MinCertified => measured >= limit,
             Self::MaxAucDrop | Self::MaxCertifiedDrop | Self::MaxDrift | Self::MaxChangedActions => {
                 measured <= limit
+            }
+        }
+    }
+
+    /// Why a candidate may have no figure to compare for this gate.
+    fn obstacle(self) -> &'static str {
+        match self {
+            Self::MaxChangedActions => "too few recent applicants can be scored under both versions",
+            _ => {
+                "the served version has answers for too few of the same held-out customers, as with a first history, a \
+                 history of other customers, or lost answers"
             }
         }
     }
@@ -119,6 +144,12 @@ impl fmt::Display for Check {
         let Self { gate, limit, .. } = self;
         match self.measured {
             Some(measured) => write!(f, "{} is {measured:.4}, and `{gate}` is {limit}", gate.measure()),
+            None if self.is_incomparable => write!(
+                f,
+                "`{gate}` cannot be measured, since {}: if you expect that, run again with `--accept-data-change` for the \
+                 bank",
+                gate.obstacle()
+            ),
             None => write!(
                 f,
                 "too few labelled customers are held out for `{gate}`: label more, or raise `held_out`"
@@ -176,7 +207,26 @@ mod tests {
     }
 
     fn findings(figures: Option<&Figures>, comparison: Option<&Comparison>) -> Vec<Finding> {
-        check(&GATES, figures, comparison, None, 0.0).iter().map(|check| check.finding).collect()
+        check(&GATES, figures, comparison.map(|it| standard(Some(it))), 0.0)
+            .iter()
+            .map(|check| check.finding)
+            .collect()
+    }
+
+    fn standard(comparison: Option<&Comparison>) -> Standard<'_> {
+        Standard { comparison, swap_set: None, is_change_accepted: false }
+    }
+
+    #[test]
+    fn beside_a_served_version_only_the_operator_waives_a_gate_that_cannot_be_measured() {
+        let findings = |figures, is_change_accepted| {
+            let checks = check(&GATES, figures, Some(Standard { is_change_accepted, ..standard(None) }), 0.0);
+            Vec::from_iter(checks.iter().map(|check| check.finding))
+        };
+        let figures = candidate();
+        assert_eq!(findings(Some(&figures), false), [Passed, Failed, Failed, Failed, Failed]);
+        assert_eq!(findings(Some(&figures), true), [Passed, Failed, Waived, Waived, Waived]);
+        assert_eq!(findings(None, true), [Failed; 5]);
     }
 
     #[test]
@@ -199,7 +249,7 @@ mod tests {
     fn a_first_version_meets_only_the_floors_and_an_unmeasured_one_fails() {
         assert_eq!(findings(Some(&candidate()), None), [Passed, Failed, Waived, Waived, Waived]);
         assert_eq!(findings(None, None), [Failed; 5]);
-        assert_eq!(check(&Gates::default(), None, None, None, 0.0), []);
+        assert_eq!(check(&Gates::default(), None, None, 0.0), []);
     }
 
     /// The chance of a pass is worked out over evenly spread quantiles of the noise, so nothing here is random.
@@ -223,7 +273,7 @@ mod tests {
             let passes = |&draw: &u32| {
                 let quantile = (f64::from(draw) + 0.5) / f64::from(DRAWS) - 0.5;
                 let noise = (1.0 - 2.0 * quantile.abs()).ln().copysign(quantile);
-                check(gates, Some(&figures), comparison.as_ref(), None, noise)
+                check(gates, Some(&figures), Some(standard(comparison.as_ref())), noise)
                     .iter()
                     .all(|it| it.finding == Passed)
             };

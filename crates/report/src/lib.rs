@@ -29,7 +29,7 @@ pub use comparison::{Answer, Band, Comparison, Pair};
 pub use conduct::{Conduct, Dossier, Sheet, Valuation, Veto, VetoKind, day_of};
 pub use evidence::Evidence;
 pub use figures::{Figures, MemberFigures};
-pub use gates::{Check, Finding, Gate, check};
+pub use gates::{Check, Finding, Gate, Standard, check};
 pub use holders::{ByHolders, Holding};
 pub use lending::{Book, Discounted, Economics, Lending, UnderPolicy, WorstLie};
 pub use monitor::{Monitoring, Month, Outcomes, Served, Tallies};
@@ -97,6 +97,12 @@ impl Report {
 
     /// What the operator should hear of, though no gate forbids it.
     pub fn warning(&self) -> Option<String> {
+        let waived = self.checks.iter().filter(|it| it.is_incomparable && it.finding == Finding::Waived);
+        let waived = waived.map(|it| format!("`{}` was waived, since it could not be measured", it.gate));
+        waived.chain(self.warning_of_figures()).reduce(|some, more| format!("{some}; {more}"))
+    }
+
+    fn warning_of_figures(&self) -> Option<String> {
         let figures = self.figures.as_ref()?;
         let at = figures.at_cutoff;
         let few_approvals = (at.approvals < FEW_APPROVALS).then(|| {

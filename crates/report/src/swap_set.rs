@@ -8,14 +8,16 @@ use serde::{Deserialize, Serialize};
 const BY_FAVOUR: [Action; 4] = [Action::Decline, Action::Refer, Action::ApproveLimited, Action::Approve];
 /// Among fewer applications than this, the share of changed actions is mostly chance.
 const MIN_APPLICATIONS: usize = 30;
-/// One token's share is allowed this many standard errors, since a bank may have many small clients.
-const CHANCE: f64 = 3.0;
 
 /// A sample of the decision log, scored again under the served version and under the candidate.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SwapSet {
     pub served_version: Version,
     pub applications: usize,
+    /// How many more could not be scored on the same data under both, such as those of customers who have been added
+    /// since the candidate's tables, or erased.
+    #[serde(default)]
+    pub left_out: usize,
     /// How many would get a better action. A referral lies between a decline and a limited approval.
     pub better: usize,
     pub worse: usize,
@@ -40,49 +42,47 @@ pub struct Swap {
 }
 
 impl SwapSet {
-    /// From each application's action under either version. They come token by token, so many of each.
-    /// There is none without applications.
-    pub fn new(
-        (served_version, served): (Version, &[Action]),
-        candidate: &[Action],
-        tokens: Vec<(String, usize)>,
-    ) -> Option<Self> {
-        let mut pairs = served.iter().zip(candidate);
-        let count = |(token, applications)| {
-            let changed = pairs.by_ref().take(applications).filter(|(from, to)| from != to).count();
-            TokenChanges { token, applications, changed }
+    /// From each token's applications. Each has its actions under the served version and the candidate, unless it is left
+    /// out. There is none without applications.
+    pub fn new(served_version: Version, by_token: &[(String, Vec<Option<[Action; 2]>>)]) -> Option<Self> {
+        let count = |(token, pairs): &(String, Vec<Option<[Action; 2]>>)| TokenChanges {
+            token: token.clone(),
+            applications: pairs.iter().flatten().count(),
+            changed: pairs.iter().flatten().filter(|[from, to]| from != to).count(),
         };
-        let tokens = tokens.into_iter().map(count).collect();
+        let all = || by_token.iter().flat_map(|(_, pairs)| pairs);
         let mut set = Self {
             served_version,
-            applications: served.len(),
+            applications: all().flatten().count(),
+            left_out: all().filter(|it| it.is_none()).count(),
             better: 0,
             worse: 0,
             swaps: Vec::new(),
-            tokens,
+            tokens: by_token.iter().map(count).filter(|it| it.applications > 0).collect(),
         };
         for (before, from) in BY_FAVOUR.iter().enumerate() {
             for (after, to) in BY_FAVOUR.iter().enumerate().filter(|&(after, _)| after != before) {
-                let applications = served.iter().zip(candidate).filter(|&pair| pair == (from, to)).count();
+                let applications = all().filter(|&&pair| pair == Some([*from, *to])).count();
                 *if after > before { &mut set.better } else { &mut set.worse } += applications;
                 if applications > 0 {
                     set.swaps.push(Swap { from: from.name().into(), to: to.name().into(), applications });
                 }
             }
         }
-        (!served.is_empty()).then_some(set)
+        all().next().map(|_| set)
     }
 
     /// The share of actions that would change in either direction, among all applications or among any one
     /// token's, whichever is highest. So no token can water the others' share down.
+    ///
+    /// A quiet week counts as [`MIN_APPLICATIONS`], so that a change or two reject nothing. But there is no share if it only
+    /// looks quiet, because so many are left out.
     pub fn changed(&self) -> Option<f64> {
-        let share = |changed: usize, applications: usize, errors: f64| {
-            let share = changed as f64 / applications as f64;
-            let error = (share * (1.0 - share) / applications as f64).sqrt();
-            (applications >= MIN_APPLICATIONS).then_some(share - errors * error)
-        };
-        let by_token = self.tokens.iter().filter_map(|it| share(it.changed, it.applications, CHANCE));
-        by_token.chain(share(self.better + self.worse, self.applications, 0.0)).reduce(f64::max)
+        let share = |changed: usize, among: usize| changed as f64 / among.max(MIN_APPLICATIONS) as f64;
+        let tokens = self.tokens.iter().filter(|it| it.applications >= MIN_APPLICATIONS);
+        let overall = share(self.better + self.worse, self.applications);
+        (self.applications >= MIN_APPLICATIONS || self.left_out < MIN_APPLICATIONS)
+            .then(|| tokens.map(|it| share(it.changed, it.applications)).fold(overall, f64::max))
     }
 }
 
@@ -92,25 +92,33 @@ mod tests {
 
     #[test]
     fn changes_are_counted_in_each_direction() {
-        let served = [Approve, Approve, Approve, Decline, Refer];
-        let set =
-            SwapSet::new((Version(1), &served), &[Refer, Refer, Approve, Refer, Refer], Vec::new()).unwrap();
-        assert_eq!((set.better, set.worse, set.changed()), (1, 2, None));
+        let pairs =
+            [[Approve, Refer], [Approve, Refer], [Approve, Approve], [Decline, Refer], [Refer, Refer]];
+        let set = SwapSet::new(Version(1), &[("branch".into(), pairs.map(Some).into())]).unwrap();
+        assert_eq!((set.better, set.worse, set.changed()), (1, 2, Some(0.1)));
         let swaps: Vec<_> = set.swaps.iter().map(|it| (&*it.from, &*it.to, it.applications)).collect();
         assert_eq!(swaps, [("decline", "refer", 1), ("approve", "refer", 2)]);
-        assert_eq!(SwapSet::new((Version(1), &[]), &[], Vec::new()), None);
+        assert_eq!(SwapSet::new(Version(1), &[]), None);
     }
 
     #[test]
     fn one_tokens_steady_customers_hide_no_change_among_anothers() {
         let changed = |branch: usize| {
-            let tokens = vec![("branch".into(), branch), ("padder".into(), 50_000)];
-            let served = vec![Approve; branch + 50_000];
-            let mut candidate = served.clone();
-            candidate[..branch / 5].fill(Decline);
-            SwapSet::new((Version(1), &served), &candidate, tokens).unwrap().changed().unwrap()
+            let mut pairs = vec![Some([Approve; 2]); branch];
+            pairs[..branch / 5].fill(Some([Approve, Decline]));
+            let tokens = [("branch".into(), pairs), ("padder".into(), vec![Some([Approve; 2]); 50_000])];
+            SwapSet::new(Version(1), &tokens).unwrap().changed().unwrap()
         };
-        assert!((changed(3000) - 0.178).abs() < 0.001);
-        assert!(changed(40) < 0.02);
+        assert_eq!([3000, 40].map(changed), [0.2; 2]);
+        assert!(changed(25) < 0.001);
+    }
+
+    #[test]
+    fn applications_that_are_left_out_water_nothing_down() {
+        let changed = |compared: usize| {
+            let pairs = [vec![Some([Approve, Decline]); compared], vec![None; 1000]].concat();
+            SwapSet::new(Version(1), &[("branch".into(), pairs)]).unwrap().changed()
+        };
+        assert_eq!([30, 29].map(changed), [Some(1.0), None]);
     }
 }

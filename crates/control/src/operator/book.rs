@@ -1,12 +1,21 @@
 //! A whole version in the operator's own memory, for work that should not load a gateway.
 
-use std::{collections::HashSet, fmt, str::FromStr, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    fmt,
+    str::FromStr,
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, ensure};
 use bundle::{Bundle, Overlay, Snapshot};
-use charter::{Contents, CustomerId, CustomerKey, FieldValues, Lives, MemberSet, Publication, Row, Version};
+use charter::{
+    Contents, CustomerId, CustomerKey, FieldValues, Life, Lives, LogCursor, MemberSet, Publication, Row,
+    Version,
+};
 use data::CustomerList;
 use model::scoring::{Case, Ruling};
+use updates::LogView;
 
 use super::{Operator, versions::Customers};
 
@@ -63,23 +72,35 @@ impl Operator {
         };
         for other in serving.past.iter().chain(&serving.active).filter(knows_more) {
             let known = self.replay(other, |_, _| ()).await?;
-            book.erased_since.extend(&known.ever_erased);
+            // A version that is no later may have seen a customer erased and added again before the candidate was made.
+            let is_news = |key: &&CustomerKey| is_later(other) || known.row(key).is_none();
+            book.erased_since.extend(known.ever_erased.iter().filter(is_news));
             book.known_now = is_later(other).then_some(known);
         }
-        // A candidate can outlast the versions that saw someone erased and added again.
-        if let Some(served) = serving.active.as_ref().filter(|it| choice == Choice::Candidate && is_later(it))
-        {
-            let (then, now) = (self.lives(&sealed).await?, self.lives(&served.manifest.contents).await?);
-            let added = book.known_now.iter().flat_map(|known| known.returned.iter().copied());
-            book.erased_since
-                .extend(now.iter().chain(added).filter(|(key, life)| then.of(key) != *life).map(|it| it.0));
+        // No version is told of the erasure of someone whom only the candidate knows.
+        if choice == Choice::Candidate {
+            book.erased_since.extend(self.erased_since(&sealed, &[]).await?);
         }
         Ok(book)
     }
 
-    async fn lives(&self, contents: &Contents) -> Result<Lives> {
-        let Some(digest) = contents.lives_file() else { return Ok(Lives::default()) };
-        Ok(Lives::from_bytes(&self.store.load(&bundle::folder(contents.run), digest).await?)?)
+    /// Those whom the bank's register has in another life than these contents do, or than they were `added` in since.
+    pub(super) async fn erased_since(
+        &self,
+        contents: &Contents,
+        added: &[(CustomerKey, Life)],
+    ) -> Result<HashSet<CustomerKey>> {
+        let mut lives = HashMap::new();
+        if let Some(digest) = contents.lives_file() {
+            lives.extend(
+                Lives::from_bytes(&self.store.load(&bundle::folder(contents.run), digest).await?)?.iter(),
+            );
+        }
+        lives.extend(added.iter().copied());
+        let log = LogView::read(&self.store, &LogCursor::EMPTY).await?;
+        let index = log.index();
+        let register = index.register();
+        Ok(register.customers().filter(|&it| lives.get(it) != Some(&register.life(it))).copied().collect())
     }
 
     pub async fn names_in(&self, book: &Book) -> Result<Names> {

@@ -40,6 +40,8 @@ pub struct Contributions {
     known: Customers,
     /// Whom the served version knows, if this one is older.
     known_now: Option<Customers>,
+    /// If this one is older, those who have been erased since, though the bank may have added them again.
+    erased_since: HashSet<CustomerKey>,
 }
 
 impl Contributions {
@@ -54,7 +56,9 @@ impl Contributions {
         self.known
             .iter(list)
             .filter(|(_, customer)| {
-                self.known_now.as_ref().is_none_or(|now| now.row(&customer.key()).is_some())
+                self.known_now.as_ref().is_none_or(|now| {
+                    now.row(&customer.key()).is_some() && !self.erased_since.contains(&customer.key())
+                })
             })
             .map(move |(row, customer)| {
                 (customer, self.changed.get(&row).cloned().unwrap_or_else(|| sealed(row)))
@@ -195,6 +199,10 @@ impl Operator {
         let known = self.replay(&publication, update).await?;
         let known_now =
             if version < served.version { Some(self.replay(&served, |_, _| ()).await?) } else { None };
+        let erased_since = match known_now {
+            Some(_) => self.erased_since(&publication.manifest.contents, &known.returned).await?,
+            None => HashSet::new(),
+        };
 
         let sealed = (self.customers_of(&publication.manifest.contents).await?, seal);
         Ok(Contributions {
@@ -206,6 +214,7 @@ impl Operator {
             changed,
             known,
             known_now,
+            erased_since,
         })
     }
 

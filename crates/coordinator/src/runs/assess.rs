@@ -12,7 +12,7 @@ use commit::{Job, Record, Reply};
 use control::clock;
 use data::Tensor;
 use model::{Heads, alerts::Alerts};
-use report::{Answer, Comparison, Evidence, Gate, Holding, Report};
+use report::{Answer, Comparison, Evidence, Gate, Holding, Report, Standard};
 use safetensors::Dtype;
 
 use super::{
@@ -34,6 +34,8 @@ pub struct SampledEmbeddings {
     pub alerts: Vec<Alerts>,
     /// For each of [`Assessment::measured`].
     pub holders: Vec<Option<Holding>>,
+    /// For the same customers.
+    pub own_alerts: Vec<Option<Alerts>>,
 }
 
 /// Whom a candidate is measured on, and against what.
@@ -91,11 +93,6 @@ impl Attempt<'_> {
         let (hub, (_, customers)) = (&self.leader.hub, pinned.training());
         let (today, past) =
             (self.served_answers(ANSWERS.name).await?, self.served_answers(HISTORY_ANSWERS).await?);
-        if today.is_none() && self.leader.record().serving.active.is_some() {
-            tracing::warn!(
-                "the served version's held-out answers are lost, so the gates that compare are waived"
-            );
-        }
         let mut adopted = None;
         if let Some(Candidate { manifest, .. }) =
             self.leader.record().adopted().and_then(|it| it.candidate.as_ref())
@@ -144,8 +141,7 @@ impl Attempt<'_> {
             bank_alone: Vec::new(),
             held_out: watched,
             measured: labelled.measured.clone(),
-            // Skip the comparison if the served version learned from today's rows, and this one from a history.
-            served: today.filter(|_| labelled.served.is_some()),
+            served: today,
             history: Some(Box::new((labelled, embeddings))),
         })
     }
@@ -156,10 +152,10 @@ impl Attempt<'_> {
             0 => vec![Vec::new(); self.charter().members.len()],
             count => self.embeddings(Reply::HeldOutEmbeddings, rows, count).await?,
         };
-        Ok(SampledEmbeddings { held_out, alerts: Vec::new(), holders: Vec::new() })
+        Ok(SampledEmbeddings { held_out, alerts: Vec::new(), holders: Vec::new(), own_alerts: Vec::new() })
     }
 
-    /// The served version's held-out answers. If they are lost this is `None`, so that later versions can go on.
+    /// The served version's held-out answers. `None` if they are lost.
     async fn served_answers(&self, kind: &str) -> Result<Option<(Version, Vec<Answer>)>, RunError> {
         let Some(active) = &self.leader.record().serving.active else { return Ok(None) };
         Ok(self.answers(kind, &active.manifest).await?.map(|answers| (active.version, answers)))
@@ -186,9 +182,11 @@ impl Attempt<'_> {
             let Some((past, embeddings)) = assessment.history.as_deref() else {
                 return (vec![(ANSWERS.name, answers)], today.figures(), comparison);
             };
-            // A history has no alerts, so each of its customers takes those of one of today's. Both are in the order of a hash.
-            let alerts = sampled.alerts.iter().copied().cycle().chain(iter::repeat(Alerts::default()));
-            let alerts = Vec::from_iter(alerts.take(past.customers.len()));
+            // A history has no alerts, so its customers have today's. One who has left takes those of some other customer.
+            let others = sampled.alerts.iter().copied().cycle().chain(iter::repeat(Alerts::default()));
+            let alerts = Vec::from_iter(
+                sampled.own_alerts.iter().zip(others).map(|(own, other)| own.unwrap_or(other)),
+            );
             let evidence = Evidence {
                 alerts: &alerts,
                 holders: &sampled.holders,
@@ -217,10 +215,12 @@ impl Attempt<'_> {
         let draw = candidate.heads.nonce.then(Digest::of_json(&candidate.manifest.seals));
         let coins = hub.secret.derive(&format!("noise on the AUC of {draw}"));
         let noise = model::laplace(&coins, hub.charter().privacy.label_epsilon);
-        let checks = match is_standard {
-            true => report::check(&gates, figures.as_ref(), comparison.as_ref(), swap_set.as_ref(), noise),
-            false => report::check(&gates, figures.as_ref(), None, None, noise),
-        };
+        let standard = is_standard.then(|| Standard {
+            comparison: comparison.as_ref(),
+            swap_set: swap_set.as_ref(),
+            is_change_accepted: self.pinned(|run| run.accepted_changes.contains(hub.charter().bank())),
+        });
+        let checks = report::check(&gates, figures.as_ref(), standard, noise);
         if checks.iter().any(|it| matches!(it.gate, Gate::MinAuc | Gate::MaxAucDrop) && it.measured.is_some())
         {
             self.leader.update(Record::count_auc_verdict).await;

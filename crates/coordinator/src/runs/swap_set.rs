@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use bundle::{Bundle, BundleError, Overlay, Snapshot};
-use charter::{Candidate, FieldValues, MemberSet};
+use bundle::{Bundle, BundleError, Inputs, Overlay, Snapshot};
+use charter::{Candidate, CustomerId, FieldValues, MemberSet};
 use cluster::blocking;
 use control::{clock, ledger::keys};
 use decisions::recent::{self, Application};
@@ -28,48 +28,110 @@ impl Attempt<'_> {
             return Ok(None);
         };
         let by_token = recent::sample(hub.store(), (clock::unix_ms(), DAYS), MAX_APPLICATIONS).await?;
-        let tokens: Vec<_> = by_token.iter().map(|(token, sample)| (token.clone(), sample.len())).collect();
-        let applications: Vec<_> = by_token.into_values().flatten().collect();
-        if applications.is_empty() {
+        if by_token.is_empty() {
             return Ok(None);
         }
         let version = served.version;
         let served = match Bundle::load(&hub.cache, charter, served).await {
-            Ok(bundle) => actions(self.on_the_same_data(bundle, candidate).await, applications.clone()).await,
+            Ok(bundle) => Some(self.on_the_same_data(bundle.into(), candidate).await),
             Err(BundleError::Store(error)) if !error.is_lost() => return Err(error.into()),
-            // A new version is the way to replace a damaged one.
             Err(error) => {
                 tracing::warn!(%error, "the served version cannot be read, so no actions are compared");
-                return Ok(None);
+                None
             }
         };
-        let candidate = Bundle::of_candidate(&hub.cache, charter, candidate.clone()).await?;
-        let candidate = Arc::new(Snapshot::sealed(candidate.into()));
-        Ok(SwapSet::new((version, &served), &actions(candidate, applications).await, tokens))
+        let candidate =
+            Snapshot::sealed(Bundle::of_candidate(&hub.cache, charter, candidate.clone()).await?.into());
+        Ok(blocking(move || {
+            let both = |application: &Application| {
+                let (served, customer) = (served.as_ref()?, application.customer);
+                let before = action(&served.latest.bundle, &served.inputs(customer)?, application);
+                let row = candidate.row(customer);
+                if row.is_none() && served.will_be_added(customer) {
+                    return None;
+                }
+                let after =
+                    row.and_then(|row| action(&candidate.bundle, &candidate.inputs(row), application));
+                // A gateway refers a customer whom it does not know.
+                Some([before, after].map(|it| it.unwrap_or(Action::Refer)))
+            };
+            let by_token =
+                by_token.into_iter().map(|(token, sample)| (token, sample.iter().map(both).collect()));
+            SwapSet::new(version, &Vec::from_iter(by_token))
+        })
+        .await)
     }
 
-    /// The served version at the last revision whose updates are all in the candidate's files. Later ones will be
-    /// applied to the candidate too, so they must not count as changes. Entries that cannot be read are done without.
-    async fn on_the_same_data(&self, served: Bundle, candidate: &Candidate) -> Arc<Snapshot> {
+    /// Entries that cannot be read are done without.
+    async fn on_the_same_data(&self, served: Arc<Bundle>, candidate: &Candidate) -> SameData {
         let (hub, contents) = (&self.leader.hub, &candidate.manifest.contents);
         let head = keys::overlay(&hub.ledger).await.map(|(head, _)| head).unwrap_or_default();
         let contained =
             |name: &String| contents.place(name).map_or(u64::MAX, |it| contents.positions[it.index()]);
         let limits = Vec::from_iter(served.publication.manifest.contents.members.iter().map(contained));
-        Overlay::within(served.into(), hub.store(), &head, &limits).await
+        let earlier = Overlay::within(served.clone(), hub.store(), &head, &limits).await;
+        let latest = match earlier.revision >= head.revision {
+            true => earlier.clone(),
+            false => Overlay::within(served, hub.store(), &head, &vec![u64::MAX; limits.len()]).await,
+        };
+        SameData { latest, earlier, limits }
     }
 }
 
-/// What a gateway would do if every member were present. It refers a customer whom it does not know.
-async fn actions(snapshot: Arc<Snapshot>, applications: Vec<Application>) -> Vec<Action> {
-    let action = move |Application { customer, fields, cutoff }: Application| {
-        let (bundle, inputs) = (&snapshot.bundle, snapshot.inputs(snapshot.row(customer)?));
-        let value_of = |name: &str| fields.iter().find(|(given, _)| given == name).map(|&(_, value)| value);
-        let values = FieldValues::new(&bundle.charter, value_of);
-        let fields = values.of(&bundle.charter);
-        let (embeddings, alerts) = (&inputs.embeddings(), inputs.alerts);
-        let case = Case { embeddings, alerts, fields, missing: MemberSet::EMPTY, recently_present: false };
-        Some(bundle.recipe.at(cutoff).apply(&bundle.heads, &case, false)?.advice.action)
-    };
-    blocking(move || applications.into_iter().map(|it| action(it).unwrap_or(Action::Refer)).collect()).await
+/// The served version with the updates that are in the candidate's tables. Later ones will be applied to the candidate
+/// too, so they must not count as changes.
+struct SameData {
+    latest: Arc<Snapshot>,
+    /// The last revision at which no member had passed its table. It lacks what the others sent after the first did.
+    earlier: Arc<Snapshot>,
+    /// By member, the position that its table contains.
+    limits: Vec<u64>,
+}
+
+impl SameData {
+    /// Whether the bank has sent a row since its table, which gives the customer a place in the candidate too.
+    fn will_be_added(&self, customer: CustomerId) -> bool {
+        let bank = self.latest.bundle.charter.bank().index();
+        self.latest
+            .row(customer)
+            .is_some_and(|row| self.latest.inputs(row).positions[bank] > Some(self.limits[bank]))
+    }
+
+    /// Each member's latest row if its table contains that, and otherwise its earlier one. `None` if there is no such row,
+    /// or the customer is no longer served.
+    fn inputs(&self, customer: CustomerId) -> Option<Inputs> {
+        let mut inputs = self.latest.inputs(self.latest.row(customer)?);
+        let earlier = self.earlier.row(customer).map(|row| self.earlier.inputs(row));
+        let mut contributions = Vec::new();
+        for (member, (at, &limit)) in
+            self.latest.bundle.charter.everyone().iter().zip(self.limits.iter().enumerate())
+        {
+            // A withdrawal has no position, so it may be a later update if the member had a row before.
+            let had_a_row = earlier.as_ref().is_some_and(|it| it.positions[at].is_some());
+            let is_later = inputs.positions[at].map_or(had_a_row, |position| position > limit);
+            if is_later || inputs.awaited.contains(member) {
+                let earlier = earlier.as_ref().filter(|it| !it.awaited.contains(member))?;
+                contributions.extend(earlier.embeddings()[at]);
+                inputs.alerts = earlier.alerts;
+            } else {
+                contributions.extend(inputs.embeddings()[at]);
+            }
+        }
+        inputs.contributions = contributions;
+        Some(inputs)
+    }
+}
+
+/// What a gateway would do if every member were present.
+fn action(
+    bundle: &Bundle,
+    inputs: &Inputs,
+    Application { fields, cutoff, .. }: &Application,
+) -> Option<Action> {
+    let value_of = |name: &str| fields.iter().find(|(given, _)| given == name).map(|&(_, value)| value);
+    let values = FieldValues::new(&bundle.charter, value_of);
+    let fields = values.of(&bundle.charter);
+    let (embeddings, alerts) = (&inputs.embeddings(), inputs.alerts);
+    let case = Case { embeddings, alerts, fields, missing: MemberSet::EMPTY, recently_present: false };
+    Some(bundle.recipe.at(*cutoff).apply(&bundle.heads, &case, false)?.advice.action)
 }

@@ -136,6 +136,7 @@ impl Report {
                                 @match check.finding {
                                     Finding::Passed => "passed",
                                     Finding::Failed => b { "failed" },
+                                    Finding::Waived if check.is_incomparable => b { "waived by the operator: it could not be measured" },
                                     Finding::Waived => "waived: nothing to compare with",
                                 }
                             }
@@ -148,12 +149,15 @@ impl Report {
 
     fn swaps(&self) -> Markup {
         let Some(set) = &self.swap_set else { return html! {} };
-        let share = |applications: usize| percent(applications as f64 / set.applications as f64);
+        let share = |applications: usize| percent(applications as f64 / set.applications.max(1) as f64);
         html! {
             h2 { "Actions that would change" }
             p {
                 "Of " (set.applications) " applications from the last week's decision log, " b { (share(set.better)) }
                 " would get a better action than version " (set.served_version) " gives, and " b { (share(set.worse)) } " a worse one."
+                @if set.left_out > 0 {
+                    " Another " (set.left_out) " are left out, since their customers are not in this one's tables yet, or are no longer served."
+                }
             }
             table {
                 tr { th { "version " (set.served_version) } th { "this one" } th { "applications" } th { "share" } }

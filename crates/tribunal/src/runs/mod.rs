@@ -92,7 +92,8 @@ pub struct Accepted {
     // This lets an intended change through, which has no gain to measure. It is off by default, since a broken export
     // looks the same. Give it once the member has confirmed the change. See `journal/broken-data.md`.
     /// For this run alone, go on although MEMBER's data has lost customers, values or columns, or a
-    /// column has changed its type. Repeat it for each member
+    /// column has changed its type. For the bank, it also waives a gate that cannot be measured, as
+    /// with a first history. Repeat it for each member
     #[arg(long = "accept-data-change", value_name = "MEMBER")]
     members: Vec<String>,
 }

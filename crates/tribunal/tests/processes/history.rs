@@ -1,7 +1,11 @@
 //! Training on the past, and scoring the present.
 
-use std::{collections::HashMap, fs};
+use std::{
+    collections::{HashMap, HashSet},
+    fs,
+};
 
+use charter::CustomerId;
 use client::Status;
 use cluster::wire::{FromTrainer, from_trainer::Body};
 use control::{operator::Published, reports::Report};
@@ -47,12 +51,16 @@ async fn a_history_makes_the_report_true_and_only_todays_customers_are_scored() 
     assert!(overpromise(&consortium).await > 0.08);
     assert!(page(&consortium).await.contains("There is no history"));
 
-    // The honest AUC is far lower, and must not be held to the served version's, nor its risks to that one's.
+    // The honest AUC is far lower, and is never held to the served version's. The risks move as far, which the members
+    // must accept.
     let data = consortium.settings.data.clone();
     consortium.world = synth::World::new(synth::Settings { history: true, ..leaky }).unwrap();
     consortium.world.write(&data, |_| ()).unwrap();
     success(consortium.command(&["doctor"]).await);
-    let trained = consortium.train().await;
+    let accepting = ["train", "--accept-data-change", "bank"];
+    assert_fails_naming(consortium.command(&accepting).await, &["rejected", "gates.max_drift"]);
+    success(consortium.command(&["amend", "--set", "gates.max_drift=20"]).await);
+    let trained: Published = consortium.json(&accepting).await;
     // Three standard errors, at this size.
     assert!(overpromise(&consortium).await.abs() < 0.025);
     assert!(!page(&consortium).await.contains("There is no history"));
@@ -79,7 +87,11 @@ async fn a_history_makes_the_report_true_and_only_todays_customers_are_scored() 
     assert_eq!(consortium.train_accepting(&["telecom"]).await.model_digest, trained.model_digest);
     assert_ne!(consortium.client().score_all(&newcomer, true).await.unwrap()[0].panels, before[0].panels);
     let comparison = consortium.json::<Report>(&["report"]).await.comparison.unwrap();
-    assert!(comparison.drift > 0.0 && comparison.auc.is_some_and(|auc| auc.served == auc.candidate));
+    assert!(
+        comparison.drift > 0.0
+            && comparison.drift <= 2.0
+            && comparison.auc.is_some_and(|auc| auc.served == auc.candidate)
+    );
     consortium.json::<Published>(&["refresh"]).await;
     consortium.json::<Published>(&["refresh", "--refit"]).await;
 
@@ -105,6 +117,73 @@ async fn figures_from_a_history_count_todays_share_of_alerts() {
         figures.lending_at(figures.at_cutoff.cutoff).unwrap().under(charter::FlaggedPolicy::Offer).refer;
     let certified = figures.at_cutoff.certified();
     assert!(referred > 0.15 && certified < 0.85, "{referred} are referred, and {certified} certified");
+}
+
+#[tokio::test]
+async fn figures_from_a_history_count_each_customers_own_alerts() {
+    let world = synth::Settings { members: 3, absent: 0.5, ..small_world() };
+    let consortium = Consortium::under(world, &["held_out = 0.3", "privacy.label_epsilon = 'off'"]).await;
+    consortium.train().await;
+    let today = consortium.json::<Report>(&["report"]).await.figures.unwrap();
+    write_history(&consortium, &consortium.customers());
+    success(consortium.command(&["refresh"]).await);
+    let report: Report = consortium.json(&["report"]).await;
+    assert!(report.history && today.no_record > Some(0.1));
+    assert_eq!(report.figures.unwrap().at_cutoff, today.at_cutoff);
+}
+
+/// Gives each member a history, which has today's rows of these customers.
+fn write_history(consortium: &Consortium, customers: &[CustomerId]) {
+    let (folder, chosen) = (consortium.settings.data.join("history"), HashSet::<_>::from_iter(customers));
+    fs::create_dir_all(&folder).unwrap();
+    for member in consortium.world.members() {
+        let table = Records::read(&consortium.file(member)).unwrap();
+        let kept = table.customers().unwrap().into_iter().filter(|it| chosen.contains(it));
+        let file = folder.join(format!("{member}.parquet"));
+        table.borrowed(kept.map(|it| (it, it))).unwrap().write(&file).unwrap();
+    }
+}
+
+const GATED: [&str; 3] =
+    ["privacy.label_epsilon = 'off'", "held_out = 0.2", "gates = { max_auc_drop = 0.05, max_drift = 0.25 }"];
+const UNMEASURED: [&str; 3] = ["`gates.max_auc_drop` cannot be measured", "--accept-data-change", "rejected"];
+
+#[tokio::test]
+async fn a_first_history_needs_the_operators_word_and_still_meets_the_gates_that_can_be_measured() {
+    let consortium = Consortium::under(synth::Settings { members: 3, ..small_world() }, &GATED).await;
+    let customers = consortium.customers();
+    consortium.train().await;
+    write_history(&consortium, &customers);
+    assert_fails_naming(consortium.command(&["train"]).await, &UNMEASURED);
+
+    // Each customer gets the label of the next.
+    let file = consortium.settings.data.join("history/bank.parquet");
+    let (ids, labels) = data::Source::at(&file).unwrap().labels().unwrap();
+    let wrong: HashMap<_, _> = ids.iter().zip(labels.iter().copied().cycle().skip(1)).collect();
+    Records::read(&file).unwrap().with_labels(|id| wrong[&id]).unwrap().write(&file).unwrap();
+    let accepting = ["train", "--accept-data-change", "bank"];
+    assert_fails_naming(consortium.command(&accepting).await, &["rejected", "gates.max_drift"]);
+
+    write_history(&consortium, &customers);
+    let warning = consortium.json::<Published>(&accepting).await.warning.unwrap_or_default();
+    assert!(warning.contains("`gates.max_auc_drop` was waived"), "{warning}");
+    success(consortium.command(&["refresh"]).await);
+}
+
+#[tokio::test]
+async fn a_history_of_other_customers_does_not_pass_the_gate_on_the_auc_unmeasured() {
+    let world = synth::Settings { members: 3, customers: 12_000, ..small_world() };
+    let consortium = Consortium::under(world, &GATED).await;
+    let customers = consortium.customers();
+    write_history(&consortium, &customers[..6000]);
+    consortium.train().await;
+    // Nor do the few whom two vintages share measure anything.
+    for first in [6000, 5700] {
+        write_history(&consortium, &customers[first..]);
+        assert_fails_naming(consortium.command(&["train"]).await, &UNMEASURED);
+    }
+    write_history(&consortium, &customers[1000..7000]);
+    consortium.train().await;
 }
 
 /// With a history, a trainer sends embeddings three times: for the refit, of the held-out customers, and in its seal.

@@ -138,6 +138,7 @@ impl Attempt<'_> {
             SampledEmbeddings {
                 held_out: sent.iter().map(|it| held_out.pick(&it.embeddings, it.width)).collect(),
                 alerts: held_out.rows.iter().copied().map(of).collect(),
+                own_alerts: measured.iter().map(|row| row.map(of)).collect(),
                 holders: measured.iter().map(|row| row.map(holding)).collect(),
             }
         };

@@ -2,6 +2,7 @@
 
 mod absences;
 mod backlogs;
+mod candidates;
 mod cut_short;
 mod far_positions;
 mod faults;

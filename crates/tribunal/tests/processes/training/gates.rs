@@ -54,7 +54,8 @@ async fn crash_at_signing(
     then: fn(Message) -> Vec<Message>,
 ) -> Output {
     telecom.meddle(|message| if message == Message::Call(Call::Sign) { Vec::new() } else { vec![message] });
-    let (train, operator) = (tokio::spawn(consortium.command(&["train"])), consortium.operator());
+    let train = consortium.command(&["train", "--accept-data-change", "bank"]);
+    let (train, operator) = (tokio::spawn(train), consortium.operator());
     let numbered =
         async || operator.record().await.unwrap().active_run().is_some_and(|run| run.version.is_some());
     eventually("the candidate passes", numbered).await;
@@ -137,11 +138,12 @@ async fn a_candidate_is_measured_on_held_out_customers_and_served_only_if_it_pas
     let page = fs::read_to_string(page).unwrap();
     assert!(page.contains("run 3 was rejected. The value of <b>bank</b> fell most"), "{page}");
 
-    // Neither lost reports nor lost answers hold up the next version.
+    // Lost reports do not hold up the next version, and nor do lost answers once the operator has accepted that.
     bank.write(&consortium.file("bank")).unwrap();
     empty(&stores.join("bank/reports"));
     corrupt(&stores.join("bank/sealed/1/answers"));
     assert_fails_naming(consortium.command(&["report", "--json"]).await, &["no report on version 2"]);
+    assert_fails_naming(consortium.command(&["train"]).await, &["rejected", "cannot be measured"]);
     let telecom = GoBetween::stand_before(&mut consortium.cluster, "telecom-trainer-0").await.unwrap();
     success(crash_at_signing(&mut consortium, &telecom, |message| vec![message]).await);
     let report: Report = consortium.json(&["report"]).await;
