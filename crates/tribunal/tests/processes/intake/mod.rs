@@ -1,6 +1,8 @@
 //! A member's side of updates: handing rows in, new customers, erasure, and faults on the way.
 
+mod absences;
 mod backlogs;
+mod candidates;
 mod cut_short;
 mod far_positions;
 mod faults;
