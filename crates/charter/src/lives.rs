@@ -5,7 +5,8 @@ use crate::{CustomerKey, Digest, Life};
 const KEY_BYTES: usize = size_of::<CustomerKey>();
 const ENTRY_BYTES: usize = KEY_BYTES + size_of::<Life>();
 
-/// The life that each customer on a roster had when the roster was made. It lists only those who had been erased.
+/// The life of each customer who had returned from an erasure when a roster was made, whether or not they are on it.
+/// Before 6.0.0 it listed only those who are.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Lives(BTreeMap<CustomerKey, Life>);
 

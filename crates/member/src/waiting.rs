@@ -145,8 +145,8 @@ impl Waiting {
         let strangers =
             (hints.0.len() <= LISTED_STRANGERS).then(|| BTreeSet::from_iter(hints.0).into_iter().collect());
         Ok(Self {
+            kept: log.kept_rows(file, &contains, roster, lives, !keeps_strangers)?,
             contains,
-            kept: log.kept_rows(file, roster, lives)?,
             strangers,
             keeps_strangers,
             lost: Vec::new(),

@@ -7,7 +7,7 @@ use charter::{CustomerKey, LogCursor, Version};
 use crate::{
     Index, LoggedRow, RowKind,
     batch::Keep,
-    rule::{History, Hold, Verdict},
+    rule::{Contains, History, Hold, Verdict},
     version_table::VersionTable,
     waits::{STRANGERS_KEPT, Waits},
 };
@@ -29,11 +29,14 @@ pub struct Needs {
 }
 
 /// One customer's.
+#[derive(Default)]
 pub(crate) struct DeadRows {
     /// Nothing need stay of these.
     pub omitted: Vec<LoggedRow>,
     /// These stay in the index until they are thinned, and this much of each stays for good.
     pub condemned: Vec<(LoggedRow, Keep)>,
+    /// Those of the condemned that an erasure has ended. The index lets go of their cells at once.
+    pub hollowed: Vec<LoggedRow>,
     /// They have a row that cannot be served now, and may be later.
     pub is_waiting: bool,
 }
@@ -73,10 +76,17 @@ pub(crate) fn dead_rows(index: &Index, needs: &Needs, waits: &Waits, customer: &
         })
     };
     // Each run needs it to tell whether the bank's table contains the customer's return.
+    let was_erased = !history.life().is_empty();
     let is_return = |row: &&LoggedRow| row.kind == RowKind::Whole && history.judge(row) == Verdict::Good;
-    let the_return = (is_bank && !history.life().is_empty()).then(|| rows.iter().find(is_return)).flatten();
+    let the_return = (is_bank && was_erased).then(|| rows.iter().find(is_return)).flatten();
+    // Such a table may have the row that this one replaced, and would speak for the customer after their return.
+    let is_unstated =
+        |row| needs.tables.iter().any(|table| !history.is_in(&Contains::up_to(table.contains.stated), row));
+    let will_outrank_a_table = |row| {
+        needs.tables.iter().any(|table| table.may_have(customer) && !history.is_in(&table.contains, row))
+    };
 
-    let mut dead = DeadRows { omitted: Vec::new(), condemned: Vec::new(), is_waiting: false };
+    let mut dead = DeadRows::default();
     let mut bury = |row: &LoggedRow, keep: Option<Keep>| match if has_repeat || the_return == Some(row) {
         Some(Keep::Head)
     } else {
@@ -87,18 +97,30 @@ pub(crate) fn dead_rows(index: &Index, needs: &Needs, waits: &Waits, customer: &
     };
     replaced.iter().for_each(|row| bury(row, None));
     for &row in candidates {
-        let after_waiting = match history.judge(row) {
-            _ if is_settled => None,
-            Verdict::Ended => None,
-            Verdict::Withheld => Some(Keep::Head),
-            Verdict::Good if is_stranger && !outranks_a_table(row) => Some(Keep::Nothing),
+        let (keep, must_wait) = match history.judge(row) {
+            // It shows that the member's table is from this life, even to a run whose bank table lacks the return.
+            Verdict::Good if is_settled && was_erased && !is_bank => (Some(Keep::Head), false),
+            Verdict::Ended if !is_bank && is_unstated(row) => {
+                dead.hollowed.extend((!row.is_thinned).then_some(*row));
+                (Some(Keep::Head), false)
+            }
+            _ if is_settled => (None, false),
+            Verdict::Ended => (None, false),
+            Verdict::Withheld => (Some(Keep::Head), true),
+            // Its cells are only the ID.
+            Verdict::Good if is_bank && was_erased && row.kind == RowKind::Withdrawn => {
+                (Some(Keep::Head), true)
+            }
+            Verdict::Good if is_stranger && !outranks_a_table(row) => {
+                (Some(if was_erased && will_outrank_a_table(row) { Keep::Head } else { Keep::Nothing }), true)
+            }
             Verdict::Good => continue,
         };
-        dead.is_waiting |= after_waiting.is_some();
+        dead.is_waiting |= must_wait;
         let has_waited =
             || waits.has_waited_in_vain(customer) && row.position <= waits.older_than(STRANGERS_KEPT);
-        if after_waiting.is_none() || has_waited() {
-            bury(row, after_waiting);
+        if !must_wait || has_waited() {
+            bury(row, keep);
         }
     }
     dead

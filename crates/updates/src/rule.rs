@@ -12,7 +12,8 @@
 //! | had been served when the erasure was made, or is the bank's and was numbered before it | ended | the member has no record |
 //! | crossed the erasure, so that nobody can tell which came first | withheld | the member is missing, or at the bank the customer is unknown |
 //!
-//! With several erasures, a row is good if one of the first two lines fits for each.
+//! With several erasures, a row is good if one of the first two lines fits for each. An ended row still outranks a table
+//! that lacks it, since that table has the row which it replaced.
 
 use std::ops::RangeInclusive;
 
@@ -92,9 +93,9 @@ impl Contains {
 /// What a version holds of its table for one customer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hold {
-    /// The table speaks for them: they are sealed, or they are kept and were never erased.
+    /// The table speaks for them: they were never erased, or the bank's table contains their return. They are sealed or kept.
     Speaks,
-    /// They have been erased, and the run kept the table's row, or its absence, under their present life.
+    /// They stood erased, and the run kept the table's row, or its absence, under their present life.
     Kept,
     Nothing,
 }
@@ -159,15 +160,18 @@ impl<'a, R: Logged> History<'a, R> {
     }
 
     pub fn value(&self, table: &Contains, hold: Hold) -> Value<'a, R> {
-        let (row, verdict) = match self.winner(table).map(|row| (row, self.judge(row))) {
-            None | Some((_, Verdict::Ended)) if hold == Hold::Speaks => return Value::Table,
-            None | Some((_, Verdict::Ended)) => return Value::NoRecord,
-            Some(winner) => winner,
+        let Some(row) = self.winner(table) else {
+            return if hold == Hold::Speaks { Value::Table } else { Value::NoRecord };
         };
-        match (self.is_in(table, row), verdict, hold) {
+        match (self.is_in(table, row), self.judge(row), hold) {
             (false, Verdict::Good, _) if row.is_withdrawal() => Value::NoRecord,
             (false, Verdict::Good, _) => Value::Row(row),
+            // No run compares its table with an ended row, so only the table's owner can say that it is no older.
+            (true, Verdict::Ended, Hold::Speaks) if !self.is_in(&Contains::up_to(table.stated), row) => {
+                Value::Withheld
+            }
             (true, _, Hold::Speaks) | (true, Verdict::Good, Hold::Kept) => Value::Table,
+            (_, Verdict::Ended, _) => Value::NoRecord,
             // Either the row is in doubt, or the table may have a newer one that the run did not keep.
             _ => Value::Withheld,
         }
@@ -221,6 +225,18 @@ impl<'a, R: Logged> History<'a, R> {
 
     pub fn has_a_good_row(&self) -> bool {
         self.rows.iter().rev().any(|row| self.judge(row) == Verdict::Good)
+    }
+
+    /// Whether a run must keep what its table says of them, if they are not sealed. An erased customer's row is kept only
+    /// if an update shows it to be from their present life, and at the bank only a return shows that.
+    pub fn needs_its_row_in(&self, table: &Contains, is_banks: bool) -> bool {
+        if self.life.is_empty() {
+            self.has_a_good_row()
+        } else if is_banks {
+            self.has_returned_in(table)
+        } else {
+            self.rows.iter().any(|row| self.is_in(table, row) && self.judge(row) == Verdict::Good)
+        }
     }
 
     /// At the bank: whether the table contains a row that has added the customer in their present life.
@@ -428,7 +444,15 @@ mod tests {
     fn an_erasure_still_counts_once_its_customer_is_sealed_again() {
         let mut payroll = Payroll::default();
         payroll.erase(100, None);
-        assert_eq!(payroll.gives(&[sent('A', 90)], 0, Hold::Speaks), "Table");
+        assert_eq!(payroll.gives(&[], 0, Hold::Speaks), "Table");
+        for ended in ['A', 'W'] {
+            let gives = |stated| payroll.gives(&[sent(ended, 90)], stated, Hold::Speaks);
+            assert_eq!([89, 90].map(gives), ["NoRecord", "Table"], "the table has an older row");
+        }
+        let (rows, mark) = ([sent('A', 90)], (StreamId::CONVERTED, StreamMark::whole(90, 90)));
+        let history = History::new(&ANN, &rows, &payroll, &payroll.register, "payroll");
+        let compared = Contains { stated: 0, compared: LogCursor::new([mark], 0) };
+        assert_eq!(history.value(&compared, Hold::Speaks), Value::Withheld);
         assert_eq!(payroll.gives(&[sent('A', 480)], 0, Hold::Speaks), "Withheld");
         assert_eq!(payroll.gives(&[sent('A', 480)], 480, Hold::Speaks), "Table");
     }

@@ -18,7 +18,7 @@ pub struct VersionTable {
     pub kept: HashMap<CustomerKey, KeptRow>,
     /// The [`hint`]s of the table's customers who are not on the roster, in rising order. `None` stands for anyone.
     pub strangers: Option<Vec<u32>>,
-    /// The store has the rows of all of those who were never erased. Runs before 5.0.0 kept none, and the bank has none.
+    /// The store has the rows of all of those who did not stand erased. Runs before 5.0.0 kept none, and the bank has none.
     pub keeps_strangers: bool,
     pub is_banks: bool,
 }
@@ -31,7 +31,7 @@ pub struct KeptRow {
     pub cells: Option<Vec<u8>>,
 }
 
-/// Under which lives the roster's customers were sealed.
+/// In which life the tables speak for each customer, on the roster or off it.
 pub enum RosterLives {
     Listed(Lives),
     /// A version from before 5.0.0 lists none. It sealed those whose erasures the bank's table had passed.
@@ -87,12 +87,19 @@ impl VersionTable {
         let (life, kept) = (register.life(customer), self.kept.get(customer));
         // The bank's table has no row for anyone whom it leaves off the roster, unless they stood erased.
         let speaks_for_all = self.is_banks || self.keeps_strangers;
-        let is_kept = match self.lives {
-            RosterLives::Listed(_) => kept.map_or(speaks_for_all && life.is_empty(), |it| it.life == life),
-            RosterLives::Unlisted { .. } => kept.is_some() || self.is_banks,
+        let (is_kept, is_in_this_life) = match &self.lives {
+            RosterLives::Listed(lives) => {
+                let is_listed = lives.of(customer) == life;
+                // The bank's list may have an erasure of which this member's run had yet to hear.
+                let is_kept = kept.map_or(speaks_for_all && is_listed, |it| {
+                    it.life == life || is_listed && !life.is_empty()
+                });
+                (is_kept, is_listed)
+            }
+            RosterLives::Unlisted { .. } => (kept.is_some() || self.is_banks, life.is_empty()),
         };
         match is_kept {
-            true if life.is_empty() && self.roster.row_of_key(customer).is_none() => Hold::Speaks,
+            true if is_in_this_life && self.roster.row_of_key(customer).is_none() => Hold::Speaks,
             true => Hold::Kept,
             false => Hold::Nothing,
         }

@@ -259,7 +259,7 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
         let loan_terms = LoanTerms::read(&source, &fields, &book.roster)?;
         let profiles = fields.into_iter().zip(loan_terms.profiles(&outcomes)).collect();
         let copies = source.label_copies(true, &book.roster, &outcomes)?;
-        let lives = erased.lives_on(&current.as_ref().unwrap_or(&book).roster);
+        let lives = erased.lives();
         Ok((BankFile { current, book, lives, outcomes, loan_terms, sources }, profiles, copies))
     };
     // The pause goes on through the next try, so that a standby has the time to take over.

@@ -38,7 +38,7 @@ use crate::{
 #[derive(Clone, Copy, PartialEq)]
 pub struct Order {
     pub roster: Digest,
-    /// The roster's [`Lives`], unless nobody on it was ever erased.
+    /// The roster's [`Lives`], unless nobody has returned from an erasure.
     pub lives: Option<Digest>,
     /// See [`Roster::tags`].
     pub tags: Option<Digest>,
@@ -258,11 +258,12 @@ impl Session {
         let log = self.home.read_log().await?;
         self.require_readable_updates(order, &preprocessing, &log, &contains).await?;
         let preprocessing = save("preprocessing", wire::json(&preprocessing)).await?;
-        let erased = self.keeps_strangers().then(|| log.clone());
-        let erased = blocking(move || erased.map(|log| log.ever_erased())).await;
+        let lives = self.keep_lives(order).await?;
+        let erased = self.keeps_strangers().then(|| (log.clone(), lives.clone()));
+        let erased = blocking(move || erased.map(|(log, lives)| log.standing_erased(&lives))).await;
         let (hints, volumes) =
             self.strangers(&current, (order.roster, preprocessing), erased.as_ref()).await?;
-        let (current, waiting) = self.waiting(current, order, log, (contains.clone(), hints)).await?;
+        let (current, waiting) = self.waiting(current, order, log, (contains.clone(), hints, lives)).await?;
         let (current, mut doubts) =
             self.shard(current, (order.roster, preprocessing), self.current_folder()).await?;
         let history = match history.zip(order.history) {
@@ -344,9 +345,9 @@ impl Session {
         Sorted { file, runs, digest }: Sorted,
         order: &Order,
         log: MembersLog,
-        (table, hints): (Contains, Hints),
+        (table, hints, lives): (Contains, Hints, Lives),
     ) -> Result<(Sorted, Waiting), TrainerError> {
-        let (roster, lives) = (self.roster(order.roster).await?, self.keep_lives(order).await?);
+        let roster = self.roster(order.roster).await?;
         let must_agree =
             self.member() == self.charter().bank() && (table != Contains::NOTHING || !lives.is_empty());
         let keeps_strangers = self.keeps_strangers();

@@ -272,7 +272,7 @@ async fn a_former_erasure_ends_a_members_row_only_if_that_surely_came_first() {
     let at = |member| {
         ["swept", "sent-since", "before", "after", "moved"].map(|it| served(&members, &banks, member, it, 0))
     };
-    assert_eq!(at("payroll"), ["Table", "1", "Table", "2", "Withheld"]);
+    assert_eq!(at("payroll"), ["Table", "1", "NoRecord", "2", "Withheld"]);
     // The insurer has been admitted again since, perhaps with a new log.
     assert_eq!(at("insurer"), ["Table", "1", "Withheld", "2", "Withheld"]);
 }

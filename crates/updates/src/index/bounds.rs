@@ -90,6 +90,18 @@ impl Index {
         self.omitted_through = self.omitted_through.max(row.position);
     }
 
+    /// Leaves these rows in their histories as if they had been thinned.
+    pub(crate) fn omit_cells<'a>(&mut self, rows: impl Iterator<Item = &'a LoggedRow>) {
+        let mut by_batch = BTreeMap::<BatchId, HashSet<u32>>::new();
+        for row in rows {
+            by_batch.entry(row.batch).or_default().insert(row.row);
+            self.omitted_through = self.omitted_through.max(row.position);
+        }
+        for (batch, offsets) in by_batch {
+            self.thin(batch, |row| if offsets.contains(&row.offset) { Keep::Head } else { Keep::All });
+        }
+    }
+
     /// Whether the index has read a row, and has since let go of it.
     pub(crate) fn has_omitted(&self, batch: BatchId, offset: u32) -> bool {
         self.held.contains(batch) && self.heads.get(&batch).is_none_or(|held| held.head.row(offset).is_none())

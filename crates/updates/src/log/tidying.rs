@@ -131,6 +131,7 @@ impl UpdateLog {
                 };
                 let mut index = index.write();
                 found.iter().flat_map(|(_, dead)| &dead.omitted).for_each(|row| index.omit(row));
+                index.omit_cells(found.iter().flat_map(|(_, dead)| &dead.hollowed));
                 found
             });
             let found = found.await;

@@ -113,7 +113,9 @@ fn an_erased_row_stays_out_once_the_banks_table_contains_the_return() {
     let old_row = "send M0 0; finish M0 1; collect M0 0; back_up M0 0";
     let comeback = "erase B0 0; finish B0 1; send B0 0; finish B0 1; collect B0 0; publish B0 1";
     let restored = format!("{old_row}; ping B0 0; {comeback}; collect M0 0; old_disk M0 1; old_store M0 9");
-    assert_eq!(tell(&restored), (Some(Answer::Table), Some(Answer::Table), false));
+    assert_eq!(tell(&restored), (Some(Answer::Table), Some(Answer::NoRecord), false));
+    let exported = restored.replace("publish B0 1", "publish B0 4");
+    assert_eq!(tell(&exported), (Some(Answer::Table), Some(Answer::Table), false));
     let unheard = format!("{old_row}; cut B0 1; {comeback}; cut B0 5; publish B0 1");
     assert_eq!(tell(&unheard), (Some(Answer::Table), Some(Answer::Withheld), false));
 }

@@ -17,7 +17,7 @@ use super::{
     world::{BANK, Customer, KEYS, MEMBER, NAMES, Party, World},
 };
 use crate::{
-    LogView, Needs,
+    LogView, LoggedRow, Needs,
     rule::{Contains, History},
     shelf::EXPIRED,
     tables::MembersLog,
@@ -104,7 +104,14 @@ impl World {
         let logs = [self.read_log(BANK)?, self.read_log(MEMBER)?];
         let [bank, member] = [BANK, MEMBER].map(|party| self.export(party, exports[party], &logs[party]));
         let (exports, last) = ([bank?, member?], self.kept.last()?);
-        let erased = logs[BANK].erased(&exports[BANK].0).ok()?;
+        let mut erased = logs[BANK].erased(&exports[BANK].0).ok()?;
+        if self.has(Flaw::ThinReturns) {
+            let index = logs[BANK].view.index();
+            let is_dropped =
+                |row: &LoggedRow| self.dropped[BANK].iter().any(|it| it.has(row.batch, row.position));
+            let forgotten = erased.returned.extract_if(|key, _| index.history(key).iter().all(is_dropped));
+            erased.gone.extend(forgotten.map(|(key, _)| key));
+        }
 
         let mut in_file = last.in_file.clone();
         let added = self.oracle.submissions.iter().filter(|it| it.party == BANK && !it.erases);
@@ -118,14 +125,14 @@ impl World {
         let roster =
             BTreeSet::from_iter(in_file.iter().copied().filter(|&it| !erased.gone.contains(&KEYS[it])));
         let (lives, register) =
-            (Lives::from_iter(erased.returned), logs[BANK].view.index().register().clone());
+            (erased.lives(), logs[BANK].view.index().register().clone());
 
         let table = |party: Party| {
             let (index, (contains, truth)) = (logs[party].view.index(), exports[party].clone());
             let keep = |customer: Customer| {
                 let rows = index.history(&KEYS[customer]);
                 let history = History::new(&KEYS[customer], &rows, &*index, index.register(), NAMES[party]);
-                let is_kept = history.has_a_good_row() || keeps_everyone && history.life().is_empty();
+                let is_kept = history.needs_its_row_in(&contains, party == BANK) || keeps_everyone && history.life().is_empty();
                 is_kept.then_some((customer, history.life()))
             };
             let kept = HashMap::from_iter((0..KEYS.len()).filter_map(keep));
@@ -191,18 +198,7 @@ impl World {
             return Ok(());
         }
         let heeded = &self.kept[if self.has(Flaw::ThinNewestTable) { self.kept.len() - 1 } else { 0 }..];
-        let mut tables = Vec::from_iter(heeded.iter().map(|version| version.tables[party].shipped.clone()));
-        if self.has(Flaw::ThinReturns) {
-            let as_members = |version: &Arc<Version>| {
-                let VersionTable { contains, lives: RosterLives::Listed(lives), .. } =
-                    &*version.tables[party].shipped
-                else {
-                    unreachable!()
-                };
-                shipped(MEMBER, contains.clone(), &version.roster, lives.clone(), &HashMap::new()).into()
-            };
-            tables = heeded.iter().map(as_members).collect();
-        }
+        let tables = Vec::from_iter(heeded.iter().map(|version| version.tables[party].shipped.clone()));
         let contains = tables.iter().map(|table| table.contains.clone());
         self.dropped[party].extend(contains.reduce(|one, other| one.common_with(&other)));
 

@@ -18,9 +18,10 @@ pub struct Erased {
 }
 
 impl Erased {
-    pub fn lives_on(&self, roster: &Roster) -> Lives {
-        let listed = self.returned.iter().filter(|(customer, _)| roster.row_of_key(customer).is_some());
-        listed.map(|(&customer, &life)| (customer, life)).collect()
+    /// It has those who have left the roster since their return too, as the bank may add them once more. Every member
+    /// knows of their erasure and their addition already.
+    pub fn lives(&self) -> Lives {
+        self.returned.iter().map(|(&customer, &life)| (customer, life)).collect()
     }
 }
 
@@ -58,22 +59,24 @@ impl MembersLog {
         Ok(matches.map(|matches| matches && !lives.iter().any(is_premature)))
     }
 
-    /// Everyone whom the bank has erased, even if they have returned.
-    pub fn ever_erased(&self) -> HashSet<CustomerKey> {
-        self.view.index().register().customers().copied().collect()
+    /// Everyone whom the bank has erased, but for those whose return its table contains.
+    pub fn standing_erased(&self, lives: &Lives) -> HashSet<CustomerKey> {
+        self.view.index().register().customers().copied().filter(|it| lives.of(it).is_empty()).collect()
     }
 
-    /// What the file says of each customer who has a good row in the log, and will not be sealed.
+    /// What the file says of each customer who will not be sealed, and [needs that](crate::rule::History::needs_its_row_in).
     pub fn kept_rows(
         &self,
         file: &SortedFile,
+        table: &Contains,
         roster: &Roster,
         lives: &Lives,
+        is_banks: bool,
     ) -> Result<HashMap<CustomerKey, KeptRow>, DataError> {
         let mut waiting = HashMap::new();
         self.each_history(&self.view.index(), |customer, history| {
             let is_sealed = lives.of(&customer) == history.life() && roster.row_of_key(&customer).is_some();
-            if !is_sealed && history.has_a_good_row() {
+            if !is_sealed && history.needs_its_row_in(table, is_banks) {
                 waiting.insert(customer, history.life());
             }
         });

@@ -2,6 +2,7 @@
 
 mod commits;
 mod cursors;
+mod ids;
 mod joining;
 mod restores;
 mod thinning;
@@ -20,6 +21,8 @@ use charter::{CustomerKey, Digest, Erasure, ErasureBounds, LogCursor, Secret};
 use data::{Description, Preprocessing, RowBinner, Rows, Source};
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
 
 use crate::{
     pretend::{PretendClock, PretendDisk, PretendStore},
@@ -40,17 +43,28 @@ struct TestStore {
     is_unreadable: Mutex<bool>,
     /// A read of a whole pack waits for this lock, and then fails if it holds `true`.
     packs_fail: tokio::sync::Mutex<bool>,
-    /// After so many more puts and deletes, all of them fail.
+    /// After so many more puts and deletes, all of them fail. Claims do not count.
     writes_left: Mutex<Option<usize>>,
     /// The puts that failed, which may yet land.
     late: Mutex<Backup>,
     /// What the next listings of the log show in place of the truth. Such a store is a folder.
     listings: Mutex<Option<Vec<Vec<String>>>>,
+    /// Draws how often each call lets other tasks go first.
+    delays: Mutex<Option<ChaCha8Rng>>,
 }
 
 impl TestStore {
-    fn write(&self) -> Result<()> {
+    async fn delay(&self) {
+        let turns = self.delays.lock().as_mut().map_or(0, |random| random.random_range(0..6));
+        for _ in 0..turns {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    async fn write(&self, name: &str) -> Result<()> {
+        self.delay().await;
         match &mut *self.writes_left.lock() {
+            _ if name.starts_with(cluster::folders::CLAIMS) => {}
             Some(0) => bail!("the store is away"),
             Some(left) => *left -= 1,
             None => {}
@@ -63,7 +77,7 @@ impl Objects for TestStore {
     fn put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<()>> {
         self.calls.lock().push("put".into());
         async move {
-            self.write().inspect_err(|_| _ = self.late.lock().insert(name.into(), bytes.clone()))?;
+            self.write(name).await.inspect_err(|_| _ = self.late.lock().insert(name.into(), bytes.clone()))?;
             self.objects.put(name, bytes).await
         }
         .boxed()
@@ -92,13 +106,13 @@ impl Objects for TestStore {
         self.calls.lock().push(format!("list {folder}"));
         match self.listings.lock().as_mut().filter(|_| folder == shelf::LOG).and_then(Vec::pop) {
             Some(names) => async { Ok(names) }.boxed(),
-            None => self.objects.list(folder),
+            None => self.delay().then(|()| self.objects.list(folder)).boxed(),
         }
     }
 
     fn delete<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<()>> {
         async move {
-            self.write()?;
+            self.write(name).await?;
             self.objects.delete(name).await
         }
         .boxed()
@@ -175,8 +189,15 @@ impl Member {
         *self.clock.uptime.lock() += time;
     }
 
-    /// Returns the put, which has not landed.
+    /// Like [`Self::cut_short`], but its claim is lost, as in a restore. So a retry gets another position.
     async fn hold_up(&self, log: &UpdateLog, submission: Submission) -> Backup {
+        let late = self.cut_short(log, submission).await;
+        self.store.objects.0.lock().retain(|name, _| !name.starts_with(cluster::folders::CLAIMS));
+        late
+    }
+
+    /// Returns the put of its batch, which has not landed.
+    async fn cut_short(&self, log: &UpdateLog, submission: Submission) -> Backup {
         *self.store.writes_left.lock() = Some(0);
         log.append(&[submission]).await.unwrap_err();
         *self.store.writes_left.lock() = None;
@@ -190,12 +211,15 @@ fn key(customer: &str) -> CustomerKey {
 
 /// Rows are written as `customer,debt`, with spaces between them.
 fn pieces(rows: &str) -> Vec<Rows> {
+    read(format!("customer_id,debt\n{}\n", rows.replace(' ', "\n")))
+}
+
+fn read(csv: String) -> Vec<Rows> {
     static BINNER: LazyLock<RowBinner> = LazyLock::new(|| {
         let file = tempfile::Builder::new().suffix(".csv").tempfile().unwrap();
         std::fs::write(&file, "customer_id,debt\nann,1\nbob,2\n").unwrap();
         RowBinner::new(Preprocessing::fit(&Source::at(file.path()).unwrap(), false).unwrap())
     });
-    let csv = format!("customer_id,debt\n{}\n", rows.replace(' ', "\n"));
     let source = Description::default().open_rows(Path::new("rows"), csv.into()).unwrap();
     source.whole_rows(false, &BINNER, PART_ROWS).unwrap()
 }
@@ -203,6 +227,11 @@ fn pieces(rows: &str) -> Vec<Rows> {
 /// The same rows have the same ID.
 fn rows(rows: &str) -> Submission {
     Submission::of_rows(Digest::of(rows.as_bytes()), Digest::of(rows.as_bytes()), &pieces(rows))
+}
+
+fn withdrawal(customer: &str) -> Submission {
+    let csv = format!("customer_id,debt,__deleted\n{customer},,true\n");
+    Submission::of_rows(Digest::of(csv.as_bytes()), Digest::default(), &read(csv))
 }
 
 fn many(count: usize) -> Submission {

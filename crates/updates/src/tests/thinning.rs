@@ -4,7 +4,7 @@ use charter::{CustomerId, Life, Version};
 use data::{CustomerList, Roster};
 
 use super::*;
-use crate::version_table::{KeptRow, RosterLives, VersionTable};
+use crate::version_table::{Given, KeptRow, RosterLives, VersionTable};
 
 impl Member {
     /// It has Ann and Bob on its roster, under their present lives.
@@ -75,7 +75,8 @@ async fn dead_rows_leave_the_index_at_once_and_the_store_when_their_version_expi
         log.tidy(needs(&log, version, [member.table(&log, 0)])).await.unwrap();
         assert!(!log.is_tidying_due(Version(version), true).await.unwrap());
         let view = member.view().await;
-        assert_eq!(["ann", "bob"].map(|it| view.index().history(&key(it)).len()), [0, 1]);
+        let is_thinned = |it| Vec::from_iter(view.index().history(&key(it)).iter().map(|row| row.is_thinned));
+        assert_eq!(["ann", "bob"].map(is_thinned), [[true], [false]]);
         assert_eq!(view.rows(&member.stored("ann").await).await.unwrap().len(), 1, "a decision may need it");
     }
     for version in [3, 5] {
@@ -174,6 +175,59 @@ async fn omitted_rows_are_read_again_when_a_second_copy_turns_up() {
     member.store.objects.0.lock().remove(shelf::INDEX);
     assert_eq!(served(&member.embedder().await, "ann").await, Some(newest));
     assert!(member.stored("ann").await.iter().map(|it| it.is_thinned).eq([true, false, false]));
+}
+
+#[tokio::test]
+async fn an_ended_row_leaves_its_head_until_every_kept_table_contains_it() {
+    let member = Member::default();
+    let log = member.embedder().await;
+    let ended = send(&log, rows("ann,1")).await;
+    send(&log, erasure("erasure", "ann")).await;
+    thin(&member, &log, || member.table(&log, 0)).await;
+    assert_eq!(member.with_cells("ann").await, [0; 0]);
+    member.store.objects.0.lock().remove(shelf::INDEX);
+    for log in [&log, &member.embedder().await] {
+        let (table, index) = (member.table(log, 0), log.index());
+        let rows = index.history(&key("ann"));
+        let history = History::new(&key("ann"), &rows, &*index, index.register(), MEMBER);
+        assert_eq!(table.value(&key("ann"), &history, index.register()), Given::NoRecord);
+    }
+    for version in 3..5 {
+        member.expire_below(version);
+        log.tidy(needs(&log, version, [member.table(&log, ended)])).await.unwrap();
+    }
+    assert_eq!(member.stored("ann").await, []);
+}
+
+#[tokio::test]
+async fn a_members_last_row_for_a_returned_customer_leaves_its_head() {
+    let member = Member::default();
+    let log = member.embedder().await;
+    send(&log, erasure("erasure", "ann")).await;
+    send(&log, rows("ann,1")).await;
+    let last = send(&log, rows("ann,2 bob,2")).await;
+    thin(&member, &log, || member.table(&log, last)).await;
+    assert_eq!(member.stored("bob").await, []);
+    assert!(member.stored("ann").await.iter().map(|it| (it.position, it.is_thinned)).eq([(last, true)]));
+}
+
+#[tokio::test]
+async fn the_banks_withdrawal_of_an_erased_customer_loses_their_id_and_is_no_return() {
+    let member = Member { is_bank: true, ..Member::default() };
+    let log = member.embedder().await;
+    send(&log, erasure("erasure", "cat")).await;
+    let position = send(&log, withdrawal("cat")).await;
+    for day in 0..=31 {
+        assert_eq!(member.with_cells("cat").await, [position]);
+        member.expire_below(day);
+        log.tidy(needs(&log, day, [member.table(&log, position)])).await.unwrap();
+        member.wait(DAY);
+    }
+    assert_eq!(member.with_cells("cat").await, [0; 0]);
+    let index = log.index();
+    let rows = index.history(&key("cat"));
+    let history = History::new(&key("cat"), &rows, &*index, index.register(), MEMBER);
+    assert!(!history.needs_its_row_in(&Contains::up_to(position), true), "a run would keep an erased row");
 }
 
 #[tokio::test]

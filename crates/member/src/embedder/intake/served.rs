@@ -205,6 +205,7 @@ impl Intake {
                     Contribution::Stranger(key) => Some(key),
                     Contribution::NoRecord if is_unexplained() => None,
                     Contribution::Withheld => None,
+                    Contribution::Logged(row) if row.is_thinned => None,
                     _ => return None,
                 };
                 Some((addition.customer.to_owned(), unless_in_table))

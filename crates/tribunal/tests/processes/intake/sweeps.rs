@@ -13,10 +13,11 @@ impl Consortium {
         Store::open(&StoreConfig::folder(&self.cluster.store(member))).unwrap()
     }
 
-    /// A dead row does not count, although it stays in the store until its version expires.
+    /// A dead row does not count, although it stays in the store until its version expires. Nor does a row's head
+    /// without its cells.
     pub(super) async fn has_in_its_log(&self, member: &str, customer: CustomerId) -> bool {
         let log = LogView::read(&self.store_of(member), &LogCursor::EMPTY).await.unwrap();
-        !log.index().history(&customer.key()).is_empty()
+        log.index().history(&customer.key()).iter().any(|row| !row.is_thinned)
     }
 
     /// Writes the member's table again, with the donor's row for the first customer of each pair.
@@ -122,7 +123,7 @@ async fn an_erased_customers_row_leaves_the_store_once_no_decision_can_need_it()
     let store = consortium.store_of("payroll");
     let is_stored = async || {
         let log = LogView::of_customers(&store, &[erased.key()].into(), 0).await.unwrap();
-        !log.index().history(&erased.key()).is_empty()
+        log.index().history(&erased.key()).iter().any(|row| !row.is_thinned)
     };
     success(consortium.command(&["refresh"]).await);
     let is_listed = async || !store.list("updates/dead").await.unwrap().is_empty() || !is_stored().await;
@@ -134,4 +135,15 @@ async fn an_erased_customers_row_leaves_the_store_once_no_decision_can_need_it()
     success(consortium.command(&["refresh"]).await);
     let held = consortium.held_from("payroll").await;
     assert_eq!(held[&other.key()], held[&donor.key()]);
+
+    // Its head stays for as long as a table has the row that it replaced.
+    consortium.state_all_updates("payroll").await;
+    for _ in 0..5 {
+        consortium.refresh_and_sweep(consortium.customers()[3]).await;
+    }
+    let is_gone = async || {
+        let log = LogView::of_customers(&store, &[erased.key()].into(), 0).await.unwrap();
+        log.index().history(&erased.key()).is_empty()
+    };
+    eventually("its head is thinned", is_gone).await;
 }

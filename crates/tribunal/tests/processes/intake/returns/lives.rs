@@ -1,0 +1,102 @@
+//! What is known of a customer goes by their key and life, whether or not a roster has them.
+
+use super::*;
+
+impl Consortium {
+    async fn send_withdrawals(&self, member: &str, customers: &[CustomerId]) {
+        let line = |it: &CustomerId| format!("{}\n", json!({ "customer_id": it, "__deleted": "true" }));
+        let (intake, lines) = (self.intake(member), String::from_iter(customers.iter().map(line)));
+        let id = format!("withdrawal of {}", customers[0]);
+        let position = intake.update(&id, lines.into()).await.unwrap().position;
+        intake.served(position).await.unwrap();
+    }
+
+    fn export_without(&self, member: &str, left_out: &[CustomerId]) {
+        let table = Records::read(&self.file(member)).unwrap();
+        let kept = table.customers().unwrap().into_iter().filter(|it| !left_out.contains(it));
+        table.borrowed(kept.map(|it| (it, it))).unwrap().write(&self.file(member)).unwrap();
+    }
+}
+
+/// Payroll has sent a row for one of them since the erasure, and has only its table's for the other.
+#[tokio::test]
+async fn the_members_tables_still_count_for_a_returned_customer_who_leaves_and_comes_back() {
+    let consortium = Consortium::under(world(), &["keep_versions = 0"]).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let mut others = consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it));
+    let both @ [updated, silent] = std::array::from_fn(|_| others.next().unwrap());
+    success(consortium.command(&["erase", updated.as_str(), silent.as_str()]).await);
+    for customer in both {
+        consortium.add_again(customer).await;
+    }
+    consortium.update_with("payroll", updated, risky).await;
+    consortium.export("payroll", &[(updated, risky), (silent, safe)]);
+    for member in ["bank", "payroll"] {
+        consortium.state_all_updates(member).await;
+    }
+    for _ in 0..3 {
+        consortium.refresh_and_sweep(others.next().unwrap()).await;
+    }
+
+    consortium.send_withdrawals("bank", &both).await;
+    consortium.export_without("bank", &both);
+    consortium.state_all_updates("bank").await;
+    success(consortium.command(&["refresh"]).await);
+    for customer in both {
+        consortium.update_with("bank", customer, safe).await;
+        eventually("all have answered", async || consortium.lacks(customer, &[], true).await).await;
+    }
+    for order in ["status", "refresh"] {
+        success(consortium.command(&[order]).await);
+        let held = consortium.held_from("payroll").await;
+        let part = |customer: CustomerId| &held[&customer.key()];
+        assert_eq!(both.map(part), [risky, safe].map(part), "payroll's rows are lost");
+        assert_eq!(consortium.payrolls_reasons(silent, &[]).await["no_record"], false);
+    }
+
+    // Another erasure ends that life too.
+    success(consortium.command(&["erase", silent.as_str()]).await);
+    consortium.update_with("bank", silent, safe).await;
+    eventually("all have answered", async || consortium.lacks(silent, &[], true).await).await;
+    assert_eq!(consortium.payrolls_reasons(silent, &[]).await["no_record"], true);
+}
+
+#[tokio::test]
+async fn an_erasure_and_a_return_bring_back_no_row_that_a_member_had_withdrawn_or_replaced() {
+    let mut consortium = Consortium::under(world(), &["keep_versions = 0", "explain_days = 0"]).await;
+    consortium.train().await;
+    let [safe, risky] = consortium.opposites().await;
+    let mut others = consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it));
+    let all @ [withdrawn, replaced, untouched] = std::array::from_fn(|_| others.next().unwrap());
+    consortium.state_position("payroll", 0);
+    consortium.send_withdrawals("payroll", &[withdrawn]).await;
+    consortium.update_with("payroll", replaced, risky).await;
+    for customer in all {
+        consortium.erase_and_export_the_return(customer).await;
+    }
+    let have_no_record = async |consortium: &Consortium| {
+        let mut found = Vec::new();
+        for customer in [withdrawn, replaced, untouched] {
+            let answer = consortium.ask_each(customer).await.remove(0);
+            assert!(answer.missing.is_empty(), "{answer:?}");
+            found.push(consortium.payrolls_reasons(customer, &[]).await["no_record"] == true);
+        }
+        found
+    };
+    for _ in 0..4 {
+        consortium.refresh_and_sweep(others.next().unwrap()).await;
+        assert_eq!(have_no_record(&consortium).await, [true, true, false], "an old row is back");
+    }
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&withdrawn.key()], held[&replaced.key()], "an old row is served");
+
+    // A table that was exported after those updates speaks for them again.
+    consortium.kill("payroll-embedder").await;
+    consortium.start("payroll-embedder");
+    consortium.export("payroll", &[(withdrawn, safe), (replaced, safe)]);
+    consortium.state_all_updates("payroll").await;
+    success(consortium.command(&["refresh"]).await);
+    assert_eq!(have_no_record(&consortium).await, [false; 3]);
+    assert_eq!(consortium.payrolls_part(replaced).await, consortium.payrolls_part(safe).await);
+}
