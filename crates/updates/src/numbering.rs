@@ -1,6 +1,10 @@
 //! How a process makes its next batch from what it knows: the positions, the lives, and which IDs are new.
 
-use std::{cmp::Reverse, collections::HashMap, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use charter::{BatchId, CustomerKey, Digest, Erasure, Life, LogCursor, Register, StreamId};
@@ -10,6 +14,7 @@ use crate::{
     Appended, Index, Submission,
     batch::{Batch, Content, Head, Receipt, RowHead, RowList, compress},
     batch_set::Point,
+    log::claims::{Claim, Rivals},
     submission::{Change, Repair},
 };
 
@@ -62,6 +67,8 @@ pub(crate) struct Start {
     /// The highest that this process has given out, whether or not that was stored.
     pub given: u64,
     pub random: u64,
+    /// The claims to which it must give way.
+    pub rivals: Rivals,
 }
 
 /// Parts in a row that each have one of the same rows' lines.
@@ -75,6 +82,8 @@ pub(crate) struct Draft<'a> {
     index: &'a Index,
     start: Start,
     first: u64,
+    /// The lowest position that it has taken over from another attempt.
+    adopted: Option<u64>,
     next: u64,
     parts: Vec<(Content, Bytes)>,
     blocks: Vec<Block>,
@@ -90,13 +99,16 @@ impl<'a> Draft<'a> {
     pub fn new(index: &'a Index, start: Start) -> Self {
         let clock = start.unix_us.saturating_sub(EPOCH_UNIX_US).min(HIGHEST_BELIEVED);
         let believed = [clock, start.told.min(highest_shown(start.unix_us)), index.cursor().position()];
-        let above = believed.into_iter().fold(start.given.max(index.held().position()), u64::max);
+        let claimed = start.rivals.values().flatten().map(|claim| claim.position);
+        let above =
+            believed.into_iter().chain(claimed).fold(start.given.max(index.held().position()), u64::max);
         let first = (above.max(index.forgotten()) / LANES + 1) * LANES + lane(index, &start);
         let (parts, taken, erasures, unregistered) = Default::default();
         Self {
             index,
             start,
             first,
+            adopted: None,
             next: first,
             parts,
             blocks: Vec::new(),
@@ -115,19 +127,39 @@ impl<'a> Draft<'a> {
         self.parts.push((content, Bytes::new()));
     }
 
-    pub fn take(&mut self, submission: &Submission) -> Appended {
+    /// A batch's positions rise, so those that other attempts have given out come first.
+    pub fn take_all(&mut self, group: &[Submission]) -> Vec<Appended> {
+        let mut order = Vec::from_iter(0..group.len());
+        order.sort_by_key(|&at| self.claimed_position(&group[at]).unwrap_or(u64::MAX));
+        let taken = BTreeMap::from_iter(order.into_iter().map(|at| (at, self.take(&group[at]))));
+        taken.into_values().collect()
+    }
+
+    fn rivals_of(&self, submission: &Submission) -> impl Iterator<Item = &Claim> {
+        self.start.rivals.get(&submission.id).into_iter().flatten()
+    }
+
+    fn claimed_position(&self, submission: &Submission) -> Option<u64> {
+        let is_bound = submission.repair.is_none() && !submission.erases();
+        self.rivals_of(submission).filter(|it| it.binds && is_bound).map(|it| it.position).min()
+    }
+
+    fn take(&mut self, submission: &Submission) -> Appended {
         let &Submission { id, body, made_after, repair, .. } = submission;
         let stored = || self.index.submission(id).map(|known| (known.body, known.position));
         match self.taken.get(&id).copied().or_else(stored) {
             Some((known, position)) if known == body => return Appended::At(position),
             Some(_) => return Appended::IdTaken,
+            None if self.rivals_of(submission).any(|it| it.body != body) => return Appended::IdTaken,
             None if made_after.is_some_and(|position| position < self.ids_lost_through) => {
                 return Appended::MayBeLost { through: self.ids_lost_through };
             }
             None => {}
         }
-        let position =
-            repair.filter(|_| !submission.erases()).map_or_else(|| self.position(), |it| it.position);
+        let claimed = self.claimed_position(submission);
+        self.adopted = self.adopted.or(claimed);
+        let repaired = repair.filter(|_| !submission.erases()).map(|it| it.position);
+        let position = repaired.or(claimed).unwrap_or_else(|| self.position());
         let receipt = Receipt { id: Some(id), body, position, forgotten: self.index.forgotten() };
         match &submission.change {
             Change::Rows(pieces) if pieces.is_empty() => self.add_rows(receipt, &[], Bytes::new(), repair),
@@ -160,11 +192,12 @@ impl<'a> Draft<'a> {
 
     fn add_rows(&mut self, receipt: Receipt, rows: &[RowHead], cells: Bytes, repair: Option<Repair>) {
         self.unregistered.drain(..).for_each(|erasure| _ = self.erasures.insert(erasure));
-        // A repaired row knew only of the erasures that this log had stored before it can have been sent.
-        let sent_from = repair.map(|it| match it.is_undated {
-            true => self.index.gap().map_or(0, |gap| gap.first),
-            false => it.position,
-        });
+        // A row with an old position knew only of the erasures that this log had stored before it can have been sent.
+        let sent_from = match repair {
+            Some(Repair { is_undated: true, .. }) => Some(self.index.gap().map_or(0, |gap| gap.first)),
+            Some(Repair { position, .. }) => Some(position),
+            None => Some(receipt.position).filter(|&position| position < self.first),
+        };
         let life = |customer: &CustomerKey| match sent_from {
             Some(position) => self.index.life_before(customer, position),
             None => {
@@ -189,8 +222,11 @@ impl<'a> Draft<'a> {
             self.parts[first_part].1 = compress(&rows.take(&lines));
         }
         let position = self.first.max(self.next - LANES);
-        let end = self.start.end.filter(|end| end.repairs_from == repairs_from).unwrap_or_else(|| {
-            let stream = StreamId { first_position: self.first, random: self.start.random };
+        // Positions rise along a stream too, so an old one begins another.
+        let goes_on = |end: &StreamEnd| end.repairs_from == repairs_from && self.adopted.is_none();
+        let end = self.start.end.filter(goes_on).unwrap_or_else(|| {
+            let stream =
+                StreamId { first_position: self.adopted.unwrap_or(self.first), random: self.start.random };
             StreamEnd { stream, last: Point::start(stream), seen: LogCursor::EMPTY, repairs_from }
         });
         let seen = if has_only_notes(end.stream) { self.index.seen_by_a_note() } else { self.index.seen() };

@@ -4,6 +4,7 @@
 //! updates/log/POSITION-STREAM-NUMBER     a loose batch
 //! updates/log/POSITION-summary-DIGEST    says which batches have gone into packs
 //! updates/packs/POSITION-DIGEST          many batches as one
+//! updates/claims-of-ids/POSITION-STREAM  the IDs in a batch that may be on its way
 //! updates/index                          saves reading the packs
 //! updates/owed/DIGEST                    a note of batches put back, which no batch has yet
 //! updates/missed/KEY/RANDOM              names the batches that one process has found to be lost
@@ -27,6 +28,8 @@ use crate::{
 
 pub const LOG: &str = "updates/log";
 pub const PACKS: &str = "updates/packs";
+/// Backups leave out whatever begins like [`cluster::folders::CLAIMS`].
+pub const CLAIMED_IDS: &str = "updates/claims-of-ids";
 pub const INDEX: &str = "updates/index";
 pub const OWED: &str = "updates/owed";
 pub const MISSED: &str = "updates/missed";

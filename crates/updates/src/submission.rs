@@ -43,7 +43,7 @@ pub(crate) struct Repair {
 pub enum Appended {
     /// It is durable at this position, now or from before.
     At(u64),
-    /// Its ID has come with another body.
+    /// Its ID has come with another body, which is stored or may yet be.
     IdTaken,
     /// It may be a retry of one that was lost, at or below this position.
     MayBeLost { through: u64 },

@@ -42,6 +42,10 @@ pub trait Objects: Send + Sync {
     /// Full names, sorted.
     fn list<'a>(&'a self, folder: &'a str) -> BoxFuture<'a, Result<Vec<String>>>;
     fn delete<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<()>>;
+    /// Deletes an object that no backup has, even if the store [is held](Self::is_held).
+    fn discard<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<()>> {
+        self.delete(name)
+    }
     /// Whether a listing visits the names in order, as a bucket's does. A folder's is sorted only afterwards.
     fn lists_in_order(&self) -> bool;
     /// Whether a backup or a restore holds the log, so that nothing in it can be deleted.
@@ -87,6 +91,10 @@ impl Objects for Store {
 
     fn delete<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<()>> {
         self.delete(name).err_into().boxed()
+    }
+
+    fn discard<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<()>> {
+        self.delete_even_if_held(name).err_into().boxed()
     }
 
     fn lists_in_order(&self) -> bool {

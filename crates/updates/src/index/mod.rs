@@ -244,6 +244,9 @@ impl Index {
                 customers.extend(lists.flat_map(Content::rows).map(|row| row.customer));
             }
         }
+        // Two attempts may both have stored it.
+        customers.sort_unstable();
+        customers.dedup();
         customers
     }
 

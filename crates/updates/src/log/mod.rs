@@ -4,6 +4,7 @@
 //! point, which is no worse than a crash.
 
 mod checking;
+pub(crate) mod claims;
 mod copying;
 mod joining;
 mod mending;
@@ -25,6 +26,7 @@ use futures::future::{BoxFuture, try_join_all};
 use parking_lot::{Mutex, RwLockReadGuard};
 use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
 
+use self::claims::{Claimed, Claims, Rivals};
 use crate::{
     Appended, BatchSet, Clock, Fetched, Index, LoggedRow, Loss, Submission, Surroundings,
     batch::{Batch, Content},
@@ -106,6 +108,17 @@ struct Writer {
     has_read_owed: bool,
     /// The object in which this process names the gaps, and what it has named there.
     missed: Option<(String, LogCursor)>,
+    /// The claims of other commits that the last listing had, by their names.
+    claims: BTreeMap<String, Claims>,
+}
+
+/// A group of submissions, just before its put.
+struct Numbered {
+    /// The batch of those that are new, and the name of its claim.
+    claimed: Option<(Batch, String)>,
+    appended: Vec<Appended>,
+    /// The batches that have the others.
+    repeated: BTreeSet<BatchId>,
 }
 
 impl UpdateLog {
@@ -257,41 +270,59 @@ impl UpdateLog {
     ) -> Result<Vec<Appended>> {
         let mut writer = self.writer.lock().await;
         self.require_journal().await?;
-        // An old look would leave longer for a peer to take the same ID unseen.
+        // After an old look, the rows would know of fewer erasures than they could.
         let is_recent = self.unfollowed_for().is_some_and(|it| it < LOOK_SERVES_FOR);
         let Looked { unix_us } = match looked.filter(|_| is_recent) {
             Some(looked) => looked,
             None => self.look_ahead().await?,
         };
         self.mend(&mut writer).await?;
-        let mut acknowledged = BTreeSet::new();
+        let (mut acknowledged, mut claims) = (BTreeSet::new(), Vec::new());
         let mut outcomes = Vec::with_capacity(submissions.len());
         for group in submissions.chunk_by(|a, b| a.repair.is_some() == b.repair.is_some()) {
-            let is_repair = group[0].repair.is_some();
-            let repairs_from = self.index().gap().filter(|_| is_repair).map(|gap| gap.first);
-            let start = self.start(&writer, unix_us, repairs_from.is_some());
+            let Numbered { claimed, appended, repeated } = self.number(&mut writer, group, unix_us).await?;
+            self.put_again(&repeated).await?;
+            acknowledged.extend(repeated);
+            if let Some((batch, claim)) = claimed {
+                acknowledged.insert(batch.head.id);
+                self.put(&mut writer, batch).await?;
+                claims.push(claim);
+            }
+            outcomes.extend(appended);
+        }
+        futures::join!(self.copy_news_and(acknowledged), self.release(&claims)).0?;
+        *self.last_appended.lock() = Some(self.clock.uptime());
+        Ok(outcomes)
+    }
+
+    /// Makes a batch of those that are new, and [claims](claims) their IDs.
+    async fn number(&self, writer: &mut Writer, group: &[Submission], unix_us: u64) -> Result<Numbered> {
+        let mut rivals = Rivals::new();
+        for _ in 0..ATTEMPTS {
+            let repairs_from = self.index().gap().filter(|_| group[0].repair.is_some()).map(|gap| gap.first);
+            let start =
+                Start { rivals: rivals.clone(), ..self.start(writer, unix_us, repairs_from.is_some()) };
             let (index, group) = (self.reader.index.clone(), group.to_vec());
             let (batch, appended, repeated) = work(group.iter().map(Submission::work).sum(), move || {
                 let index = index.read();
                 let mut draft = Draft::new(&index, start);
-                let appended = Vec::from_iter(group.iter().map(|submission| draft.take(submission)));
+                let appended = draft.take_all(&group);
                 // A retry's first attempt may be a peer's, or may have failed at the journal.
                 let repeated =
                     BTreeSet::from_iter(group.iter().filter_map(|it| Some(index.submission(it.id)?.batch)));
                 ((!draft.is_empty()).then(|| draft.finish(repairs_from)), appended, repeated)
             })
             .await;
-            self.put_again(&repeated).await?;
-            acknowledged.extend(repeated);
-            if let Some(batch) = batch {
-                acknowledged.insert(batch.head.id);
-                self.put(&mut writer, batch).await?;
+            let Some(batch) = batch else { return Ok(Numbered { claimed: None, appended, repeated }) };
+            writer.given = batch.head.position;
+            match self.claim(writer, &batch.head).await? {
+                Claimed::Won(claim) => {
+                    return Ok(Numbered { claimed: Some((batch, claim)), appended, repeated });
+                }
+                Claimed::GaveWay(found) => rivals.extend(found),
             }
-            outcomes.extend(appended);
         }
-        self.copy_news_and(acknowledged).await?;
-        *self.last_appended.lock() = Some(self.clock.uptime());
-        Ok(outcomes)
+        bail!("other embedders keep taking the same IDs")
     }
 
     /// A first attempt whose put was cut short may be on only one of the store's servers. A summary follows only a pack
@@ -363,6 +394,7 @@ impl UpdateLog {
             told: self.told.load(SeqCst),
             given: writer.given,
             random: self.clock.random() % NOTES,
+            rivals: Rivals::new(),
         }
     }
 

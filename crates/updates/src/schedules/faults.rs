@@ -34,6 +34,7 @@ impl World {
 
     /// One of the embedder's next few writes fails, in the middle of whatever it is doing.
     pub fn falter(&mut self, at: usize, number: usize) -> Outcome {
+        self.oracle.claims_are_sound = false;
         self.embedders[at].line.state.lock().fuse = Some(number % 6);
         Ok(())
     }
@@ -61,6 +62,7 @@ impl World {
         {
             backup.remove(&missed);
         }
+        self.oracle.claims_are_sound = false;
         *self.stores[party].0.lock() = backup;
         Ok(())
     }

@@ -81,11 +81,14 @@ pub enum Flaw {
     TableAfterErasure,
     /// Gateways show only the cursors that were served.
     NoEcho,
+    /// A retry heeds only the batches that are stored.
+    NoClaims,
 }
 
 /// Each with a story that shows it.
 pub const FLAWS: &[(Flaw, &str)] = &[
     (Flaw::ReuseNames, "send M0 0; step M0 1; send M1 0; step M1 1"),
+    (Flaw::NoClaims, "send M0 0; step M0 1; retry M1 0; finish M1 1"),
     (Flaw::NoLook, "leap M1 350"),
     (Flaw::NoClock, "collect B1 387; thin B0 22; send B0 947; finish B0 232; old_site M1 952"),
     (Flaw::IgnoreShown, "send B0 256; finish B0 339; collect B1 555; old_site B0 466"),

@@ -36,11 +36,18 @@ fn seeds() -> Range<u64> {
     0..std::env::var("SCHEDULES").map_or(SCHEDULES, |it| it.parse().unwrap())
 }
 
+/// It is played twice. Without claims, as in a log that 5.0.0 wrote, a retry often gets a second position.
 fn run(schedule: &Schedule, flaw: Option<Flaw>) -> Result<Tally, Broken> {
-    let mut world = World::new(flaw, schedule.has_wrong_clocks());
-    world.play(schedule)?;
-    world.check_at_the_end()?;
-    Ok(world.oracle.tally.take())
+    let mut tally = Tally::new();
+    for has_claims in [false, true] {
+        let mut world = World::new(flaw, schedule.has_wrong_clocks());
+        (world.has_claims, world.oracle.claims_are_sound) = (has_claims, has_claims);
+        world.oracle.tally = tally.into();
+        world.play(schedule)?;
+        world.check_at_the_end()?;
+        tally = world.oracle.tally.take();
+    }
+    Ok(tally)
 }
 
 /// The shortest story that the seed's failure comes down to.

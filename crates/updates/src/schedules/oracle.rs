@@ -17,7 +17,8 @@ use super::{
 use crate::{
     LoggedRow,
     batch::{Content, Head, Keep},
-    pack::Heads,
+    log::claims::Claims,
+    pack::{Heads, decode},
     shelf,
 };
 
@@ -56,6 +57,8 @@ pub type Tally = BTreeMap<Event, u64>;
 #[derive(Default)]
 pub struct Oracle {
     pub has_wrong_clocks: bool,
+    /// No store has lost a claim, or failed to put or delete one.
+    pub claims_are_sound: bool,
     pub submissions: Vec<Sent>,
     pub batches: [BTreeMap<BatchId, Written>; 2],
     pub names: [BTreeMap<String, BatchId>; 2],
@@ -80,6 +83,10 @@ pub struct Sent {
     pub acked: Option<Acked>,
     /// The stored batches that have it.
     pub copies: BTreeSet<BatchId>,
+    /// The names of the claims that have had it at each position.
+    pub claims: BTreeMap<u64, BTreeSet<String>>,
+    /// Where the batches have it that were sent on their way.
+    pub positions: BTreeSet<u64>,
     /// It was numbered while a restore hid some batch.
     pub was_blind: bool,
     /// It was numbered again after it had been acknowledged.
@@ -140,6 +147,12 @@ impl Oracle {
 
     /// An embedder that has heard of these batches has sent a put on its way.
     pub fn written(&mut self, party: Party, (name, bytes): &Put, heard: &BTreeSet<BatchId>) -> Outcome {
+        if name.starts_with(shelf::CLAIMED_IDS) {
+            for (id, claim) in decode::<Claims>(bytes).unwrap() {
+                let names = self.submissions[submission_of(id)].claims.entry(claim.position).or_default();
+                names.insert(name.clone());
+            }
+        }
         let Ok(pack) = Heads::from_bytes(bytes) else { return Ok(()) };
         if !name.starts_with(shelf::LOG) {
             self.note_thinned(party, &pack);
@@ -225,7 +238,12 @@ impl Oracle {
                 it.served_before = Some(it.served_before.as_ref().unwrap_or(served) & served);
                 it.had_no_ping |= !has_ping;
             }
-            for head in stored.iter().filter(|head| head.position >= position) {
+            it.positions.insert(position);
+            let has_one = it.positions.len() == 1 || it.erases || !self.claims_are_sound;
+            need(has_one, "applied once", "a submission has two positions")?;
+            // An earlier attempt gave that position out, and all that has been stored since overlaps the submission.
+            let is_adopted = it.claims[&position].len() > 1;
+            for head in stored.iter().filter(|head| head.position >= position && !is_adopted) {
                 let is_hidden = !visible.contains(&head.id) && !shown.contains(&head.id);
                 need(self.has_wrong_clocks && is_hidden, "later wins", "a position fell")?;
                 self.misnumbered.insert(it.customer);

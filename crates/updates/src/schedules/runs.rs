@@ -124,15 +124,15 @@ impl World {
         }));
         let roster =
             BTreeSet::from_iter(in_file.iter().copied().filter(|&it| !erased.gone.contains(&KEYS[it])));
-        let (lives, register) =
-            (erased.lives(), logs[BANK].view.index().register().clone());
+        let (lives, register) = (erased.lives(), logs[BANK].view.index().register().clone());
 
         let table = |party: Party| {
             let (index, (contains, truth)) = (logs[party].view.index(), exports[party].clone());
             let keep = |customer: Customer| {
                 let rows = index.history(&KEYS[customer]);
                 let history = History::new(&KEYS[customer], &rows, &*index, index.register(), NAMES[party]);
-                let is_kept = history.needs_its_row_in(&contains, party == BANK) || keeps_everyone && history.life().is_empty();
+                let is_kept = history.needs_its_row_in(&contains, party == BANK)
+                    || keeps_everyone && history.life().is_empty();
                 is_kept.then_some((customer, history.life()))
             };
             let kept = HashMap::from_iter((0..KEYS.len()).filter_map(keep));

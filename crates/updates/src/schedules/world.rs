@@ -21,6 +21,7 @@ use crate::{
     pack::Heads,
     pretend::{PretendClock, PretendStore},
     rule::Contains,
+    shelf::CLAIMED_IDS,
 };
 
 pub type Party = usize;
@@ -45,6 +46,8 @@ pub enum Answer {
 
 pub struct World {
     pub flaw: Option<Flaw>,
+    /// Otherwise the stores lose them at once.
+    pub has_claims: bool,
     pub now: u64,
     pub stores: [Arc<PretendStore>; 2],
     /// The first of each is empty.
@@ -76,6 +79,7 @@ impl World {
         };
         Self {
             flaw,
+            has_claims: true,
             now: 0,
             embedders: std::array::from_fn(embedder),
             stores,
@@ -94,6 +98,9 @@ impl World {
 
     pub fn tick(&mut self) {
         self.now += 1;
+        if !self.has_claims || self.has(Flaw::NoClaims) {
+            self.stores.iter().for_each(|it| it.0.lock().retain(|name, _| !name.starts_with(CLAIMED_IDS)));
+        }
         if !self.has(Flaw::NoClock) && !self.has(Flaw::ReuseNames) {
             for embedder in &self.embedders {
                 let ticks = self.now.saturating_add_signed(embedder.skew);

@@ -88,7 +88,7 @@ async fn nothing_is_acknowledged_until_the_journal_has_it() {
 }
 
 #[tokio::test]
-async fn a_commit_makes_one_listing_and_one_put_however_long_the_log_is() {
+async fn a_commit_makes_the_same_few_calls_however_long_the_log_is() {
     let member = Member::default();
     let (log, peer) = (member.embedder().await, member.embedder().await);
     for at in 0..1000 {
@@ -96,7 +96,8 @@ async fn a_commit_makes_one_listing_and_one_put_however_long_the_log_is() {
         send(&log, rows(&format!("c{at},1"))).await;
         let mut calls = std::mem::take(&mut *member.store.calls.lock());
         calls.retain(|call| !call.contains("-summary-"));
-        assert_eq!(calls, ["list updates/log", "put"], "commit {at}");
+        let claim = ["put", "list updates/claims-of-ids", "list updates/log"];
+        assert_eq!(calls, [&["list updates/log"][..], &claim, &["put"]].concat(), "commit {at}");
         peer.look().await.and(peer.tend().await).unwrap();
         assert!(member.names(shelf::LOG).len() <= 256);
     }

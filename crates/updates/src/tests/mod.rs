@@ -77,7 +77,9 @@ impl Objects for TestStore {
     fn put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<()>> {
         self.calls.lock().push("put".into());
         async move {
-            self.write(name).await.inspect_err(|_| _ = self.late.lock().insert(name.into(), bytes.clone()))?;
+            self.write(name)
+                .await
+                .inspect_err(|_| _ = self.late.lock().insert(name.into(), bytes.clone()))?;
             self.objects.put(name, bytes).await
         }
         .boxed()

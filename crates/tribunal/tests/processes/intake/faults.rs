@@ -9,7 +9,6 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::process::Signal;
 use tokio::time::sleep;
-use updates::rule::Batches;
 
 use super::*;
 
@@ -76,18 +75,12 @@ async fn no_acknowledged_update_is_lost_repeated_or_reordered_while_embedders_fa
     let log = updates::LogView::of_customers(&consortium.store_of("payroll"), &keys, 0).await.unwrap();
     let logged = keys.iter().flat_map(|key| log.index().history(key)).map(|row| row.submission);
     assert_eq!(BTreeSet::from_iter(logged).len(), all.len(), "the log has each submission, and no other");
-    let mut stored_at = BTreeSet::new();
-    for rows in Vec::from_iter(keys.iter().map(|key| log.index().history(key))) {
-        for (at, row) in rows.iter().enumerate() {
-            stored_at.insert(row.position);
-            // Only a retry that could not see its first attempt may leave a second copy.
-            for copy in rows[..at].iter().filter(|it| it.submission == row.submission) {
-                let was_known = copy.batch == row.batch || log.index().has_seen(row.batch, copy.batch);
-                assert!(!was_known, "{} repeats {}", row.position, copy.position);
-            }
-        }
-    }
-    assert!(all.iter().all(|it| stored_at.contains(it)), "an acknowledged position has no row");
+    let stored_at = keys.iter().flat_map(|key| log.index().history(key)).map(|row| row.position);
+    assert_eq!(
+        Vec::from_iter(BTreeSet::from_iter(stored_at)),
+        all,
+        "each submission has one position, and no other is taken"
+    );
     let holds_the_last_rows = async |consortium: &Consortium| {
         let held = consortium.held_from("payroll").await;
         for (writer, positions) in acknowledged.iter().enumerate() {

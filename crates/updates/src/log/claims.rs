@@ -1,0 +1,139 @@
+//! How one ID comes to stand for one body at one position, although embedders write without a leader.
+//!
+//! Before an embedder puts a batch, it puts a *claim* that has the batch's IDs, lists the other claims, and looks at the log.
+//! A claim goes only once its batch is stored, or if that will never be put. So of two attempts under one ID, at least
+//! one finds the other's claim or batch, and gives way. It is refused if its body differs. Otherwise it takes the other's
+//! position, and it then makes no difference which of the two puts lands, or when.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use charter::Digest;
+use futures::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
+
+use super::{UpdateLog, Writer};
+use crate::{
+    batch::{Content, Head},
+    pack::{decode, encode},
+    reader::Depth,
+    shelf::{CALLS, CLAIMED_IDS},
+};
+
+/// If two attempts find each other, the higher gives way at once. The lower makes its claim this often before it takes
+/// the other for one that will not, because it has found nothing, or has died.
+const ROUNDS: usize = 4;
+
+/// What an attempt means to store under an ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub position: u64,
+    pub body: Digest,
+    /// Other attempts must take this position. A repair brings its own, and an erasure is one by its name.
+    pub binds: bool,
+}
+
+/// One object's, by ID.
+pub(crate) type Claims = BTreeMap<Digest, Claim>;
+/// Other attempts' claims to some IDs.
+pub(crate) type Rivals = BTreeMap<Digest, Vec<Claim>>;
+
+pub(super) enum Claimed {
+    /// The batch may be put. The claim of this name must stay until that has succeeded.
+    Won(String),
+    /// The batch must be made again.
+    GaveWay(Rivals),
+}
+
+impl Claim {
+    fn excludes(&self, other: &Self) -> bool {
+        self.body != other.body || self.binds && other.binds && self.position != other.position
+    }
+}
+
+fn claims_of(head: &Head) -> Claims {
+    let claim = |content: &Content| {
+        let (receipt, binds) =
+            (content.receipt()?, matches!(content, Content::Rows(list) if !list.is_repaired));
+        Some((receipt.id?, Claim { position: receipt.position, body: receipt.body, binds }))
+    };
+    head.contents().filter_map(claim).collect()
+}
+
+impl UpdateLog {
+    pub(super) async fn claim(&self, writer: &mut Writer, head: &Head) -> Result<Claimed> {
+        let name = format!("{CLAIMED_IDS}/{:016}-{}", head.position, head.id.stream);
+        let (own, mut rivals) = (claims_of(head), Rivals::new());
+        for round in 1..=ROUNDS {
+            self.reader.store.put(&name, encode(&own)).await?;
+            self.read_claims(writer, &name).await?;
+            // After the listing, since a claim that it has missed has left its batch.
+            self.follow(Depth::Quick).await?;
+            let index = self.index();
+            rivals = rivals_of(&own, writer, index.forgotten());
+            let conflicts = Vec::from_iter(rivals.iter().flat_map(|(id, all)| {
+                let own = own[id];
+                all.iter().filter(move |it| it.excludes(&own)).map(move |&it| (own, it, all))
+            }));
+            if own.keys().any(|&id| index.submission(id).is_some())
+                || conflicts.iter().any(|(own, other, _)| other < own)
+            {
+                break;
+            }
+            // Two earlier attempts have both been cut short, and disagree. Nobody can ask them, so the first stands, and
+            // the rule deals with the other's copy if that should land.
+            let follows_the_first = |(own, other, all): &(Claim, Claim, &Vec<Claim>)| {
+                round == ROUNDS && own.body == other.body && all.contains(own)
+            };
+            if conflicts.iter().all(follows_the_first) {
+                return Ok(Claimed::Won(name));
+            }
+        }
+        self.reader.store.discard(&name).await?;
+        Ok(Claimed::GaveWay(rivals))
+    }
+
+    /// Brings [`Writer::claims`] up to date. The claims that dead processes have left go once they protect nothing.
+    async fn read_claims(&self, writer: &mut Writer, own: &str) -> Result<()> {
+        let store = &*self.reader.store;
+        let names = store.list(CLAIMED_IDS).await?;
+        writer.claims.retain(|name, _| names.binary_search(name).is_ok());
+        let spent = {
+            let index = self.index();
+            let is_spent = |(&id, claim): (&Digest, &Claim)| {
+                claim.position <= index.forgotten() || index.submission(id).is_some()
+            };
+            let spent = writer.claims.iter().filter(|(_, claims)| claims.iter().all(is_spent));
+            Vec::from_iter(spent.map(|(name, _)| name.clone()).take(CALLS))
+        };
+        self.release(&spent).await;
+        let unread = Vec::from_iter(names.iter().filter(|&it| it != own && !writer.claims.contains_key(it)));
+        for names in unread.chunks(CALLS) {
+            for (&name, bytes) in names.iter().zip(try_join_all(names.iter().map(|it| store.get(it))).await?)
+            {
+                // A damaged claim cannot say which IDs it had, and must not stop all the others for good.
+                let read = |bytes: bytes::Bytes| {
+                    decode(&bytes).inspect_err(|_| tracing::warn!("{name} is damaged")).unwrap_or_default()
+                };
+                writer.claims.extend(bytes.map(|it| (name.clone(), read(it))));
+            }
+        }
+        Ok(())
+    }
+
+    /// A claim that stays behind does no harm, and a later commit deletes it.
+    pub(super) async fn release(&self, names: &[String]) {
+        join_all(names.iter().map(|name| self.reader.store.discard(name))).await;
+    }
+}
+
+/// A claim expires with the IDs of its time.
+fn rivals_of(own: &Claims, writer: &Writer, forgotten: u64) -> Rivals {
+    let mut rivals = Rivals::new();
+    for (&id, &claim) in writer.claims.values().flat_map(|claims| claims.iter()) {
+        if own.contains_key(&id) && claim.position > forgotten {
+            rivals.entry(id).or_default().push(claim);
+        }
+    }
+    rivals
+}
