@@ -31,6 +31,7 @@ mod stock;
 mod submission;
 mod surroundings;
 pub mod tables;
+mod tally;
 pub mod version_table;
 mod view;
 mod waits;
@@ -46,6 +47,7 @@ pub use self::{
     numbering::EPOCH_UNIX_US,
     submission::{Appended, Submission},
     surroundings::{Clock, Disk, Objects, Surroundings},
+    tally::{Effect, Made, Tally},
     view::LogView,
 };
 

@@ -7,7 +7,7 @@ use charter::{CustomerKey, Digest, Erasure};
 use data::Rows;
 
 use crate::{
-    RowKind,
+    Effect, RowKind,
     batch::{RowHead, compress},
 };
 
@@ -111,13 +111,12 @@ impl Submission {
         if let Change::Line(..) = self.change { 32 << 10 } else { self.rows() * size_of::<RowHead>() }
     }
 
-    pub fn customers(&self) -> Vec<CustomerKey> {
+    pub fn effects(&self) -> Vec<(CustomerKey, Effect)> {
+        let of_row = |row: &RowHead| (row.customer, row.kind.into());
         match &self.change {
-            Change::Rows(pieces) => {
-                pieces.iter().flat_map(|(rows, _)| rows).map(|row| row.customer).collect()
-            }
-            Change::Line(row, ..) => vec![row.customer],
-            Change::Erasure(customers, _) => customers.to_vec(),
+            Change::Rows(pieces) => pieces.iter().flat_map(|(rows, _)| rows).map(of_row).collect(),
+            Change::Line(row, ..) => vec![of_row(row)],
+            Change::Erasure(customers, _) => customers.iter().map(|&it| (it, Effect::Erasure)).collect(),
         }
     }
 }

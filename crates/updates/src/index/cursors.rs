@@ -6,7 +6,7 @@ use charter::{BatchId, CustomerKey, Erasure, LogCursor, StreamId, StreamMark};
 
 use super::{Held, Index};
 use crate::{
-    BatchSet,
+    BatchSet, Effect,
     batch::{Content, Head, Part},
     numbering::NOTES,
 };
@@ -59,6 +59,14 @@ impl<'a> Step<'a> {
     /// Those whose values it may change.
     pub fn customers(&self) -> Vec<CustomerKey> {
         self.content().into_iter().flat_map(Content::customers).collect()
+    }
+
+    /// What its submission does to them. A note has none.
+    pub fn effects(&self) -> Vec<(CustomerKey, Effect)> {
+        let rows =
+            self.content().into_iter().flat_map(Content::rows).map(|row| (row.customer, row.kind.into()));
+        let erased = self.erasure().into_iter().flat_map(|it| &it.customers).map(|&it| (it, Effect::Erasure));
+        rows.chain(erased).collect()
     }
 
     pub fn len(&self) -> usize {

@@ -48,6 +48,8 @@ pub struct Index {
     forgotten: u64,
     /// No row above this position has been left out of [`Self::places`].
     omitted_through: u64,
+    /// See [`Self::taken_in`].
+    taken_in: usize,
     register: Register,
     /// By each erasure's name, the position at which this log first stored it.
     erasures_stored: HashMap<Digest, u64>,
@@ -141,6 +143,11 @@ impl Index {
     /// How many rows and erased customers it has.
     pub fn len(&self) -> usize {
         self.places.len() + self.register.customers().len()
+    }
+
+    /// How many rows and erased customers it has ever been given. Unlike [`Self::len`], this never falls.
+    pub fn taken_in(&self) -> usize {
+        self.taken_in
     }
 
     pub fn is_empty(&self) -> bool {
@@ -330,6 +337,7 @@ impl Index {
     }
 
     fn add_head(&mut self, head: Arc<Head>, arrived: Option<Duration>) {
+        self.taken_in += head.len();
         self.name(&head.seen);
         if !head.unlisted.is_empty() {
             self.name(&head.unlisted);

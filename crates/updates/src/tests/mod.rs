@@ -5,6 +5,7 @@ mod cursors;
 mod ids;
 mod joining;
 mod restores;
+mod tally;
 mod thinning;
 
 use std::{

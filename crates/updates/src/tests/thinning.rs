@@ -8,7 +8,7 @@ use crate::version_table::{Given, KeptRow, RosterLives, VersionTable};
 
 impl Member {
     /// It has Ann and Bob on its roster, under their present lives.
-    fn table(&self, log: &UpdateLog, contains: u64) -> VersionTable {
+    pub(super) fn table(&self, log: &UpdateLog, contains: u64) -> VersionTable {
         let customers = ["ann", "bob"].map(|it| it.parse::<CustomerId>().unwrap());
         let lives = customers.map(|it| (it.key(), log.index().register().life(&it.key())));
         VersionTable {
@@ -43,7 +43,7 @@ impl Member {
     }
 }
 
-fn needs(log: &UpdateLog, version: u64, tables: impl IntoIterator<Item = VersionTable>) -> Needs {
+pub(super) fn needs(log: &UpdateLog, version: u64, tables: impl IntoIterator<Item = VersionTable>) -> Needs {
     Needs {
         member: MEMBER.into(),
         active: Version(version),

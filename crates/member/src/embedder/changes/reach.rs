@@ -16,13 +16,13 @@ use updates::{
     rule::{Hold, Logged},
 };
 
-use super::{Barred, Draft, MAX_ROSTER_CHANGES};
+use super::{Barred, Draft, MAX_ROSTER_CHANGES, values::Place};
 
 /// A reply takes at most this many batches, since each may need a read from the store.
 const REPLY_BATCHES: usize = 512;
 /// Likewise for added customers who are looked up in the table.
 const REPLY_STRANGERS: usize = 1024;
-/// Additions leave the rest of a version's room to erasures, even if two embedders have each let in all that fits.
+/// Rows leave the rest of a version's room to erasures, even if two embedders have each let in all that fits.
 const MAX_WITH_ADDITIONS: usize = MAX_ROSTER_CHANGES / 16 * 15;
 
 pub struct Reach {
@@ -219,7 +219,10 @@ impl Draft<'_> {
         }
         let changed = self.home.with_index(&stride.customers, |index, customer| {
             let place = self.place(index, customer, reach.answered);
-            place.map_or(stride.touch == Touch::Row, |it| it.has_ended).then_some(())
+            let is_withdrawn =
+                || index.history_within(customer, &stride.until).last().is_some_and(Logged::is_withdrawal);
+            let may_end = |place: Place| place.has_ended || !self.is_sealed(place) && is_withdrawn();
+            place.map_or(stride.touch == Touch::Row, may_end).then_some(())
         });
         changed.count()
     }

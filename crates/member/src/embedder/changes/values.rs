@@ -173,7 +173,7 @@ impl Draft<'_> {
         .map(|contribution| Decision::Give(place.row, contribution))
     }
 
-    fn is_sealed(&self, place: Place) -> bool {
+    pub fn is_sealed(&self, place: Place) -> bool {
         (place.row.0 as usize) < self.table.roster.len()
     }
 }

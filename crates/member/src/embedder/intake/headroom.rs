@@ -1,25 +1,24 @@
-//! How many more customers the bank may add to the served version, or erase from it.
+//! How many more customers the bank may add to the served version, or remove from it.
 //!
 //! A version takes the bank's rows in order, so a submission that it has no room for would hold up every later one.
-//! The intake therefore refuses it. Additions may use only three quarters of the room, which keeps the rest for erasures.
+//! The intake therefore refuses it. Additions and withdrawals may use only three quarters of the room, which keeps the rest
+//! for erasures.
 //!
 //! Another embedder may be taking a submission at the same moment. That reserve absorbs a small one. A large one first
 //! puts a *claim* in the store, and then lists the others, so of any two at least one sees the other.
 
-use std::{
-    collections::HashMap,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::SeqCst},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::SeqCst},
 };
 
 use anyhow::{Result, ensure};
+use bundle::entries::Shelf;
 use bytes::Bytes;
-use charter::{CustomerKey, Digest, LogCursor, Version};
+use charter::{Digest, LogCursor, SignedVersion, Version};
 use cluster::{folders::CLAIMS, on_own_thread, store::Store};
 use tokio::sync::Mutex;
-use updates::{StepKind, Submission, version_table::VersionTable};
+use updates::{Index, Made, Submission, Tally, version_table::VersionTable};
 
 use crate::embedder::{Home, changes::MAX_ROSTER_CHANGES};
 
@@ -29,7 +28,7 @@ const MAX_UNCLAIMED: usize = 1 << 16;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "the served version has room for {room} more of these additions or erasures, and this submission has {needed}; \
+    "the served version has room for {room} more of these additions or removals, and this submission has {needed}; \
      nothing of it was taken. Bring the bank's table up to date with its customers, run `refresh`, and send it again"
 )]
 pub struct NoRoom {
@@ -39,7 +38,9 @@ pub struct NoRoom {
 
 #[derive(Default)]
 pub struct Headroom {
-    tally: Arc<Mutex<Tally>>,
+    /// With the manifest of its version.
+    tally: Arc<Mutex<(Digest, Tally)>>,
+    reading: Mutex<Option<Arc<Reading>>>,
     /// The room that is held for submissions on their way to the log.
     reserved: Arc<AtomicUsize>,
 }
@@ -51,14 +52,13 @@ pub struct Reservation {
     claim: Option<(Store, String)>,
 }
 
-/// The roster changes that one version makes of the log, up to a cursor.
-#[derive(Default)]
-struct Tally {
+/// What a version had made of the log, by the bank's store.
+struct Reading {
     manifest: Digest,
-    through: LogCursor,
-    changes: usize,
-    /// Whether each customer who is in a change is now on the roster.
-    is_listed: HashMap<CustomerKey, bool>,
+    made: Made,
+    /// How many rows the index had then, and how many it had [taken in](Index::taken_in).
+    rows: usize,
+    taken_in: usize,
 }
 
 impl Headroom {
@@ -74,7 +74,9 @@ impl Headroom {
         };
         // Nothing need be counted while there would be ample room even if every row in the log were a change.
         let rough = Reservation::new(&self.reserved, submission.rows());
-        if self.reserved.load(SeqCst) <= MAX_UNCLAIMED && home.log.index().len() <= MAX_WITH_ADDITIONS / 2 {
+        let reading = self.reading(home, &version).await?;
+        let most = reading.made.changes + reading.rows + home.log.index().taken_in() - reading.taken_in;
+        if self.reserved.load(SeqCst) <= MAX_UNCLAIMED && most <= MAX_WITH_ADDITIONS / 2 {
             return Ok(rough);
         }
         drop(rough);
@@ -82,21 +84,23 @@ impl Headroom {
         let (tally, reserved) = (self.tally.clone(), self.reserved.clone());
         on_own_thread(async move {
             let (_, table) = home.versions.with_table(&version).await?;
-            let mut tally = tally.lock().await;
-            if tally.manifest != version.manifest {
-                *tally = Tally { manifest: version.manifest, ..Tally::default() };
+            let (manifest, tally) = &mut *tally.lock().await;
+            if *manifest != version.manifest {
+                (*manifest, *tally) = (version.manifest, Tally::default());
             }
             // Room that is held is read before the log, so a submission that lands meanwhile is counted at least once.
             let mut held = reserved.load(SeqCst);
-            tally.catch_up(&home, &table).await?;
+            catch_up(tally, &home, &table).await?;
             let erases = submission.erases();
-            let needed = submission.customers().iter().filter(|it| tally.lists(&table, it) == erases).count();
+            let is_a_change = |index: &Index, it| tally.is_a_change(&table, index.register(), it).then_some(());
+            let needed = home.with_index(submission.effects(), is_a_change).count();
             let mut reservation = Reservation::new(&reserved, needed);
             if !erases && needed > 0 && held + needed > MAX_UNCLAIMED {
                 held += reservation.claim(&home.store, version.version, id).await?;
-                tally.catch_up(&home, &table).await?;
+                catch_up(tally, &home, &table).await?;
             }
-            let room = if erases { MAX_ROSTER_CHANGES } else { MAX_WITH_ADDITIONS }.saturating_sub(tally.changes);
+            let changes = tally.changes(&reading.made);
+            let room = if erases { MAX_ROSTER_CHANGES } else { MAX_WITH_ADDITIONS }.saturating_sub(changes);
             ensure!(needed <= room, NoRoom { room, needed });
             ensure!(
                 needed <= room.saturating_sub(held),
@@ -106,6 +110,22 @@ impl Headroom {
             Ok(reservation)
         })
         .await
+    }
+
+    /// It may be behind by no more rows than the reserve absorbs.
+    async fn reading(&self, home: &Home, version: &SignedVersion) -> Result<Arc<Reading>> {
+        let mut last = self.reading.lock().await;
+        // Before the store, since a row leaves the index only once its change has been made.
+        let (rows, taken_in) = {
+            let index = home.log.index();
+            (index.len(), index.taken_in())
+        };
+        last.take_if(|it| it.manifest != version.manifest || taken_in - it.taken_in > MAX_UNCLAIMED);
+        if let Some(reading) = &*last {
+            return Ok(reading.clone());
+        }
+        let made = made_in(home, version.version).await?;
+        Ok(last.insert(Reading { manifest: version.manifest, made, rows, taken_in }.into()).clone())
     }
 }
 
@@ -141,35 +161,17 @@ impl Drop for Reservation {
     }
 }
 
-impl Tally {
-    fn lists(&self, table: &VersionTable, customer: &CustomerKey) -> bool {
-        self.is_listed.get(customer).copied().unwrap_or_else(|| table.roster.row_of_key(customer).is_some())
-    }
+async fn catch_up(tally: &mut Tally, home: &Home, table: &VersionTable) -> Result<()> {
+    home.log.look().await?;
+    while tally.count_next(&home.log.index(), table) {}
+    Ok(())
+}
 
-    async fn catch_up(&mut self, home: &Home, table: &VersionTable) -> Result<()> {
-        home.log.look().await?;
-        while self.count_next(home, table).is_some() {}
-        Ok(())
-    }
-
-    /// Gives `None` at the log's end.
-    fn count_next(&mut self, home: &Home, table: &VersionTable) -> Option<()> {
-        let index = home.log.index();
-        let through = self.through.clone();
-        let step = index.outside(&through).next()?;
-        step.advance(&mut self.through);
-        let erases = step.kind() == StepKind::Erasure;
-        if erases || step.kind() == StepKind::Rows && !table.contains.has(step.batch(), step.position()) {
-            for customer in step.customers() {
-                // Whoever is sealed was erased before the version was made, if at all.
-                if self.lists(table, &customer) == erases
-                    && table.sealed_row(&customer, index.register()).is_none()
-                {
-                    self.is_listed.insert(customer, !erases);
-                    self.changes += 1;
-                }
-            }
-        }
-        Some(())
-    }
+/// By the newest entry in the bank's store.
+async fn made_in(home: &Home, version: Version) -> Result<Made> {
+    let summary = Shelf(home.store.clone()).newest().await?.summary;
+    let changes = summary.cursors.get(&version).into_iter().flatten().map(|it| it.roster_changes).max();
+    let floor = summary.floor(home.node.identity.name());
+    let through = floor.iter().fold(LogCursor::EMPTY, |all, it| all.union(&home.log.index().expand(it)));
+    Ok(Made { changes: changes.unwrap_or(0) as usize, through })
 }
