@@ -19,7 +19,7 @@ pub struct LostUpdates {
     /// Whose store has lost them
     #[arg(long)]
     member: String,
-    /// At the bank: a customer whose erasure was lost. Repeat it for each erasure, also of the same customer
+    /// At the bank: a customer whose erasure was lost. Repeat it for each
     #[arg(long, value_name = "CUSTOMER", allow_negative_numbers = true)]
     erase: Vec<CustomerId>,
     // This spares the operator the lost files, which has no gain to measure. It is off by default when files are

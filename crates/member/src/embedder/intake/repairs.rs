@@ -1,6 +1,6 @@
 //! What the member's store has lost, and the repair by hand of whatever no journal has.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use charter::{CustomerKey, Digest};
 use cluster::blocking;
@@ -127,23 +127,19 @@ impl Intake {
         })
     }
 
-    /// A customer is listed once for each of their lost erasures. It leaves out those who have been erased since the loss,
-    /// and those who have returned if the register has got all of their erasures back.
+    /// It leaves out those who have been erased since the loss. An erasure that has come back from within the loss does not
+    /// do, since a later one of the same customer may not have.
     pub async fn left_to_erase(&self, after: u64, customers: Vec<CustomerKey>) -> Result<ToErase, Refusal> {
         let home = self.home.clone();
         home.log.look().await.map_err(unavailable)?;
-        let lost_from = home.log.index().gap().map(|gap| gap.first).filter(|&first| first <= after);
+        let is_lost = home.log.index().gap().is_some_and(|gap| gap.first <= after);
         let sort = move || {
-            let mut listed = BTreeMap::<_, usize>::new();
-            customers.into_iter().for_each(|key| *listed.entry(key).or_default() += 1);
-            let left = home.with_index(listed, |index, (key, times)| {
+            let left = home.with_index(BTreeSet::from_iter(customers), |index, key| {
                 let erasures = index.register().bounds(&key, home.node.identity.name());
                 let last_erased = erasures.iter().map(|it| it.ends).max().unwrap_or(0);
                 let has_returned = index.history(&key).iter().any(|it| it.position > after);
                 let is_left = match has_returned {
-                    true => lost_from.is_some_and(|first| {
-                        last_erased < after && erasures.iter().filter(|it| it.ends >= first).count() < times
-                    }),
+                    true => is_lost && last_erased < after,
                     false => last_erased <= after,
                 };
                 is_left.then_some((key, has_returned))

@@ -649,12 +649,18 @@ async fn a_repair_makes_a_second_erasure_again_though_the_first_has_come_back() 
     intake.update("return", consortium.lent("bank", &[(twice, other), (once, other)])).await.unwrap();
 
     let mut repair = vec!["repair", "lost-updates", "--member", "bank", "--give-up"];
-    repair.extend([&twice, &once, &twice].into_iter().flat_map(|it| ["--erase", it.as_str()]));
+    repair.extend([&twice, &once].into_iter().flat_map(|it| ["--erase", it.as_str()]));
     success(consortium.command(&repair).await);
     consortium.update_with("bank", twice, other).await;
     assert!(consortium.is_withheld_by("payroll", twice).await, "an erased row is back");
-    let held = consortium.held_from("payroll").await;
-    assert_eq!(held[&once.key()], held[&other.key()], "a row from after the only erasure is gone");
+    // The bank's store cannot tell these two apart.
+    assert!(consortium.is_withheld_by("payroll", once).await, "a row that may be erased counts");
+    for customer in [twice, once] {
+        consortium.update_with("payroll", customer, other).await;
+        let held = consortium.held_from("payroll").await;
+        assert_eq!(held[&customer.key()], held[&other.key()], "a row from after the repair is gone");
+        assert!(consortium.is_scored_in_full(customer).await);
+    }
 }
 
 /// The lost row may be older than the table's, and would outrank it once it was handed in again.
