@@ -51,3 +51,25 @@ async fn only_the_gateway_remembers_a_change_that_was_never_collected_and_it_doe
         }
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "open bug K6")]
+async fn the_loss_of_an_update_that_was_taken_while_the_bank_was_away_is_reported() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [customer, donor] = consortium.customers().as_chunks().0[0];
+    consortium.update_with("payroll", donor, donor).await;
+    lab::campaign::disk::snapshot(&consortium.cluster.store("payroll").join("updates")).unwrap();
+    let (intake, rows) = (consortium.intake("payroll"), consortium.lent("payroll", &[(customer, donor)]));
+    for role in ["coordinator", "gateway"] {
+        consortium.kill(role).await;
+    }
+    intake.update("lost", rows).await.unwrap();
+
+    consortium.put_back("payroll", false).await;
+    for role in ["coordinator", "gateway"] {
+        consortium.start(role);
+    }
+    consortium.until_the_gateways_have_heard("payroll-embedder").await;
+    assert!(intake.lost().await.unwrap().is_some(), "open bug K6: an acknowledged update is gone in silence");
+}
