@@ -8,7 +8,7 @@
 //! | the row | is | and so |
 //! |---|---|---|
 //! | was taken by an embedder that knew of the erasure | good | it counts, or waits for its customer |
-//! | is another member's than the bank's, and was numbered after the erasure | good | likewise, even if that member was cut off |
+//! | lies above the erasure's [`after`](ErasureBounds::after), which only a repair or a release before 6.0.0 gives one | good | likewise |
 //! | had been served when the erasure was made, or is the bank's and was numbered before it | ended | the member has no record |
 //! | crossed the erasure, so that nobody can tell which came first | withheld | the member is missing, or at the bank the customer is unknown |
 //!

@@ -69,7 +69,7 @@ pub enum Flaw {
     ThinNewestTable,
     /// Thinning drops the keys of a customer who has a repeat.
     ThinRepeats,
-    /// A row is withheld whenever its embedder had not heard of an erasure.
+    /// The `after` of an erasure from before 6.0.0 is ignored.
     NoAfter,
     /// An erasure gets an `after` although no ping said how far the member was served.
     AfterUnasked,
@@ -83,12 +83,15 @@ pub enum Flaw {
     NoEcho,
     /// A retry heeds only the batches that are stored.
     NoClaims,
+    /// A member's row passes an erasure by the two clocks.
+    AfterByClock,
 }
 
 /// Each with a story that shows it.
 pub const FLAWS: &[(Flaw, &str)] = &[
     (Flaw::ReuseNames, "send M0 0; step M0 1; send M1 0; step M1 1"),
     (Flaw::NoClaims, "send M0 0; step M0 1; retry M1 0; finish M1 1"),
+    (Flaw::AfterByClock, "leap M0 4; send M0 0; finish M0 1; erase B0 0; finish B0 1"),
     (Flaw::NoLook, "leap M1 350"),
     (Flaw::NoClock, "collect B1 387; thin B0 22; send B0 947; finish B0 232; old_site M1 952"),
     (Flaw::IgnoreShown, "send B0 256; finish B0 339; collect B1 555; old_site B0 466"),

@@ -152,7 +152,9 @@ impl World {
     fn submission(&self, at: usize, Attempt { submission, arrived }: Attempt, has_ping: bool) -> Submission {
         let (it, id) = (&self.oracle.submissions[submission], id_of(submission, 0));
         let served = self.embedders[at].process.as_ref().unwrap().member_served;
-        let has_after = (has_ping || self.has(Flaw::AfterUnasked)) && !self.has(Flaw::NoAfter);
+        let has_after = (has_ping || self.has(Flaw::AfterUnasked))
+            && (self.is_former || self.has(Flaw::AfterByClock))
+            && !self.has(Flaw::NoAfter);
         let has_after_at_bank = self.has(Flaw::AfterAtBank);
         let sign = move |name, customers, position: u64| {
             let bounds = [

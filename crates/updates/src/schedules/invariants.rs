@@ -201,10 +201,13 @@ impl Check<'_> {
     fn no_erased_row(&self, erasure: &Sent) -> Outcome {
         let (hub, invariant) = (&self.world.hub, "no erased row");
         if let (Answer::Row(row), Some(source)) = (self.given, self.source) {
-            // A limit: a wrong clock can pass a member's row that had not yet been served.
+            // Before 6.0.0, a wrong clock could pass a member's row that had not yet been served.
             let was_unserved = erasure.served_before.as_ref().is_some_and(|it| source.copies.is_disjoint(it));
             let is_excused = self.is_an_orphan(source)
-                || self.world.oracle.has_wrong_clocks && self.party == MEMBER && was_unserved;
+                || self.world.is_former
+                    && self.world.oracle.has_wrong_clocks
+                    && self.party == MEMBER
+                    && was_unserved;
             need(!source.was_acked_before(erasure.sent) || is_excused, invariant, "a row outlasted it")?;
             let written = &self.world.oracle.batches[self.party][&row.batch].head;
             let knew = written.row(row.row).unwrap().1.life == hub.register.life(&row.customer)
@@ -237,9 +240,12 @@ impl Check<'_> {
     fn a_row_after_an_erasure_counts(&self) -> Outcome {
         let version = &self.world.hub.version;
         let precedes = |erasure: &Sent, row: &Sent| {
+            let was_known = erasure.told[MEMBER].is_some_and(|told| told < row.sent)
+                && !row.was_blind
+                && !row.was_repaired;
             erasure.was_acked_before(row.sent)
                 && (self.counts)(erasure)
-                && !erasure.had_no_ping
+                && if self.world.is_former { !erasure.had_no_ping } else { was_known }
                 && !erasure.was_blind
         };
         let follows_all = |row: &Sent| !row.has_expired && self.erasures.iter().all(|it| precedes(it, row));

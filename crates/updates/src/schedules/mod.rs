@@ -36,12 +36,12 @@ fn seeds() -> Range<u64> {
     0..std::env::var("SCHEDULES").map_or(SCHEDULES, |it| it.parse().unwrap())
 }
 
-/// It is played twice. Without claims, as in a log that 5.0.0 wrote, a retry often gets a second position.
+/// It is played twice. The first time, the log is such as 5.0.0 has left: see [`World::is_former`].
 fn run(schedule: &Schedule, flaw: Option<Flaw>) -> Result<Tally, Broken> {
     let mut tally = Tally::new();
-    for has_claims in [false, true] {
+    for is_former in [true, false] {
         let mut world = World::new(flaw, schedule.has_wrong_clocks());
-        (world.has_claims, world.oracle.claims_are_sound) = (has_claims, has_claims);
+        (world.is_former, world.oracle.claims_are_sound) = (is_former, !is_former);
         world.oracle.tally = tally.into();
         world.play(schedule)?;
         world.check_at_the_end()?;
@@ -135,8 +135,10 @@ fn a_member_catches_up_after_losing_more_streams_than_its_floor_lists() {
 }
 
 #[test]
-fn a_row_counts_that_follows_a_return_which_its_member_has_yet_to_hear_of() {
+fn a_row_that_follows_a_return_counts_only_once_its_member_has_heard_of_the_erasure() {
     let comeback = "erase B0 0; finish B0 1; collect B0 0; send B0 0; finish B0 1; collect B0 0";
     let told = tell(&format!("{comeback}; send M0 0; finish M0 1"));
+    assert!(matches!(told, (Some(Answer::Row(_)), Some(Answer::Withheld), false)), "{told:?}");
+    let told = tell(&format!("{comeback}; collect M0 0; send M0 0; finish M0 1"));
     assert!(matches!(told, (Some(Answer::Row(_)), Some(Answer::Row(_)), false)), "{told:?}");
 }

@@ -46,8 +46,8 @@ pub enum Answer {
 
 pub struct World {
     pub flaw: Option<Flaw>,
-    /// Otherwise the stores lose them at once.
-    pub has_claims: bool,
+    /// There are no claims, so a retry often gets a second position. And erasures let a member's row pass by its position.
+    pub is_former: bool,
     pub now: u64,
     pub stores: [Arc<PretendStore>; 2],
     /// The first of each is empty.
@@ -79,7 +79,7 @@ impl World {
         };
         Self {
             flaw,
-            has_claims: true,
+            is_former: false,
             now: 0,
             embedders: std::array::from_fn(embedder),
             stores,
@@ -98,7 +98,7 @@ impl World {
 
     pub fn tick(&mut self) {
         self.now += 1;
-        if !self.has_claims || self.has(Flaw::NoClaims) {
+        if self.is_former || self.has(Flaw::NoClaims) {
             self.stores.iter().for_each(|it| it.0.lock().retain(|name, _| !name.starts_with(CLAIMED_IDS)));
         }
         if !self.has(Flaw::NoClock) && !self.has(Flaw::ReuseNames) {

@@ -265,3 +265,16 @@ async fn a_lost_copy_of_an_erasure_needs_a_repair_only_at_the_bank() {
         }
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "open bug K15")]
+async fn no_clock_orders_two_changes_that_a_restore_hid_from_each_other() {
+    let (member, disk) = (Member::default(), Arc::default());
+    *member.clock.unix_us.lock() = EPOCH_UNIX_US + 9000;
+    let replaced = send(&member.on(&disk).await, rows("ann,1")).await;
+    member.restore(&Backup::new());
+    *member.clock.unix_us.lock() = EPOCH_UNIX_US + 1000;
+    send(&member.embedder().await, rows("ann,2")).await;
+    let served = served(&member.on(&disk).await, "ann").await;
+    assert_ne!(served, Some(replaced), "open bug K15: the row that was replaced is served");
+}

@@ -82,7 +82,6 @@ impl Intake {
         let home = self.home.clone();
         Submission::of_erasures(id, body, customers, move |name, customers, position| {
             let mut bounds = members.clone();
-            bounds.values_mut().for_each(|it| it.after = it.after.map(|served| served.max(position)));
             let own = ErasureBounds { ends: made_by.unwrap_or(position), after: made_by };
             bounds.insert(home.node.identity.name().into(), own);
             Erasure::sign(name, customers, bounds, &home.secret)
@@ -90,7 +89,9 @@ impl Intake {
     }
 
     /// How far each member of the served version has been served. The pings may be old, or may not reach this embedder, so
-    /// the newest entry in the bank's store counts too. Only a fresh ping shows that nothing further was served.
+    /// the newest entry in the bank's store counts too.
+    ///
+    /// No member's row passes by its position. That comes from the member's clock, and says nothing of which came first.
     async fn bounds_of_members(&self) -> BTreeMap<String, ErasureBounds> {
         let mut furthest = self.home.gateways().furthest.subscribe();
         let is_pinged = timeout(timers::PING_AWAITED_FOR, furthest.changed()).await.is_ok();
@@ -99,8 +100,7 @@ impl Intake {
         let pinged = furthest.borrow();
         let bounds = |member: &String| {
             let ends = pinged.of(member).position().max(stored.floor(member).position());
-            let after = (is_pinged && pinged.cursors.contains_key(member)).then_some(ends);
-            (member.clone(), ErasureBounds { ends, after })
+            (member.clone(), ErasureBounds { ends, after: None })
         };
         // Just after a switch, the newest entry may still have a member that the served version lacks.
         let is_current = is_pinged

@@ -30,8 +30,8 @@ async fn the_members_tables_still_count_for_a_returned_customer_who_leaves_and_c
     for customer in both {
         consortium.add_again(customer).await;
     }
-    consortium.update_with("payroll", updated, risky).await;
-    consortium.export("payroll", &[(updated, risky), (silent, safe)]);
+    consortium.update_with("payroll", updated, safe).await;
+    consortium.export("payroll", &[(updated, safe), (silent, safe)]);
     for member in ["bank", "payroll"] {
         consortium.state_all_updates(member).await;
     }
@@ -51,8 +51,10 @@ async fn the_members_tables_still_count_for_a_returned_customer_who_leaves_and_c
         success(consortium.command(&[order]).await);
         let held = consortium.held_from("payroll").await;
         let part = |customer: CustomerId| &held[&customer.key()];
-        assert_eq!(both.map(part), [risky, safe].map(part), "payroll's rows are lost");
-        assert_eq!(consortium.payrolls_reasons(silent, &[]).await["no_record"], false);
+        assert_eq!(both.map(part), [part(safe); 2], "payroll's rows are lost");
+        for customer in both {
+            assert_eq!(consortium.payrolls_reasons(customer, &[]).await["no_record"], false);
+        }
     }
 
     // Another erasure ends that life too.
@@ -99,4 +101,22 @@ async fn an_erasure_and_a_return_bring_back_no_row_that_a_member_had_withdrawn_o
     success(consortium.command(&["refresh"]).await);
     assert_eq!(have_no_record(&consortium).await, [false; 3]);
     assert_eq!(consortium.payrolls_part(replaced).await, consortium.payrolls_part(safe).await);
+}
+
+#[tokio::test]
+async fn a_fast_clock_passes_no_row_that_was_acknowledged_before_an_erasure() {
+    let mut consortium = Consortium::for_returns().await;
+    let [erased, risky] = consortium.opposites().await;
+    consortium.update_with("payroll", risky, risky).await;
+    consortium.go_to_day(1);
+    consortium.restart_with_a_movable_clock("payroll-embedder").await;
+    consortium.kill("coordinator").await;
+    consortium.intake("payroll").update("row", consortium.lent("payroll", &[(erased, risky)])).await.unwrap();
+    consortium.intake("bank").erase("erasure", &[erased]).await.unwrap();
+
+    consortium.start("coordinator");
+    consortium.update_with("bank", erased, erased).await;
+    assert!(consortium.is_withheld_by("payroll", erased).await, "an erased row is back");
+    consortium.update_with("payroll", erased, risky).await;
+    assert!(consortium.lacks(erased, &[], true).await);
 }
