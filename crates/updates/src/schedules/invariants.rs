@@ -215,7 +215,9 @@ impl Check<'_> {
             need(self.party != BANK || knew, invariant, "a row that knew nothing of it undid it")?;
         }
         if self.given == Answer::Table {
-            let may_speak = hub.version.roster.contains(&self.customer) || !self.rows.is_empty();
+            let may_speak = hub.version.roster.contains(&self.customer)
+                || hub.version.leaver == Some(self.customer)
+                || !self.rows.is_empty();
             need(may_speak && hub.version.made > erasure.sent, invariant, "the table's old row came back")?;
         }
         Ok(())
@@ -285,6 +287,7 @@ impl Check<'_> {
         let may_follow =
             |it: &&Sent| !it.was_acked_before(row.sent) || it.was_blind && !is_back(it) || !(self.counts)(it);
         let may_be_erased = self.erasures.iter().any(may_follow);
+        let has_left = self.world.hub.version.leaver == Some(self.customer);
         match (self.given, self.source) {
             (_, Some(source)) if std::ptr::eq(source, row) => {
                 need(acked.position > stated, "later wins", "a row outranks a table that has it")
@@ -307,12 +310,16 @@ impl Check<'_> {
                     || row.copies.iter().any(is_in_table);
                 need(!undoes_a_retry || row.copies.len() > 1 && was_spent, "later wins", "a retry was undone")
             }
+            (Answer::NoRecord, _) if self.party == BANK && has_left && row.sent < table.truth.exported => {
+                Ok(())
+            }
             (Answer::NoRecord, _) => need(may_be_erased, "nothing lost", "a row is gone"),
             (Answer::Table, _) => {
                 let mut no_older = self.rows.iter().filter(|other| !other.was_acked_before(row.sent));
                 let has_it =
                     row.sent < table.truth.exported || no_older.any(|it| !it.copies.is_disjoint(compared));
-                need(has_it || may_be_erased, "nothing lost", "a table outranks a row that it lacks")
+                let is_excused = may_be_erased && self.party == BANK;
+                need(has_it || is_excused, "nothing lost", "a table outranks a row that it lacks")
             }
             _ => Ok(()),
         }

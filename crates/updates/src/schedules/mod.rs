@@ -75,6 +75,15 @@ fn the_invariants_hold_in_every_schedule() {
     assert_eq!(total.len(), oracle::EVENTS, "the schedules never reach some events: {total:?}");
 }
 
+#[test]
+fn the_invariants_hold_over_many_nights() {
+    let schedules = Vec::from_iter(seeds().step_by(8)).into_par_iter().map(Schedule::of_nights);
+    if let Some(story) = schedules.find_first(|it| run(it, None).is_err()) {
+        let story = story.shrunk(|it| run(it, None).is_err());
+        panic!("\"{story}\" breaks {:?}", run(&story, None).unwrap_err());
+    }
+}
+
 /// Each flaw comes with the story that the search found for it. If that no longer shows it, the search runs again.
 #[test]
 fn every_planted_flaw_is_caught() {

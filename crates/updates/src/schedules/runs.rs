@@ -27,6 +27,8 @@ use crate::{
 pub struct Version {
     pub made: u64,
     pub roster: BTreeSet<Customer>,
+    /// Whom the bank's table has dropped, with no erasure.
+    pub leaver: Option<Customer>,
     /// Whom the bank's own file has. It does not drop those whom it erases.
     in_file: BTreeSet<Customer>,
     /// As the run found it in the bank's store.
@@ -60,7 +62,7 @@ impl Version {
                 Table { shipped, truth: Export::default(), kept: [0, 1].into() }
             };
             let (tables, register) = ([BANK, MEMBER].map(table), Register::default());
-            Version { made: 0, in_file: roster.clone(), roster, register, tables }.into()
+            Version { made: 0, in_file: roster.clone(), roster, leaver: None, register, tables }.into()
         });
         FIRST.clone()
     }
@@ -91,16 +93,33 @@ fn shipped(
 impl World {
     /// A run. Each party keeps its table, or exports one that states its position, or one that is compared.
     pub fn publish(&mut self, _: usize, number: usize) -> Outcome {
-        if let Some(version) = self.run([number % 3, number / 3 % 3], (number / 9).is_multiple_of(2)) {
+        self.publish_with([number % 3, number / 3 % 3], (number / 9).is_multiple_of(2), None);
+        Ok(())
+    }
+
+    pub fn day(&mut self, _: usize, _: usize) -> Outcome {
+        self.heal()
+    }
+
+    /// A run, and the tidying after it. The bank's table states its position, and now and then drops a customer.
+    pub fn night(&mut self, at: usize, number: usize) -> Outcome {
+        self.heal()?;
+        self.tick();
+        self.publish_with([1, (number % 4).min(1)], true, (number / 4).is_multiple_of(4).then_some(at % 2));
+        self.heal()?;
+        (0..self.embedders.len()).try_for_each(|at| self.thin(at, number / 16))
+    }
+
+    fn publish_with(&mut self, exports: [usize; 2], keeps_everyone: bool, leaver: Option<Customer>) {
+        if let Some(version) = self.run(exports, keeps_everyone, leaver) {
             self.kept = vec![self.kept.pop().unwrap(), version.into()];
             self.hub.switch(self.kept[1].clone());
             self.oracle.count(Event::Version);
         }
-        Ok(())
     }
 
     /// `None` if it halts.
-    fn run(&self, exports: [usize; 2], keeps_everyone: bool) -> Option<Version> {
+    fn run(&self, exports: [usize; 2], keeps_everyone: bool, leaver: Option<Customer>) -> Option<Version> {
         let logs = [self.read_log(BANK)?, self.read_log(MEMBER)?];
         let [bank, member] = [BANK, MEMBER].map(|party| self.export(party, exports[party], &logs[party]));
         let (exports, last) = ([bank?, member?], self.kept.last()?);
@@ -122,6 +141,7 @@ impl World {
             let history = History::new(&KEYS[customer], &rows, &*index, index.register(), NAMES[BANK]);
             rows.iter().any(|row| history.is_in(&exports[BANK].0, row))
         }));
+        in_file.retain(|&it| Some(it) != leaver);
         let roster =
             BTreeSet::from_iter(in_file.iter().copied().filter(|&it| !erased.gone.contains(&KEYS[it])));
         let (lives, register) = (erased.lives(), logs[BANK].view.index().register().clone());
@@ -144,7 +164,7 @@ impl World {
             let kept = kept.into_iter().filter(|&(it, life)| life == register.life(&KEYS[it])).map(|it| it.0);
             Table { shipped: shipped.into(), truth, kept: kept.chain(roster.clone()).collect() }
         };
-        Some(Version { made: self.now, tables: [BANK, MEMBER].map(table), roster, in_file, register })
+        Some(Version { made: self.now, tables: [BANK, MEMBER].map(table), roster, leaver, in_file, register })
     }
 
     pub fn read_log(&self, party: Party) -> Option<MembersLog> {

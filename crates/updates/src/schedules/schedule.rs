@@ -43,6 +43,13 @@ const EXTRAS: [Act; 18] = [
     ("erase", World::erase, 4),
     ("retry", World::retry, 12),
 ];
+/// With no faults, and enough nights for the log to let go of rows.
+const NIGHTS: [Act; 4] = [
+    ("erase", World::erase, 2),
+    ("send", World::send, 6),
+    ("day", World::day, 4),
+    ("night", World::night, 8),
+];
 const EMBEDDERS: [&str; 4] = ["B0", "B1", "M0", "M1"];
 
 #[derive(Clone)]
@@ -67,13 +74,22 @@ impl Schedule {
         Self((0..length).map(step).collect())
     }
 
+    pub fn of_nights(seed: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let step = |_| {
+            let act = *NIGHTS.choose_weighted(&mut random, |act| act.2).unwrap();
+            (act, random.random_range(0..EMBEDDERS.len()), random.random_range(0..1000))
+        };
+        Self((0..30).map(step).collect())
+    }
+
     /// Reads what [`fmt::Display`] writes.
     pub fn parse(story: &str) -> Self {
         let step = |words: &str| {
             let [name, embedder, number] = Vec::from_iter(words.split_whitespace())[..] else {
                 panic!("{words}")
             };
-            let act = WORK.into_iter().chain(EXTRAS).find(|act| act.0 == name).unwrap();
+            let act = WORK.into_iter().chain(EXTRAS).chain(NIGHTS).find(|act| act.0 == name).unwrap();
             (act, EMBEDDERS.iter().position(|it| *it == embedder).unwrap(), number.parse().unwrap())
         };
         Self(story.split_terminator(';').map(step).collect())
