@@ -1,0 +1,15 @@
+# K15. A fast clock brought back a row from before an erasure
+
+**Found by** a review (by a model) of the project's own limits.
+
+**How it showed.** Payroll's clock was 2 s fast, and the coordinator restarted. Ten rows that were acknowledged before their customers' erasures were all served after the returns.
+
+**Cause.** A member's row passed an erasure that it knew nothing of, if its position was above the erasure's. Those positions come from two clocks.
+
+**Fix.** An erasure gives no member such a bound. A row counts only if its embedder knew of the erasure, and is otherwise ended or withheld. Stored erasures keep their bounds, since rows have been served under them.
+
+Clocks still order two changes that a restore has hidden from each other. `no_clock_orders_two_changes_that_a_restore_hid_from_each_other` shows that.
+
+**Test.** `a_fast_clock_passes_no_row_that_was_acknowledged_before_an_erasure`, and the planted flaw `AfterByClock`.
+
+**Cost.** A row for an erased customer is withheld, and must be sent again, if its member had yet to hear of the erasure. That takes a member that is cut off, or no coordinator, or a row that is sent before `erase` returns.
