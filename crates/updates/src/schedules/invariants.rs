@@ -201,10 +201,13 @@ impl Check<'_> {
     fn no_erased_row(&self, erasure: &Sent) -> Outcome {
         let (hub, invariant) = (&self.world.hub, "no erased row");
         if let (Answer::Row(row), Some(source)) = (self.given, self.source) {
-            // A limit: a wrong clock can pass a member's row that had not yet been served.
+            // Before 6.0.0, a wrong clock could pass a member's row that had not yet been served.
             let was_unserved = erasure.served_before.as_ref().is_some_and(|it| source.copies.is_disjoint(it));
             let is_excused = self.is_an_orphan(source)
-                || self.world.oracle.has_wrong_clocks && self.party == MEMBER && was_unserved;
+                || self.world.is_former
+                    && self.world.oracle.has_wrong_clocks
+                    && self.party == MEMBER
+                    && was_unserved;
             need(!source.was_acked_before(erasure.sent) || is_excused, invariant, "a row outlasted it")?;
             let written = &self.world.oracle.batches[self.party][&row.batch].head;
             let knew = written.row(row.row).unwrap().1.life == hub.register.life(&row.customer)
@@ -212,7 +215,9 @@ impl Check<'_> {
             need(self.party != BANK || knew, invariant, "a row that knew nothing of it undid it")?;
         }
         if self.given == Answer::Table {
-            let may_speak = hub.version.roster.contains(&self.customer) || !self.rows.is_empty();
+            let may_speak = hub.version.roster.contains(&self.customer)
+                || hub.version.leaver == Some(self.customer)
+                || !self.rows.is_empty();
             need(may_speak && hub.version.made > erasure.sent, invariant, "the table's old row came back")?;
         }
         Ok(())
@@ -237,9 +242,12 @@ impl Check<'_> {
     fn a_row_after_an_erasure_counts(&self) -> Outcome {
         let version = &self.world.hub.version;
         let precedes = |erasure: &Sent, row: &Sent| {
+            let was_known = erasure.told[MEMBER].is_some_and(|told| told < row.sent)
+                && !row.was_blind
+                && !row.was_repaired;
             erasure.was_acked_before(row.sent)
                 && (self.counts)(erasure)
-                && !erasure.had_no_ping
+                && if self.world.is_former { !erasure.had_no_ping } else { was_known }
                 && !erasure.was_blind
         };
         let follows_all = |row: &Sent| !row.has_expired && self.erasures.iter().all(|it| precedes(it, row));
@@ -279,6 +287,7 @@ impl Check<'_> {
         let may_follow =
             |it: &&Sent| !it.was_acked_before(row.sent) || it.was_blind && !is_back(it) || !(self.counts)(it);
         let may_be_erased = self.erasures.iter().any(may_follow);
+        let has_left = self.world.hub.version.leaver == Some(self.customer);
         match (self.given, self.source) {
             (_, Some(source)) if std::ptr::eq(source, row) => {
                 need(acked.position > stated, "later wins", "a row outranks a table that has it")
@@ -301,12 +310,16 @@ impl Check<'_> {
                     || row.copies.iter().any(is_in_table);
                 need(!undoes_a_retry || row.copies.len() > 1 && was_spent, "later wins", "a retry was undone")
             }
+            (Answer::NoRecord, _) if self.party == BANK && has_left && row.sent < table.truth.exported => {
+                Ok(())
+            }
             (Answer::NoRecord, _) => need(may_be_erased, "nothing lost", "a row is gone"),
             (Answer::Table, _) => {
                 let mut no_older = self.rows.iter().filter(|other| !other.was_acked_before(row.sent));
                 let has_it =
                     row.sent < table.truth.exported || no_older.any(|it| !it.copies.is_disjoint(compared));
-                need(has_it || may_be_erased, "nothing lost", "a table outranks a row that it lacks")
+                let is_excused = may_be_erased && self.party == BANK;
+                need(has_it || is_excused, "nothing lost", "a table outranks a row that it lacks")
             }
             _ => Ok(()),
         }

@@ -36,11 +36,18 @@ fn seeds() -> Range<u64> {
     0..std::env::var("SCHEDULES").map_or(SCHEDULES, |it| it.parse().unwrap())
 }
 
+/// It is played twice. The first time, the log is such as 5.0.0 has left: see [`World::is_former`].
 fn run(schedule: &Schedule, flaw: Option<Flaw>) -> Result<Tally, Broken> {
-    let mut world = World::new(flaw, schedule.has_wrong_clocks());
-    world.play(schedule)?;
-    world.check_at_the_end()?;
-    Ok(world.oracle.tally.take())
+    let mut tally = Tally::new();
+    for is_former in [true, false] {
+        let mut world = World::new(flaw, schedule.has_wrong_clocks());
+        (world.is_former, world.oracle.claims_are_sound) = (is_former, !is_former);
+        world.oracle.tally = tally.into();
+        world.play(schedule)?;
+        world.check_at_the_end()?;
+        tally = world.oracle.tally.take();
+    }
+    Ok(tally)
 }
 
 /// The shortest story that the seed's failure comes down to.
@@ -66,6 +73,15 @@ fn the_invariants_hold_in_every_schedule() {
         .for_each(|(event, count)| *total.entry(event).or_default() += count);
     println!("{total:?}");
     assert_eq!(total.len(), oracle::EVENTS, "the schedules never reach some events: {total:?}");
+}
+
+#[test]
+fn the_invariants_hold_over_many_nights() {
+    let schedules = Vec::from_iter(seeds().step_by(8)).into_par_iter().map(Schedule::of_nights);
+    if let Some(story) = schedules.find_first(|it| run(it, None).is_err()) {
+        let story = story.shrunk(|it| run(it, None).is_err());
+        panic!("\"{story}\" breaks {:?}", run(&story, None).unwrap_err());
+    }
 }
 
 /// Each flaw comes with the story that the search found for it. If that no longer shows it, the search runs again.
@@ -113,7 +129,9 @@ fn an_erased_row_stays_out_once_the_banks_table_contains_the_return() {
     let old_row = "send M0 0; finish M0 1; collect M0 0; back_up M0 0";
     let comeback = "erase B0 0; finish B0 1; send B0 0; finish B0 1; collect B0 0; publish B0 1";
     let restored = format!("{old_row}; ping B0 0; {comeback}; collect M0 0; old_disk M0 1; old_store M0 9");
-    assert_eq!(tell(&restored), (Some(Answer::Table), Some(Answer::Table), false));
+    assert_eq!(tell(&restored), (Some(Answer::Table), Some(Answer::NoRecord), false));
+    let exported = restored.replace("publish B0 1", "publish B0 4");
+    assert_eq!(tell(&exported), (Some(Answer::Table), Some(Answer::Table), false));
     let unheard = format!("{old_row}; cut B0 1; {comeback}; cut B0 5; publish B0 1");
     assert_eq!(tell(&unheard), (Some(Answer::Table), Some(Answer::Withheld), false));
 }
@@ -126,8 +144,10 @@ fn a_member_catches_up_after_losing_more_streams_than_its_floor_lists() {
 }
 
 #[test]
-fn a_row_counts_that_follows_a_return_which_its_member_has_yet_to_hear_of() {
+fn a_row_that_follows_a_return_counts_only_once_its_member_has_heard_of_the_erasure() {
     let comeback = "erase B0 0; finish B0 1; collect B0 0; send B0 0; finish B0 1; collect B0 0";
     let told = tell(&format!("{comeback}; send M0 0; finish M0 1"));
+    assert!(matches!(told, (Some(Answer::Row(_)), Some(Answer::Withheld), false)), "{told:?}");
+    let told = tell(&format!("{comeback}; collect M0 0; send M0 0; finish M0 1"));
     assert!(matches!(told, (Some(Answer::Row(_)), Some(Answer::Row(_)), false)), "{told:?}");
 }

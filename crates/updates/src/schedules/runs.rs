@@ -17,7 +17,7 @@ use super::{
     world::{BANK, Customer, KEYS, MEMBER, NAMES, Party, World},
 };
 use crate::{
-    LogView, Needs,
+    LogView, LoggedRow, Needs,
     rule::{Contains, History},
     shelf::EXPIRED,
     tables::MembersLog,
@@ -27,6 +27,8 @@ use crate::{
 pub struct Version {
     pub made: u64,
     pub roster: BTreeSet<Customer>,
+    /// Whom the bank's table has dropped, with no erasure.
+    pub leaver: Option<Customer>,
     /// Whom the bank's own file has. It does not drop those whom it erases.
     in_file: BTreeSet<Customer>,
     /// As the run found it in the bank's store.
@@ -60,7 +62,7 @@ impl Version {
                 Table { shipped, truth: Export::default(), kept: [0, 1].into() }
             };
             let (tables, register) = ([BANK, MEMBER].map(table), Register::default());
-            Version { made: 0, in_file: roster.clone(), roster, register, tables }.into()
+            Version { made: 0, in_file: roster.clone(), roster, leaver: None, register, tables }.into()
         });
         FIRST.clone()
     }
@@ -91,20 +93,44 @@ fn shipped(
 impl World {
     /// A run. Each party keeps its table, or exports one that states its position, or one that is compared.
     pub fn publish(&mut self, _: usize, number: usize) -> Outcome {
-        if let Some(version) = self.run([number % 3, number / 3 % 3], (number / 9).is_multiple_of(2)) {
+        self.publish_with([number % 3, number / 3 % 3], (number / 9).is_multiple_of(2), None);
+        Ok(())
+    }
+
+    pub fn day(&mut self, _: usize, _: usize) -> Outcome {
+        self.heal()
+    }
+
+    /// A run, and the tidying after it. The bank's table states its position, and now and then drops a customer.
+    pub fn night(&mut self, at: usize, number: usize) -> Outcome {
+        self.heal()?;
+        self.tick();
+        self.publish_with([1, (number % 4).min(1)], true, (number / 4).is_multiple_of(4).then_some(at % 2));
+        self.heal()?;
+        (0..self.embedders.len()).try_for_each(|at| self.thin(at, number / 16))
+    }
+
+    fn publish_with(&mut self, exports: [usize; 2], keeps_everyone: bool, leaver: Option<Customer>) {
+        if let Some(version) = self.run(exports, keeps_everyone, leaver) {
             self.kept = vec![self.kept.pop().unwrap(), version.into()];
             self.hub.switch(self.kept[1].clone());
             self.oracle.count(Event::Version);
         }
-        Ok(())
     }
 
     /// `None` if it halts.
-    fn run(&self, exports: [usize; 2], keeps_everyone: bool) -> Option<Version> {
+    fn run(&self, exports: [usize; 2], keeps_everyone: bool, leaver: Option<Customer>) -> Option<Version> {
         let logs = [self.read_log(BANK)?, self.read_log(MEMBER)?];
         let [bank, member] = [BANK, MEMBER].map(|party| self.export(party, exports[party], &logs[party]));
         let (exports, last) = ([bank?, member?], self.kept.last()?);
-        let erased = logs[BANK].erased(&exports[BANK].0).ok()?;
+        let mut erased = logs[BANK].erased(&exports[BANK].0).ok()?;
+        if self.has(Flaw::ThinReturns) {
+            let index = logs[BANK].view.index();
+            let is_dropped =
+                |row: &LoggedRow| self.dropped[BANK].iter().any(|it| it.has(row.batch, row.position));
+            let forgotten = erased.returned.extract_if(|key, _| index.history(key).iter().all(is_dropped));
+            erased.gone.extend(forgotten.map(|(key, _)| key));
+        }
 
         let mut in_file = last.in_file.clone();
         let added = self.oracle.submissions.iter().filter(|it| it.party == BANK && !it.erases);
@@ -115,17 +141,18 @@ impl World {
             let history = History::new(&KEYS[customer], &rows, &*index, index.register(), NAMES[BANK]);
             rows.iter().any(|row| history.is_in(&exports[BANK].0, row))
         }));
+        in_file.retain(|&it| Some(it) != leaver);
         let roster =
             BTreeSet::from_iter(in_file.iter().copied().filter(|&it| !erased.gone.contains(&KEYS[it])));
-        let (lives, register) =
-            (Lives::from_iter(erased.returned), logs[BANK].view.index().register().clone());
+        let (lives, register) = (erased.lives(), logs[BANK].view.index().register().clone());
 
         let table = |party: Party| {
             let (index, (contains, truth)) = (logs[party].view.index(), exports[party].clone());
             let keep = |customer: Customer| {
                 let rows = index.history(&KEYS[customer]);
                 let history = History::new(&KEYS[customer], &rows, &*index, index.register(), NAMES[party]);
-                let is_kept = history.has_a_good_row() || keeps_everyone && history.life().is_empty();
+                let is_kept = history.needs_its_row_in(&contains, party == BANK)
+                    || keeps_everyone && history.life().is_empty();
                 is_kept.then_some((customer, history.life()))
             };
             let kept = HashMap::from_iter((0..KEYS.len()).filter_map(keep));
@@ -137,7 +164,7 @@ impl World {
             let kept = kept.into_iter().filter(|&(it, life)| life == register.life(&KEYS[it])).map(|it| it.0);
             Table { shipped: shipped.into(), truth, kept: kept.chain(roster.clone()).collect() }
         };
-        Some(Version { made: self.now, tables: [BANK, MEMBER].map(table), roster, in_file, register })
+        Some(Version { made: self.now, tables: [BANK, MEMBER].map(table), roster, leaver, in_file, register })
     }
 
     pub fn read_log(&self, party: Party) -> Option<MembersLog> {
@@ -191,18 +218,7 @@ impl World {
             return Ok(());
         }
         let heeded = &self.kept[if self.has(Flaw::ThinNewestTable) { self.kept.len() - 1 } else { 0 }..];
-        let mut tables = Vec::from_iter(heeded.iter().map(|version| version.tables[party].shipped.clone()));
-        if self.has(Flaw::ThinReturns) {
-            let as_members = |version: &Arc<Version>| {
-                let VersionTable { contains, lives: RosterLives::Listed(lives), .. } =
-                    &*version.tables[party].shipped
-                else {
-                    unreachable!()
-                };
-                shipped(MEMBER, contains.clone(), &version.roster, lives.clone(), &HashMap::new()).into()
-            };
-            tables = heeded.iter().map(as_members).collect();
-        }
+        let tables = Vec::from_iter(heeded.iter().map(|version| version.tables[party].shipped.clone()));
         self.dropped[party].extend(tables.iter().map(|it| it.contains.stated).min().map(Contains::up_to));
 
         let (served, now) = (self.hub.parties[party].cursor.clone().unwrap(), self.now);
