@@ -4,39 +4,54 @@ use arrow_array::ArrayRef;
 use charter::CustomerKey;
 
 use crate::{
-    DataError, Doubt, Preprocessing, Source,
+    DataError, Doubt, Preprocessing, RowBinner, SHARD_ROWS, Source,
     preprocessing::{Binner, Extent},
-    source::Batch,
+    source::Ids,
     transpose::transpose,
 };
 
 /// Consecutive rows of a file.
 pub struct Binned {
-    pub(crate) batch: Batch,
+    ids: Ids,
     /// Row after row, with a byte for each of [`Preprocessing::columns`].
     pub cells: Vec<u8>,
 }
 
 impl Binned {
     pub fn keys(&self) -> &[CustomerKey] {
-        &self.batch.ids.keys
+        &self.ids.keys
     }
 
     /// Integers if the file has them so, and otherwise strings.
     pub fn ids(&self) -> ArrayRef {
-        self.batch.ids.column()
+        self.ids.column()
     }
 }
 
 impl Source {
     /// Gives `visit` every row, in the file's order. It does not look for duplicate IDs, and so needs no
     /// more memory for a longer file. Nothing seen may be relied on until this returns `Ok`.
+    ///
+    /// What only an update can be, such as NDJSON or bare deletions, is read just as an update is.
     pub fn for_each_binned(
         &self,
         preprocessing: &Preprocessing,
-        visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
+        mut visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
     ) -> Result<Vec<Doubt>, DataError> {
-        self.bin_each(preprocessing, Extent::Unknown, visit)
+        let features = self.features(true);
+        if self.feed().is_none()
+            && (self.deletion_marks().next().is_none() || preprocessing.reads_only(&features))
+        {
+            let mut doubts = self.bin_each(preprocessing, Extent::Unknown, visit)?;
+            doubts.extend(Doubt::merge(preprocessing.unread_marks(&features)));
+            return Ok(doubts);
+        }
+        let binner = RowBinner::new(preprocessing.clone());
+        let pieces = self.whole_rows(true, &binner, SHARD_ROWS)?;
+        for rows in &pieces {
+            visit(Binned { ids: Ids::of(rows.customers()), cells: binner.bin(rows) })?;
+        }
+        Ok(binner.doubts(&pieces))
     }
 
     /// The same for a file that is known to be a whole table, however few its rows.
@@ -54,10 +69,10 @@ impl Source {
         extent: Extent,
         mut visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
     ) -> Result<Vec<Doubt>, DataError> {
-        let mut binner = Binner::new(preprocessing, extent);
+        let mut binner = Binner::new(preprocessing, Some(self), extent);
         self.scan(&preprocessing.columns().collect::<Vec<_>>(), |batch| {
             let columns = binner.bin(&batch).map_err(|problem| self.error(problem))?;
-            visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), batch })
+            visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), ids: batch.ids })
         })?;
         binner.finish(&self.id_column()).map_err(|problem| self.error(problem))
     }

@@ -84,10 +84,11 @@ impl Binning {
     pub fn finish(self, source: &Source, bins: &RowBinner) -> Result<UncheckedFile, DataError> {
         source.require_unchanged()?;
         let preprocessing = &bins.preprocessing;
-        let doubts = Binner::resume(bins, self.learnt).finish(&source.id_column());
+        let doubts = Binner::resume(bins, None, self.learnt).finish(&source.id_column());
         let mut doubts = doubts.map_err(|problem| source.error(problem))?;
         let unread = preprocessing.unread(&source.features(true));
         doubts.extend(Doubt::merge(unread.into_iter().map(|name| Concern::NewColumn.about(name))));
+        doubts.extend(source.doubt_of_default(false));
         let rows = KeyRange::whole(self.runs, preprocessing.columns().len());
         Ok(UncheckedFile(SortedFile { rows, profile: Profile::of(preprocessing, &self.counts), doubts }))
     }
@@ -114,7 +115,8 @@ impl BinStretch {
     ) -> Result<Binning, DataError> {
         let held = source.hold(&self.stretch);
         let leaves = held.fetch(|| carry_on(cancelled))?;
-        let mut binner = Binner::resume(bins, self.known.clone());
+        // Out of its turn it need not look ahead, since the stretches before it may yet show what it lacks.
+        let mut binner = Binner::resume(bins, self.is_in_turn.then_some(source), self.known.clone());
         let names = Vec::from_iter(bins.preprocessing.columns());
         let (mut runs, mut counts) = (Vec::new(), Counts::new(names.len()));
         let mut write = |entries: &mut Vec<Entry>, columns: &mut [ColumnBinner]| {

@@ -29,10 +29,14 @@ pub(crate) enum Concern {
     Unlearned,
     #[error("does not reach the model, which was trained on a table without it")]
     NewColumn,
+    #[error("does not reach the model, because its name is kept for the label")]
+    NamedAsLabel,
     #[error("has values that the model was not trained on and cannot tell apart, in row {row} or later")]
     UnknownValues { row: u64 },
     #[error("has numbers far outside those that the model was trained on, first in row {row}")]
     FarOut { row: u64 },
+    #[error("mixes dates and bare numbers, first in row {row}")]
+    DatesAndNumbers { row: u64 },
     #[error("spells a category otherwise than the model was trained on, in row {row}")]
     NearMiss { row: u64 },
     #[error("all but copies the label, and so is probably not known when a customer applies")]
@@ -80,11 +84,15 @@ impl Doubt {
                  unit, and dates as 2026-01-31"
             }
             Concern::NewColumn => "train afresh, with the column in any history, or list it under `ignore`",
+            Concern::NamedAsLabel => "rename it if it is a feature, and otherwise list it under `ignore`",
             Concern::Unlearned => "train afresh once more of its rows differ, or list it under `ignore`",
             Concern::UnknownValues { .. } | Concern::NearMiss { .. } => {
                 "spell them as the table did or, if they are new, train afresh"
             }
             Concern::FarOut { .. } => "check that they have the table's unit, decimal mark and codes",
+            Concern::DatesAndNumbers { .. } => {
+                "correct the cells that are not like the rest, and leave those empty that stand for \"never\""
+            }
             Concern::CopiesLabel => "remove the column, unless it was recorded before the loan was made",
             Concern::FormattedIds { .. } => {
                 "export them as the bank writes them, or add a line such as `id_form = { remove = \" ,\", integers = true }` \

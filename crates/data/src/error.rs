@@ -45,6 +45,11 @@ impl DataError {
         }
     }
 
+    /// Whether the file has no rows. That is a fault in a table, but a feed may have had nothing to say.
+    pub fn is_empty(&self) -> bool {
+        matches!(self, Self::File { problem: Problem::Empty, .. })
+    }
+
     pub(crate) fn disk(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {
         |cause| Self::Disk { path: path.into(), cause }
     }
@@ -148,11 +153,21 @@ pub enum Problem {
     NotUtf8 { row: u64 },
     #[error("is UTF-8, but the table's TOML file names another encoding; remove `csv.encoding`")]
     IsUtf8,
+    #[error(
+        "row {row} is not in the encoding that the table's TOML file names; correct `csv.encoding`, or remove it and \
+         save the file as \"CSV UTF-8\""
+    )]
+    OtherEncoding { row: u64 },
+    #[error(
+        "column `{column}`, row {row}: the file has another value than the name of its folder gives; export the table \
+         again, or list the column under `ignore`"
+    )]
+    UnlikeFolder { column: String, row: u64 },
     #[error("row {row} seems to hold totals, and not a customer; remove it")]
     Totals { row: u64 },
     #[error(
-        "column `{column}`, row {row}: the ID is written like 1.23457E+11, so a spreadsheet has dropped some of its \
-         digits; export the IDs again, as text"
+        "column `{column}`, row {row}: the ID is written as a float, like 1.23457E+11 or 9100000000000002.0, which \
+         cannot hold all its digits; export the IDs again, as text or integers"
     )]
     RoundedId { column: String, row: u64 },
     #[error("column `{column}`, row {row}: cannot tell whether the row is deleted; write true or false")]
@@ -163,13 +178,18 @@ pub enum Problem {
     )]
     Ambiguous { column: String, row: u64 },
     #[error(
+        "column `{column}`, row {row}: the table has a decimal comma and JSON a point, so a string such as \"1.250\" could \
+         have either decimal mark; write it as a JSON number, with no quotes, or send the rows as the table's own CSV"
+    )]
+    AmbiguousString { column: String, row: u64 },
+    #[error(
         "column `{column}`, row {row}: the decimal mark, or the order of day and month, is not that of the table or \
          of the rows before; {NOTATION_ADVICE}"
     )]
     OtherNotation { column: String, row: u64 },
     #[error(
         "column `{column}`, row {row}: the model was trained on numbers {trained_on} a % sign here, and 25% could be \
-         25 or 0.25; write them as the table did, or train afresh"
+         25 or 0.25; write them all as the table did, or all in another way and train afresh"
     )]
     OtherScale { column: String, row: u64, trained_on: &'static str },
     #[error(
@@ -220,6 +240,11 @@ pub enum Problem {
         "column `{column}`, row {row}: the model was trained on {trained_on} here; restore them, or train afresh"
     )]
     KindChanged { column: String, row: u64, trained_on: &'static str },
+    #[error(
+        "column `{column}`, row {row}: {stray}; correct that cell and any like it, and write dates as 2026-01-31. \
+         If the whole column has changed, train afresh"
+    )]
+    Stray { column: String, row: u64, stray: &'static str },
 }
 
 impl Problem {
@@ -254,6 +279,9 @@ impl Problem {
             | Self::BadLabel { row }
             | Self::NotUtf8 { row: row @ 1.. }
             | Self::Totals { row }
+            | Self::OtherEncoding { row }
+            | Self::UnlikeFolder { row, .. }
+            | Self::Stray { row, .. }
             | Self::RoundedId { row, .. }
             | Self::BadDeletion { row, .. }
             | Self::Ambiguous { row, .. }

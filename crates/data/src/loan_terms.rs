@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     DataError, Fall, Problem, Roster, Source, Tensor,
-    source::{Misfit, Notation},
+    source::{Misfit, Notation, Points},
 };
 
 const LOAN_TERMS: Tensor = Tensor { name: "loan_terms", dtype: Dtype::F32 };
@@ -35,19 +35,27 @@ impl LoanTerms {
         let values = file[start..].as_chunks_mut().0;
         values.fill(f32::NAN.to_le_bytes());
         let mut notations = vec![Notation::default(); fields.len()];
+        let mut points = vec![Points::default(); fields.len()];
+        let ambiguous =
+            |field: usize, row| source.error(Problem::Ambiguous { column: names[field].into(), row });
         source.scan(&names, |batch| {
             let rows = batch.rows_in(roster);
             for (field, cells) in batch.columns.iter().enumerate() {
-                let numbers = cells.parse(notations[field]).map_err(|Misfit(at)| {
+                let mut numbers = cells.parse(notations[field]);
+                if numbers.as_ref().is_ok_and(|it| !it.ambiguous.is_empty()) {
+                    let shown = source.look_ahead(names[field], cells, notations[field]);
+                    numbers = cells.parse(shown.map_err(|problem| source.error(problem))?);
+                }
+                let numbers = numbers.map_err(|Misfit(at)| {
                     source.error(Problem::FieldNotNumber {
                         column: names[field].into(),
                         row: batch.row_number(at),
                     })
                 })?;
                 if let Some(&at) = numbers.ambiguous.first() {
-                    let (column, row) = (names[field].into(), batch.row_number(at));
-                    return Err(source.error(Problem::Ambiguous { column, row }));
+                    return Err(ambiguous(field, batch.row_number(at)));
                 }
+                points[field].add((cells, &numbers), batch.row_number(0), |_, _| false);
                 notations[field] = numbers.notation;
                 for (row, number) in rows.iter().zip(numbers.values) {
                     if let Some(row) = row.filter(|_| (number as f32).is_finite()) {
@@ -57,6 +65,9 @@ impl LoanTerms {
             }
             Ok(())
         })?;
+        for (field, points) in points.into_iter().enumerate() {
+            points.ambiguous_row(|| true).map_or(Ok(()), |row| Err(ambiguous(field, row)))?;
+        }
         Self::from_bytes(&file.into())
     }
 

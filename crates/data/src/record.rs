@@ -43,7 +43,8 @@ impl Record {
     ) -> Result<BTreeMap<CustomerId, Self>, DataError> {
         let mut wanted: Vec<_> = customers.iter().map(CustomerId::key).collect();
         wanted.sort_unstable();
-        let (mut binner, mut records) = (Binner::new(preprocessing, Extent::WholeTable), BTreeMap::new());
+        let (mut binner, mut records) =
+            (Binner::new(preprocessing, Some(source), Extent::WholeTable), BTreeMap::new());
         source.scan(&preprocessing.columns().collect::<Vec<_>>(), |batch| {
             let found =
                 batch.ids.keys.iter().enumerate().filter(|(_, key)| wanted.binary_search(key).is_ok());

@@ -10,15 +10,14 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Column, MISSING, Preprocessing,
+    Column, MISSING, Preprocessing, Shown,
     column::Refusal,
     numbers::NumberIndex,
     tally::{IdTally, Tally},
 };
 use crate::{
-    Doubt, ID_COLUMN, Problem, Rows,
-    doubt::Concern,
-    source::{Batch, Cells, Coded, Notation, Numbers, Stored, first_error, may_mark_deletions},
+    Doubt, ID_COLUMN, Problem, Rows, Source,
+    source::{Batch, Cells, Coded, Stored, first_error},
     transpose::transpose,
 };
 
@@ -42,8 +41,9 @@ const MIN_TABLE_ROWS: u64 = 1000;
 pub(crate) struct ColumnBinner<'a> {
     column: &'a Column,
     index: Cow<'a, OnceLock<NumberIndex>>,
-    /// What the earlier batches have shown.
-    notation: Option<Notation>,
+    shown: Shown,
+    /// Where to look ahead, if a cell has two meanings so far.
+    file: Option<&'a Source>,
     tally: Tally,
     extent: Extent,
     /// The values that it last met, and their bytes.
@@ -55,7 +55,7 @@ pub(crate) struct ColumnBinner<'a> {
 /// All that a binner knows of some consecutive rows.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Learnt {
-    columns: Vec<(Option<Notation>, Tally)>,
+    columns: Vec<(Shown, Tally)>,
     ids: IdTally,
 }
 
@@ -66,20 +66,21 @@ impl Learnt {
 
     /// What the binner of some later rows begins from.
     pub fn fork(&self) -> Self {
-        let columns = self.columns.iter().map(|(notation, tally)| (*notation, tally.fork()));
+        let columns = self.columns.iter().map(|(shown, tally)| (shown.fork(), tally.fork()));
         Self { columns: columns.collect(), ids: IdTally::default() }
     }
 
     /// Whether a fork has read its numbers and dates as they would be read now.
     pub fn agrees_with(&self, fork: &Self) -> bool {
-        let mut both = self.columns.iter().zip(&fork.columns).filter_map(|(a, b)| a.0.zip(b.0));
+        let mut both =
+            self.columns.iter().zip(&fork.columns).filter_map(|(a, b)| a.0.notation.zip(b.0.notation));
         both.all(|(ours, theirs)| ours.agrees_with(theirs))
     }
 
     /// Takes in the fork that has binned the next rows.
     pub fn join(&mut self, fork: Self) {
-        for ((notation, tally), (theirs, more)) in self.columns.iter_mut().zip(fork.columns) {
-            *notation = notation.iter().copied().chain(theirs).reduce(Notation::or);
+        for ((shown, tally), (theirs, more)) in self.columns.iter_mut().zip(fork.columns) {
+            shown.join(theirs);
             tally.join(more);
         }
         self.ids.join(&fork.ids);
@@ -87,11 +88,12 @@ impl Learnt {
 }
 
 impl<'a> Binner<'a> {
-    pub fn new(preprocessing: &'a Preprocessing, extent: Extent) -> Self {
+    pub fn new(preprocessing: &'a Preprocessing, file: Option<&'a Source>, extent: Extent) -> Self {
         let start = |column| ColumnBinner {
             column,
             index: Cow::default(),
-            notation: None,
+            shown: Shown::default(),
+            file,
             tally: Tally::default(),
             extent,
             dictionary: None,
@@ -101,12 +103,11 @@ impl<'a> Binner<'a> {
     }
 
     /// A binner for more of a whole table's rows.
-    pub fn resume(bins: &'a RowBinner, learnt: Learnt) -> Self {
-        let mut binner = Self { ids: learnt.ids, ..Self::new(&bins.preprocessing, Extent::WholeTable) };
-        for ((it, index), (notation, tally)) in
-            binner.columns.iter_mut().zip(&bins.indexes).zip(learnt.columns)
+    pub fn resume(bins: &'a RowBinner, file: Option<&'a Source>, learnt: Learnt) -> Self {
+        let mut binner = Self { ids: learnt.ids, ..Self::new(&bins.preprocessing, file, Extent::WholeTable) };
+        for ((it, index), (shown, tally)) in binner.columns.iter_mut().zip(&bins.indexes).zip(learnt.columns)
         {
-            (it.index, it.notation, it.tally) = (Cow::Borrowed(index), notation, tally);
+            (it.index, it.shown, it.tally) = (Cow::Borrowed(index), shown, tally);
         }
         binner
     }
@@ -120,20 +121,18 @@ impl<'a> Binner<'a> {
     }
 
     pub fn into_learnt(self) -> Learnt {
-        Learnt {
-            columns: self.columns.into_iter().map(|it| (it.notation, it.tally)).collect(),
-            ids: self.ids,
-        }
+        Learnt { columns: self.columns.into_iter().map(|it| (it.shown, it.tally)).collect(), ids: self.ids }
     }
 
     pub fn finish(self, id_column: &str) -> Result<Vec<Doubt>, Problem> {
         let mut doubts: Vec<_> = self.ids.concerns().map(|concern| concern.about(id_column)).collect();
         let is_table = self.extent == Extent::WholeTable || self.ids.rows >= MIN_TABLE_ROWS;
-        for ColumnBinner { column, tally, .. } in self.columns {
+        for ColumnBinner { column, shown, tally, .. } in self.columns {
             if let Some(row) = tally.turned_into_numbers(column).filter(|_| is_table) {
                 return Err(column.problem(Refusal::Kind(0), row));
             }
-            let concern = if is_table { tally.concern(column) } else { tally.novelty(column) };
+            let mixture = shown.finish(column, is_table)?;
+            let concern = if is_table { mixture.or(tally.concern(column)) } else { tally.novelty(column) };
             doubts.extend(concern.map(|concern| concern.about(&column.name)));
         }
         Ok(Doubt::merge(doubts))
@@ -156,7 +155,7 @@ impl ColumnBinner<'_> {
             self.bytes.truncate(start);
         }
         let cells = stored.cells();
-        let (bytes, numbers) = self.bin(&cells).map_err(|refusal| self.column.problem(refusal, first_row))?;
+        let (bytes, numbers) = self.shown.read((self.column, &self.index), (&cells, first_row), self.file)?;
         if self.is_tallied() {
             self.tally.add(self.column, &cells, (&bytes, numbers.as_ref()), first_row);
         }
@@ -175,27 +174,10 @@ impl ColumnBinner<'_> {
             // What text means as numbers can depend on the order of its rows.
             let values = Some(Cells::Typed(piece.values.clone()))
                 .filter(|it| !self.column.is_scored() || it.text().is_none())?;
-            self.dictionary = Some((identity, self.bin(&values).ok()?.0));
+            self.dictionary = Some((identity, self.column.read(&values, &self.index, false, None).ok()?.0));
         }
         piece.look_up(&self.dictionary.as_ref()?.1, &mut self.bytes);
         Some(())
-    }
-
-    fn bin(&mut self, cells: &Cells) -> Result<(Vec<u8>, Option<Numbers>), Refusal> {
-        let (bytes, numbers) = self.column.read(cells, &self.index, false, self.notation)?;
-        if let Some(numbers) = &numbers {
-            self.notation = Some(numbers.notation);
-            // A table may have strays that the bins' sample missed, and no training would mend that. So one date
-            // vouches for its batch, and a % sign or two may come and go.
-            if numbers.first_time().is_none() {
-                self.column.refuse_numbers_for_dates(numbers)?;
-            }
-            let rescaled = self.column.on_another_scale(cells, numbers);
-            if rescaled.len() > cells.len() / 1000 {
-                return Err(Refusal::Scale(rescaled[0]));
-            }
-        }
-        Ok((bytes, numbers))
     }
 }
 
@@ -222,7 +204,7 @@ impl RowBinner {
     pub fn bin_each(&self, rows: &Rows) -> (Vec<u8>, Vec<Option<&str>>) {
         let (mut columns, mut unreadable) = (Vec::new(), vec![None; rows.len()]);
         for (column, index, cells) in self.columns(rows) {
-            let bin = |cells: &Cells| column.bin(cells, index, rows.may_have_bare_seconds()).ok();
+            let bin = |cells: &Cells| column.bin(cells, index, rows.recorded()).ok();
             let misfit = |at: usize| unreadable[at] = unreadable[at].or(Some(column.name.as_str()));
             columns.push(whole_or_each(cells.as_ref(), rows.len(), bin, misfit));
         }
@@ -236,35 +218,33 @@ impl RowBinner {
     }
 
     /// For rows that are not yet in the log. Fails if a column is absent, of another kind, or in an unknown unit.
-    /// `notations` has, for each column, what the file's earlier rows have shown, and learns from these.
+    /// `shown` has, for each column, what the file's earlier rows have shown, and learns from these.
     pub(crate) fn check(
         &self,
-        rows: &Rows,
-        first_row: u64,
-        notations: &mut [Option<Notation>],
+        (rows, first_row): (&Rows, u64),
+        shown: &mut [Shown],
+        file: Option<&Source>,
     ) -> Result<(), Problem> {
-        for ((column, index, cells), notation) in self.columns(rows).zip(notations) {
+        for ((column, index, cells), shown) in self.columns(rows).zip(shown) {
             let cells = cells.ok_or_else(|| Problem::NotWhole(column.name.clone()))?;
-            let mut check = || {
-                let (_, Some(numbers)) = column.read(&cells, index, false, *notation)? else { return Ok(()) };
-                *notation = Some(numbers.notation);
-                column.refuse_numbers_for_dates(&numbers)?;
-                column
-                    .on_another_scale(&cells, &numbers)
-                    .first()
-                    .map_or(Ok(()), |&at| Err(Refusal::Scale(at)))
-            };
-            check().map_err(|refusal| column.problem(refusal, first_row))?;
+            shown.read((column, index), (&cells, first_row), file)?;
         }
         Ok(())
     }
 
-    /// Whether [`Self::check`] has learnt anything from the cells of a file that begins with these rows.
-    pub(crate) fn has_learnt(&self, rows: &Rows, notations: &[Option<Notation>]) -> bool {
-        self.columns(rows).zip(notations).any(|((column, _, cells), &shown)| {
-            cells
-                .zip(shown)
-                .is_some_and(|(cells, shown)| shown != cells.notation().or(column.notation_for(&cells)))
+    /// Ends the [check](Self::check) of a submission.
+    pub(crate) fn finish_check(&self, shown: &[Shown]) -> Result<(), Problem> {
+        let mut columns = self.preprocessing.columns.iter().zip(shown);
+        columns.try_for_each(|(column, shown)| shown.finish(column, false).map(drop))
+    }
+
+    /// Whether any of these rows, which are all that [`Self::check`] has had, might be read otherwise without the rest.
+    pub(crate) fn depend_on_each_other(&self, rows: &Rows, shown: &[Shown]) -> bool {
+        self.columns(rows).zip(shown).any(|((column, index, cells), shown)| {
+            cells.zip(shown.notation).is_some_and(|(cells, shown)| {
+                shown != cells.notation().or(column.notation_for(&cells))
+                    || shown.is_presumed && column.bin(&cells, index, rows.recorded()).is_err()
+            })
         })
     }
 
@@ -277,7 +257,8 @@ impl RowBinner {
             }
             rows.customers().for_each(|customer| ids.add(customer.as_str()));
         }
-        let marks = pieces.first().map(|rows| self.unread_marks(rows)).unwrap_or_default();
+        let marks =
+            pieces.first().map(|rows| self.preprocessing.unread_marks(&rows.names())).unwrap_or_default();
         doubts_from(&ids, self.preprocessing.columns.iter().zip(tallies), &marks)
     }
 
@@ -291,7 +272,7 @@ impl RowBinner {
         let columns = self.columns(rows).filter_map(|(column, index, cells)| Some((column, index, cells?)));
         let suspects =
             columns.filter(|(column, index, cells)| tally_of(*column, *index, cells).has_unknown());
-        let (suspects, marks) = (Vec::from_iter(suspects), self.unread_marks(rows));
+        let (suspects, marks) = (Vec::from_iter(suspects), self.preprocessing.unread_marks(&rows.names()));
         let doubts = |line| {
             let mut ids = IdTally::default();
             ids.add(rows.customer(line).as_str());
@@ -303,15 +284,9 @@ impl RowBinner {
         (0..rows.len()).map(doubts).collect()
     }
 
-    fn unread_marks(&self, rows: &Rows) -> Vec<String> {
-        let unread = self.preprocessing.unread(&rows.names());
-        unread.into_iter().filter(|name| may_mark_deletions(name)).map(String::from).collect()
-    }
-
     /// The bytes of each column that can be read.
     fn bins(&self, rows: &Rows) -> impl Iterator<Item = Option<Vec<u8>>> {
-        self.columns(rows)
-            .map(|(column, index, cells)| column.bin(&cells?, index, rows.may_have_bare_seconds()).ok())
+        self.columns(rows).map(|(column, index, cells)| column.bin(&cells?, index, rows.recorded()).ok())
     }
 
     fn columns(&self, rows: &Rows) -> impl Iterator<Item = (&Column, &OnceLock<NumberIndex>, Option<Cells>)> {
@@ -331,10 +306,10 @@ fn count(tally: &mut Tally, column: &Column, index: &OnceLock<NumberIndex>, cell
 fn doubts_from<'a>(
     ids: &IdTally,
     tallies: impl Iterator<Item = (&'a Column, Tally)>,
-    unread_marks: &[String],
+    unread_marks: &[Doubt],
 ) -> Vec<Doubt> {
     let novel = tallies.filter_map(|(column, tally)| Some(tally.novelty(column)?.about(&column.name)));
-    let marks = unread_marks.iter().map(|name| Concern::UnreadMark.about(name));
+    let marks = unread_marks.iter().cloned();
     Doubt::merge(ids.concerns().map(|concern| concern.about(ID_COLUMN)).chain(novel).chain(marks))
 }
 

@@ -1,10 +1,10 @@
 //! One column's bins, and the cells that they refuse because they could only guess at their meaning.
 //!
 //! A bare number could be in any unit. So a column of dates refuses `20260131`, though it takes codes: numbers under
-//! 10,000, those of nines alone, and those that it was trained on. Since `25%` is 25, a column cannot gain or lose its
+//! 10,000 that are no years, those of nines alone, and those that it was trained on. Since `25%` is 25, a column cannot gain or lose its
 //! % signs between trainings. Updates and later files are read in the notation that the table had at training.
 
-use std::sync::OnceLock;
+use std::{cell::LazyCell, sync::OnceLock};
 
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Problem,
-    source::{Cells, Misfit, Notation, Numbers, Value},
+    source::{Cells, DecimalMark, Misfit, Notation, Numbers, Points, Value},
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ pub(crate) struct Column {
     /// Whether they are known to have been fitted to numbers that were none of those.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_no_times: bool,
-    /// Whether some dates had strayed among those numbers, as text. They are let through, or the table would be refused.
+    /// Whether it takes dates in text all the same, since its table had some, and its few numbers may be codes for "never".
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_stray_times: bool,
     /// In a column of dates, the ranges of the only [bare](Numbers::bare) numbers that it takes, since its table had them.
@@ -43,9 +43,12 @@ pub(crate) struct Column {
     /// What its table showed of how it writes numbers and dates. Bins from before release 5.0.0 do not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     notation: Option<Notation>,
-    /// Whether its numbers had a % sign, if they were all alike in that.
+    /// Whether its numbers had a % sign. Bins from before release 6.0.0 say so only if they were all alike in that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     percentages: Option<bool>,
+    /// The numbers that had no sign among its percentages, and are codes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    codes_among_percentages: Vec<f64>,
     /// Its one number, if it had no other.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) only: Option<f64>,
@@ -61,6 +64,17 @@ pub(super) enum Refusal {
     Notation(usize),
     Scale(usize),
     BareNumber(usize),
+    Date(usize),
+}
+
+/// What the release that logged an update has recorded of its meaning.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) enum Recorded {
+    /// Release 2.0.0 even took bare numbers for durations in seconds.
+    Nothing,
+    Units,
+    /// Also which columns were [of dates](Notation::is_of_dates).
+    Dates,
 }
 
 impl Column {
@@ -79,10 +93,11 @@ impl Column {
             has_durations: sample.has_durations,
             has_times: sample.has_times(),
             has_no_times: is_plain,
-            has_stray_times: is_plain && sample.has_any_time,
+            has_stray_times: is_plain && sample.has_any_time && sample.has_few_numbers(),
             stray_numbers: sample.stray_numbers(),
             notation: has_numbers.then(|| sample.shown_notation()),
             percentages: sample.are_percentages(),
+            codes_among_percentages: sample.codes_among_percentages(),
             only: sample.numbers.as_ref().and_then(only),
             range: has_numbers.then_some(sample.range),
             bins: match sample.numbers {
@@ -123,17 +138,38 @@ impl Column {
         self.notation.or(delimiter.map(|_| Notation { delimiter, ..Notation::POINT })).unwrap_or_default()
     }
 
-    /// A byte for each cell. `index` is built on first use, and kept for this column's later cells.
+    pub fn has_dates(&self) -> bool {
+        self.stray_numbers.is_some()
+    }
+
+    pub fn has_decimal_comma(&self) -> bool {
+        self.notation.is_some_and(|it| it.mark == Some(DecimalMark::Comma))
+    }
+
+    /// A byte for each cell of a stored update, which other bins may have acknowledged. No cell vouches for another.
     pub(super) fn bin(
         &self,
         cells: &Cells,
         index: &OnceLock<NumberIndex>,
-        is_from_2_0: bool,
+        recorded: Recorded,
     ) -> Result<Vec<u8>, Refusal> {
-        Ok(self.read(cells, index, is_from_2_0, None)?.0)
+        let (bytes, numbers) = self.read(cells, index, recorded == Recorded::Nothing, None)?;
+        let Some(numbers) = numbers.filter(|_| cells.text().is_some()) else { return Ok(bytes) };
+        // 1200 may be a code among dates, but not if it was acknowledged as an amount or a count of days.
+        if self.has_dates()
+            && recorded == Recorded::Dates
+            && !cells.notation().is_of_dates
+            && let Some(at) = self.far_out(&numbers).position(|is_far| is_far)
+        {
+            return Err(Refusal::BareNumber(at));
+        }
+        // The mark is still only presumed in a column that the acknowledging bins did not read.
+        Points::first_unlikely((cells, &numbers), self.doubter())
+            .map_or(Ok(bytes), |at| Err(Refusal::Ambiguous(at)))
     }
 
-    /// The same, with the numbers that were binned. `shown` is the notation of the file's earlier cells.
+    /// A byte for each cell, with the numbers that were binned. Every refusal that needs no other cell is made here.
+    /// `index` is built on first use, and kept for later cells. `shown` is the notation of the file's earlier cells.
     pub(super) fn read(
         &self,
         cells: &Cells,
@@ -165,8 +201,10 @@ impl Column {
             && (!self.has_stray_times || cells.are_temporal())
             && let Some(at) = numbers.first_time()
         {
-            return Err(Refusal::Kind(at));
+            return Err(Refusal::Date(at));
         }
+        self.refuse_numbers_for_dates(&numbers)?;
+        self.refuse_another_scale(cells, &numbers)?;
         // In a flag that is 1 or empty, any value counts as a 1, so a 0 must be a null.
         if self.is_flag() && self.only == Some(1.0) {
             numbers.values.iter_mut().filter(|it| **it == 0.0).for_each(|it| *it = f64::NAN);
@@ -184,7 +222,7 @@ impl Column {
     }
 
     /// Text may write a date as 20260131, or as ticks of any unit. So dates take only such numbers as their table had.
-    pub(super) fn refuse_numbers_for_dates(&self, numbers: &Numbers) -> Result<(), Refusal> {
+    fn refuse_numbers_for_dates(&self, numbers: &Numbers) -> Result<(), Refusal> {
         let Some(strays) = &self.stray_numbers else { return Ok(()) };
         numbers
             .bare()
@@ -192,14 +230,65 @@ impl Column {
             .map_or(Ok(()), |(at, _)| Err(Refusal::BareNumber(at)))
     }
 
-    /// A spreadsheet writes 0.25 as `25%`, which is read as 25. These are the cells that differ from the table's in that.
-    pub(super) fn on_another_scale(&self, cells: &Cells, numbers: &Numbers) -> Vec<usize> {
-        let (Some(expected), text) = (self.percentages, cells.text()) else { return Vec::new() };
+    /// A spreadsheet writes 0.25 as `25%`, which is read as 25. So each cell must be like the table's in that.
+    fn refuse_another_scale(&self, cells: &Cells, numbers: &Numbers) -> Result<(), Refusal> {
+        let (Some(expected), text) = (self.percentages, cells.text()) else { return Ok(()) };
         if !expected && text.as_ref().is_none_or(|text| !text.value_data().contains(&b'%')) {
-            return Vec::new();
+            return Ok(());
         }
         let has_sign = |at| text.as_ref().is_some_and(|text| text.value(at).contains(&b'%'));
-        (0..cells.len()).filter(|&at| numbers.values[at].abs() > 0.0 && has_sign(at) != expected).collect()
+        let differs = |(at, number): (usize, &f64)| {
+            number.abs() > 0.0 && has_sign(at) != expected && !self.codes_among_percentages.contains(number)
+        };
+        numbers.values.iter().enumerate().position(differs).map_or(Ok(()), |at| Err(Refusal::Scale(at)))
+    }
+
+    /// The first cell that it has taken, but that may as well be a date written as a number, or the reverse.
+    pub(super) fn first_stray(&self, numbers: &Numbers) -> Option<usize> {
+        // Beside just one number, a few dates are the exceptions to "never".
+        if self.has_no_times && self.range.is_none_or(|[low, high]| low < high) {
+            return numbers.first_time();
+        }
+        let is_stray = |&(_, number): &(usize, f64)| !number.to_string().starts_with("9999");
+        self.has_dates().then(|| numbers.bare().find(is_stray))?.map(|(at, _)| at)
+    }
+
+    /// Whether its table had large numbers and no third decimals, so that `1.250` may well be 1250.
+    pub(super) fn may_have_thousands(&self) -> bool {
+        self.reach() >= 100.0 && self.is_in_steps_of(0.01)
+    }
+
+    /// Gives a function for [`Points`], which says whether the table speaks against a presumed decimal point.
+    pub(super) fn doubter(&self) -> impl Fn(f64, bool) -> bool {
+        let table = LazyCell::new(|| (self.reach(), self.is_in_steps_of(1.0), self.is_in_steps_of(0.01)));
+        move |number, has_point| {
+            let (reach, is_whole, is_in_cents) = *table;
+            if !has_point {
+                return !is_in_cents && number.abs() > 2.0 * reach;
+            }
+            let is_too_fine =
+                is_whole && !is_multiple(number, 1.0) || is_in_cents && !is_multiple(number, 0.01);
+            let is_too_small = self.range.is_some_and(|[low, _]| number < low / 10.0 && low > 0.0);
+            // A table that reached 1000 with three decimals throughout would have shown its point by that.
+            reach >= 1000.0 && (is_whole || is_too_small) || reach >= 100.0 && is_too_fine
+        }
+    }
+
+    /// The ends of the sample and the edges of the bins, each with a sampled number or the sum of two. Bins of every
+    /// release have edges, and from either format the same ones.
+    fn landmarks(&self) -> impl Iterator<Item = (f64, f64)> {
+        let edges = if let Bins::Numbers(bins) = &self.bins { Some(bins.edges()) } else { None };
+        let ends = self.range.filter(|[low, high]| low <= high).into_iter().flatten();
+        ends.map(|end| (end, end)).chain(edges.into_iter().flatten().map(|edge| (edge, 2.0 * edge)))
+    }
+
+    /// The size of its table's largest number, as far as the bins show it.
+    fn reach(&self) -> f64 {
+        self.landmarks().map(|(number, _)| number.abs()).fold(0.0, f64::max)
+    }
+
+    fn is_in_steps_of(&self, step: f64) -> bool {
+        self.landmarks().all(|(_, sum)| is_multiple(sum, step))
     }
 
     /// Which numbers lie so far outside the table's that they are likely to mean something else: -1 for true, a year
@@ -229,7 +318,11 @@ impl Column {
         match refusal {
             Refusal::Kind(at) => Problem::KindChanged { column, row: row(at), trained_on },
             Refusal::BareNumber(at) => {
-                Problem::KindChanged { column, row: row(at), trained_on: "dates or times" }
+                let stray = "a column of dates or times has a bare number, which could be in any unit";
+                Problem::Stray { column, row: row(at), stray }
+            }
+            Refusal::Date(at) => {
+                Problem::Stray { column, row: row(at), stray: "a column of numbers has a date" }
             }
             Refusal::Ambiguous(at) => Problem::Ambiguous { column, row: row(at) },
             Refusal::Notation(at) => Problem::OtherNotation { column, row: row(at) },
@@ -239,4 +332,10 @@ impl Column {
             }
         }
     }
+}
+
+/// As nearly as an `f32` can tell, since a table may keep its cents in those.
+fn is_multiple(number: f64, step: f64) -> bool {
+    let steps = number / step;
+    (steps - steps.round()).abs() <= steps.abs() * f64::from(f32::EPSILON)
 }

@@ -8,6 +8,7 @@ mod layout;
 mod lookalikes;
 mod movement;
 mod numbers;
+mod reader;
 mod sample;
 mod spelling;
 mod tally;
@@ -28,14 +29,16 @@ pub use self::{
 pub(crate) use self::{
     binner::{Binner, ColumnBinner, Extent, Learnt},
     categories::{CategoryBins, OTHER},
-    column::Column,
+    column::{Column, Recorded},
     layout::Layout,
     movement::Cohort,
+    reader::Shown,
     sample::{ColumnSample, SAMPLE_ROWS, Sample},
 };
 use crate::{
-    DataError, Source,
-    source::{Cells, find_columns},
+    DataError, Doubt, Source,
+    doubt::Concern,
+    source::{Cells, find_columns, may_mark_deletions},
     transpose::transpose,
 };
 
@@ -161,6 +164,17 @@ impl Preprocessing {
     pub(crate) fn unread<'a>(&self, names: &[&'a str]) -> Vec<&'a str> {
         let places = find_columns(names, &Vec::from_iter(self.columns()));
         names.iter().zip(places).filter_map(|(&name, at)| at.is_none().then_some(name)).collect()
+    }
+
+    /// Whether a file with these columns has all that these bins read.
+    pub(crate) fn reads_only(&self, names: &[&str]) -> bool {
+        !find_columns(&Vec::from_iter(self.columns()), names).contains(&None)
+    }
+
+    /// About those of a file's columns that are not read, and may be some feed's way to mark a deletion.
+    pub(crate) fn unread_marks(&self, names: &[&str]) -> Vec<Doubt> {
+        let marks = self.unread(names).into_iter().filter(|name| may_mark_deletions(name));
+        marks.map(|name| Concern::UnreadMark.about(name)).collect()
     }
 
     pub(crate) fn column(&self, at: usize) -> &Column {

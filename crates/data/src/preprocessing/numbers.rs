@@ -41,6 +41,11 @@ impl NumberBins {
         self.0.iter().map(|&(_, steps)| steps as u8)
     }
 
+    /// The edges between the bins. Each lies half-way between two numbers of the sample.
+    pub fn edges(&self) -> impl Iterator<Item = f64> + Clone {
+        self.0.iter().rev().skip(1).map(|&(highest, _)| highest)
+    }
+
     /// The numbers that get this byte.
     pub fn describe(&self, byte: u8) -> String {
         let below = self.0.iter().take_while(|&&(_, steps)| steps < byte as i8).count();

@@ -10,11 +10,11 @@ use super::{
 };
 use crate::{
     DataError, Source,
-    source::{Cells, Notation, Value},
+    source::{Cells, Notation, Numbers, Value, YEARS},
 };
 
 pub(crate) const SAMPLE_ROWS: usize = 32_768;
-/// More distinct bare numbers than this are no codes, and only their range is kept.
+/// More distinct bare numbers than this are no codes.
 const MAX_STRAYS: usize = 8;
 
 pub(crate) struct Sample {
@@ -40,6 +40,8 @@ pub(crate) struct ColumnSample {
     undecided_examples: [Option<String>; 2],
     /// How many of the sampled cells have a % sign.
     percentages: usize,
+    /// The distinct numbers with no sign, such as -1 or 999, that were read beside percentages and cannot be shares.
+    codes_among_percentages: Vec<f64>,
     /// How many are like `01.2026`.
     dotted_months: usize,
     is_typed_as_strings: bool,
@@ -55,9 +57,7 @@ pub(crate) struct ColumnSample {
     plain_numbers: Vec<f64>,
     /// The same for all the [bare](crate::source::Numbers::bare) numbers that were read.
     bare_numbers: Vec<f64>,
-    /// The least and the greatest of them all.
-    bare_range: [f64; 2],
-    /// The same for the sampled numbers that are no times.
+    /// The least and the greatest of the sampled numbers that are no times.
     pub(super) range: [f64; 2],
     numbers_present: Presence,
     names_present: Presence,
@@ -78,12 +78,8 @@ struct Pick {
 
 impl Sample {
     pub fn new(columns: usize) -> Self {
-        let empty = ColumnSample {
-            numbers: Some(Vec::new()),
-            bare_range: [f64::MAX, f64::MIN],
-            range: [f64::MAX, f64::MIN],
-            ..Default::default()
-        };
+        let empty =
+            ColumnSample { numbers: Some(Vec::new()), range: [f64::MAX, f64::MIN], ..Default::default() };
         Self { rows: 0, columns: vec![empty; columns], has_whole_ids: true }
     }
 
@@ -140,30 +136,48 @@ impl ColumnSample {
         }
     }
 
-    /// Whether its numbers have a % sign. `None` if only some do.
+    /// Whether its numbers have a % sign, going by most of them. A zero is the same either way.
     pub(super) fn are_percentages(&self) -> Option<bool> {
-        let all = self.numbers.as_ref()?.len();
-        [0, all].contains(&self.percentages).then_some(self.percentages > 0)
+        let is_telling = |number: &&f64| **number != 0.0 && !self.codes().contains(number);
+        let telling = self.numbers.as_ref()?.iter().filter(is_telling).count();
+        Some(self.percentages > 0 && 2 * self.percentages >= telling)
     }
 
-    /// The ranges of the bare numbers in a column that otherwise holds dates, however many rows have them. `None` for any other.
+    /// The few numbers that need no sign in a column of percentages, in order.
+    pub(super) fn codes_among_percentages(&self) -> Vec<f64> {
+        let mut codes = if self.are_percentages() == Some(true) { self.codes().to_vec() } else { Vec::new() };
+        codes.sort_by(f64::total_cmp);
+        codes
+    }
+
+    fn codes(&self) -> &[f64] {
+        Some(&self.codes_among_percentages[..]).filter(|it| it.len() <= MAX_STRAYS).unwrap_or_default()
+    }
+
+    /// Whether it has so few distinct numbers, dates aside, that they may be codes for "never".
+    pub(super) fn has_few_numbers(&self) -> bool {
+        self.plain_numbers.len() <= MAX_STRAYS && self.bare_numbers.len() <= MAX_STRAYS
+    }
+
+    /// The bare numbers that are codes in a column of dates, each as a range, however many rows have them. `None` for any
+    /// other column. Many different ones are no codes, and nor is one that reads as a year or a date.
     pub(super) fn stray_numbers(&self) -> Option<Vec<[f64; 2]>> {
         if self.bare_numbers.len() > MAX_STRAYS {
-            return self.has_times().then(|| vec![self.bare_range]);
+            return self.has_times().then(Vec::new);
         }
         let numbers = self.numbers.as_ref().filter(|_| !self.has_durations)?;
-        // Dates may be a minority beside a few codes for "never". Beside many different numbers, they are the strays.
-        let is_among_codes = self.plain_numbers.len() <= MAX_STRAYS;
+        // Dates may be a minority beside a few codes for "never".
         let has_dates = self.has_times()
-            || is_among_codes && self.times > 1 && super::is_common(self.times, numbers.len());
+            || self.has_few_numbers() && self.times > 1 && super::is_common(self.times, numbers.len());
         let mut strays = self.bare_numbers.clone();
+        strays.retain(|number| ![1.0, 100.0, 10_000.0].iter().any(|scale| YEARS.contains(&(number / scale))));
         strays.sort_by(f64::total_cmp);
         has_dates.then(|| strays.into_iter().map(|it| [it; 2]).collect())
     }
 
     fn add(&mut self, cells: &Cells, picks: &[Pick]) {
         // A writer gives a column of nulls whatever type it likes.
-        if matches!(cells, Cells::Typed(typed) if typed.null_count() < typed.len()) {
+        if cells.typed().is_some_and(|typed| typed.null_count() < typed.len()) {
             self.has_durations |= cells.are_durations();
             self.has_typed_times |= cells.are_temporal();
             self.is_typed_as_strings |= cells.text().is_some();
@@ -190,10 +204,8 @@ impl ColumnSample {
         self.notation = numbers.notation;
         self.is_mark_stated = cells.notation().mark.is_some();
         self.has_any_time = self.has_any_time || numbers.first_time().is_some();
-        for (_, number) in numbers.bare() {
-            self.bare_range = [self.bare_range[0].min(number), self.bare_range[1].max(number)];
-            note_distinct(&mut self.bare_numbers, number);
-        }
+        numbers.bare().for_each(|(_, number)| note_distinct(&mut self.bare_numbers, number));
+        self.note_codes_among_percentages(cells, &numbers);
         if let Some(example) = numbers.ambiguous.first().map(|&at| cells.value(at)) {
             let is_date = { Notation::POINT }.read(example.as_bytes()) == Value::Ambiguous;
             self.undecided_examples[usize::from(is_date)] = Some(example);
@@ -207,6 +219,17 @@ impl ColumnSample {
             }
         }
         Some(kept)
+    }
+
+    fn note_codes_among_percentages(&mut self, cells: &Cells, numbers: &Numbers) {
+        let Some(text) = cells.text().filter(|_| self.codes_among_percentages.len() <= MAX_STRAYS) else {
+            return;
+        };
+        for (at, &number) in numbers.values.iter().enumerate() {
+            if !(0.0..=100.0).contains(&number) && number.fract() == 0.0 && !text.value(at).contains(&b'%') {
+                note_distinct(&mut self.codes_among_percentages, number);
+            }
+        }
     }
 
     fn keep(&mut self, hash: u64, number: f64, is_time: bool, kept: &mut Vec<f64>) {

@@ -190,7 +190,7 @@ struct Mixture {
 
 impl Mixture {
     fn add(&mut self, cells: &Cells, first_row: u64) {
-        self.is_typed = matches!(cells, Cells::Typed(_));
+        self.is_typed = cells.typed().is_some();
         self.shown = cells.notation().or(self.shown);
         for (row, cell) in (first_row..).zip(cells.text().iter().flatten()) {
             if self.is_settled() {

@@ -16,7 +16,8 @@ use charter::CustomerId;
 
 pub use self::lone::LoneRow;
 use crate::{
-    DataError, ID_COLUMN, Problem, RowBinner, Source,
+    DataError, ID_COLUMN, Preprocessing, Problem, RowBinner, Source,
+    preprocessing::{Recorded, Shown},
     source::{Batch, Cells, DecimalMark, Notation, find_columns},
 };
 
@@ -24,10 +25,17 @@ use crate::{
 const NOTATION: &str = "notation";
 /// Takes its place where the decimal mark is all that there is to say, which keeps a small update small.
 const DECIMAL_MARK: &str = "decimal";
+const MARKS: [(&str, Notation); 3] = [
+    (".", Notation::POINT),
+    (",", Notation { mark: Some(DecimalMark::Comma), ..Notation::POINT }),
+    ("?", Notation::PRESUMED_POINT),
+];
 /// The column that says which rows a change feed had marked as deleted, if it could have. No CSV file can have the name.
 const WITHDRAWN: &str = "\0withdrawn";
-/// The key, among the rows' metadata, that says that no bare number in them was acknowledged as a duration.
-const NO_BARE_SECONDS: &str = "units";
+/// The key, among the rows' metadata, that says how much is [`Recorded`], and its values.
+const RECORDED: &str = "units";
+const UNITS: &str = "typed";
+const DATES: &str = "dated";
 /// A small Parquet file can hold a vast table.
 const MAX_MEGABYTES: usize = 1024;
 
@@ -68,10 +76,11 @@ impl Source {
         names.extend(self.deletion_marks());
         let source =
             if binner.preprocessing.has_whole_ids == Some(true) { &self.with_whole_ids() } else { self };
-        let mut notations = vec![None; binner.preprocessing.columns().len()];
+        let mut shown = vec![Shown::default(); binner.preprocessing.columns().len()];
         // A batch of wide rows ends early, so each piece is gathered from as many batches as it takes to fill it.
         let (mut pieces, mut room, mut bytes) = (Vec::<Vec<RecordBatch>>::new(), 0, 0);
-        let last_rows = match self.gaps_of_feed() {
+        self.refuse_ambiguous_strings(&names, &binner.preprocessing)?;
+        let last_rows = match self.feed().map(|feed| &feed.partial) {
             // One line's keys must not decide which of another's count.
             Some(gaps) if reading == Reading::Apart => {
                 if self.deletion_marks().count() > 1
@@ -96,9 +105,13 @@ impl Source {
             let ours = withdrawn.iter().map(|cells| (WITHDRAWN, cells)).chain([(ID_COLUMN, &customers)]);
             let all = names.iter().copied().zip(&batch.columns).chain(ours);
             let (fields, columns): (Vec<_>, _) = all.map(|(name, cells)| stored(name, cells)).unzip();
-            let schema = Schema::new(fields).with_metadata([(NO_BARE_SECONDS, "typed")]);
+            let schema = Schema::new(fields).with_metadata([(RECORDED, UNITS)]);
             let rows = Rows(RecordBatch::try_new(schema.into(), columns).map_err(|_| Problem::Corrupt)?);
-            binner.check(&rows, batch.row_number(0), &mut notations)?;
+            binner.check(
+                (&rows, batch.row_number(0)),
+                &mut shown,
+                (reading == Reading::Whole).then_some(source),
+            )?;
             let rows = match &last_rows {
                 Some(last) => {
                     let is_last = |(at, key)| last.get(key) == Some(&batch.row_number(at));
@@ -126,24 +139,46 @@ impl Source {
             true => source.scan(&names, |batch| take(&batch).map_err(|problem| self.error(problem)))?,
             false => _ = source.scan_distinct(&names, take)?,
         }
-        if reading == Reading::Apart && binner.has_learnt(&Rows(pieces[0][0].clone()), &notations) {
-            return Ok(Vec::new());
+        let are_dependent = |rows: &RecordBatch| binner.depend_on_each_other(&Rows(rows.clone()), &shown);
+        match reading {
+            Reading::Apart if pieces.iter().flatten().any(are_dependent) => return Ok(Vec::new()),
+            Reading::Apart => {}
+            Reading::Whole => binner.finish_check(&shown).map_err(|problem| self.error(problem))?,
         }
         let join = |parts: Vec<RecordBatch>| {
-            concat_batches(parts[0].schema_ref(), &parts).and_then(|it| Rows(it).settled(binner, &notations))
+            concat_batches(parts[0].schema_ref(), &parts).and_then(|it| Rows(it).settled(binner, &shown))
         };
         pieces.into_iter().map(join).collect::<Result<_, _>>().map_err(|_| self.error(Problem::Corrupt))
+    }
+
+    /// A string in NDJSON may be a copy of the table's cell, or a feed's decimal, which has a point in every locale.
+    /// So if the table has a decimal comma, nothing can tell what `"1.250"` is.
+    fn refuse_ambiguous_strings(&self, names: &[&str], bins: &Preprocessing) -> Result<(), DataError> {
+        let doubtful = self.feed().into_iter().flat_map(|feed| &feed.doubtful);
+        let (doubtful, rows): (Vec<_>, Vec<_>) =
+            doubtful.map(|(name, &row)| (name.as_str(), row)).filter(|it| names.contains(&it.0)).unzip();
+        if doubtful.is_empty() {
+            return Ok(());
+        }
+        let places = find_columns(&doubtful, &Vec::from_iter(bins.columns()));
+        let has_comma = self.states_decimal_comma()
+            || (0..bins.columns().len()).any(|at| bins.column(at).has_decimal_comma());
+        let is_ambiguous = |place: &Option<usize>| {
+            has_comma && place.is_none_or(|at| bins.column(at).categories().is_none())
+        };
+        places.iter().position(is_ambiguous).map_or(Ok(()), |at| {
+            Err(self.error(Problem::AmbiguousString { column: doubtful[at].into(), row: rows[at] }))
+        })
     }
 }
 
 fn stored(name: &str, cells: &Cells) -> (Field, ArrayRef) {
     match cells {
         Cells::Typed(cells) => (Field::new(name, cells.data_type().clone(), true), cells.clone()),
-        Cells::Text(text, _) | Cells::Folder(text) => {
-            let note = match cells.notation() {
-                Notation { mark: Some(DecimalMark::Point), order: None, .. } => (DECIMAL_MARK, ".".into()),
-                Notation { mark: Some(DecimalMark::Comma), order: None, .. } => (DECIMAL_MARK, ",".into()),
-                other => (NOTATION, serde_json::to_string(&other).expect("a notation is plain data")),
+        Cells::Text(text, notation) | Cells::Strings(text, notation) | Cells::Folder(text, notation) => {
+            let note = match MARKS.iter().find(|it| it.1 == Notation { delimiter: None, ..*notation }) {
+                Some(&(mark, _)) => (DECIMAL_MARK, mark.into()),
+                None => (NOTATION, serde_json::to_string(notation).expect("a notation is plain data")),
             };
             let field = Field::new(name, arrow_schema::DataType::Binary, true);
             (field.with_metadata([note]), Arc::new(text.clone()))
@@ -154,16 +189,20 @@ fn stored(name: &str, cells: &Cells) -> (Field, ArrayRef) {
 impl Rows {
     /// Writes down how each of the binner's columns was read, so that a later version, whose table may write its dates
     /// the other way round, reads the same values.
-    fn settled(self, binner: &RowBinner, notations: &[Option<Notation>]) -> Result<Self, ArrowError> {
+    fn settled(self, binner: &RowBinner, shown: &[Shown]) -> Result<Self, ArrowError> {
         let (mut fields, mut columns) = (self.0.schema_ref().fields().to_vec(), self.0.columns().to_vec());
         let places = find_columns(&Vec::from_iter(binner.preprocessing.columns()), &self.names());
-        for (at, notation) in places.into_iter().zip(notations).filter_map(|(at, &it)| at.zip(it)) {
-            if let Some(text) = Cells::Typed(columns[at].clone()).text() {
+        for (column, (at, shown)) in places.into_iter().zip(shown).enumerate() {
+            if let Some((at, notation)) = at.zip(shown.notation)
+                && let Some(text) = Cells::Typed(columns[at].clone()).text()
+            {
+                let is_of_dates = binner.preprocessing.column(column).has_dates();
+                let notation = Notation { is_presumed: false, is_of_dates, ..notation };
                 let (field, cells) = stored(fields[at].name(), &Cells::Text(text, notation));
                 (fields[at], columns[at]) = (field.into(), cells);
             }
         }
-        let schema = Schema::new(fields).with_metadata(self.0.schema_ref().metadata().clone());
+        let schema = Schema::new(fields).with_metadata([(RECORDED, DATES)]);
         RecordBatch::try_new(schema.into(), columns).map(Self)
     }
 
@@ -196,9 +235,12 @@ impl Rows {
         ids.value(line).parse().expect("every ID was checked")
     }
 
-    /// Whether they were logged by a release that took bare numbers for seconds, as 2.0.0 did.
-    pub(crate) fn may_have_bare_seconds(&self) -> bool {
-        self.0.schema_ref().metadata().get(NO_BARE_SECONDS).is_none()
+    pub(crate) fn recorded(&self) -> Recorded {
+        match self.0.schema_ref().metadata().get(RECORDED) {
+            None => Recorded::Nothing,
+            Some(value) if value == UNITS => Recorded::Units,
+            Some(_) => Recorded::Dates,
+        }
     }
 
     /// Of every column but the IDs.
@@ -221,10 +263,7 @@ impl Rows {
         let (cells, metadata) = (self.0.column(at), self.0.schema_ref().field(at).metadata());
         let notation = match (metadata.get(NOTATION), metadata.get(DECIMAL_MARK)) {
             (Some(json), _) => serde_json::from_str(json).ok()?,
-            (None, Some(mark)) if mark == "," => {
-                Notation { mark: Some(DecimalMark::Comma), ..Notation::POINT }
-            }
-            (None, Some(_)) => Notation::POINT,
+            (None, Some(mark)) => MARKS.iter().find(|it| it.0 == mark)?.1,
             (None, None) => return Some(Cells::Typed(cells.clone())),
         };
         Some(Cells::Text(cells.as_binary_opt()?.clone(), notation))

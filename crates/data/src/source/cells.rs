@@ -1,5 +1,7 @@
 //! What a column's cells mean: labels, numbers or categories.
 
+use std::ops::Range;
+
 use arrow_array::{
     Array, ArrayRef, BinaryArray,
     cast::AsArray,
@@ -17,6 +19,9 @@ use super::{
 /// How writers of Parquet spell null in a folder's name, if not as Hive does.
 const NULL_FOLDERS: [&[u8]; 6] = [b"", b"NULL", b"null", b"NaN", b"nan", b"\\N"];
 
+/// Those in which a customer's dates lie. Writers use others, such as 1900 and 9999, for "never".
+pub(crate) const YEARS: Range<f64> = 1901.0..2100.0;
+
 /// The position within its batch of the first cell that is not of the kind asked for.
 pub(crate) struct Misfit(pub usize);
 
@@ -27,8 +32,10 @@ pub(crate) enum Cells {
     Typed(ArrayRef),
     /// From CSV, where only the cells can say.
     Text(BinaryArray, Notation),
+    /// Parquet's strings, if the description says how their numbers or dates are written.
+    Strings(BinaryArray, Notation),
     /// From a folder's name in a Parquet table. It has no type, but as a category it is taken as it is written.
-    Folder(BinaryArray),
+    Folder(BinaryArray, Notation),
 }
 
 /// A column of a batch, as numbers.
@@ -53,10 +60,12 @@ impl Numbers {
     }
 
     /// Those that could be dates which were written as bare numbers, with their positions.
-    /// A small number, or one of nines alone, is a code such as "never".
+    /// A small number that is no year, or one of nines alone, is a code such as "never".
     pub fn bare(&self) -> impl Iterator<Item = (usize, f64)> {
-        let is_code =
-            |size: f64| size < 10_000.0 || (5..16).any(|digits| size == 10_u64.pow(digits) as f64 - 1.0);
+        let is_code = |size: f64| {
+            size < 10_000.0 && !YEARS.contains(&size)
+                || (5..16).any(|digits| size == 10_u64.pow(digits) as f64 - 1.0)
+        };
         let is_bare = move |&(at, number): &(usize, f64)| {
             number.is_finite() && !is_code(number.abs()) && !self.is_time(at)
         };
@@ -100,7 +109,7 @@ impl Cells {
 
     pub fn len(&self) -> usize {
         match self {
-            Self::Text(cells, _) | Self::Folder(cells) => cells.len(),
+            Self::Text(cells, _) | Self::Strings(cells, _) | Self::Folder(cells, _) => cells.len(),
             Self::Typed(cells) => cells.len(),
         }
     }
@@ -109,14 +118,16 @@ impl Cells {
         match self {
             Self::Typed(cells) => Self::Typed(cells.slice(start, len)),
             Self::Text(cells, notation) => Self::Text(cells.slice(start, len), *notation),
-            Self::Folder(cells) => Self::Folder(cells.slice(start, len)),
+            Self::Strings(cells, notation) => Self::Strings(cells.slice(start, len), *notation),
+            Self::Folder(cells, notation) => Self::Folder(cells.slice(start, len), *notation),
         }
     }
 
     pub(super) fn is_null(&self, at: usize) -> bool {
         match self {
             Self::Text(cells, _) => unless_null(cells.value(at)).is_none(),
-            Self::Folder(cells) => NULL_FOLDERS.contains(&cells.value(at).trim_ascii()),
+            Self::Folder(cells, _) => NULL_FOLDERS.contains(&cells.value(at).trim_ascii()),
+            Self::Strings(cells, _) => cells.is_null(at) || matches!(self.value(at).trim(), "" | "NaN"),
             Self::Typed(cells) => cells.is_null(at) || matches!(self.value(at).trim(), "" | "NaN"),
         }
     }
@@ -133,9 +144,30 @@ impl Cells {
     /// What their file says of how they are written.
     pub fn notation(&self) -> Notation {
         match self {
-            Self::Text(_, notation) => *notation,
-            Self::Folder(_) => Notation::POINT,
+            Self::Text(_, notation) | Self::Strings(_, notation) | Self::Folder(_, notation) => *notation,
             Self::Typed(_) => Notation::default(),
+        }
+    }
+
+    /// The same cells, with what their description states, if their own reader could not know that.
+    #[must_use]
+    pub(super) fn written_in(self, stated: Notation) -> Self {
+        match self {
+            _ if stated == Notation::default() => self,
+            Self::Typed(ref cells) => strings(cells).map_or(self, |strings| Self::Strings(strings, stated)),
+            // Programs write a folder's name with a point in every locale.
+            Self::Folder(cells, own) => Self::Folder(cells, Notation { order: stated.order, ..own }),
+            Self::Text(cells, own) => Self::Text(cells, Notation { order: stated.order, ..own }),
+            Self::Strings(..) => self,
+        }
+    }
+
+    /// The cells with Parquet's type, if they have one.
+    pub fn typed(&self) -> Option<&dyn Array> {
+        match self {
+            Self::Typed(cells) => Some(cells),
+            Self::Strings(cells, _) => Some(cells),
+            Self::Text(..) | Self::Folder(..) => None,
         }
     }
 
@@ -168,8 +200,10 @@ impl Cells {
         for at in positions {
             visit(match self {
                 Self::Text(..) => unless_null(text.value(at)),
-                Self::Folder(_) => (!self.is_null(at)).then(|| text.value(at)),
-                Self::Typed(_) => text.is_valid(at).then(|| text.value(at)).filter(|name| !name.is_empty()),
+                Self::Folder(..) => (!self.is_null(at)).then(|| text.value(at)),
+                Self::Typed(_) | Self::Strings(..) => {
+                    text.is_valid(at).then(|| text.value(at)).filter(|name| !name.is_empty())
+                }
             });
         }
     }
@@ -186,9 +220,10 @@ impl Cells {
     /// One cell, as people write it.
     pub fn value(&self, at: usize) -> String {
         match self {
-            Self::Text(cells, _) | Self::Folder(cells) => {
+            Self::Text(cells, _) | Self::Folder(cells, _) => {
                 String::from_utf8_lossy(cells.value(at).trim_ascii()).into()
             }
+            Self::Strings(cells, _) => String::from_utf8_lossy(cells.value(at)).into(),
             Self::Typed(cells) => match strings(&cells.slice(at, 1)) {
                 Some(string) => String::from_utf8_lossy(string.value(0)).into(),
                 // A time in a named zone cannot be printed, but its seconds since 1970 can.
@@ -212,7 +247,7 @@ impl Cells {
 
     pub fn text(&self) -> Option<BinaryArray> {
         match self {
-            Self::Text(cells, _) | Self::Folder(cells) => Some(cells.clone()),
+            Self::Text(cells, _) | Self::Strings(cells, _) | Self::Folder(cells, _) => Some(cells.clone()),
             Self::Typed(cells) => strings(cells),
         }
     }

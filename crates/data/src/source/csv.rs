@@ -17,7 +17,8 @@ use rayon::prelude::*;
 
 use super::{
     BATCH_ROWS, Cells, Reader,
-    header::{self, CsvLayout},
+    encoding::{self, has_undecoded},
+    header::CsvLayout,
     id_form::{is_name, is_words, says_total},
     storage::Window,
 };
@@ -107,7 +108,7 @@ impl Chunks {
 
 impl CsvReader {
     pub fn open(file: &Window, layout: CsvLayout, columns: &[usize]) -> Result<Self, Problem> {
-        Self::of(header::text(file, layout.encoding), layout, columns)
+        Self::of(encoding::text(file, layout.encoding), layout, columns)
     }
 
     /// For the lines that follow the breaks within some bytes. It fails unless the file is read as it is written.
@@ -268,10 +269,13 @@ impl Splitter {
 
     /// Columns that nobody reads may be in any encoding.
     fn checked(&self, cells: BinaryArray, first_row: u64) -> Result<Cells, Problem> {
-        if !cells.value_data().is_ascii()
-            && let Some(at) = cells.iter().flatten().position(|cell| str::from_utf8(cell).is_err())
-        {
-            return Err(Problem::NotUtf8 { row: first_row + at as u64 });
+        if !cells.value_data().is_ascii() {
+            for (row, cell) in (first_row..).zip(cells.iter().flatten()) {
+                let cell = str::from_utf8(cell).map_err(|_| Problem::NotUtf8 { row })?;
+                if has_undecoded(cell, self.layout.encoding) {
+                    return Err(Problem::OtherEncoding { row });
+                }
+            }
         }
         Ok(Cells::Text(cells, self.layout.notation))
     }

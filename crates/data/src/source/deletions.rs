@@ -41,7 +41,7 @@ impl Cells {
                 *cells =
                     nullif(cells, &BooleanArray::from(deleted.to_vec())).expect("each row is deleted or not");
             }
-            Self::Text(cells, _) | Self::Folder(cells) => {
+            Self::Text(cells, _) | Self::Strings(cells, _) | Self::Folder(cells, _) => {
                 let cell = |(at, &is_deleted)| if is_deleted { &[][..] } else { cells.value(at) };
                 *cells = BinaryArray::from_iter_values(deleted.iter().enumerate().map(cell));
             }

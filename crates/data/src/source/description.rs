@@ -8,19 +8,16 @@ use std::{
 };
 
 use arrow_array::BooleanArray;
-use bytes::Bytes;
 use charter::Digest;
 use encoding_rs::{Encoding, UTF_8};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::{
     Cells, Misfit, Source,
     dates::DateOrder,
     deletions::marks_deletions,
-    feed::Feed,
     id_form::IdForm,
-    notation::{DecimalMark, has_two_meanings},
-    parts::Format,
+    notation::{DecimalMark, Notation},
     storage::{self, Storage},
 };
 use crate::{DataError, ID_COLUMN, LABEL_COLUMN, Problem};
@@ -56,18 +53,18 @@ pub(super) enum ContainsUpdates {
     Time,
 }
 
-#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct Dialect {
     pub delimiter: Option<char>,
     pub decimal: Option<DecimalMark>,
     pub dates: Option<DateOrder>,
-    encoding: Option<NamedEncoding>,
+    pub encoding: Option<NamedEncoding>,
 }
 
-#[derive(Clone, Copy, Debug, Deserialize)]
-#[serde(try_from = "String")]
-struct NamedEncoding(&'static Encoding);
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub(super) struct NamedEncoding(&'static Encoding);
 
 /// With no lists, the column holds 0 and 1.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -208,43 +205,6 @@ impl Description {
         Ok(source)
     }
 
-    /// Reads a few more rows, as Parquet, CSV or NDJSON, that are shaped like this table. They need not have the
-    /// ignored columns, and may also be plain, with `customer_id` and commas. Errors call them `name`.
-    pub fn open_rows(&self, name: &Path, rows: Bytes) -> Result<Source, DataError> {
-        let feed = Feed::read(self, &rows).transpose().map_err(|problem| problem.at(name))?;
-        let header = feed.map(|feed| (feed.names(), Format::Feed(feed.into())));
-        let open = |like: Self| {
-            Source::open(Self { source: name.into(), ..like }, Arc::new(rows.clone()), header.clone())
-        };
-        // The table's decimal mark goes with its delimiter, even if only its extension gives that.
-        let is_tsv = self.source.extension().is_some_and(|it| it.eq_ignore_ascii_case("tsv"));
-        let mut csv = Dialect { delimiter: self.csv.delimiter.or(is_tsv.then_some('\t')), ..self.csv };
-        // Plain rows are in UTF-8. Text in another encoding is valid UTF-8 only if it has NULs or escapes, or by a freak.
-        csv.encoding.take_if(|_| str::from_utf8(&rows).is_ok_and(|text| !text.contains(['\0', '\x1b'])));
-        let described = open(Self { csv, ..self.clone() });
-        if let Ok(source) = &described
-            && csv.decimal == Some(DecimalMark::Comma)
-            && matches!(source.part(0)?.format, Format::Csv(layout) if layout.delimiter == b',')
-            && (self.id() == ID_COLUMN || csv.delimiter.is_none())
-            && has_point_or_thousands(&rows)
-        {
-            let what = "CSV in which the `.` of a number could be a decimal point or mark its thousands";
-            return Err(
-                Problem::Foreign(what, "write its numbers with no `.`, or send it as Parquet").at(name)
-            );
-        }
-        described.or_else(|error| {
-            let plain = Self { csv: Dialect { delimiter: None, decimal: None, ..csv }, ..self.clone() };
-            // Rows that were meant to have the table's ID may have a `customer_id` that is something else.
-            let is_plain = |rows: &Source| {
-                let mut others = rows.columns.values().filter(|it| *it != ID_COLUMN);
-                !self.ignores(ID_COLUMN) && !others.any(|it| it.trim().eq_ignore_ascii_case(self.id()))
-            };
-            let by_default_id = || open(Self { id: None, ..plain.clone() }).ok().filter(is_plain);
-            open(plain.clone()).ok().or_else(by_default_id).ok_or(error)
-        })
-    }
-
     /// A digest of all that decides which cells the bytes give. Where they are kept may differ from machine to machine.
     pub(super) fn reading(&self) -> Digest {
         let Label { bad, good, unknown, .. } = self.label.clone().unwrap_or_default();
@@ -283,9 +243,20 @@ impl Description {
 }
 
 impl Dialect {
+    /// What it states for text in any format.
+    pub fn notation(&self) -> Notation {
+        Notation { mark: self.decimal, order: self.dates, ..Notation::default() }
+    }
+
     /// `None` for UTF-8, which is checked and not decoded, so that a bad byte is refused and not replaced.
     pub fn encoding(&self) -> Option<&'static Encoding> {
         self.encoding.map(|named| named.0).filter(|&it| it != UTF_8)
+    }
+}
+
+impl From<NamedEncoding> for String {
+    fn from(named: NamedEncoding) -> Self {
+        named.0.name().into()
     }
 }
 
@@ -355,14 +326,7 @@ fn without_empty_fraction(code: &str) -> &str {
     code.split_once('.').filter(is_whole).map_or(code, |(whole, _)| whole)
 }
 
-/// Whether this is CSV with a cell such as `1.250`.
-fn has_point_or_thousands(rows: &[u8]) -> bool {
-    let lines = csv::ReaderBuilder::new().has_headers(false).flexible(true).from_reader(rows);
-    let has_one = |line: csv::ByteRecord| line.iter().flat_map(str::from_utf8).any(has_two_meanings);
-    !rows.starts_with(b"PAR1") && lines.into_byte_records().map_while(Result::ok).any(has_one)
-}
-
-fn is_toml(path: &Path) -> bool {
+pub(super) fn is_toml(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == "toml")
 }
 

@@ -26,13 +26,17 @@ use crate::Problem;
 /// A cell that no line has takes memory too, so a few wide lines among many narrow ones could fill it.
 const MAX_CELLS: usize = 1 << 27;
 
-pub(super) struct Feed {
+pub(crate) struct Feed {
     columns: BTreeMap<String, BinaryArray>,
     /// The columns that some live lines lack, each with the first of those. They count as absent, since a feed that
     /// sends only what has changed would otherwise turn the rest into nulls.
     pub partial: BTreeMap<String, u64>,
+    /// The columns that have a string such as `"1.250"` or `"1,250"`, each with the first such line. JSON gives its own
+    /// numbers a point, but a string may be a copy of the table's cell.
+    pub doubtful: BTreeMap<String, u64>,
     rows: usize,
-    notation: Notation,
+    /// What the description states.
+    stated: Notation,
 }
 
 #[derive(Default)]
@@ -50,17 +54,19 @@ impl Column {
 
 impl Feed {
     /// `None` if the bytes are not JSON at all.
-    pub fn read(table: &Description, bytes: &[u8]) -> Option<Result<Self, Problem>> {
+    pub(super) fn read(table: &Description, bytes: &[u8]) -> Option<Result<Self, Problem>> {
         let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
         // Kafka follows each deletion with a bare null.
         let lines = text.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii);
         let mut lines = lines.filter(|line| !matches!(*line, b"" | b"null")).peekable();
-        let is_json = lines.peek()?.strip_prefix(b"{")?.trim_ascii().starts_with(b"\"");
+        let Some(first) = lines.peek() else { return Some(Err(Problem::Empty)) };
+        let is_json = first.strip_prefix(b"{")?.trim_ascii().starts_with(b"\"");
         is_json.then(|| Self::of(table, lines))
     }
 
     fn of<'a>(table: &Description, lines: impl Iterator<Item = &'a [u8]>) -> Result<Self, Problem> {
         let (mut columns, mut rows) = (BTreeMap::<String, Column>::new(), 0);
+        let mut doubtful = BTreeMap::new();
         for line in lines {
             let row = rows as u64 + 1;
             let mut json = serde_json::Deserializer::from_slice(line);
@@ -71,8 +77,8 @@ impl Feed {
                     quoted if quoted.starts_with('"') => {
                         let text: String =
                             serde_json::from_str(quoted).map_err(|_| Problem::NotJson { row })?;
-                        if table.csv.decimal == Some(DecimalMark::Comma) && has_two_meanings(&text) {
-                            return Err(Problem::Ambiguous { column: name, row });
+                        if !doubtful.contains_key(&name) && has_two_meanings(text.as_bytes()) {
+                            doubtful.insert(name.clone(), row);
                         }
                         text
                     }
@@ -94,15 +100,14 @@ impl Feed {
             }
         }
         let finish = |(name, mut column): (_, Column)| (name, column.pad_to(rows).finish());
-        let notation = Notation { order: table.csv.dates, ..Notation::POINT };
-        Self { columns: columns.into_iter().map(finish).collect(), partial: BTreeMap::new(), rows, notation }
-            .without_partial_columns(table)
+        let (columns, stated) = (columns.into_iter().map(finish).collect(), table.csv.notation());
+        Self { columns, partial: BTreeMap::new(), doubtful, rows, stated }.without_partial_columns(table)
     }
 
     fn without_partial_columns(mut self, table: &Description) -> Result<Self, Problem> {
         let mut deleted = vec![false; self.rows];
         for (name, marks) in self.columns.iter().filter(|(name, _)| marks_deletions(name)) {
-            Cells::Text(marks.clone(), self.notation)
+            Cells::Text(marks.clone(), Notation::POINT)
                 .add_deletions(&mut deleted)
                 .map_err(|Misfit(at)| Problem::BadDeletion { column: name.clone(), row: at as u64 + 1 })?;
         }
@@ -122,13 +127,18 @@ impl Feed {
         self.columns.keys().cloned().collect()
     }
 
-    pub fn reader(&self, columns: Vec<usize>) -> impl Reader {
-        let all = Vec::from_iter(self.columns.values());
+    pub(super) fn reader(&self, columns: Vec<usize>) -> impl Reader {
+        let notation = |name| Notation {
+            order: self.stated.order,
+            is_presumed: self.doubtful.contains_key(name) && self.stated.mark != Some(DecimalMark::Point),
+            ..Notation::POINT
+        };
+        let all = Vec::from_iter(self.columns.iter().map(|(name, cells)| (cells, notation(name))));
         Batches((0..self.rows).step_by(BATCH_ROWS).map(move |start| {
             let rows = start..self.rows.min(start + BATCH_ROWS);
             let cells =
-                |&at: &usize| BinaryArray::from_iter_values(rows.clone().map(|row| all[at].value(row)));
-            columns.iter().map(|at| Cells::Text(cells(at), self.notation)).collect()
+                |&at: &usize| BinaryArray::from_iter_values(rows.clone().map(|row| all[at].0.value(row)));
+            columns.iter().map(|at| Cells::Text(cells(at), all[*at].1)).collect()
         }))
     }
 }

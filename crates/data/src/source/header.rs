@@ -4,11 +4,11 @@ use std::io::{BufRead, BufReader, Read};
 
 use charter::column_key;
 use encoding_rs::Encoding;
-use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use super::{
     Description,
     csv::MAX_ROW_BYTES,
+    encoding::text,
     notation::{DecimalMark, Delimiter, Notation},
     storage::Window,
 };
@@ -29,20 +29,10 @@ pub(super) struct CsvLayout {
     pub notation: Notation,
 }
 
-/// The file in UTF-8, by its byte-order mark or else by the encoding. With neither, its bytes pass unchecked.
-pub(super) fn text(file: &Window, encoding: Option<&'static Encoding>) -> Box<dyn Read + Send> {
-    let mut decoder = DecodeReaderBytesBuilder::new();
-    decoder.encoding(encoding).bom_override(true).utf8_passthru(encoding.is_none()).strip_bom(true);
-    Box::new(decoder.build(file.cursor(0)))
-}
-
 impl CsvLayout {
     /// `usual` is the delimiter that the file's name suggests.
     pub fn find(table: &Description, file: &Window, usual: u8) -> Result<Self, Problem> {
         let (encoding, stated) = (table.csv.encoding(), table.csv.delimiter.map(|it| it as u8));
-        if encoding.is_some_and(Encoding::is_single_byte) {
-            refuse_utf8(file)?;
-        }
         let (mut text, mut head) = (BufReader::new(text(file, encoding)), Vec::new());
         text.by_ref().take(HEAD_BYTES).read_to_end(&mut head)?;
         text.take(MAX_ROW_BYTES).read_until(if head.contains(&b'\r') { b'\r' } else { b'\n' }, &mut head)?;
@@ -81,15 +71,19 @@ impl CsvLayout {
             // The IDs are then in the name of a folder, or nowhere. Excel takes `sep=;` for a note to itself.
             None => {
                 let is_filled = |line: &&[u8]| !line.trim_ascii().is_empty() && !line.starts_with(b"sep=");
-                let at = lines.iter().position(is_filled).ok_or(Problem::Empty)?;
+                let is_all = lines.len() < HEAD_LINES && (head.len() as u64) < HEAD_BYTES;
+                let lack = || if is_all { Problem::Empty } else { Problem::NoIds(table.id().into()) };
+                let at = lines.iter().position(is_filled).ok_or_else(lack)?;
                 (at, stated.or_else(|| Some(widest(at, &|_| true)?.1)).unwrap_or(usual))
             }
         };
+        // Where commas separate the cells, a decimal comma is rare enough to need saying.
+        let is_presumed = table.csv.decimal.is_none() && delimiter == b',';
         let notation = Notation {
-            // Where commas separate the cells, a decimal comma is rare enough to need saying.
-            mark: table.csv.decimal.or((delimiter == b',').then_some(DecimalMark::Point)),
-            order: table.csv.dates,
+            mark: table.csv.decimal.or(is_presumed.then_some(DecimalMark::Point)),
             delimiter: Some(Delimiter { byte: delimiter, was_expected: delimiter == expected }),
+            is_presumed,
+            ..table.csv.notation()
         };
         Ok(Self {
             encoding,
@@ -98,17 +92,6 @@ impl CsvLayout {
             notation,
         })
     }
-}
-
-/// Any bytes are text in an encoding such as Windows-1252, so an export that had moved to UTF-8 would be garbled in silence.
-fn refuse_utf8(file: &Window) -> Result<(), Problem> {
-    let mut head = Vec::new();
-    file.cursor(0).take(HEAD_BYTES).read_to_end(&mut head)?;
-    let whole = &head[..head.iter().rposition(u8::is_ascii).unwrap_or_default()];
-    if Encoding::for_bom(whole).is_none() && str::from_utf8(whole).is_ok_and(|text| !text.is_ascii()) {
-        return Err(Problem::IsUtf8);
-    }
-    Ok(())
 }
 
 /// No more cells than a header may have, and some, so that a vast line costs little.

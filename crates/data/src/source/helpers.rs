@@ -7,7 +7,7 @@ use arrow_ipc::{reader::StreamReader, writer::StreamWriter};
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 
-use super::{Cells, Source, Stretch, lowest::Lowest};
+use super::{Cells, Notation, Source, Stretch, lowest::Lowest};
 
 /// What a picked column is called if it comes from the name of a folder.
 const FOLDER: &str = "folder";
@@ -104,8 +104,8 @@ impl Source {
 fn encode(columns: Vec<Cells>) -> Option<Vec<u8>> {
     let named = |cells| match cells {
         Cells::Typed(array) => Some(("", array, true)),
-        Cells::Folder(values) => Some((FOLDER, Arc::new(values) as ArrayRef, true)),
-        Cells::Text(..) => None,
+        Cells::Folder(values, _) => Some((FOLDER, Arc::new(values) as ArrayRef, true)),
+        Cells::Text(..) | Cells::Strings(..) => None,
     };
     let columns: Option<Vec<_>> = columns.into_iter().map(named).collect();
     let batch = RecordBatch::try_from_iter_with_nullable(columns?).ok()?;
@@ -121,7 +121,7 @@ fn decode(streams: &mut Bytes) -> Option<Vec<Cells>> {
         StreamReader::try_new(&streams.split_to(length.min(streams.len()))[..], None).ok()?.next()?.ok()?;
     let cells = batch.schema_ref().fields().iter().zip(batch.columns()).map(|(field, array)| {
         if field.name() == FOLDER {
-            array.as_binary_opt().cloned().map(Cells::Folder)
+            array.as_binary_opt().cloned().map(|values| Cells::Folder(values, Notation::POINT))
         } else {
             Some(Cells::Typed(array.clone()))
         }

@@ -42,10 +42,11 @@ pub(crate) struct IdForm {
     digits: u8,
 }
 
+/// The ID is written as a float, and is too long for one to hold exactly. So it may be a neighbour's.
+pub(super) struct Rounded;
+
 impl IdForm {
-    pub fn apply(&self, id: &str, formed: &mut String) {
-        let is_numeric = self.drops_fraction || self.integers || self.digits > 0;
-        let id = without_fraction(id.trim()).filter(|_| is_numeric).unwrap_or(id);
+    pub(super) fn apply(&self, id: &str, formed: &mut String) -> Result<(), Rounded> {
         let kept = id.chars().filter(|&letter| !self.remove.contains(letter));
         formed.clear();
         if self.lowercase {
@@ -53,12 +54,20 @@ impl IdForm {
         } else {
             formed.extend(kept)
         }
+        let is_numeric = self.drops_fraction || self.integers || self.digits > 0;
+        if let Some(whole) = without_fraction(formed.trim()).filter(|_| is_numeric) {
+            if !whole.parse::<i64>().is_ok_and(|it| it.unsigned_abs() < 1 << f64::MANTISSA_DIGITS) {
+                return Err(Rounded);
+            }
+            *formed = whole.into();
+        }
         if is_digits(formed) {
             let zeros =
                 if self.integers { formed.len() - formed.trim_start_matches('0').len().max(1) } else { 0 };
             let padding = usize::from(self.digits).saturating_sub(formed.len() - zeros);
             formed.replace_range(..zeros, &"0".repeat(padding));
         }
+        Ok(())
     }
 }
 

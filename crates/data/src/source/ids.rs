@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 use super::{
     Cells,
-    id_form::{IdForm, has_lost_digits, is_name, says_total},
+    id_form::{IdForm, Rounded, has_lost_digits, is_name, says_total},
 };
 use crate::{CustomerList, Problem, Roster, Scratch};
 
@@ -36,8 +36,9 @@ impl Ids {
             bad(at.unwrap_or_default(), InvalidId::NotText)
         })?;
         let ids = || text.iter().map(Option::unwrap_or_default);
+        let rounded = |at: usize| Problem::RoundedId { column: column.into(), row: first_row + at as u64 };
         if let Some(at) = ids().position(has_lost_digits) {
-            return Err(Problem::RoundedId { column: column.into(), row: first_row + at as u64 });
+            return Err(rounded(at));
         }
         // The reader of CSV has left such rows out already.
         if matches!(cells, Cells::Typed(typed) if !typed.data_type().is_integer())
@@ -49,8 +50,8 @@ impl Ids {
         let mut is_rewritten = false;
         if *form != IdForm::default() {
             let (mut formed, mut id) = (StringBuilder::new(), String::new());
-            for written in ids() {
-                form.apply(written, &mut id);
+            for (at, written) in ids().enumerate() {
+                form.apply(written, &mut id).map_err(|Rounded| rounded(at))?;
                 is_rewritten |= id != written;
                 formed.append_value(&id);
             }
@@ -65,6 +66,11 @@ impl Ids {
             _ => None,
         };
         Ok(Self { keys: positions.map(|at| CustomerKey::of(text.value(at))).collect(), text, integers })
+    }
+
+    pub fn of(customers: impl Iterator<Item = CustomerId>) -> Self {
+        let (text, keys): (Vec<_>, _) = customers.map(|it| (it.to_string(), it.key())).unzip();
+        Self { text: text.into(), integers: None, keys }
     }
 
     pub fn are_integers(&self) -> bool {
@@ -96,7 +102,7 @@ pub(super) fn uuids_as_text(cells: &Cells) -> Cells {
 /// Integers are written in decimal. Floats are refused, because they may already have lost digits.
 fn as_text(column: &str, cells: &Cells) -> Result<BinaryArray, Problem> {
     let cells = match cells {
-        Cells::Text(text, _) | Cells::Folder(text) => return Ok(text.clone()),
+        Cells::Text(text, _) | Cells::Strings(text, _) | Cells::Folder(text, _) => return Ok(text.clone()),
         Cells::Typed(typed) => match cells.text() {
             Some(text) => return Ok(text),
             None => typed,

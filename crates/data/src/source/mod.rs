@@ -7,6 +7,7 @@ mod csv;
 mod dates;
 mod deletions;
 mod description;
+mod encoding;
 mod feed;
 mod fetched;
 mod hashing;
@@ -22,6 +23,8 @@ mod notation;
 mod pages;
 mod parquet;
 mod parts;
+mod points;
+mod shape;
 mod storage;
 mod stretch;
 mod survey;
@@ -42,19 +45,21 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 pub(crate) use self::{
-    cells::{Cells, Misfit, Numbers},
+    cells::{Cells, Misfit, Numbers, YEARS},
     coded::{Coded, Stored},
     deletions::may_mark_deletions,
     hashing::Leaves,
     ids::{FileIds, Ids, Positions, ROWS_PER_TASK},
     names::find_columns,
     notation::{DecimalMark, NO_NUMBER, Notation, Value, unless_null},
+    points::Points,
     stretch::slab_rows,
 };
 pub use self::{
     comparison::Comparison,
     description::{Description, S3Access, members_in},
     helpers::{Helpers, Question},
+    shape::Shape,
     storage::{Entry, Storage},
     stretch::Stretch,
     survey::{Overlap, Survey},
@@ -62,10 +67,13 @@ pub use self::{
 use self::{
     deletions::marks_deletions,
     description::ContainsUpdates,
+    feed::Feed,
     fetched::Fetched,
     parts::{Format, Header, Part, Schema},
 };
-use crate::{CustomerList, DataError, HISTORY, ID_COLUMN, Kind, LABEL_COLUMN, Problem, Roster};
+use crate::{
+    CustomerList, DataError, Doubt, HISTORY, ID_COLUMN, Kind, LABEL_COLUMN, Problem, Roster, doubt::Concern,
+};
 
 pub const MAX_COLUMNS: usize = 4_096;
 const BATCH_ROWS: usize = 16_384;
@@ -304,6 +312,14 @@ impl Source {
         self.description.label.is_some()
     }
 
+    /// About a column named `default` that is neither the label nor a feature, unless its description ignores it.
+    /// `is_label_unread` says that the table's reader takes its labels from elsewhere.
+    pub fn doubt_of_default(&self, is_label_unread: bool) -> Option<Doubt> {
+        let is_dropped = self.ignored.contains(LABEL_COLUMN) && !self.description.ignores(LABEL_COLUMN)
+            || is_label_unread && self.has_labels() && !self.names_a_label();
+        is_dropped.then(|| Concern::NamedAsLabel.about(LABEL_COLUMN))
+    }
+
     pub(crate) fn require_labels(&self) -> Result<(), DataError> {
         let lacking = || self.error(Problem::NoLabels(self.description.label_column().into()));
         self.has_labels().then_some(()).ok_or_else(lacking)
@@ -336,9 +352,29 @@ impl Source {
         source
     }
 
-    /// If it is NDJSON, the columns that some of its live lines lack, each with the first of those.
-    pub(crate) fn gaps_of_feed(&self) -> Option<&BTreeMap<String, u64>> {
-        if let (_, Format::Feed(feed)) = self.header.get()? { Some(&feed.partial) } else { None }
+    /// Its lines, if it is NDJSON.
+    pub(crate) fn feed(&self) -> Option<&Feed> {
+        if let (_, Format::Feed(feed)) = self.header.get()? { Some(feed) } else { None }
+    }
+
+    pub(crate) fn states_decimal_comma(&self) -> bool {
+        self.description.csv.decimal == Some(DecimalMark::Comma)
+    }
+
+    /// What is `known` of a column, with as much more as it takes to give each of these cells one meaning, if any row of
+    /// the file shows that. So whether a file can be read does not depend on the order of its rows.
+    pub(crate) fn look_ahead(&self, name: &str, cells: &Cells, known: Notation) -> Result<Notation, Problem> {
+        let mut shown = known;
+        let scanned = self.scan(&[name], |batch| {
+            let before = shown;
+            shown = batch.columns[0].parse(shown).map_or(shown, |numbers| numbers.notation);
+            if shown != before && cells.numbers(shown).is_ok() { Err(DataError::Cancelled) } else { Ok(()) }
+        });
+        match scanned {
+            Err(DataError::File { problem, .. }) => Err(problem),
+            Err(_) => Ok(shown),
+            Ok(()) => Ok(known),
+        }
     }
 
     /// The number of each customer's last row. That is the one which counts in NDJSON.
@@ -400,7 +436,7 @@ impl Source {
 
     /// Deleted rows count too.
     pub fn count_rows(&self) -> Result<usize, DataError> {
-        match self.gaps_of_feed() {
+        match self.feed() {
             Some(_) => Ok(self.last_rows()?.len()),
             None => Ok(self.scan_distinct(&[], |_| Ok(()))?.0.len()),
         }
@@ -513,19 +549,22 @@ impl Source {
             marks.add_deletions(deleted.get_or_insert_with(|| vec![false; marks.len()])).map_err(unclear)?;
         }
         for (cells, name) in columns.iter_mut().zip(names) {
-            self.interpret(name, cells, deleted.as_deref(), first_row)?;
+            self.interpret((part, name), cells, deleted.as_deref(), first_row)?;
         }
         Ok(Batch { first_row, ids, columns, deleted })
     }
 
-    /// Blanks the deleted rows of one column, and turns a label's words into booleans.
+    /// Gives one column the stated notation, blanks its deleted rows, and turns a label's words into booleans.
     fn interpret(
         &self,
-        name: &str,
+        (part, name): (&Part, &str),
         cells: &mut Cells,
         deleted: Option<&[bool]>,
         first_row: u64,
     ) -> Result<(), Problem> {
+        if let Some(at) = part.contradiction(name, cells) {
+            return Err(Problem::UnlikeFolder { column: name.into(), row: first_row + at as u64 });
+        }
         if let Some(marks) = deleted.filter(|marks| marks.contains(&true)) {
             cells.blank(marks);
         }
@@ -535,6 +574,9 @@ impl Source {
             let unlisted =
                 |Misfit(at)| Problem::UnlistedLabel { column: name.into(), row: first_row + at as u64 };
             *cells = label.translate(cells).map_err(unlisted)?;
+        }
+        if name != self.description.label_column() {
+            *cells = cells.clone().written_in(self.description.csv.notation());
         }
         Ok(())
     }

@@ -42,6 +42,12 @@ pub(crate) struct Notation {
     /// `None` in Parquet.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub delimiter: Option<Delimiter>,
+    /// Whether the mark is a point only because that is usual in such a file. See [`super::Points`].
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_presumed: bool,
+    /// In a stored update, whether the column was acknowledged as one of dates.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_of_dates: bool,
 }
 
 /// What separates the cells of a CSV file.
@@ -65,7 +71,14 @@ pub(crate) enum Value {
 }
 
 impl Notation {
-    pub const POINT: Self = Self { mark: Some(DecimalMark::Point), order: None, delimiter: None };
+    pub const POINT: Self = Self {
+        mark: Some(DecimalMark::Point),
+        order: None,
+        delimiter: None,
+        is_presumed: false,
+        is_of_dates: false,
+    };
+    pub const PRESUMED_POINT: Self = Self { is_presumed: true, ..Self::POINT };
 
     /// Fills the gaps from what another file of the same table showed. One with another delimiter came from
     /// another program or locale, so its decimal mark says nothing of this one's.
@@ -213,10 +226,15 @@ impl DecimalMark {
     }
 }
 
-/// Whether it is like `1.250`.
-pub(super) fn has_two_meanings(cell: &str) -> bool {
-    let [point, comma] = [DecimalMark::Point, DecimalMark::Comma].map(|mark| mark.parse(cell.trim()));
-    cell.contains('.') && point.zip(comma).is_some_and(|(point, comma)| point != comma)
+/// Whether it is like `1.250` or `1,250`.
+pub(super) fn has_two_meanings(cell: &[u8]) -> bool {
+    let Some(at) = memchr::memchr2(b'.', b',', cell) else { return false };
+    let are_digits = |bytes: &[u8]| bytes.iter().all(u8::is_ascii_digit);
+    // A whole column may be like this, so the plain case is spared the parsers.
+    if are_digits(&cell[..at]) && are_digits(&cell[at + 1..]) {
+        return (1..=3).contains(&at) && cell[0] != b'0' && cell.len() == at + 4;
+    }
+    Notation::default().read(cell) == Value::Ambiguous && { Notation::POINT }.read(cell) != Value::Ambiguous
 }
 
 /// The cell without its padding, unless it is one of CSV's spellings of null.

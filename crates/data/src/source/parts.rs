@@ -130,6 +130,8 @@ pub(super) struct Part {
     pub id_column: Option<usize>,
     /// The columns that a path such as `region=north/part-0.parquet` gives to every row.
     partition: Vec<(String, Vec<u8>)>,
+    /// Those that the file also stores.
+    repeated: Vec<(String, Vec<u8>)>,
 }
 
 /// A file's own names for its columns, and how to read it.
@@ -164,13 +166,16 @@ impl Part {
         let pairs = entry.name.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
         let pairs =
             pairs.map(|(column, text)| (value(column).decode_utf8_lossy().into(), value(text).collect()));
-        let (columns, values): (Vec<String>, Vec<_>) =
-            pairs.filter(|(column, _)| !names.contains(column)).unzip();
-        let stored = names.len();
-        let mut names = as_described(table, names.iter().chain(&columns));
-        let partition = names.split_off(stored).into_iter().zip(values).collect();
+        let (repeated, added): (Vec<(String, _)>, Vec<_>) =
+            pairs.partition(|(column, _)| names.contains(column));
+        let (own, (columns, values)): (_, (Vec<_>, Vec<_>)) = (names, added.into_iter().unzip());
+        let mut names = as_described(table, own.iter().chain(&columns));
+        let partition = names.split_off(own.len()).into_iter().zip(values).collect();
+        let renamed =
+            |(column, value)| Some((names[own.iter().position(|it| *it == column)?].clone(), value));
+        let repeated = repeated.into_iter().filter_map(renamed).collect();
         let id_column = names.iter().position(|name| name == table.id());
-        let part = Self { file, format, names, id_column, partition };
+        let part = Self { file, format, names, id_column, partition, repeated };
         // This check comes first: in a CSV file with no header the names are cells, and must not be quoted.
         if !part.names().any(|name| name == table.id()) {
             return Err(match &part.format {
@@ -206,6 +211,10 @@ impl Part {
             (Format::Parquet(footer), Some(column)) => footer.kind(column),
             _ => Kind::Nothing,
         }
+    }
+
+    pub fn has_numbers_in(&self, name: &str) -> bool {
+        self.kind_of(name) == Kind::Numbers
     }
 
     /// `None` for a column of text.
@@ -254,6 +263,27 @@ impl Part {
         })
     }
 
+    /// What the file's path says of a column that the file also stores.
+    pub fn repeated(&self, name: &str) -> Option<&[u8]> {
+        self.repeated.iter().find(|(column, _)| column == name).map(|(_, value)| &value[..])
+    }
+
+    /// The position of the first cell that contradicts the file's path. Arrow would believe the path, and others the file.
+    pub fn contradiction(&self, name: &str, cells: &Cells) -> Option<usize> {
+        let folder = Cells::Folder(BinaryArray::from_iter_values([self.repeated(name)?]), Notation::POINT);
+        let (text, [expected, numbers]) =
+            (folder.value(0), [&folder, cells].map(|it| it.numbers(Notation::POINT).ok()));
+        let agrees = |at: usize| {
+            expected
+                .as_ref()
+                .zip(numbers.as_ref())
+                .is_some_and(|(expected, numbers)| expected[0] == numbers[at])
+                || cells.value(at).trim() == text
+                || folder.is_null(0) && cells.is_null(at)
+        };
+        (0..cells.len()).find(|&at| !agrees(at))
+    }
+
     /// Puts the partition's columns in their places among the stored ones.
     pub fn complete(&self, names: &[&str], stored: Vec<Cells>, rows: usize) -> Result<Vec<Cells>, Problem> {
         let mut stored = stored.into_iter();
@@ -261,7 +291,7 @@ impl Part {
             Some((_, value)) => {
                 let cells = BinaryArray::from_iter_values(iter::repeat_n(value, rows));
                 Ok(match self.format {
-                    Format::Parquet(_) => Cells::Folder(cells),
+                    Format::Parquet(_) => Cells::Folder(cells, Notation::POINT),
                     _ => Cells::Text(cells, Notation::POINT),
                 })
             }

@@ -226,6 +226,12 @@ impl Window {
         Ok(offset)
     }
 
+    /// An error for a parser to trip over, behind which [`Self::blame`] finds the problem.
+    pub fn fail(&self, problem: Problem) -> io::Error {
+        *self.failure.lock() = Some(problem);
+        io::ErrorKind::Other.into()
+    }
+
     /// What lies behind a parser's complaint.
     pub fn blame(&self, complaint: Problem) -> Problem {
         self.failure.lock().take().unwrap_or(complaint)

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BATCH_ROWS, Batch, Cells, Source, Stored, first_error,
+    BATCH_ROWS, Batch, Cells, Notation, Source, Stored, first_error,
     parquet::ColumnReader,
     parts::{Format, Part},
     take_within,
@@ -196,11 +196,14 @@ impl Source {
     ) -> Result<(), Problem> {
         let deleted = batch.deleted.as_deref().filter(|marks| marks.contains(&true));
         let take = |stored: Stored| {
-            if deleted.is_none() && name != self.description.label_column() {
+            let is_stated =
+                self.description.csv.notation() != Notation::default() && !part.has_numbers_in(name);
+            let is_label = name == self.description.label_column();
+            if deleted.is_none() && !is_label && !is_stated && part.repeated(name).is_none() {
                 return take(stored);
             }
             let mut cells = stored.cells();
-            self.interpret(name, &mut cells, deleted, batch.first_row)?;
+            self.interpret((part, name), &mut cells, deleted, batch.first_row)?;
             take(Stored::Cells(&cells))
         };
         match reader {
@@ -241,7 +244,8 @@ impl Source {
                 Ok((columns, piece.own_among(rows).len()))
             };
             for (columns, count) in first_error::<_, DataError>(pieces.into_par_iter().map(pick))? {
-                visit(&columns, &Vec::from_iter(0..count));
+                let columns = columns.into_iter().map(|it| it.written_in(self.description.csv.notation()));
+                visit(&Vec::from_iter(columns), &Vec::from_iter(0..count));
             }
             Ok(())
         }))

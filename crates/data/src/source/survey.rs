@@ -108,10 +108,11 @@ impl Source {
         let fitted = Preprocessing::of(sample, &names, is_label_holder);
 
         let (mut binner, names) =
-            (Binner::new(&fitted, Extent::WholeTable), Vec::from_iter(fitted.columns()));
+            (Binner::new(&fitted, Some(self), Extent::WholeTable), Vec::from_iter(fitted.columns()));
         let (checked_rows, _) =
             self.scan_until(&names, deadline, rows, |batch| binner.bin(batch).map(drop))?;
-        let doubts = binner.finish(self.description.id()).map_err(|problem| self.error(problem))?;
+        let mut doubts = binner.finish(self.description.id()).map_err(|problem| self.error(problem))?;
+        doubts.extend(self.doubt_of_default(false));
 
         let [repaid, defaulted] = outcomes;
         let label = match is_label_holder {

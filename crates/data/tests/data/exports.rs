@@ -11,40 +11,40 @@ use parquet::{
 
 use crate::support::*;
 
-const ROWS: u64 = 400;
+pub const ROWS: u64 = 400;
 
 /// A table of one column, `x`.
-fn text(delimiter: char, rows: u64, cell: impl Fn(u64) -> String) -> String {
+pub fn text(delimiter: char, rows: u64, cell: impl Fn(u64) -> String) -> String {
     let lines: String = (0..rows).map(|id| format!("{id}{delimiter}{}\n", cell(id))).collect();
     format!("customer_id{delimiter}x\n{lines}")
 }
 
-fn cycling(names: &[&str]) -> Export {
+pub fn cycling(names: &[&str]) -> Export {
     Export::csv(text(',', ROWS, |id| names[id as usize % names.len()].into()))
 }
 
-fn strings(cell: impl Fn(u64) -> String) -> Export {
+pub fn strings(cell: impl Fn(u64) -> String) -> Export {
     Export::parquet(vec![ids(0..ROWS), column("x", StringArray::from_iter_values((0..ROWS).map(cell)))])
 }
 
-fn described(toml: &str, contents: impl AsRef<[u8]>) -> Export {
+pub fn described(toml: &str, contents: impl AsRef<[u8]>) -> Export {
     let export = Export::csv(contents);
     fs::write(export.0.path().join("bank.toml"), format!("source = 'bank.csv'\n{toml}")).unwrap();
     export
 }
 
-fn take(table: &Export, binner: &RowBinner, rows: impl Into<Bytes>) -> Result<Vec<Rows>, DataError> {
+pub fn take(table: &Export, binner: &RowBinner, rows: impl Into<Bytes>) -> Result<Vec<Rows>, DataError> {
     Description::find(table.0.path(), "bank")?
         .open_rows("rows".as_ref(), rows.into())?
         .whole_rows(true, binner, 100)
 }
 
 /// An update's cells, and its warnings.
-fn update(table: &Export, rows: impl Into<Bytes>) -> Result<(Vec<u8>, String), DataError> {
+pub fn update(table: &Export, rows: impl Into<Bytes>) -> Result<(Vec<u8>, String), DataError> {
     update_under(table, table.fit()?, rows)
 }
 
-fn update_under(
+pub fn update_under(
     table: &Export,
     bins: Preprocessing,
     rows: impl Into<Bytes>,
@@ -55,17 +55,17 @@ fn update_under(
     Ok((cells.collect(), binner.doubts(&pieces).iter().map(ToString::to_string).collect()))
 }
 
-fn update_cell(table: &Export, cell: &str) -> Result<(Vec<u8>, String), DataError> {
+pub fn update_cell(table: &Export, cell: &str) -> Result<(Vec<u8>, String), DataError> {
     update(table, format!("customer_id,x\n7,\"{cell}\"\n"))
 }
 
-fn warnings_under(table: &Export, bins: &Preprocessing) -> String {
+pub fn warnings_under(table: &Export, bins: &Preprocessing) -> String {
     let doubts = table.source().unwrap().for_each_of_table(bins, |_| Ok(())).unwrap();
     doubts.iter().map(ToString::to_string).collect()
 }
 
 /// What a training would say, which `doctor` must say too.
-fn warnings(table: &Export) -> String {
+pub fn warnings(table: &Export) -> String {
     let deadline = std::time::Instant::now() + std::time::Duration::from_secs(86_400);
     let doubts = table.source().unwrap().survey(false, deadline).unwrap().doubts;
     let said = warnings_under(table, &table.fit().unwrap());
@@ -73,7 +73,7 @@ fn warnings(table: &Export) -> String {
     said
 }
 
-fn customers(table: &Export) -> Result<Vec<String>, DataError> {
+pub fn customers(table: &Export) -> Result<Vec<String>, DataError> {
     let mut customers: Vec<_> = table.source()?.customers()?.iter().map(|id| id.to_string()).collect();
     customers.sort();
     Ok(customers)
@@ -85,7 +85,7 @@ fn payroll() -> String {
     format!("customer_id,salary,état\n{}", String::from_iter((0..ROWS).map(row)))
 }
 
-fn windows_1252(text: &str) -> Vec<u8> {
+pub fn windows_1252(text: &str) -> Vec<u8> {
     text.chars().map(|letter| letter as u8).collect()
 }
 
@@ -188,7 +188,7 @@ fn one_cell_anywhere_settles_a_tables_column_and_its_updates() {
     }
 }
 
-fn date(id: u64, format: &str) -> String {
+pub fn date(id: u64, format: &str) -> String {
     let first = chrono::NaiveDate::from_ymd_opt(1990, 1, 1).unwrap().and_time(chrono::NaiveTime::MIN);
     let days = if format.contains('d') { id % 28 } else { 0 };
     (first + chrono::Months::new(id as u32) + chrono::Days::new(days)).format(format).to_string()
@@ -448,13 +448,17 @@ fn a_deleted_row_withdraws_its_record() {
 fn an_update_with_numbers_far_outside_the_tables_names_the_column() {
     for (table, usual, far) in [
         (cycling(&["True", "False"]), "1", "-1"),
-        (cycling(&["250", "1250", "9750"]), "12000", "1.250"),
+        (cycling(&["250", "1250", "9750"]), "12000", "1.25"),
         (cycling(&["19.99", "250.5"]), "0", "1999"),
-        (cycling(&["1961-03-14", "2004-01-31"]), "2090-01-01", "1984"),
-        (cycling(&["1961-03-14", "2004-01-31", "0"]), "0", "1984"),
+        (cycling(&["1961-03-14", "2004-01-31"]), "2090-01-01", "1200"),
+        (cycling(&["1961-03-14", "2004-01-31", "0"]), "0", "1200"),
     ] {
         assert_eq!([usual, ""].map(|cell| update_cell(&table, cell).unwrap().1), ["", ""]);
         assert!(update_cell(&table, far).unwrap().1.contains("`x` has numbers far outside"), "{far}");
+    }
+    assert_refused(update_cell(&cycling(&["250", "1250", "9750"]), "1.250"), &["`x`, row 1", "decimal = "]);
+    for dates in [&["1961-03-14", "2004-01-31"][..], &["1961-03-14", "2004-01-31", "0"]] {
+        assert_refused(update_cell(&cycling(dates), "1984"), &["`x`, row 1", "dates"]);
     }
     assert_eq!(update_cell(&cycling(&["1", "2", "inf"]), "inf").unwrap().1, "");
 }

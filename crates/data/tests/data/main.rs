@@ -3,6 +3,7 @@ mod decoding;
 mod descriptions;
 mod exports;
 mod formats;
+mod meanings;
 mod misreadings;
 mod movement;
 mod nulls_as_text;

@@ -71,17 +71,20 @@ impl Intake {
         self.home.log.number_above(sealed.highest_position);
         let (description, body, is_bank) =
             (self.description().await?, posted.body.clone(), self.home.is_bank);
-        // A feed may have had nothing to say.
-        if posted.repair_after.is_none() && body.trim_ascii().is_empty() {
-            return Ok((Digest::of(b""), Vec::new(), Vec::new()));
-        }
+        let is_repair = posted.repair_after.is_some();
         let parser = self.parsers.clone().acquire_owned().await;
         blocking(move || {
             let (_parser, digest) = (parser, Digest::of(&body));
             let source = description.open_rows(Path::new("the update"), body);
             // No column is left out, since a version that was made under another charter may read it.
             let pieces = source.and_then(|it| it.whole_rows(is_bank, &sealed.binner, PART_ROWS));
-            let pieces = pieces.map_err(malformed)?;
+            let pieces = match pieces {
+                // A feed may have had nothing to say.
+                Err(error) if error.is_empty() && !is_repair => {
+                    return Ok((Digest::of(b""), Vec::new(), Vec::new()));
+                }
+                pieces => pieces.map_err(malformed)?,
+            };
             let warnings = sealed.binner.doubts(&pieces).iter().map(Doubt::with_advice).collect();
             Ok((digest, pieces, warnings))
         })

@@ -1,0 +1,57 @@
+//! A file's bytes as UTF-8.
+
+use std::io::{self, Read};
+
+use encoding_rs::Encoding;
+use encoding_rs_io::DecodeReaderBytesBuilder;
+
+use super::storage::Window;
+use crate::Problem;
+
+/// No other encoding has so many bytes beyond ASCII in a row that are all valid UTF-8, so the rest need not be read.
+const CONVINCING_BYTES: usize = 64;
+
+/// The file in UTF-8, by its byte-order mark or else by the encoding. With neither, its bytes pass unchecked.
+pub(super) fn text(file: &Window, encoding: Option<&'static Encoding>) -> Box<dyn Read + Send> {
+    let mut decoder = DecodeReaderBytesBuilder::new();
+    decoder.encoding(encoding).bom_override(true).utf8_passthru(encoding.is_none()).strip_bom(true);
+    let unchecked = encoding.is_some_and(Encoding::is_ascii_compatible).then(Vec::new);
+    Box::new(decoder.build(NotUtf8 { bytes: file.cursor(0), file: file.clone(), unchecked, beyond_ascii: 0 }))
+}
+
+/// Whether the decoder has put U+FFFD in place of some bytes. UTF-16 can hold that letter itself.
+pub(super) fn has_undecoded(cell: &str, encoding: Option<&'static Encoding>) -> bool {
+    encoding.is_some_and(|it| it.output_encoding() == it) && cell.contains(char::REPLACEMENT_CHARACTER)
+}
+
+/// Passes bytes on, but fails if they prove to be UTF-8. Nearly any bytes are text in an encoding such as Windows-1252,
+/// so an export that had moved to UTF-8 would be garbled in silence.
+struct NotUtf8<R> {
+    bytes: R,
+    file: Window,
+    /// A letter that the last read cut in two. `None` once there is nothing left to watch for.
+    unchecked: Option<Vec<u8>>,
+    beyond_ascii: usize,
+}
+
+impl<R: Read> Read for NotUtf8<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.bytes.read(buffer)?;
+        let Some(mut bytes) = self.unchecked.take() else { return Ok(count) };
+        bytes.extend(&buffer[..count]);
+        let valid = match str::from_utf8(&bytes) {
+            // The mark overrides the stated encoding.
+            Ok(text) if self.beyond_ascii == 0 && text.starts_with('\u{feff}') => return Ok(count),
+            Ok(text) => text.len(),
+            Err(error) if error.error_len().is_none() && count > 0 => error.valid_up_to(),
+            Err(_) => return Ok(count),
+        };
+        self.beyond_ascii += bytes.drain(..valid).filter(|byte| !byte.is_ascii()).count();
+        self.unchecked = Some(bytes);
+        let has_ended = count == 0 && !buffer.is_empty();
+        if self.beyond_ascii >= CONVINCING_BYTES || has_ended && self.beyond_ascii > 0 {
+            return Err(self.file.fail(Problem::IsUtf8));
+        }
+        Ok(count)
+    }
+}

@@ -1,0 +1,312 @@
+//! A cell or an ID has one meaning, however it arrives and whichever version reads it. Otherwise it is refused.
+
+use std::fs;
+
+use arrow_array::{Float64Array, StringArray};
+use data::{DataError, Preprocessing, RowBinner};
+
+use crate::{exports::*, support::*};
+
+fn table(cell: impl Fn(u64) -> String) -> Export {
+    Export::csv(text(',', ROWS, cell))
+}
+
+/// The cells of a night's table, in the order of its file.
+fn night(table: &Export, bins: &Preprocessing) -> Result<Vec<u8>, DataError> {
+    let mut cells = Vec::new();
+    let read = table.source()?.for_each_of_table(bins, |binned| {
+        cells.extend(binned.cells);
+        Ok(())
+    });
+    assert_eq!(table.shards(&roster(3), bins).is_ok(), read.is_ok(), "a run and a tool disagree");
+    read.map(|_| cells)
+}
+
+fn training(table: &Export) -> Result<Vec<u8>, DataError> {
+    night(table, &table.fit()?)
+}
+
+fn first_customer(table: &Export, id: &str) -> Result<String, DataError> {
+    let rows = take(table, &RowBinner::new(table.fit()?), format!("customer_id,x\n{id},1\n"))?;
+    Ok(rows[0].customer(0).to_string())
+}
+
+fn as_strings(cells: &[&str]) -> Vec<u8> {
+    parquet_bytes(vec![ids(0..cells.len() as u64), column("x", StringArray::from(cells.to_vec()))], 64)
+}
+
+#[test]
+fn a_form_removes_characters_before_it_drops_a_fraction() {
+    let rows = "customer_id,x\n471.1,1\n4711.0,2\n";
+    let table = described("id_form.remove = '.'", rows);
+    assert_eq!(customers(&table).unwrap(), ["4711", "47110"]);
+    assert_eq!(first_customer(&table, "4711.0").unwrap(), "47110");
+    let padded = described("id_form = { remove = '.', digits = 6 }", rows);
+    assert_eq!(customers(&padded).unwrap(), ["004711", "047110"]);
+    let spaced = described("id_form = { remove = ' ', integers = true }", "customer_id,x\n4 711.0,1\n");
+    assert_eq!(customers(&spaced).unwrap(), ["4711"]);
+}
+
+#[test]
+fn an_id_that_a_float_may_have_rounded_is_refused() {
+    let table = cycling(&["1", "2"]);
+    assert_eq!(first_customer(&table, "9007199254740991.0").unwrap(), "9007199254740991");
+    assert_eq!(first_customer(&table, "9007199254740993").unwrap(), "9007199254740993");
+    assert_refused(first_customer(&table, "9007199254740992.0"), &["row 1", "digits"]);
+    let floats = described("id_form.integers = true", "customer_id\n7.0\n9100000000031337.0\n");
+    assert_refused(customers(&floats), &["row 2", "digits"]);
+}
+
+#[test]
+fn a_table_of_dates_refuses_bare_dates_however_few() {
+    let iso = |id| date(id, "%Y-%m-%d");
+    let bins = table(iso).fit().unwrap();
+    let spellings: [&dyn Fn(u64) -> String; 3] =
+        [&|id| date(id, "%Y%m%d"), &|id| (46_000 + id).to_string(), &|id| date(id, "%Y")];
+    for bare in spellings {
+        let mixed = table(|id| if id % 4 == 3 { bare(id) } else { iso(id) });
+        assert_refused(night(&mixed, &bins), &["`x`, row 4", "dates"]);
+        assert_refused(training(&mixed), &["`x`, row 4", "dates"]);
+    }
+    let with = |stray: &str| table(|id| if id == 9 { stray.into() } else { iso(id) });
+    assert_refused(training(&with("20260131")), &["`x`, row 10", "dates"]);
+    assert!(warnings(&with("46053")).contains("`x` mixes dates and bare numbers, first in row 10"));
+    for never in ["0", "-1", "99991231", "99999999"] {
+        assert_eq!(warnings(&with(never)), "", "{never}");
+    }
+}
+
+#[test]
+fn a_table_of_amounts_refuses_dates_but_one_of_codes_takes_them() {
+    let among = |plain: &dyn Fn(u64) -> u64| {
+        table(|id| if id % 5 == 4 { date(id, "%Y-%m-%d") } else { plain(id).to_string() })
+    };
+    assert_refused(training(&among(&|id| id)), &["`x`, row 5", "numbers"]);
+    assert_eq!(warnings(&among(&|_| 0)), "");
+    let counts = table(|id| if id == 9 { "2026-01-02".into() } else { (id % 4).to_string() });
+    assert!(warnings(&counts).contains("`x` mixes dates and bare numbers, first in row 10"));
+}
+
+#[test]
+fn a_stored_update_keeps_its_meaning_or_cannot_be_read() {
+    let [percent, fraction] =
+        [table(|id| format!("{}%", id % 100)), table(|id| format!("{}", (id % 100) as f64 / 100.0))];
+    let [digits, iso] = ["%Y%m%d", "%Y-%m-%d"].map(|format| table(|id| date(id, format)));
+    let days = table(|id| (7 * id).to_string());
+    for (accepting, cell, later) in [
+        (&percent, "85%", &fraction),
+        (&fraction, "0.85", &percent),
+        (&digits, "20050131", &iso),
+        (&iso, "2005-01-31", &digits),
+        (&days, "1200", &iso),
+    ] {
+        let [first, next] = [accepting, later].map(|table| RowBinner::new(table.fit().unwrap()));
+        let stored = &take(accepting, &first, format!("customer_id,x\n7,{cell}\n8,\n")).unwrap()[0];
+        assert_eq!(first.bin_each(stored).1, [None, None], "{cell}");
+        assert_eq!(next.unreadable(stored), ["x"], "{cell}");
+        assert_eq!(next.bin_each(stored).1, [Some("x"), None], "{cell}");
+    }
+    // A code for "never" that was taken among dates stays one.
+    let binner = RowBinner::new(iso.fit().unwrap());
+    assert_eq!(binner.unreadable(&take(&iso, &binner, "customer_id,x\n7,0\n").unwrap()[0]), [""; 0]);
+}
+
+#[test]
+fn text_in_ndjson_is_not_given_a_point_if_the_table_has_a_comma() {
+    let rows = text(';', ROWS, |id| format!("{},5", 30 * id));
+    let line = |cell: &str| format!("{{\"customer_id\": 7, \"x\": {cell}}}");
+    for table in [Export::csv(&rows), described("csv = { delimiter = ';', decimal = ',' }", &rows)] {
+        for cell in ["\"31.337\"", "\"31,337\""] {
+            let feed = format!("{}\n{}", line("2.5"), line(cell));
+            assert_refused(update(&table, feed), &["`x`, row 2", "decimal mark"]);
+        }
+        for (cell, number) in [("4.241", 4.241), ("\"4241.5\"", 4241.5), ("\"4241\"", 4241.0)] {
+            assert_eq!(update(&table, line(cell)).unwrap().0, table.fit().unwrap().bin_numbers(&[number]));
+        }
+    }
+    let points = table(|id| format!("{}", id as f64 / 80.0));
+    assert_eq!(update(&points, line("\"4.241\"")).unwrap().0, points.fit().unwrap().bin_numbers(&[4.241]));
+}
+
+#[test]
+fn commas_between_cells_do_not_prove_a_decimal_point() {
+    let german = |amount: u64| match amount {
+        ..1000 => amount.to_string(),
+        _ => format!("{}.{:03}", amount / 1000, amount % 1000),
+    };
+    let (plain, sheet) = (table(|id| (10 * id).to_string()), text(',', ROWS, |id| german(10 * id)));
+    let bins = plain.fit().unwrap();
+    assert_refused(night(&Export::csv(&sheet), &bins), &["`x`, row 101", "decimal = "]);
+    assert_refused(training(&Export::csv(&sheet)), &["`x`, row 101", "decimal = "]);
+    assert_eq!(night(&described("csv.decimal = ','", &sheet), &bins).unwrap(), training(&plain).unwrap());
+    assert!(training(&described("csv.decimal = '.'", &sheet)).is_ok());
+
+    // Where every cell has three decimals, only the bins can know better.
+    let all = table(|id| german(1000 + 7 * id));
+    let typed = Float64Array::from_iter_values((0..ROWS).map(|id| (1000 + 7 * id) as f64 / 1000.0));
+    let decimals = Export::parquet(vec![ids(0..ROWS), column("x", typed)]);
+    assert_eq!(training(&all).unwrap(), training(&decimals).unwrap());
+    assert_refused(night(&all, &bins), &["`x`, row 1", "decimal = "]);
+    let cents = table(|id| format!("{}.{:02}", 10 * id, id % 100));
+    for (table, rows) in [(&plain, "7,2.000"), (&cents, "7,1.253"), (&cents, "7,1.250\n8,950")] {
+        assert_refused(update(table, format!("customer_id,x\n{rows}")), &["`x`, row 1", "decimal = "]);
+    }
+    assert_refused(update(&plain, r#"{"customer_id": 7, "x": "1.250"}"#), &["`x`, row 1"]);
+    assert_refused(update(&decimals, "customer_id,x\n7,\"1,250\""), &["`x`, row 1", "decimal = "]);
+
+    let fine = table(|id| format!("{}", (id * 10_007) as f64 / 1000.0));
+    for (table, rows) in [
+        (&fine, "7,1.253\n8,0"),
+        (&cents, "7,12.500"),
+        (&plain, "7,1.253\n8,12.5"),
+        (&plain, "7,\"1,250\"\n8,950"),
+        (&decimals, "7,1.250\n8,2"),
+    ] {
+        update(table, format!("customer_id,x\n{rows}")).unwrap();
+    }
+    update(&plain, r#"{"customer_id": 7, "x": 1.250}"#).unwrap();
+}
+
+#[test]
+fn a_point_is_shown_by_a_cell_in_any_batch() {
+    let rows = 20_000;
+    let cell = |id: u64| if id.is_multiple_of(2) { "3".into() } else { format!("1.{:03}", id % 1000) };
+    let with =
+        |last: &str| Export::csv(text(',', rows, |id| if id + 1 < rows { cell(id) } else { last.into() }));
+    training(&with("0.5")).unwrap();
+    assert_refused(training(&with("5")), &["`x`, row 2"]);
+    let fields = |table: Export| data::LoanTerms::read(&table.source()?, &["x".into()], &roster(3)).map(drop);
+    fields(with("0.5")).unwrap();
+    assert_refused(fields(with("5")), &["`x`, row 2"]);
+}
+
+#[test]
+fn a_file_that_is_not_in_its_stated_encoding_is_refused_wherever_that_shows() {
+    let late = |town: &str| text(',', 20_000, |id| if id < 19_000 { "Ulm" } else { town }.into());
+    let once = text(',', 20_000, |id| if id == 19_999 { "Köln" } else { "Ulm" }.into());
+    for (encoding, rows) in [("windows-1252", late("Köln")), ("latin1", once), ("shift_jis", late("東京"))]
+    {
+        let table = described(&format!("csv.encoding = '{encoding}'"), rows);
+        assert_refused(table.fit(), &["is UTF-8", "remove"]);
+    }
+    let sound = described("csv.encoding = 'windows-1252'", windows_1252(&late("Köln")));
+    assert_eq!(training(&sound).unwrap(), training(&Export::csv(late("Köln"))).unwrap());
+
+    let japanese =
+        |name: &[u8]| described("csv.encoding = 'shift_jis'", [b"customer_id,x\n1,", name].concat());
+    training(&japanese(b"\x93\x8c\x8b\x9e")).unwrap();
+    assert_refused(training(&japanese(b"Caf\xe9 31337")), &["row 1", "`csv.encoding`"]);
+}
+
+#[test]
+fn a_few_bare_numbers_do_not_let_fractions_pass_for_percentages() {
+    let with = |bare: &str| table(|id| if id == 9 { bare.into() } else { format!("{}%", id % 100) });
+    for code in ["0", "-1", "999"] {
+        let table = with(code);
+        assert_refused(update_cell(&table, "0.85"), &["`x`, row 1", "with a % sign"]);
+        training(&table).unwrap();
+        update_cell(&table, code).unwrap();
+    }
+    assert_refused(training(&with("0.85")), &["`x`, row 10", "% sign"]);
+    let long = |odd: &str| Export::csv(text(',', 5000, |id| if id == 9 { odd } else { "5%" }.into()));
+    assert_refused(night(&long("0.85"), &long("85%").fit().unwrap()), &["`x`, row 10", "% sign"]);
+}
+
+#[test]
+fn a_description_says_how_parquets_strings_and_folders_are_written() {
+    let day_first = described("csv.dates = 'day-first'", text(',', ROWS, |id| date(id, "01/%m/%Y")));
+    let (bins, month_first) = (day_first.fit().unwrap(), described("csv.dates = 'month-first'", ""));
+    let november = update_cell(&day_first, "2005-11-01").unwrap();
+    assert_eq!(update_under(&month_first, bins.clone(), as_strings(&["11/01/2005"])).unwrap(), november);
+
+    let beside = |toml: &str, table: Export| {
+        fs::write(table.0.path().join("bank.toml"), format!("source = 'bank.parquet'\n{toml}")).unwrap();
+        table
+    };
+    let typed = beside("csv.dates = 'month-first'", strings(|id| date(id, "%m/01/%Y")));
+    assert_eq!(night(&typed, &bins).unwrap(), training(&day_first).unwrap());
+    assert_eq!(training(&typed).unwrap(), training(&day_first).unwrap());
+    let amounts = beside("csv.decimal = ','", strings(|id| format!("1.{id:03}")));
+    let plain = table(|id| (1000 + id).to_string());
+    assert_eq!(night(&amounts, &plain.fit().unwrap()).unwrap(), training(&plain).unwrap());
+    assert_eq!(training(&amounts).unwrap(), training(&plain).unwrap());
+
+    let parquet = parquet_bytes(vec![ids([7])], 64);
+    for (name, contents) in [("part-0.parquet", &parquet[..]), ("part-0.csv", b"customer_id\n7\n")] {
+        let folder = Export::of("bank.toml", "source = 'out'\ncsv.dates = 'month-first'");
+        let partition = folder.0.path().join("out/x=11-01-2005");
+        fs::create_dir_all(&partition).unwrap();
+        fs::write(partition.join(name), contents).unwrap();
+        assert_eq!(night(&folder, &bins).unwrap(), november.0, "{name}");
+    }
+}
+
+#[test]
+fn a_cell_in_a_later_batch_shows_how_the_earlier_ones_are_written() {
+    let rows = 20_000;
+    let day = |id: u64, format| date(if id < 17_000 { 28 * (id % 12) } else { id % 400 }, format);
+    let [iso, european] = ["%Y-%m-%d", "%d/%m/%Y"].map(|format| text(',', rows, |id| day(id, format)));
+    let (plain, later) = (Export::csv(&iso), Export::csv(&european));
+    let bins = plain.fit().unwrap();
+    assert!(night(&later, &bins).unwrap() == night(&plain, &bins).unwrap());
+    assert!(update(&plain, european).unwrap() == update(&plain, iso).unwrap());
+    let never = Export::csv(text(',', rows, |id| day(id % 17_000, "%d/%m/%Y")));
+    assert_refused(night(&never, &bins), &["`x`, row 2", "day-first"]);
+
+    let amounts = Export::csv(text(';', rows, |id| if id + 1 < rows { "1.250" } else { "12,5" }.into()));
+    let terms = data::LoanTerms::read(&amounts.source().unwrap(), &["x".into()], &roster(3)).unwrap();
+    assert_eq!(terms.pick(&[charter::Row(0)]), [1250.0]);
+}
+
+#[test]
+fn a_file_may_repeat_its_folders_column_but_not_contradict_it() {
+    let folder = |name: &str, contents: &[u8]| {
+        let export = Export::of("bank.toml", "source = 'out'");
+        let path = export.0.path().join("out").join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, contents).unwrap();
+        training(&export)
+    };
+    let months = parquet_bytes(vec![ids(0..2), column("x", Float64Array::from(vec![7.0; 2]))], 64);
+    folder("x=07/part-0.parquet", &months).unwrap();
+    folder("x=lapsed/part-0.parquet", &as_strings(&["lapsed"; 2])).unwrap();
+    folder("x=__HIVE_DEFAULT_PARTITION__/part-0.csv", b"customer_id,x\n1,\n2,NULL\n").unwrap();
+    for (name, contents) in [
+        ("x=lapsed/part-0.parquet", as_strings(&["lapsed", "a31337"])),
+        ("x=lapsed/part-0.csv", b"customer_id,x\n1,lapsed\n2,\n".to_vec()),
+    ] {
+        assert_refused(folder(name, &contents), &["`x`, row 2", "folder"]);
+    }
+}
+
+#[test]
+fn a_column_named_default_that_is_not_the_label_is_named() {
+    let rows = format!(
+        "customer_id,x,default,y\n{}",
+        String::from_iter((0..ROWS).map(|id| format!("{id},{id},no,0\n")))
+    );
+    let said = |toml: &str| {
+        let table = described(toml, &rows);
+        let (source, bins) = (table.source().unwrap(), table.fit().unwrap());
+        let file = data::SortedFile::read(&source, &bins, table.0.path(), &Default::default()).unwrap();
+        String::from_iter(file.into_merges(&roster(3)).unwrap().2.iter().map(ToString::to_string))
+    };
+    assert!(said("label.column = 'y'").contains("`default` does not reach the model"));
+    assert_eq!(said("label.column = 'y'\nignore = ['default']"), "");
+}
+
+#[test]
+fn a_submission_with_no_rows_is_empty_and_no_error() {
+    let table = cycling(&["1", "2"]);
+    let binner = RowBinner::new(table.fit().unwrap());
+    let read = |body: Vec<u8>| {
+        let rows = data::Description::default().open_rows("rows".as_ref(), body.into());
+        rows.and_then(|it| it.whole_rows(false, &binner, 10)).map(drop)
+    };
+    for body in [b"customer_id,x\n".to_vec(), b"null\n".to_vec(), b" \n".to_vec(), as_strings(&[])] {
+        assert!(read(body).unwrap_err().is_empty());
+    }
+    for body in ["7,1\n", "PAR1", "null\n7", &format!("{}customer_id,x\n7,1", "\n".repeat(100))] {
+        assert!(!read(body.into()).unwrap_err().is_empty(), "{body}");
+    }
+}
