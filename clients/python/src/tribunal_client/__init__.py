@@ -3,7 +3,7 @@
 from .answer import Alert, Answer, Driver, Offer, Panel
 from .client import Client
 from .errors import Rejected, TribunalError, Unavailable
-from .intake import Intake, Submission
+from .intake import Intake, Submission, Withheld
 
 __all__ = [
     "Alert",
@@ -17,4 +17,5 @@ __all__ = [
     "Submission",
     "TribunalError",
     "Unavailable",
+    "Withheld",
 ]

@@ -8,12 +8,13 @@ import tomllib
 import uuid
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from decimal import Decimal
 from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
 from .client import CustomerId, _id_text
-from .errors import Rejected, Unavailable
+from .errors import Rejected, TribunalError, Unavailable
 from .gateways import Gateway, refuse_if_forked
 
 if TYPE_CHECKING:
@@ -23,6 +24,8 @@ if TYPE_CHECKING:
 SILENCE_S = 4.0
 SLOWEST_BYTES_PER_S = 2 << 20
 ROUND_PAUSE_S = 0.2
+# A dead gateway holds up every change until its lease ends, which takes up to 64 s by default.
+DEADLINE_S = 90.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -47,9 +50,22 @@ class Submission:
     """Once it is served, how many rows were for no known customer, if the embedder could tell."""
 
 
+class Withheld(TribunalError):
+    """Some rows crossed an erasure, and are not served. The others count. Send those customers' present rows again."""
+
+    def __init__(self, submission: Submission) -> None:
+        super().__init__(submission)
+        self.submission = submission
+
+    def __str__(self) -> str:
+        count, customers = self.submission.withheld, ", ".join(self.submission.withheld_ids)
+        return f"{count} of the rows crossed an erasure, and are withheld; send the present rows again for {customers}"
+
+
 class Intake:
     """One member's embedders. A call that fails or goes silent is made again at the next, for up to `deadline_s`.
 
+    A large body gets its time to be sent on top of that, and the wait until it is served gets `deadline_s` again.
     A submission is applied once, however often its `id` comes. After `Unavailable`, repeat it with the same one.
     A feed that repeats IDs after a restart should give `made_after`, a position from before it first sent any of them.
     """
@@ -60,7 +76,7 @@ class Intake:
         token: str,
         *,
         authority: str | PathLike[str] | None = None,
-        deadline_s: float = 60.0,
+        deadline_s: float = DEADLINE_S,
     ) -> None:
         if not embedders:
             raise ValueError("name at least one embedder")
@@ -70,7 +86,7 @@ class Intake:
         self._preferred = 0
 
     @classmethod
-    def from_folder(cls, folder: str | PathLike[str], member: str, *, deadline_s: float = 60.0) -> Self:
+    def from_folder(cls, folder: str | PathLike[str], member: str, *, deadline_s: float = DEADLINE_S) -> Self:
         """From the `updates.toml` in the folder that the commands get as `--dir`, with the operator's token."""
         listed = tomllib.loads(Path(folder, "updates.toml").read_text())
         if member not in listed:
@@ -94,6 +110,7 @@ class Intake:
 
         A dictionary with `"__deleted": True` withdraws this member's record of that customer.
         With `wait`, it returns once every live gateway serves them, and otherwise once they are durable.
+        It raises `Withheld` once it learns that a row has crossed an erasure.
         """
         if isinstance(rows, bytes):
             body = rows
@@ -104,7 +121,7 @@ class Intake:
 
             body = as_parquet(rows)
         else:
-            body = "".join(json.dumps(dict(row), allow_nan=False, default=_plain) + "\n" for row in rows).encode()
+            body = "".join(map(_line, rows)).encode()
         return self._submit("/v1/updates", body, id, made_after, wait)
 
     def erase(
@@ -122,21 +139,29 @@ class Intake:
         return self._submit("/v1/erasures", body, id, made_after, wait)
 
     def wait(self, submission: Submission) -> Submission:
-        """Returns once every live gateway serves it. If the store has lost it, this raises `Rejected` with 410."""
+        """Returns once every live gateway serves it, or raises `Withheld` if that is only part of it.
+
+        If the store has lost it, this raises `Rejected` with 410.
+        """
         give_up = time.monotonic() + self._deadline_s
         headers = {"Idempotency-Key": submission.id}
+        unserved = f"the submission {submission.id} is durable, but not every gateway serves it yet"
         while True:
-            reply = self._call(f"/v1/served/{submission.position}", headers)
+            try:
+                reply = self._call(f"/v1/served/{submission.position}", headers, give_up=give_up)
+            except Unavailable as failure:
+                raise Unavailable(f"{unserved}: {failure}") from failure
             if reply["revision"] is not None:
-                return replace(
+                served = replace(
                     submission,
                     revision=reply["revision"],
                     unmatched=reply.get("unmatched"),
                     withheld=reply.get("withheld", 0),
                     withheld_ids=tuple(reply.get("withheld_ids", ())),
                 )
-            if time.monotonic() > give_up:
-                raise Unavailable(f"the submission {submission.id} is durable, but not every gateway serves it yet")
+                return _unless_withheld(served)
+            if time.monotonic() >= give_up:
+                raise Unavailable(unserved)
             # This embedder may be the one that the gateways cannot reach.
             self._preferred += 1
 
@@ -171,22 +196,29 @@ class Intake:
             withheld=reply.get("withheld", 0),
             withheld_ids=tuple(reply.get("withheld_ids", ())),
         )
-        return self.wait(submission) if wait else submission
+        return self.wait(submission) if wait else _unless_withheld(submission)
 
-    def _call(self, path: str, headers: Mapping[str, str], body: bytes | None = None) -> Any:
+    def _call(self, path: str, headers: Mapping[str, str], body: bytes | None = None, give_up: float | None = None) -> Any:
         refuse_if_forked()
         headers = {"Authorization": f"Bearer {self._token}", **headers}
-        give_up, count = time.monotonic() + self._deadline_s, len(self._embedders)
-        patience_s, first = SILENCE_S + len(body or b"") / SLOWEST_BYTES_PER_S, self._preferred
+        sending_s, count = len(body or b"") / SLOWEST_BYTES_PER_S, len(self._embedders)
+        if give_up is None:
+            give_up = time.monotonic() + self._deadline_s + sending_s
+        patience_s, first = SILENCE_S + sending_s, self._preferred
+        failures: dict[str, object] = {}
         while True:
-            failures, unauthorized = [], 0
+            unauthorized = 0
             for at in range(first, first + count):
-                embedder = self._embedders[at % count]
+                embedder, left_s = self._embedders[at % count], give_up - time.monotonic()
+                if left_s <= 0:
+                    # The next call begins with the one that this had no time for.
+                    self._preferred = at
+                    raise Unavailable("; ".join(f"{url}: {why}" for url, why in failures.items()) or "no time was left")
                 try:
-                    status, content = embedder.send(path, headers, body, patience_s)
+                    status, content = embedder.send(path, headers, body, min(patience_s, left_s))
                     reply = json.loads(content)
                 except (Unavailable, ValueError) as failure:
-                    failures.append(f"{embedder.url}: {failure}")
+                    failures[embedder.url] = failure
                     continue
                 if status == 200:
                     self._preferred = at
@@ -195,11 +227,27 @@ class Intake:
                 unauthorized += status == 401
                 if 400 <= status < 500 and (status != 401 or unauthorized == count):
                     raise Rejected(status, reply["error"])
-                failures.append(f"{embedder.url}: {reply.get('error')}")
-            if time.monotonic() > give_up:
-                raise Unavailable("; ".join(failures))
-            patience_s = max(patience_s, min(2 * patience_s, give_up - time.monotonic()))
-            time.sleep(ROUND_PAUSE_S)
+                failures[embedder.url] = reply.get("error")
+            left_s = max(give_up - time.monotonic(), 0)
+            patience_s = max(patience_s, min(2 * patience_s, left_s))
+            time.sleep(min(ROUND_PAUSE_S, left_s))
+
+
+def _unless_withheld(submission: Submission) -> Submission:
+    if submission.withheld:
+        raise Withheld(submission)
+    return submission
+
+
+def _line(row: Mapping[str, Any]) -> str:
+    """One line of NDJSON. A `Decimal` keeps its own digits, since a float would make a long ID its neighbour's."""
+
+    def written(cell: Any) -> str:
+        if isinstance(cell, Decimal) and cell.is_finite():
+            return format(cell, "f")
+        return json.dumps(cell, allow_nan=False, default=_plain)
+
+    return "{" + ", ".join(f"{json.dumps(str(name))}: {written(cell)}" for name, cell in dict(row).items()) + "}\n"
 
 
 def _plain(cell: Any) -> Any:

@@ -1,0 +1,110 @@
+"""`Intake` against a stand-in for an embedder, which needs no cluster."""
+
+import json
+import threading
+from collections.abc import Iterator
+from decimal import Decimal
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+
+import pytest
+from tribunal_client import Intake, Unavailable, Withheld, intake
+from tribunal_client.gateways import Gateway
+
+
+class Embedder(BaseHTTPRequestHandler):
+    bodies: list[bytes]
+    acknowledged: dict[str, Any]
+    served: dict[str, Any]
+
+    def do_POST(self) -> None:
+        self.bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
+        self.reply({"rows": 1, "position": 7, **self.acknowledged})
+
+    def do_GET(self) -> None:
+        self.reply({"revision": 17, **self.served})
+
+    def reply(self, content: dict[str, Any]) -> None:
+        body = json.dumps(content).encode()
+        self.send_response(200)
+        self.send_header("Content-Length", str(len(body)))
+        self.send_header("Connection", "close")
+        self.end_headers()
+        self.wfile.write(body)
+
+
+@pytest.fixture
+def member() -> Iterator[Intake]:
+    Embedder.bodies, Embedder.acknowledged, Embedder.served = [], {}, {}
+    with ThreadingHTTPServer(("127.0.0.1", 0), Embedder) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        with Intake([f"http://127.0.0.1:{server.server_port}"], "token") as client:
+            yield client
+        server.shutdown()
+
+
+class Clock:
+    """Time that passes only when it is told to."""
+
+    now = 0.0
+
+    def monotonic(self) -> float:
+        return self.now
+
+    def sleep(self, seconds: float) -> None:
+        self.now += seconds
+
+
+@pytest.fixture
+def clock(monkeypatch: pytest.MonkeyPatch) -> Clock:
+    pretend = Clock()
+    monkeypatch.setattr(intake, "time", pretend)
+    return pretend
+
+
+def test_a_decimal_is_sent_as_a_number_with_its_own_digits(member: Intake) -> None:
+    row = {"customer_id": Decimal(9_100_000_000_000_001), "debt": Decimal("1.250"), "cap": Decimal("1E+3"), "town": "Ulm"}
+    member.update([row], id="feed-1")
+    assert Embedder.bodies == [b'{"customer_id": 9100000000000001, "debt": 1.250, "cap": 1000, "town": "Ulm"}\n']
+    with pytest.raises(ValueError, match="JSON"):
+        member.update([{"customer_id": 1, "debt": Decimal("NaN")}], id="feed-2")
+
+
+def test_a_withheld_row_is_an_error_that_names_its_customer(member: Intake) -> None:
+    assert member.update(b"rows", id="feed-1").revision == 17
+    Embedder.served = {"withheld": 1, "withheld_ids": ["42"]}
+    with pytest.raises(Withheld, match="42") as raised:
+        member.update(b"rows", id="feed-1")
+    assert (raised.value.submission.position, raised.value.submission.withheld_ids) == (7, ("42",))
+    Embedder.acknowledged = Embedder.served
+    with pytest.raises(Withheld, match="42"):
+        member.update(b"rows", id="feed-1", wait=False)
+
+
+def test_by_default_it_outlasts_a_dead_gateways_lease(clock: Clock, monkeypatch: pytest.MonkeyPatch) -> None:
+    def send(*_: object) -> tuple[int, bytes]:
+        clock.sleep(2)
+        return 200, json.dumps({"rows": 1, "position": 7, "revision": 17 if clock.now > 70 else None}).encode()
+
+    monkeypatch.setattr(Gateway, "send", send)
+    assert Intake(["http://127.0.0.1:1"], "token").update(b"rows", id="feed-1").revision == 17
+    with pytest.raises(Unavailable, match="durable"):
+        clock.now = 0
+        Intake(["http://127.0.0.1:1"], "token", deadline_s=10).update(b"rows", id="feed-1")
+
+
+def test_no_attempt_outlasts_the_deadline(clock: Clock, monkeypatch: pytest.MonkeyPatch) -> None:
+    tried = []
+
+    def send(self: Gateway, path: str, headers: object, body: object, timeout_s: float) -> tuple[int, bytes]:
+        tried.append(self.url)
+        clock.sleep(timeout_s)
+        raise Unavailable("silent")
+
+    monkeypatch.setattr(Gateway, "send", send)
+    hasty = Intake(["http://127.0.0.1:1", "http://127.0.0.1:2"], "token", deadline_s=1)
+    for calls in 1, 2:
+        with pytest.raises(Unavailable, match="silent"):
+            hasty.position()
+        assert clock.now == calls
+    assert len(set(tried)) == 2
