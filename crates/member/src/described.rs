@@ -9,30 +9,48 @@ use cluster::{
     store::{Store, StoreError},
     wire,
 };
-use data::Description;
+use data::{Description, Source};
 
 use crate::signed;
 
 const MARK: &str = "described/run";
 /// Each run that read the table in another [shape](Description::shape) than the one before, with that shape.
 const SHAPES: &str = "described/shapes";
+/// It is there once a run has read a table that had a `customer_id` beside its column of IDs. It stays, since the
+/// member's feeds may still send that key after its export has dropped it.
+const OTHER_CUSTOMER_ID: &str = "described/other-customer-id";
 
 pub async fn last_run(store: &Store) -> Result<Option<RunId>, StoreError> {
     store.get_json(MARK).await
 }
 
-pub async fn mark(store: &Store, run: RunId) -> Result<(), StoreError> {
+async fn mark(store: &Store, run: RunId) -> Result<(), StoreError> {
     if last_run(store).await? < Some(run) {
         store.put(MARK, wire::json(&run)).await?;
     }
     Ok(())
 }
 
+/// Keeps all that an embedder must know of how a run has read the table.
+pub async fn note(store: &Store, run: RunId, table: &Source) -> Result<(), StoreError> {
+    if table.needs_description() {
+        mark(store, run).await?;
+    }
+    if table.has_other_customer_id() && !has_other_customer_id(store).await? {
+        store.put(OTHER_CUSTOMER_ID, wire::json(&true)).await?;
+    }
+    note_shape(store, run, table.shape()).await
+}
+
+pub async fn has_other_customer_id(store: &Store) -> Result<bool, StoreError> {
+    Ok(store.get_json(OTHER_CUSTOMER_ID).await? == Some(true))
+}
+
 async fn shapes(store: &Store) -> Result<Vec<(RunId, Digest)>, StoreError> {
     Ok(store.get_json(SHAPES).await?.unwrap_or_else(|| vec![(RunId(0), Description::default().shape())]))
 }
 
-pub async fn note_shape(store: &Store, run: RunId, shape: Digest) -> Result<(), StoreError> {
+async fn note_shape(store: &Store, run: RunId, shape: Digest) -> Result<(), StoreError> {
     let mut shapes = shapes(store).await?;
     if shapes.last().is_none_or(|&(_, last)| last != shape) {
         shapes.push((run, shape));

@@ -145,10 +145,7 @@ impl Home {
         let sources = is_label_holder.then(|| data::digest_of_both((&source, current.digest), past));
         let preprocessing = bins.preprocessing.clone();
         let table = Arc::new(Table { source, digest: current.digest, preprocessing, is_label_holder });
-        if table.source.needs_description() {
-            described::mark(&store, wanted.run).await?;
-        }
-        described::note_shape(&store, wanted.run, table.source.shape()).await?;
+        described::note(&store, wanted.run, &table.source).await?;
         // This may read the table again, so it keeps the turn until it has ended, even if nobody waits for it.
         let preprocessing = table.preprocessing.clone();
         let find = async move {

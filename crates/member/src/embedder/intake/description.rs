@@ -18,6 +18,9 @@ impl Intake {
                 "a run has since read the table in another way than the TOML file in this embedder's `intake.data` says; \
                  copy the table's file there, or delete this one if the table has none. If this one is right, run `tribunal refresh`",
             )),
+            Some(Ok(found)) if self.has_other_customer_id(&found).await? => {
+                Ok(found.beside_other_customer_id())
+            }
             Some(Ok(found)) => Ok(found),
             None if self.needs_description().await? => Err(unavailable(
                 "the table was last read by a TOML file, and this embedder's `intake.data` has none; mount that folder, \
@@ -29,6 +32,11 @@ impl Intake {
 
     async fn is_out_of_date(&self, description: &Description) -> Result<bool, Refusal> {
         crate::described::is_replaced(&self.home.store, description.shape()).await.map_err(unavailable)
+    }
+
+    async fn has_other_customer_id(&self, description: &Description) -> Result<bool, Refusal> {
+        Ok(description.names_other_id()
+            && crate::described::has_other_customer_id(&self.home.store).await.map_err(unavailable)?)
     }
 
     async fn needs_description(&self) -> Result<bool, Refusal> {
