@@ -63,6 +63,7 @@ pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grade
     let unplaced = Bands::around([].into_iter(), BAND_WIDTH);
     let mut grader = Grader {
         preprocessing,
+        shape: table.kept_shape(),
         tower: lesson.tower.clone(),
         bands: unplaced,
         fullness: <_>::default(),

@@ -4,7 +4,7 @@
 use std::{io::Write, sync::Arc};
 
 use anyhow::Result;
-use arrow_array::{ArrayRef, Int8Array, RecordBatch, UInt8Array, cast::AsArray};
+use arrow_array::{ArrayRef, Int8Array, RecordBatch, UInt8Array, cast::AsArray, new_empty_array};
 use arrow_cast::cast;
 use arrow_ord::sort::{SortColumn, lexsort_to_indices};
 use arrow_schema::DataType;
@@ -18,6 +18,11 @@ use crate::grader::Grade;
 pub(crate) struct Graded {
     ids: Vec<ArrayRef>,
     grades: Vec<Grade>,
+}
+
+/// The graded file for a feed that had nothing to say.
+pub fn write_no_grades(out: impl Write + Send) -> Result<()> {
+    Graded { ids: vec![new_empty_array(&DataType::Utf8)], grades: Vec::new() }.write(out).map(drop)
 }
 
 impl Graded {

@@ -1,7 +1,7 @@
 use std::io::Write;
 
 use anyhow::{Context, Result, bail};
-use data::{Doubt, Fall, MISSING, Preprocessing, Source, has_record};
+use data::{Doubt, Fall, MISSING, Preprocessing, Shape, Source, has_record};
 use model::LoneTower;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,8 @@ pub(crate) type Grade = Option<i8>;
 /// It holds quantiles of raw values, so it belongs beside the raw table.
 pub struct Grader {
     pub(crate) preprocessing: Preprocessing,
+    /// How its table was read, and so how to read rows that come with no description.
+    pub(crate) shape: Shape,
     pub(crate) tower: LoneTower,
     pub(crate) bands: Bands,
     /// Of the table that it was fitted to. The trainer sees only grades, so it cannot notice an empty column.
@@ -105,6 +107,9 @@ pub(crate) struct Bands {
 struct Stored {
     bands: Bands,
     preprocessing: Preprocessing,
+    /// A grader from before release 6.0.0 has none, and reads plain files.
+    #[serde(default)]
+    shape: Shape,
     tower: Vec<f32>,
     #[serde(default)]
     fullness: Fullness,
@@ -131,6 +136,7 @@ impl Grader {
         Ok(serde_json::to_vec(&Stored {
             bands: self.bands,
             preprocessing,
+            shape: self.shape.clone(),
             tower,
             fullness: self.fullness.clone(),
             standard_error: self.standard_error,
@@ -138,15 +144,21 @@ impl Grader {
     }
 
     pub fn from_json(json: &[u8]) -> Result<Self> {
-        let Stored { bands, preprocessing, tower, fullness, standard_error } = serde_json::from_slice(json)?;
+        let Stored { bands, preprocessing, shape, tower, fullness, standard_error } =
+            serde_json::from_slice(json)?;
         let tower = LoneTower::from_weights(preprocessing.inputs(), &tower);
         Ok(Self {
             tower: tower.context("its tower does not fit its columns")?,
             preprocessing,
+            shape,
             bands,
             fullness,
             standard_error,
         })
+    }
+
+    pub fn shape(&self) -> &Shape {
+        &self.shape
     }
 
     /// The same grader, which will grade a table however many values its columns have lost.

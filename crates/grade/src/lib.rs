@@ -14,5 +14,6 @@ mod reasons;
 mod sample;
 
 pub use fit::{Findings, Settings, fit};
+pub use graded::write_no_grades;
 pub use grader::{Applied, Grader};
 pub use reasons::Notice;

@@ -11,13 +11,15 @@ use anyhow::Context;
 use charter::{Charter, CustomerId, Epsilon};
 use clap::{Args, Subcommand};
 use cluster::files::Readers;
-use data::{Description, Source, reasons::Reason};
+use data::{DataError, Shape, Source, reasons::Reason};
 use grade::{Applied, Findings, Grader, Notice, Settings};
 
 use crate::common::{keep_inputs, print, read_input, share, write_whole};
 
 /// Without `--json`, only so many of the most exposed columns are listed.
 const LISTED_COLUMNS: usize = 20;
+/// How every Parquet file begins.
+const MAGIC: &[u8] = b"PAR1";
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -110,11 +112,19 @@ impl Command {
 
 impl Table {
     fn open(&self) -> anyhow::Result<Source> {
-        if self.table.as_os_str() != "-" {
-            return Ok(cluster::tables::at(&self.table)?);
+        match self.table.as_os_str() == "-" {
+            true => open_like(&Shape::default(), &self.table),
+            false => Ok(cluster::tables::at(&self.table)?),
         }
-        Ok(Description::default().open_rows(Path::new("standard input"), read_input(&self.table)?.into())?)
     }
+}
+
+/// Opens rows for a grader. They are read as its own table was, unless a TOML file describes them.
+pub fn open_like(shape: &Shape, table: &Path) -> anyhow::Result<Source> {
+    if table.as_os_str() == "-" {
+        return Ok(shape.open_rows(Path::new("standard input"), read_input(table)?.into())?);
+    }
+    Ok(shape.open(table)?.map_or_else(|| cluster::tables::at(table), Ok)?)
 }
 
 impl Fit {
@@ -131,8 +141,10 @@ impl Fit {
             earlier: &earlier,
             charter: charter.as_ref(),
         };
-        let (grader, findings) =
-            grade::fit(self.raw.open()?, &cluster::tables::at(&self.labels)?, &settings)?;
+        let table = self.raw.open()?;
+        let unread = table.doubt_of_default(self.raw.table != self.labels);
+        let (grader, mut findings) = grade::fit(table, &cluster::tables::at(&self.labels)?, &settings)?;
+        findings.warnings.extend(unread.map(|doubt| doubt.with_advice()));
         write_whole(&self.out, Readers::Owner, async |mut file| Ok(file.write_all(&grader.to_json()?)?))
             .await?;
         findings.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
@@ -171,20 +183,37 @@ impl Fit {
 
 impl Apply {
     async fn run(self) -> anyhow::Result<()> {
-        keep_inputs(&self.out, [&self.raw.table, &self.grader])?;
-        let (grader, table) = (read_grader(&self.grader)?, self.raw.open()?);
-        let grader = if self.accept_data_change { grader.accepting_change() } else { grader };
         if self.out.as_os_str() == "-" {
-            // Nothing is written unless every row is sound.
-            let mut graded = Vec::new();
-            warn(&grader.apply(&table, &mut graded)?);
-            return Ok(io::stdout().write_all(&graded)?);
+            return self.pipe();
         }
+        keep_inputs(&self.out, [&self.raw.table, &self.grader])?;
+        let (grader, table) = self.open()?;
         let applied =
             write_whole(&self.out, Readers::Anyone, async |file| grader.apply(&table, file)).await?;
         warn(&applied);
         eprintln!("wrote the grades of {} customers to {}", applied.rows, self.out.display());
         Ok(())
+    }
+
+    fn open(&self) -> anyhow::Result<(Grader, Source)> {
+        let grader = read_grader(&self.grader)?;
+        let table = open_like(grader.shape(), &self.raw.table)?;
+        Ok((if self.accept_data_change { grader.accepting_change() } else { grader }, table))
+    }
+
+    /// A shell reports only the last command of a pipe, and `update` takes no input for an empty submission. So the file
+    /// is begun at once and ended only if every row is sound. However this fails, `update` then refuses what it gets.
+    fn pipe(&self) -> anyhow::Result<()> {
+        let (mut out, mut graded) = (io::stdout(), Vec::new());
+        out.write_all(MAGIC).and_then(|()| out.flush())?;
+        match self.open().and_then(|(grader, table)| grader.apply(&table, &mut graded)) {
+            Ok(applied) => warn(&applied),
+            Err(error) if error.downcast_ref().is_some_and(DataError::is_empty) => {
+                grade::write_no_grades(&mut graded)?
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(out.write_all(&graded[MAGIC.len()..]).and_then(|()| out.flush())?)
     }
 }
 
@@ -194,7 +223,8 @@ fn warn(applied: &Applied) {
 
 impl Reasons {
     fn run(self) -> anyhow::Result<()> {
-        let notices = read_grader(&self.grader)?.notices(&self.raw.open()?, &self.customers)?;
+        let grader = read_grader(&self.grader)?;
+        let notices = grader.notices(&open_like(grader.shape(), &self.raw.table)?, &self.customers)?;
         let mut text = String::new();
         for Notice { customer_id, grade, reasons, effects } in &notices {
             let grade = grade.map_or("no record, and so no grade".into(), |grade| format!("grade {grade}"));

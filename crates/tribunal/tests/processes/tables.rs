@@ -123,3 +123,86 @@ async fn a_table_must_have_the_label_that_its_description_names_unless_there_is_
     fs::create_dir(folder.path().join("history")).unwrap();
     success(doctor("outcoem").await);
 }
+
+#[tokio::test]
+async fn an_update_is_not_read_by_a_customer_id_that_is_the_members_own() {
+    let world = World::new(small_world()).unwrap();
+    let consortium = Consortium::up_with(small_world(), |settings| {
+        settings.replicas = 1;
+        for (member, header) in [("payroll", "party,pay,customer_id"), ("insurer", "party,pay,rank")] {
+            let row = |id| format!("{},{},{}", world.customer(id), id * 37 % 1001, CUSTOMERS - id);
+            fs::remove_file(settings.data.join(format!("{member}.parquet"))).unwrap();
+            write(&settings.data.join(format!("{member}.csv")), header, row);
+            let description = format!("source = '{member}.csv'\nid = 'party'");
+            fs::write(settings.data.join(format!("{member}.toml")), description).unwrap();
+        }
+    })
+    .await;
+    consortium.train().await;
+    let (file, customer) = (consortium.cluster.dir.join("rows"), world.customer(1));
+    let update = async |member, rows: String| {
+        fs::write(&file, rows).unwrap();
+        consortium.command(&["update", "--member", member, text(&file)]).await
+    };
+    let deletion = |key: &str| format!("{{\"{key}\": \"{customer}\", \"__deleted\": true}}");
+    assert_fails_naming(update("payroll", deletion("customer_id")).await, &["no `party` column"]);
+    success(update("payroll", deletion("party")).await);
+    success(update("insurer", deletion("customer_id")).await);
+
+    // A job that found no changed rows has not failed.
+    for nothing in ["party,pay\n", "null\n", ""] {
+        success(update("payroll", nothing.into()).await);
+    }
+}
+
+#[tokio::test]
+async fn a_pipe_through_a_grader_passes_on_a_feed_and_fails_if_the_grader_does() {
+    let (folder, world) = (tempfile::tempdir().unwrap(), World::new(small_world()).unwrap());
+    let path = |name: &str| folder.path().join(name);
+    write(&path("raw.csv"), "party;spend;default", |id| {
+        format!("{};1.{:03};no", world.customer(id), id % 1000)
+    });
+    write(&path("labels.csv"), "customer_id,default", |id| {
+        format!("{},{}", world.customer(id), u8::from(id % 1000 < 300))
+    });
+    let description = "source = 'raw.csv'\nid = 'party'\ncsv = { delimiter = ';', decimal = ',' }";
+    fs::write(path("raw.toml"), description).unwrap();
+    let shell = async |command: &str| {
+        let mut shell = tokio::process::Command::new("sh");
+        shell.args(["-c", command]).current_dir(folder.path()).env("PATH", path_with_program());
+        shell.output().await.unwrap()
+    };
+    let fitted = shell("tribunal grade fit --table raw.toml --labels labels.csv --out grader.json").await;
+    assert!(String::from_utf8_lossy(&fitted.stderr).contains("`default` does not reach the model"));
+    success(shell("tribunal grade apply --table raw.toml --grader grader.json --out graded.parquet").await);
+    let consortium = Consortium::up_with(small_world(), |settings| {
+        settings.replicas = 1;
+        fs::copy(path("graded.parquet"), settings.data.join("retailer.parquet")).unwrap();
+    })
+    .await;
+    consortium.train().await;
+
+    let (customer, dir) = (world.customer(990), text(&consortium.cluster.dir));
+    let risk = async || {
+        let answers = consortium.answers().await;
+        answers.into_iter().find(|it| it.customer_id == customer.to_string()).unwrap().risk
+    };
+    let pipe = async |table: &str, rows: String| {
+        fs::write(path("changed"), rows).unwrap();
+        let apply = format!("tribunal grade apply --table {table} --grader grader.json --out - < changed");
+        shell(&format!("{apply} | tribunal update --dir {dir} --member retailer -")).await
+    };
+    let (line, before) = (|rest: &str| format!("{{\"party\": \"{customer}\", {rest}}}\n"), risk().await);
+    for table in ["-", "changed"] {
+        success(pipe(table, line("\"__deleted\": \"true\"")).await);
+        assert_ne!(risk().await, before);
+        success(pipe(table, line("\"spend\": 1001") + &line("\"spend\": 1990")).await);
+        assert_eq!(risk().await, before);
+        success(pipe(table, format!("party;spend\n{customer};1.990\n")).await);
+        assert_eq!(risk().await, before);
+        let refused = pipe(table, line("\"spend\": \"plenty\"")).await;
+        assert!(String::from_utf8_lossy(&refused.stderr).contains("`spend`, row 1"));
+        assert_fails_naming(refused, &["cut short"]);
+        success(pipe(table, String::new()).await);
+    }
+}

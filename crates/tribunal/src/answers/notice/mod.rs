@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     common::{Reporting, enter_node, read_input},
-    grading::read_grader,
+    grading::{open_like, read_grader},
     runs::progress::spinner,
 };
 
@@ -99,7 +99,8 @@ impl Releasing {
             (cluster::config::read::<Codebook>(&self.codes)?, read_slopes(&self.slopes)?);
         let graded = match self.grader.as_ref().zip(self.table.as_ref()) {
             Some((grader, table)) => {
-                Some(read_grader(grader)?.notices(&cluster::tables::at(table)?, &self.customers)?)
+                let grader = read_grader(grader)?;
+                Some(grader.notices(&open_like(grader.shape(), table)?, &self.customers)?)
             }
             None => None,
         };
