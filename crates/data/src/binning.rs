@@ -144,11 +144,7 @@ impl BinStretch {
                     binner.ids.add_all(&batch.ids);
                     for (at, &key) in batch.ids.keys.iter().enumerate() {
                         let row = batch.row_number(at).try_into().map_err(too_many)?;
-                        entries.push(Entry::new(
-                            key,
-                            row,
-                            batch.deleted.as_ref().is_some_and(|deleted| deleted[at]),
-                        ));
+                        entries.push(Entry::new(key, row, batch.is_deleted(at)));
                     }
                 }
                 if 2 * entries.len() >= slab_rows(names.len()) {

@@ -175,12 +175,13 @@ impl Merge {
     /// `roster` must be the task's own rows.
     pub fn run(&self, roster: RosterSlice) -> Result<(Vec<Bytes>, u64), DataError> {
         let (rows, width, mut records) = (&self.rows, self.keys.columns, 0);
-        let places = roster.find(self.keys.entries()?.iter().map(Entry::key));
+        let entries = self.keys.entries()?;
+        let places = roster.find(entries.iter().map(Entry::key));
         let heights = rows.clone().step_by(SHARD_ROWS).map(|first| SHARD_ROWS.min(rows.end - first));
         let mut shards: Vec<_> =
             heights.map(|height| SHARD.zeros_in_memory(&[height, width])).collect::<Result<_, _>>()?;
         self.keys.for_each_row(|at, cells| {
-            if let Some(row) = places[at].map(|row| row as usize) {
+            if let Some(row) = places[at].filter(|_| entries[at].is_live()).map(|row| row as usize) {
                 let (file, start) = &mut shards[row / SHARD_ROWS];
                 file[*start + row % SHARD_ROWS * width..][..width].copy_from_slice(cells);
                 records += u64::from(has_record(cells));
@@ -191,9 +192,10 @@ impl Merge {
 }
 
 impl KeyRange {
-    /// The first two rows of a customer who has more than one.
+    /// The first two rows of a customer who has more than one that is not deleted.
     pub fn repeated_rows(&self) -> Result<Option<[u64; 2]>, DataError> {
-        let entries = self.entries()?;
+        let mut entries = self.entries()?;
+        entries.retain(Entry::is_live);
         let mut prefixes = Vec::from_iter(entries.iter().map(|entry| entry.key().prefix()));
         prefixes.sort_unstable();
         let shared =

@@ -46,8 +46,7 @@ impl Record {
         let (mut binner, mut records) =
             (Binner::new(preprocessing, Some(source), Extent::WholeTable), BTreeMap::new());
         source.scan(&preprocessing.columns().collect::<Vec<_>>(), |batch| {
-            let found =
-                batch.ids.keys.iter().enumerate().filter(|(_, key)| wanted.binary_search(key).is_ok());
+            let found = batch.live().filter(|(_, key)| wanted.binary_search(key).is_ok());
             if found.clone().next().is_some() {
                 let columns = binner.bin(&batch).map_err(|problem| source.error(problem))?;
                 records.extend(found.map(|(at, _)| {

@@ -20,8 +20,9 @@ pub fn cells(
     let width = preprocessing.columns().len();
     let mut cells = vec![data::MISSING; customers.len() * width];
     let doubts = table.for_each_of_table(preprocessing, |binned| {
+        // A deleted row is all null, and must not replace a live one of the same customer.
         let rows = binned.keys().iter().zip(binned.cells.chunks(width));
-        for (key, row) in rows.filter(|&(key, _)| Some(key) <= customers.last()) {
+        for (key, row) in rows.filter(|&(key, row)| Some(key) <= customers.last() && data::has_record(row)) {
             if let Ok(at) = customers.binary_search(key) {
                 cells[at * width..][..width].copy_from_slice(row);
             }

@@ -49,6 +49,9 @@ pub(crate) struct Column {
     /// The numbers that had no sign among its percentages, and are codes.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     codes_among_percentages: Vec<f64>,
+    /// Whether its table wrote three decimals although it needed fewer, so that a later `2.000` is no sign of thousands.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pads_decimals: bool,
     /// Its one number, if it had no other.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) only: Option<f64>,
@@ -98,6 +101,7 @@ impl Column {
             notation: has_numbers.then(|| sample.shown_notation()),
             percentages: sample.are_percentages(),
             codes_among_percentages: sample.codes_among_percentages(),
+            pads_decimals: sample.pads_decimals(),
             only: sample.numbers.as_ref().and_then(only),
             range: has_numbers.then_some(sample.range),
             bins: match sample.numbers {
@@ -106,6 +110,7 @@ impl Column {
                 None => Bins::Categories(CategoryBins::fit(sample.names, sampled_rows)),
             },
         };
+        column.pads_decimals &= column.may_have_thousands();
         // A flag that is "Y" or empty has no other way to reach the model.
         let rarer_side = present.min(sampled_rows - present);
         column.marks_missing |=
@@ -269,8 +274,9 @@ impl Column {
             let is_too_fine =
                 is_whole && !is_multiple(number, 1.0) || is_in_cents && !is_multiple(number, 0.01);
             let is_too_small = self.range.is_some_and(|[low, _]| number < low / 10.0 && low > 0.0);
-            // A table that reached 1000 with three decimals throughout would have shown its point by that.
-            reach >= 1000.0 && (is_whole || is_too_small) || reach >= 100.0 && is_too_fine
+            let fits_as_thousands = is_whole && 1000.0 * number.abs() <= 2.0 * reach;
+            !self.pads_decimals
+                && (reach >= 1000.0 && (fits_as_thousands || is_too_small) || reach >= 100.0 && is_too_fine)
         }
     }
 

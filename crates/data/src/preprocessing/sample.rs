@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     DataError, Source,
-    source::{Cells, Notation, Numbers, Value, YEARS},
+    source::{Cells, DecimalMark, Notation, Numbers, Value, YEARS},
 };
 
 pub(crate) const SAMPLE_ROWS: usize = 32_768;
@@ -42,6 +42,8 @@ pub(crate) struct ColumnSample {
     percentages: usize,
     /// The distinct numbers with no sign, such as -1 or 999, that were read beside percentages and cannot be shares.
     codes_among_percentages: Vec<f64>,
+    /// Whether a sampled cell is like `12.500`, or their type has three decimals.
+    has_padded_decimals: bool,
     /// How many are like `01.2026`.
     dotted_months: usize,
     is_typed_as_strings: bool,
@@ -154,6 +156,11 @@ impl ColumnSample {
         Some(&self.codes_among_percentages[..]).filter(|it| it.len() <= MAX_STRAYS).unwrap_or_default()
     }
 
+    /// Whether its writer gives a number three decimals even if it needs fewer.
+    pub(super) fn pads_decimals(&self) -> bool {
+        self.has_padded_decimals && self.notation.mark != Some(DecimalMark::Comma)
+    }
+
     /// Whether it has so few distinct numbers, dates aside, that they may be codes for "never".
     pub(super) fn has_few_numbers(&self) -> bool {
         self.plain_numbers.len() <= MAX_STRAYS && self.bare_numbers.len() <= MAX_STRAYS
@@ -179,6 +186,7 @@ impl ColumnSample {
         // A writer gives a column of nulls whatever type it likes.
         if cells.typed().is_some_and(|typed| typed.null_count() < typed.len()) {
             self.has_durations |= cells.are_durations();
+            self.has_padded_decimals |= cells.has_three_decimals();
             self.has_typed_times |= cells.are_temporal();
             self.is_typed_as_strings |= cells.text().is_some();
         }
@@ -192,6 +200,7 @@ impl ColumnSample {
                 self.percentages += usize::from(name.contains(&b'%'));
                 self.dotted_months +=
                     usize::from(matches!(name, [b'0' | b'1', _, b'.', b'1' | b'2', b'9' | b'0', _, _]));
+                self.has_padded_decimals |= matches!(name, [.., b'.', _, _, b'0']);
                 self.has_leading_zero |= matches!(name, [b'0', b'0'..=b'9', ..]);
                 self.has_punctuation = self.has_punctuation
                     || !name.trim_ascii().iter().all(|&it| it.is_ascii_alphanumeric() || it == b'-');

@@ -18,7 +18,7 @@ pub use self::lone::LoneRow;
 use crate::{
     DataError, ID_COLUMN, Preprocessing, Problem, RowBinner, Source,
     preprocessing::{Recorded, Shown},
-    source::{Batch, Cells, DecimalMark, Notation, find_columns},
+    source::{Batch, Cells, DecimalMark, Deletions, Notation, find_columns},
 };
 
 /// The key, among a column's metadata, that says that its cells are text, and gives their [`Notation`] as JSON.
@@ -137,7 +137,7 @@ impl Source {
         };
         match last_rows.is_some() || reading == Reading::Apart {
             true => source.scan(&names, |batch| take(&batch).map_err(|problem| self.error(problem)))?,
-            false => _ = source.scan_distinct(&names, take)?,
+            false => _ = source.scan_distinct(&names, Deletions::Count, take)?,
         }
         let are_dependent = |rows: &RecordBatch| binner.depend_on_each_other(&Rows(rows.clone()), &shown);
         match reading {

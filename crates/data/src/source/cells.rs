@@ -132,6 +132,12 @@ impl Cells {
         }
     }
 
+    pub fn has_three_decimals(&self) -> bool {
+        use DataType::{Decimal32, Decimal64, Decimal128};
+        self.typed()
+            .is_some_and(|it| matches!(it.data_type(), Decimal32(_, 3) | Decimal64(_, 3) | Decimal128(_, 3)))
+    }
+
     pub fn are_durations(&self) -> bool {
         matches!(self, Self::Typed(cells) if matches!(cells.data_type(), DataType::Duration(_)))
     }

@@ -9,6 +9,15 @@ use super::{Cells, Misfit};
 /// As Debezium and Fivetran name the column.
 const MARKS: [&str; 2] = ["__deleted", "_fivetran_deleted"];
 
+/// Whether a deleted row is one of its customer's rows.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Deletions {
+    /// As in an update, where it withdraws a record.
+    Count,
+    /// As in a table.
+    AreLeftOut,
+}
+
 pub(crate) fn marks_deletions(column: &str) -> bool {
     MARKS.iter().any(|mark| mark.eq_ignore_ascii_case(column))
 }

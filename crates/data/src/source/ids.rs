@@ -184,12 +184,17 @@ impl FileIds {
         Self { buckets: Vec::new(), end: position }
     }
 
-    pub fn extend(&mut self, ids: &Ids) -> Result<(), Problem> {
+    /// Takes the next batch, of which only these `rows` are kept.
+    pub fn extend<'a>(
+        &mut self,
+        ids: &Ids,
+        rows: impl Iterator<Item = (usize, &'a CustomerKey)>,
+    ) -> Result<(), Problem> {
         if self.end + ids.keys.len() > Roster::MAX_ROWS {
             return Err(Problem::TooMany { what: "rows", limit: Roster::MAX_ROWS });
         }
         self.buckets.resize_with(1 << u8::BITS, Bucket::default);
-        for (at, key) in ids.keys.iter().enumerate() {
+        for (at, key) in rows {
             let (bucket, id) = (&mut self.buckets[usize::from(key.0[0])], ids.text.value(at));
             bucket.latest.extend(((self.end + at) as u32).to_le_bytes());
             bucket.latest.push(id.len() as u8);
@@ -231,7 +236,8 @@ impl FileIds {
 
     /// For the IDs of every row of a file: the customers in a roster's order, and where each was read.
     pub fn into_sorted(self, column: &str) -> Result<(CustomerList, Positions), Problem> {
-        let mut positions = Scratch::zeros(self.end * POSITION_BYTES);
+        let mut positions =
+            Scratch::zeros(self.buckets.iter().map(|it| it.rows).sum::<usize>() * POSITION_BYTES);
         let mut rest: &mut [u32] = bytemuck::cast_slice_mut(&mut positions);
         let part = |it: Bucket| {
             let bytes = it.pieces().map(<[u8]>::len).sum::<usize>() - it.rows * POSITION_BYTES;

@@ -132,10 +132,12 @@ impl Source {
                     let mut ids = batch.ids.text.iter().flatten();
                     found.has_fractions |=
                         !batch.ids.are_integers() && ids.any(|id| without_fraction(id).is_some());
-                    for (&key, row) in batch.ids.keys.iter().zip(batch.first_row..) {
+                    for (at, &key) in batch.ids.keys.iter().enumerate() {
                         let label = labels.as_mut().map_or(Some(false), |labels| labels.next().flatten());
-                        if let Some(label) = label.filter(|_| key.prefix() <= found.highest) {
-                            found.kept.push((key, row, label));
+                        if let Some(label) =
+                            label.filter(|_| key.prefix() <= found.highest && !batch.is_deleted(at))
+                        {
+                            found.kept.push((key, batch.row_number(at), label));
                         }
                     }
                     found.trim();

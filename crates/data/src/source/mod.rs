@@ -32,7 +32,7 @@ mod text_stretches;
 mod world;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     fs, io,
     ops::Range,
     path::{Path, PathBuf},
@@ -47,9 +47,9 @@ use rayon::prelude::*;
 pub(crate) use self::{
     cells::{Cells, Misfit, Numbers, YEARS},
     coded::{Coded, Stored},
-    deletions::may_mark_deletions,
+    deletions::{Deletions, may_mark_deletions},
     hashing::Leaves,
-    ids::{FileIds, Ids, Positions, ROWS_PER_TASK},
+    ids::{FileIds, Ids, ROWS_PER_TASK},
     names::find_columns,
     notation::{DecimalMark, NO_NUMBER, Notation, Value, unless_null},
     points::Points,
@@ -138,16 +138,24 @@ impl Batch {
         self.first_row + position as u64
     }
 
-    pub fn deleted_customers(&self) -> impl Iterator<Item = CustomerKey> {
-        self.deleted
-            .iter()
-            .flatten()
-            .zip(&self.ids.keys)
-            .filter_map(|(&is_deleted, &key)| is_deleted.then_some(key))
+    pub fn is_deleted(&self, position: usize) -> bool {
+        self.deleted.as_ref().is_some_and(|marks| marks[position])
     }
 
+    /// The positions and customers of the rows that are not deleted. A table's other rows count for nothing, since a
+    /// customer who was deleted and made again has one of each.
+    pub fn live(&self) -> impl Iterator<Item = (usize, &CustomerKey)> + Clone {
+        self.ids.keys.iter().enumerate().filter(|&(at, _)| !self.is_deleted(at))
+    }
+
+    /// A deleted row has none.
     pub fn rows_in(&self, roster: &Roster) -> Vec<Option<Row>> {
-        self.ids.keys.par_chunks(ROWS_PER_TASK).flat_map_iter(|keys| roster.rows_of_keys(keys)).collect()
+        let chunks = self.ids.keys.par_chunks(ROWS_PER_TASK);
+        let mut rows: Vec<_> = chunks.flat_map_iter(|keys| roster.rows_of_keys(keys)).collect();
+        rows.iter_mut()
+            .zip(self.deleted.iter().flatten())
+            .for_each(|(row, &is_deleted)| _ = row.take_if(|_| is_deleted));
+        rows
     }
 
     /// Reads one of its columns as labels.
@@ -411,19 +419,20 @@ impl Source {
         };
         let read = |stretch: &Stretch| {
             let mut ids = FileIds::starting_at(stretch.first_row as usize - 1);
-            let (mut labels, mut deleted) = (vec![Vec::new(); names.len()], Vec::new());
+            let mut labels = vec![Vec::new(); names.len()];
             self.scan_stretch(stretch, (names, &mut labels), take, |_, batches| {
-                deleted.extend(batches.iter().flat_map(Batch::deleted_customers));
-                batches.iter().try_for_each(|batch| ids.extend(&batch.ids)).map_err(|it| self.error(it))
+                batches
+                    .iter()
+                    .try_for_each(|batch| ids.extend(&batch.ids, batch.live()))
+                    .map_err(|it| self.error(it))
             })?;
-            Ok((ids, labels.pop().unwrap_or_default(), deleted))
+            Ok((ids, labels.pop().unwrap_or_default()))
         };
-        let (mut ids, mut labels, mut deleted) = (FileIds::default(), Vec::new(), HashSet::new());
+        let (mut ids, mut labels) = (FileIds::default(), Vec::new());
         self.unless_changed(self.waves(names.len()).iter().try_for_each(|wave| {
             for stretch in first_error::<_, DataError>(wave.par_iter().map(read))? {
                 ids.append(stretch.0);
                 labels.extend(stretch.1);
-                deleted.extend(stretch.2);
             }
             Ok(())
         }))?;
@@ -431,26 +440,26 @@ impl Source {
         if !names.is_empty() {
             labels = positions.by_row().par_iter().map(|&position| labels[position as usize]).collect();
         }
-        Ok((customers.without(&deleted, &mut labels), labels))
+        Ok((customers, labels))
     }
 
     /// Deleted rows count too.
     pub fn count_rows(&self) -> Result<usize, DataError> {
         match self.feed() {
             Some(_) => Ok(self.last_rows()?.len()),
-            None => Ok(self.scan_distinct(&[], |_| Ok(()))?.0.len()),
+            None => Ok(self.scan_distinct(&[], Deletions::Count, |_| Ok(()))?),
         }
     }
 
-    /// Gives `visit` each row's customer, and a way to read the named columns' cells as text, by their
+    /// Gives `visit` each live row's customer, and a way to read the named columns' cells as text, by their
     /// position in `names`. A null is empty, however the file spells it. Nothing seen may be relied on until this returns `Ok`.
     pub fn for_each_row(
         &self,
         names: &[&str],
         mut visit: impl FnMut(CustomerKey, &dyn Fn(usize) -> String) + Send,
     ) -> Result<(), DataError> {
-        self.scan_distinct(names, |batch| {
-            for (at, &customer) in batch.ids.keys.iter().enumerate() {
+        self.scan_distinct(names, Deletions::AreLeftOut, |batch| {
+            for (at, &customer) in batch.live() {
                 visit(customer, &|column| match &batch.columns[column] {
                     cells if cells.is_null(at) => String::new(),
                     cells => cells.value(at),
@@ -461,18 +470,20 @@ impl Source {
         Ok(())
     }
 
-    /// A [`Self::scan`] that also refuses a repeated ID. Returns the customers in a roster's order, and
-    /// where each was read.
+    /// A [`Self::scan`] that also refuses a repeated ID. Returns the number of customers.
     pub(crate) fn scan_distinct(
         &self,
         names: &[&str],
+        deletions: Deletions,
         mut visit: impl FnMut(&Batch) -> Result<(), Problem> + Send,
-    ) -> Result<(CustomerList, Positions), DataError> {
+    ) -> Result<usize, DataError> {
         let mut ids = FileIds::default();
         self.scan(names, |batch| {
-            visit(&batch).and_then(|()| ids.extend(&batch.ids)).map_err(|it| self.error(it))
+            let counts = |&(at, _): &(usize, _)| deletions == Deletions::Count || !batch.is_deleted(at);
+            let rows = batch.ids.keys.iter().enumerate().filter(counts);
+            visit(&batch).and_then(|()| ids.extend(&batch.ids, rows)).map_err(|it| self.error(it))
         })?;
-        ids.into_sorted(self.description.id()).map_err(|problem| self.error(problem))
+        Ok(ids.into_sorted(self.description.id()).map_err(|problem| self.error(problem))?.0.len())
     }
 
     /// The names of the feature columns, sorted.

@@ -54,6 +54,10 @@ pub(super) fn list(storage: &dyn Storage) -> Result<Vec<Entry>, Problem> {
     if has("_delta_log") || files.iter().any(|it| it.name.ends_with(".metadata.json")) {
         return Err(Problem::Foreign("a Delta or Iceberg table", "export it as plain Parquet"));
     }
+    // Hudi does too, and may keep the newest rows in hidden logs.
+    if has(".hoodie") {
+        return Err(Problem::Foreign("a Hudi table", "export it as plain Parquet"));
+    }
     let is_hidden = |name: &str| name.starts_with('.') || (name.starts_with('_') && !name.contains('='));
     files.retain(|file| !file.name.split('/').any(is_hidden));
     // Hive and Athena give their files no extension. An empty one stands for a folder in S3.

@@ -84,7 +84,7 @@ impl Source {
             if is_label_holder {
                 batch.labels(0)?.into_iter().flatten().for_each(|label| outcomes[usize::from(label)] += 1);
             }
-            ids.extend(&batch.ids)
+            ids.extend(&batch.ids, batch.live())
         })?;
         let (customers, positions) = ids.into_sorted(self.description.id()).map_err(|it| self.error(it))?;
 

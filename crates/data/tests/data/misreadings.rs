@@ -94,6 +94,7 @@ fn no_file_of_a_folder_is_skipped_in_silence() {
     }
     assert_eq!(["LICENSE", "license.txt"].map(customers), [30; 2]);
     assert_refused(with("data").source(), &["holds data,"]);
+    assert_refused(with(".hoodie/hoodie.properties").source(), &["Hudi"]);
 }
 
 /// The cells that an update would give, under bins that were fitted to the table.
