@@ -82,7 +82,7 @@ impl Comparison {
         }
         let mut differing = 0;
         table.scan(&Vec::from_iter(self.columns.iter().map(|it| it.name.as_str())), |batch| {
-            let keys = batch.ids.keys.iter().enumerate();
+            let keys = batch.live();
             let (places, updates): (Vec<_>, Vec<_>) =
                 keys.filter_map(|(at, key)| Some((at, self.latest.remove(key)?))).unzip();
             if places.is_empty() {

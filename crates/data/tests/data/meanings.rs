@@ -154,10 +154,15 @@ fn commas_between_cells_do_not_prove_a_decimal_point() {
     assert_refused(update(&plain, r#"{"customer_id": 7, "x": "1.250"}"#), &["`x`, row 1"]);
     assert_refused(update(&decimals, "customer_id,x\n7,\"1,250\""), &["`x`, row 1", "decimal = "]);
 
+    // A database pads whole amounts too, if their type has three decimals.
+    let padded = table(|id| format!("{}.000", 10 * id));
     let fine = table(|id| format!("{}", (id * 10_007) as f64 / 1000.0));
     for (table, rows) in [
         (&fine, "7,1.253\n8,0"),
         (&cents, "7,12.500"),
+        (&padded, "7,2.000"),
+        (&padded, "7,2.125"),
+        (&plain, "7,500.000"),
         (&plain, "7,1.253\n8,12.5"),
         (&plain, "7,\"1,250\"\n8,950"),
         (&decimals, "7,1.250\n8,2"),
@@ -309,4 +314,44 @@ fn a_submission_with_no_rows_is_empty_and_no_error() {
     for body in ["7,1\n", "PAR1", "null\n7", &format!("{}customer_id,x\n7,1", "\n".repeat(100))] {
         assert!(!read(body.into()).unwrap_err().is_empty(), "{body}");
     }
+}
+
+#[test]
+fn deleted_rows_are_left_out_of_a_table() {
+    let plan = |id: u64| if id < 4 { "collections" } else { ["prepaid", "contract"][id as usize % 2] };
+    let live = Vec::from_iter((0..ROWS).map(|id| (id, plan(id), false)));
+    let gone = |ids: std::ops::Range<u64>| Vec::from_iter(ids.map(|id| (id, "closed", true)));
+    // Some customers were deleted and made again, and most were only deleted.
+    let all = [gone(0..9), live.clone(), gone(5..9 * ROWS)].concat();
+    let csv = |rows: &[(u64, &str, bool)]| {
+        let lines = rows.iter().map(|(id, plan, is_gone)| format!("{id},{plan},{is_gone},{}\n", id % 2));
+        format!("customer_id,x,__deleted,default\n{}", String::from_iter(lines))
+    };
+    let parquet = Export::parquet(vec![
+        ids(all.iter().map(|it| it.0)),
+        column("x", StringArray::from_iter_values(all.iter().map(|it| it.1))),
+        column("__deleted", arrow_array::BooleanArray::from_iter(all.iter().map(|it| Some(it.2)))),
+        column("default", Float64Array::from_iter_values(all.iter().map(|it| (it.0 % 2) as f64))),
+    ]);
+    let (clean, roster) = (Export::csv(csv(&live)), roster(ROWS));
+    let (binner, labels) =
+        (RowBinner::new(clean.fit().unwrap()), clean.source().unwrap().labels().unwrap().1);
+    for table in [Export::csv(csv(&all)), parquet] {
+        let (source, bins) = (table.source().unwrap(), &binner.preprocessing);
+        assert!(table.fit().unwrap() == *bins);
+        assert!(table.inputs(&roster).unwrap() == clean.inputs(&roster).unwrap());
+        assert!(customers(&table).unwrap() == customers(&clean).unwrap());
+        assert!(source.labels().unwrap().1 == labels);
+        let later = std::time::Instant::now() + std::time::Duration::from_secs(86_400);
+        assert_eq!(source.survey(true, later).unwrap().columns["x"], "categories, 3 of them told apart");
+        let found = data::Record::find(&source, bins, &[7.into()]).unwrap();
+        assert_eq!(found[&7.into()].values, ["contract"]);
+        for (row, differing) in [((7, "contract", false), 0), ((7, "", true), 1), ((ROWS, "", true), 0)] {
+            let mut comparison = data::Comparison::new(&source, bins, false);
+            comparison.update(&take(&table, &binner, csv(&[row])).unwrap()[0]);
+            assert_eq!(comparison.differing(&source).unwrap(), differing, "{row:?}");
+        }
+    }
+    // In an update, nothing says which of the two came last.
+    assert_refused(update(&clean, csv(&[(7, "", true), (7, "prepaid", false)])), &["row 2", "duplicate"]);
 }
