@@ -89,7 +89,7 @@ impl Comparison {
             |update: &Update, has_row| self.is_label_holder && has_row == update.is_withdrawn;
         let mut differing = 0;
         table.scan(&Vec::from_iter(self.columns.iter().map(|it| it.name.as_str())), |batch| {
-            let keys = batch.ids.keys.iter().enumerate();
+            let keys = batch.live();
             let (places, updates): (Vec<_>, Vec<_>) =
                 keys.filter_map(|(at, key)| Some((at, self.latest.remove(key)?))).unzip();
             if places.is_empty() {
@@ -102,12 +102,11 @@ impl Comparison {
                     let shared = columns.iter().zip(&self.shapes[update.shape]).filter(|(_, has)| **has);
                     Some(shared.fold(NULL, |row, (cells, _)| row ^ cells[way][at])) != update.hash
                 };
-                let is_deleted = batch.deleted.as_ref().is_some_and(|marks| marks[places[at]]);
-                differing += usize::from(differs(0) && differs(1) || roster_differs(update, !is_deleted));
+                differing += usize::from(differs(0) && differs(1) || roster_differs(update, true));
             }
             Ok(())
         })?;
-        // A row that is absent is one of nulls.
+        // A row that is absent or deleted is one of nulls.
         let needs_row = |it: &&Update| it.hash != Some(NULL) || roster_differs(it, false);
         Ok(differing + self.latest.values().filter(needs_row).count())
     }

@@ -9,6 +9,15 @@ use super::{Cells, Misfit};
 /// As Debezium and Fivetran name the column.
 const MARKS: [&str; 2] = ["__deleted", "_fivetran_deleted"];
 
+/// Whether a deleted row is one of its customer's rows.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Deletions {
+    /// As in an update, where it withdraws a record.
+    Count,
+    /// As in a table.
+    AreLeftOut,
+}
+
 pub(crate) fn marks_deletions(column: &str) -> bool {
     MARKS.iter().any(|mark| mark.eq_ignore_ascii_case(column))
 }
@@ -41,7 +50,7 @@ impl Cells {
                 *cells =
                     nullif(cells, &BooleanArray::from(deleted.to_vec())).expect("each row is deleted or not");
             }
-            Self::Text(cells, _) | Self::Folder(cells) => {
+            Self::Text(cells, _) | Self::Strings(cells, _) | Self::Folder(cells, _) => {
                 let cell = |(at, &is_deleted)| if is_deleted { &[][..] } else { cells.value(at) };
                 *cells = BinaryArray::from_iter_values(deleted.iter().enumerate().map(cell));
             }

@@ -7,6 +7,7 @@ mod csv;
 mod dates;
 mod deletions;
 mod description;
+mod encoding;
 mod feed;
 mod fetched;
 mod hashing;
@@ -22,6 +23,8 @@ mod notation;
 mod pages;
 mod parquet;
 mod parts;
+mod points;
+mod shape;
 mod storage;
 mod stretch;
 mod survey;
@@ -29,7 +32,7 @@ mod text_stretches;
 mod world;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     fs, io,
     ops::Range,
     path::{Path, PathBuf},
@@ -42,19 +45,21 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 pub(crate) use self::{
-    cells::{Cells, Misfit, Numbers},
+    cells::{Cells, Misfit, Numbers, YEARS},
     coded::{Coded, Stored},
-    deletions::may_mark_deletions,
+    deletions::{Deletions, may_mark_deletions},
     hashing::Leaves,
-    ids::{FileIds, Ids, Positions, ROWS_PER_TASK},
+    ids::{FileIds, Ids, ROWS_PER_TASK},
     names::find_columns,
     notation::{DecimalMark, NO_NUMBER, Notation, Value, unless_null},
+    points::Points,
     stretch::slab_rows,
 };
 pub use self::{
     comparison::Comparison,
     description::{Description, S3Access, members_in},
     helpers::{Helpers, Question},
+    shape::Shape,
     storage::{Entry, Storage},
     stretch::Stretch,
     survey::{Overlap, Survey},
@@ -62,10 +67,13 @@ pub use self::{
 use self::{
     deletions::marks_deletions,
     description::ContainsUpdates,
+    feed::Feed,
     fetched::Fetched,
     parts::{Format, Header, Part, Schema},
 };
-use crate::{CustomerList, DataError, HISTORY, ID_COLUMN, Kind, LABEL_COLUMN, Problem, Roster};
+use crate::{
+    CustomerList, DataError, Doubt, HISTORY, ID_COLUMN, Kind, LABEL_COLUMN, Problem, Roster, doubt::Concern,
+};
 
 pub const MAX_COLUMNS: usize = 4_096;
 const BATCH_ROWS: usize = 16_384;
@@ -130,16 +138,24 @@ impl Batch {
         self.first_row + position as u64
     }
 
-    pub fn deleted_customers(&self) -> impl Iterator<Item = CustomerKey> {
-        self.deleted
-            .iter()
-            .flatten()
-            .zip(&self.ids.keys)
-            .filter_map(|(&is_deleted, &key)| is_deleted.then_some(key))
+    pub fn is_deleted(&self, position: usize) -> bool {
+        self.deleted.as_ref().is_some_and(|marks| marks[position])
     }
 
+    /// The positions and customers of the rows that are not deleted. A table's other rows count for nothing, since a
+    /// customer who was deleted and made again has one of each.
+    pub fn live(&self) -> impl Iterator<Item = (usize, &CustomerKey)> + Clone {
+        self.ids.keys.iter().enumerate().filter(|&(at, _)| !self.is_deleted(at))
+    }
+
+    /// A deleted row has none.
     pub fn rows_in(&self, roster: &Roster) -> Vec<Option<Row>> {
-        self.ids.keys.par_chunks(ROWS_PER_TASK).flat_map_iter(|keys| roster.rows_of_keys(keys)).collect()
+        let chunks = self.ids.keys.par_chunks(ROWS_PER_TASK);
+        let mut rows: Vec<_> = chunks.flat_map_iter(|keys| roster.rows_of_keys(keys)).collect();
+        rows.iter_mut()
+            .zip(self.deleted.iter().flatten())
+            .for_each(|(row, &is_deleted)| _ = row.take_if(|_| is_deleted));
+        rows
     }
 
     /// Reads one of its columns as labels.
@@ -299,6 +315,14 @@ impl Source {
         self.description.label.is_some()
     }
 
+    /// About a column named `default` that is neither the label nor a feature, unless its description ignores it.
+    /// `is_label_unread` says that the table's reader takes its labels from elsewhere.
+    pub fn doubt_of_default(&self, is_label_unread: bool) -> Option<Doubt> {
+        let is_dropped = self.ignored.contains(LABEL_COLUMN) && !self.description.ignores(LABEL_COLUMN)
+            || is_label_unread && self.has_labels() && !self.names_a_label();
+        is_dropped.then(|| Concern::NamedAsLabel.about(LABEL_COLUMN))
+    }
+
     pub(crate) fn require_labels(&self) -> Result<(), DataError> {
         let lacking = || self.error(Problem::NoLabels(self.description.label_column().into()));
         self.has_labels().then_some(()).ok_or_else(lacking)
@@ -343,9 +367,29 @@ impl Source {
         source
     }
 
-    /// If it is NDJSON, the columns that some of its live lines lack, each with the first of those.
-    pub(crate) fn gaps_of_feed(&self) -> Option<&BTreeMap<String, u64>> {
-        if let (_, Format::Feed(feed)) = self.header.get()? { Some(&feed.partial) } else { None }
+    /// Its lines, if it is NDJSON.
+    pub(crate) fn feed(&self) -> Option<&Feed> {
+        if let (_, Format::Feed(feed)) = self.header.get()? { Some(feed) } else { None }
+    }
+
+    pub(crate) fn states_decimal_comma(&self) -> bool {
+        self.description.csv.decimal == Some(DecimalMark::Comma)
+    }
+
+    /// What is `known` of a column, with as much more as it takes to give each of these cells one meaning, if any row of
+    /// the file shows that. So whether a file can be read does not depend on the order of its rows.
+    pub(crate) fn look_ahead(&self, name: &str, cells: &Cells, known: Notation) -> Result<Notation, Problem> {
+        let mut shown = known;
+        let scanned = self.scan(&[name], |batch| {
+            let before = shown;
+            shown = batch.columns[0].parse(shown).map_or(shown, |numbers| numbers.notation);
+            if shown != before && cells.numbers(shown).is_ok() { Err(DataError::Cancelled) } else { Ok(()) }
+        });
+        match scanned {
+            Err(DataError::File { problem, .. }) => Err(problem),
+            Err(_) => Ok(shown),
+            Ok(()) => Ok(known),
+        }
     }
 
     /// The number of each customer's last row. That is the one which counts in NDJSON.
@@ -382,19 +426,20 @@ impl Source {
         };
         let read = |stretch: &Stretch| {
             let mut ids = FileIds::starting_at(stretch.first_row as usize - 1);
-            let (mut labels, mut deleted) = (vec![Vec::new(); names.len()], Vec::new());
+            let mut labels = vec![Vec::new(); names.len()];
             self.scan_stretch(stretch, (names, &mut labels), take, |_, batches| {
-                deleted.extend(batches.iter().flat_map(Batch::deleted_customers));
-                batches.iter().try_for_each(|batch| ids.extend(&batch.ids)).map_err(|it| self.error(it))
+                batches
+                    .iter()
+                    .try_for_each(|batch| ids.extend(&batch.ids, batch.live()))
+                    .map_err(|it| self.error(it))
             })?;
-            Ok((ids, labels.pop().unwrap_or_default(), deleted))
+            Ok((ids, labels.pop().unwrap_or_default()))
         };
-        let (mut ids, mut labels, mut deleted) = (FileIds::default(), Vec::new(), HashSet::new());
+        let (mut ids, mut labels) = (FileIds::default(), Vec::new());
         self.unless_changed(self.waves(names.len()).iter().try_for_each(|wave| {
             for stretch in first_error::<_, DataError>(wave.par_iter().map(read))? {
                 ids.append(stretch.0);
                 labels.extend(stretch.1);
-                deleted.extend(stretch.2);
             }
             Ok(())
         }))?;
@@ -402,26 +447,26 @@ impl Source {
         if !names.is_empty() {
             labels = positions.by_row().par_iter().map(|&position| labels[position as usize]).collect();
         }
-        Ok((customers.without(&deleted, &mut labels), labels))
+        Ok((customers, labels))
     }
 
     /// Deleted rows count too.
     pub fn count_rows(&self) -> Result<usize, DataError> {
-        match self.gaps_of_feed() {
+        match self.feed() {
             Some(_) => Ok(self.last_rows()?.len()),
-            None => Ok(self.scan_distinct(&[], |_| Ok(()))?.0.len()),
+            None => Ok(self.scan_distinct(&[], Deletions::Count, |_| Ok(()))?),
         }
     }
 
-    /// Gives `visit` each row's customer, and a way to read the named columns' cells as text, by their
+    /// Gives `visit` each live row's customer, and a way to read the named columns' cells as text, by their
     /// position in `names`. A null is empty, however the file spells it. Nothing seen may be relied on until this returns `Ok`.
     pub fn for_each_row(
         &self,
         names: &[&str],
         mut visit: impl FnMut(CustomerKey, &dyn Fn(usize) -> String) + Send,
     ) -> Result<(), DataError> {
-        self.scan_distinct(names, |batch| {
-            for (at, &customer) in batch.ids.keys.iter().enumerate() {
+        self.scan_distinct(names, Deletions::AreLeftOut, |batch| {
+            for (at, &customer) in batch.live() {
                 visit(customer, &|column| match &batch.columns[column] {
                     cells if cells.is_null(at) => String::new(),
                     cells => cells.value(at),
@@ -432,18 +477,20 @@ impl Source {
         Ok(())
     }
 
-    /// A [`Self::scan`] that also refuses a repeated ID. Returns the customers in a roster's order, and
-    /// where each was read.
+    /// A [`Self::scan`] that also refuses a repeated ID. Returns the number of customers.
     pub(crate) fn scan_distinct(
         &self,
         names: &[&str],
+        deletions: Deletions,
         mut visit: impl FnMut(&Batch) -> Result<(), Problem> + Send,
-    ) -> Result<(CustomerList, Positions), DataError> {
+    ) -> Result<usize, DataError> {
         let mut ids = FileIds::default();
         self.scan(names, |batch| {
-            visit(&batch).and_then(|()| ids.extend(&batch.ids)).map_err(|it| self.error(it))
+            let counts = |&(at, _): &(usize, _)| deletions == Deletions::Count || !batch.is_deleted(at);
+            let rows = batch.ids.keys.iter().enumerate().filter(counts);
+            visit(&batch).and_then(|()| ids.extend(&batch.ids, rows)).map_err(|it| self.error(it))
         })?;
-        ids.into_sorted(self.description.id()).map_err(|problem| self.error(problem))
+        Ok(ids.into_sorted(self.description.id()).map_err(|problem| self.error(problem))?.0.len())
     }
 
     /// The names of the feature columns, sorted.
@@ -520,19 +567,22 @@ impl Source {
             marks.add_deletions(deleted.get_or_insert_with(|| vec![false; marks.len()])).map_err(unclear)?;
         }
         for (cells, name) in columns.iter_mut().zip(names) {
-            self.interpret(name, cells, deleted.as_deref(), first_row)?;
+            self.interpret((part, name), cells, deleted.as_deref(), first_row)?;
         }
         Ok(Batch { first_row, ids, columns, deleted })
     }
 
-    /// Blanks the deleted rows of one column, and turns a label's words into booleans.
+    /// Gives one column the stated notation, blanks its deleted rows, and turns a label's words into booleans.
     fn interpret(
         &self,
-        name: &str,
+        (part, name): (&Part, &str),
         cells: &mut Cells,
         deleted: Option<&[bool]>,
         first_row: u64,
     ) -> Result<(), Problem> {
+        if let Some(at) = part.contradiction(name, cells) {
+            return Err(Problem::UnlikeFolder { column: name.into(), row: first_row + at as u64 });
+        }
         if let Some(marks) = deleted.filter(|marks| marks.contains(&true)) {
             cells.blank(marks);
         }
@@ -542,6 +592,9 @@ impl Source {
             let unlisted =
                 |Misfit(at)| Problem::UnlistedLabel { column: name.into(), row: first_row + at as u64 };
             *cells = label.translate(cells).map_err(unlisted)?;
+        }
+        if name != self.description.label_column() {
+            *cells = cells.clone().written_in(self.description.csv.notation());
         }
         Ok(())
     }
