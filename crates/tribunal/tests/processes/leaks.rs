@@ -34,7 +34,7 @@ impl Consortium {
     }
 
     /// Some hundreds of customers apply. Returns the day.
-    async fn take_applications(&self) -> String {
+    async fn day_of_applications(&self) -> String {
         let seconds_left = || 86_400 - SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() % 86_400;
         eventually("midnight is not near", async || seconds_left() > 300).await;
         let applications =
@@ -59,7 +59,7 @@ async fn a_member_hears_of_exactly_the_declines_whose_notices_name_it() {
         consortium.consent_to_codes(member).await;
     }
     consortium.train().await;
-    let day = consortium.take_applications().await;
+    let day = consortium.day_of_applications().await;
     let written: Value = consortium.json(&["notice", "write", "--day", &day]).await;
     assert_eq!(written["complete"], written["written"], "{}", written["lacking"]);
     for member in MEMBERS {
@@ -79,7 +79,7 @@ async fn no_code_is_released_for_raw_columns_once_their_member_grades_or_withdra
     let mut consortium = Consortium::under(world, &TERMS).await;
     consortium.consent_to_codes("telecom").await;
     consortium.train().await;
-    let day = consortium.take_applications().await;
+    let day = consortium.day_of_applications().await;
     let is_released = async |consortium: &Consortium| {
         success(consortium.command(&["notice", "write", "--day", &day]).await);
         !consortium.released_by("telecom").await.is_empty()
@@ -111,7 +111,7 @@ async fn lowering_the_daily_limit_takes_back_no_code_that_was_released() {
     let mut consortium = Consortium::under(world, &TERMS).await;
     consortium.consent_to_codes("telecom").await;
     consortium.train().await;
-    let write = ["notice", "write", "--day", &consortium.take_applications().await];
+    let write = ["notice", "write", "--day", &consortium.day_of_applications().await];
     let written: Value = consortium.json(&write).await;
     assert!(consortium.released_by("telecom").await.len() > 1);
     consortium.restart_trainer("telecom", |it| it.reason_codes.as_mut().unwrap().daily_limit = 1).await;
