@@ -7,11 +7,13 @@ use std::{
     ops::Range,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use tempfile::NamedTempFile;
+use tokio::sync::Semaphore;
 
 use super::Listed;
 
@@ -23,6 +25,8 @@ const EMPTY_DRAFT_LIFETIME: Duration = Duration::from_secs(3600);
 const PIECE_BYTES: usize = 1 << 20;
 /// Far longer than the largest object takes on a slow disk.
 pub const DISK_TIMEOUT: Duration = Duration::from_secs(300);
+/// A call that hangs keeps its thread after its caller has given up. So one folder gets only a quarter of the runtime's.
+const MAX_THREADS: usize = 128;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Durability {
@@ -40,12 +44,13 @@ pub enum Durability {
 pub struct Folder {
     root: Arc<Path>,
     durability: Durability,
+    threads: Arc<Semaphore>,
 }
 
 impl Folder {
     pub fn open(root: &Path, durability: Durability) -> io::Result<Self> {
         fs::create_dir_all(root)?;
-        let folder = Self { root: std::path::absolute(root)?.into(), durability };
+        let folder = Self::at(root, durability)?;
         folder.sweep_drafts();
         Ok(folder)
     }
@@ -54,8 +59,19 @@ impl Folder {
     pub fn open_even_if_away(root: &Path, durability: Durability) -> io::Result<Self> {
         Self::open(root, durability).or_else(|error| match unless_absent(fs::metadata(root)) {
             Ok(found) if found.as_ref().is_none_or(|found| !found.is_dir()) => Err(error),
-            _ => Ok(Self { root: std::path::absolute(root)?.into(), durability }),
+            _ => Self::at(root, durability),
         })
+    }
+
+    /// However often a process opens one path, its calls share one bound.
+    fn at(root: &Path, durability: Durability) -> io::Result<Self> {
+        static BOUNDS: Mutex<BTreeMap<Arc<Path>, Weak<Semaphore>>> = Mutex::new(BTreeMap::new());
+        let (root, mut bounds) = (Arc::from(std::path::absolute(root)?), BOUNDS.lock());
+        bounds.retain(|_, threads| threads.strong_count() > 0);
+        let threads =
+            bounds.get(&root).and_then(Weak::upgrade).unwrap_or_else(|| Semaphore::new(MAX_THREADS).into());
+        bounds.insert(Arc::clone(&root), Arc::downgrade(&threads));
+        Ok(Self { root, durability, threads })
     }
 
     #[must_use]
@@ -74,7 +90,11 @@ impl Folder {
         work: impl FnOnce(&Self, &str) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let (folder, name) = (self.clone(), name.to_owned());
-        tokio::time::timeout(DISK_TIMEOUT, crate::blocking(move || work(&folder, &name))).await?
+        let run = async {
+            let thread = self.threads.clone().acquire_owned().await.expect("the semaphore is never closed");
+            crate::blocking(move || (work(&folder, &name), thread).0).await
+        };
+        tokio::time::timeout(DISK_TIMEOUT, run).await?
     }
 
     /// Whoever wrote it may not have synced its directory yet.
@@ -215,5 +235,36 @@ fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if matches!(error.kind(), NotFound | IsADirectory | NotADirectory) => Ok(None),
         result => result.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::RwLock;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_folder_that_hangs_leaves_threads_for_other_work() {
+        static DISK: RwLock<()> = RwLock::new(());
+        let [hung, sound] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let open = |root: &Path| Folder::open(root, Durability::Synced).unwrap();
+        let (stall, stalled) = std::sync::mpsc::channel::<()>();
+        let (end, ended) = std::sync::mpsc::channel::<()>();
+        std::thread::spawn(move || (DISK.write(), drop(stall), ended.recv()).2);
+        stalled.recv().ok();
+
+        // Each caller gives up at once, and together they are more than the runtime has threads.
+        for _ in 0..1000 {
+            open(hung.path()).run("object", |_, _| Ok(DISK.read().is_ok())).now_or_never();
+            tokio::task::yield_now().await;
+        }
+        let read = async |root| open(root).run("object", Folder::get).await.unwrap();
+        let other = tokio::time::timeout(DISK_TIMEOUT / 5, read(sound.path())).await;
+        drop(end);
+        assert_eq!(other, Ok(None), "no thread was left");
+        assert_eq!(read(hung.path()).await, None);
     }
 }
