@@ -396,7 +396,9 @@ impl Crew {
     /// The chosen workers that take tasks, or else the employer.
     fn hands(&self, is_chosen: impl Fn(&Arc<Hand>) -> bool) -> Vec<Arc<Hand>> {
         let mut hands = Vec::from_iter(self.shared.workers.lock().values().cloned());
-        hands.retain(|hand| !self.is_alone && hand.takes_tasks() && is_chosen(hand));
+        let is_left_out =
+            |hand: &Hand| hand.worker.as_ref().is_some_and(|it| self.left_out.contains(&it.address));
+        hands.retain(|hand| !self.is_alone && !is_left_out(hand) && hand.takes_tasks() && is_chosen(hand));
         if hands.is_empty() { vec![self.shared.own.clone()] } else { hands }
     }
 

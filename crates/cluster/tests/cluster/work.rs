@@ -183,3 +183,14 @@ async fn a_members_quota_covers_what_all_its_workers_store() {
     }
     assert_eq!(crew.shop().cache.store().list("scratch").await.unwrap().len(), 10);
 }
+
+#[tokio::test]
+async fn a_worker_that_is_left_out_gets_no_task() {
+    let (member, crew) = Member::with_crew();
+    let _worker = member.start_worker("first");
+    await_workers(&crew, &["first"]).await;
+    let rest = crew.without(crew.workers().into_iter().map(|it| it.address));
+    // Had it gone to the worker first, that would have failed or lagged there, and the worker would then rest.
+    assert_eq!(errand(&rest, "trainer", None).await.as_deref(), Ok("trainer"));
+    assert_eq!(crew.workers().len(), 1);
+}
