@@ -244,9 +244,16 @@ impl Store {
         found.map_err(|reason| self.unreachable("read", name, &reason))
     }
 
-    /// An object in JSON, for callers that can do without one that is absent or damaged.
+    /// An object in JSON. `None` means that it is absent, since one that is damaged is [`StoreError::Corrupt`].
+    pub async fn read_json<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, StoreError> {
+        let parse = |json: Bytes| serde_json::from_slice(&json).map_err(|_| self.corrupt(name.into()));
+        self.get(name).await?.map(parse).transpose()
+    }
+
+    /// The same, for callers that can do without a damaged one, or that are about to replace it. A guard must not use
+    /// it, unless it also refuses or warns when the object is absent.
     pub async fn get_json<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, StoreError> {
-        Ok(self.get(name).await?.and_then(|json| serde_json::from_slice(&json).ok()))
+        Ok(unless_lost(self.read_json(name).await)?.flatten())
     }
 
     /// The full names, sorted, of all objects below the folder `prefix`. So `runs/1` and `runs/1/`
@@ -429,6 +436,15 @@ async fn digest(bytes: Bytes) -> Digest {
 
 #[cfg(test)]
 mod tests {
+    #[tokio::test]
+    async fn a_damaged_note_is_not_an_absent_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = super::Store::open(&super::StoreConfig::folder(folder.path())).unwrap();
+        store.put("torn", "[1".into()).await.unwrap();
+        assert_eq!(store.read_json::<Vec<u8>>("absent").await.unwrap(), None);
+        assert!(matches!(store.read_json::<Vec<u8>>("torn").await, Err(super::StoreError::Corrupt { .. })));
+    }
+
     #[test]
     fn an_error_keeps_its_code_and_none_of_the_credentials_that_the_server_quotes() {
         let body = "<Error><Code>ExpiredToken</Code><Token-0>secret</Token-0></Error>";

@@ -17,7 +17,7 @@ use anyhow::{Context, Result};
 use charter::Version;
 use cluster::{
     folders::{ARCHIVED_KINDS, Retirement, delete_where, number_at},
-    store::{Store, StoreError},
+    store::{Store, StoreError, unless_lost},
     wire,
 };
 
@@ -109,7 +109,9 @@ impl Archive {
         if let Some(&oldest) = signed::versions(&self.store).await?.first() {
             // A manifest that is absent without having been forgotten may be lost, and a backup may yet bring it.
             let oldest = match expired.is_empty() {
-                true => oldest.min(updates::expired_below(&self.store).await?),
+                true => {
+                    oldest.min(unless_lost(updates::expired_below(&self.store).await)?.unwrap_or_default())
+                }
                 false => oldest,
             };
             updates::expire(&self.store, oldest).await?;

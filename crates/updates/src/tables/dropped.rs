@@ -1,8 +1,9 @@
 //! The log lets go of rows that every kept table contains. No later table may then lack them.
 
+use charter::Digest;
 use cluster::{
     folders::number_at,
-    store::{Store, StoreError, unless_lost},
+    store::{Store, StoreError},
     wire,
 };
 use serde::{Deserialize, Serialize};
@@ -42,7 +43,7 @@ pub async fn will_drop(store: &Store, kept: &[Contains]) -> Result<(), StoreErro
         return Ok(());
     }
     if let Some((name, _)) = marks.iter().find(|(_, mark)| mark.is_as_strict_as(&new))
-        && store.secure(name).await?.is_some()
+        && store.secure(name).await?.is_some_and(|bytes| is_sound(name, &bytes))
     {
         return Ok(());
     }
@@ -67,16 +68,52 @@ pub async fn lacked_by(store: &Store, table: &Contains) -> Result<Option<u64>, S
     Ok(marks.last().filter(|_| lacks_some).map(|(_, mark)| mark.position()))
 }
 
+fn is_sound(name: &str, bytes: &[u8]) -> bool {
+    name.split_once('-').is_none_or(|(_, digest)| digest == Digest::of(bytes).to_string())
+}
+
 /// Each with its name, lowest first.
 async fn marks(store: &Store) -> Result<Vec<(String, Mark)>, StoreError> {
     let mut marks = Vec::new();
     for name in store.list(DROPPED).await? {
-        let mark = match number_at(&name, 2) {
-            Some(position) => Some(Mark(vec![Contains::up_to(position)])),
-            None => unless_lost(store.get_json(&name).await)?.flatten(),
-        };
-        marks.extend(mark.map(|mark| (name, mark)));
+        let (numbered, digest) =
+            name.split_once('-').map_or((&name[..], None), |(it, digest)| (it, Some(digest)));
+        let Some(position) = number_at(numbered, 2) else { continue };
+        let mut mark = None;
+        if digest.is_some() {
+            // One that has gone since the listing was outdated by another.
+            let Some(json) = store.get(&name).await? else { continue };
+            mark = wire::document(&json).ok().filter(|_| is_sound(&name, &json));
+        }
+        // A table that contains everything up to a mark's position is one that the mark admits. So that stands in for a
+        // damaged mark, and lets through no table that the mark would have barred.
+        marks.push((name, mark.unwrap_or_else(|| Mark(vec![Contains::up_to(position)]))));
     }
     marks.sort_by_key(|(_, mark)| mark.position());
     Ok(marks)
+}
+
+#[cfg(test)]
+mod tests {
+    use cluster::store::StoreConfig;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_damaged_mark_still_bars_an_older_table_and_is_written_again() {
+        let kept = [Contains::up_to(7)];
+        // The second is JSON too, and would admit any table.
+        for damage in ["[{".into(), wire::json(&Mark(vec![Contains::NOTHING]))] {
+            let folder = tempfile::tempdir().unwrap();
+            let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
+            will_drop(&store, &kept).await.unwrap();
+            let name = store.list(DROPPED).await.unwrap().remove(0);
+            let sound = store.get(&name).await.unwrap();
+            store.put(&name, damage).await.unwrap();
+            assert_eq!(lacked_by(&store, &Contains::up_to(6)).await.unwrap(), Some(7));
+            assert_eq!(lacked_by(&store, &kept[0]).await.unwrap(), None);
+            will_drop(&store, &kept).await.unwrap();
+            assert_eq!(store.get(&name).await.unwrap(), sound);
+        }
+    }
 }
