@@ -6,7 +6,7 @@
 
 use charter::{Digest, RunId};
 use cluster::{
-    store::{Store, StoreError},
+    store::{Store, StoreError, unless_lost},
     wire,
 };
 use data::Description;
@@ -18,22 +18,23 @@ const MARK: &str = "described/run";
 const SHAPES: &str = "described/shapes";
 
 pub async fn last_run(store: &Store) -> Result<Option<RunId>, StoreError> {
-    store.get_json(MARK).await
+    store.read_json(MARK).await
 }
 
 pub async fn mark(store: &Store, run: RunId) -> Result<(), StoreError> {
-    if last_run(store).await? < Some(run) {
+    if store.get_json(MARK).await? < Some(run) {
         store.put(MARK, wire::json(&run)).await?;
     }
     Ok(())
 }
 
 async fn shapes(store: &Store) -> Result<Vec<(RunId, Digest)>, StoreError> {
-    Ok(store.get_json(SHAPES).await?.unwrap_or_else(|| vec![(RunId(0), Description::default().shape())]))
+    Ok(store.read_json(SHAPES).await?.unwrap_or_else(|| vec![(RunId(0), Description::default().shape())]))
 }
 
 pub async fn note_shape(store: &Store, run: RunId, shape: Digest) -> Result<(), StoreError> {
-    let mut shapes = shapes(store).await?;
+    // A damaged list is begun again. Until then no embedder can tell that its description is current.
+    let mut shapes = unless_lost(shapes(store).await)?.unwrap_or_default();
     if shapes.last().is_none_or(|&(_, last)| last != shape) {
         shapes.push((run, shape));
         store.put(SHAPES, wire::json(&shapes)).await?;
@@ -48,4 +49,17 @@ pub async fn is_replaced(store: &Store, shape: Digest) -> anyhow::Result<bool> {
     let replaced_by = shapes.iter().rposition(|&(_, used)| used == shape).and_then(|at| shapes.get(at + 1));
     let Some(&(run, _)) = replaced_by else { return Ok(false) };
     Ok(signed::manifests(store).await?.iter().any(|manifest| manifest.contents.run >= run))
+}
+
+#[tokio::test]
+async fn a_damaged_note_is_not_taken_for_a_plain_table_and_the_next_run_mends_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(&cluster::store::StoreConfig::folder(folder.path())).unwrap();
+    let shape = Digest::of(b"shape");
+    for name in [MARK, SHAPES] {
+        store.put(name, "[".into()).await.unwrap();
+    }
+    assert!(last_run(&store).await.is_err() && is_replaced(&store, shape).await.is_err());
+    tokio::try_join!(mark(&store, RunId(2)), note_shape(&store, RunId(2), shape)).unwrap();
+    assert!(last_run(&store).await.unwrap() == Some(RunId(2)) && !is_replaced(&store, shape).await.unwrap());
 }

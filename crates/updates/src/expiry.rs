@@ -10,7 +10,9 @@ use crate::shelf::{EXPIRED, LOG};
 
 /// Lets the embedders thin the rows that only versions before `oldest` can have used.
 pub async fn expire(store: &Store, oldest: Version) -> Result<(), StoreError> {
-    if expired_below(store).await? < oldest && !store.list(LOG).await?.is_empty() {
+    if store.get_json::<Version>(EXPIRED).await?.unwrap_or_default() < oldest
+        && !store.list(LOG).await?.is_empty()
+    {
         // The next run tries again, and this must not stop the tidying of a store that is full.
         store.put(EXPIRED, wire::json(&oldest)).await.ok();
     }
@@ -22,5 +24,5 @@ pub async fn expire(store: &Store, oldest: Version) -> Result<(), StoreError> {
 
 /// The versions before this one may have lost rows to thinning, with nothing left to show it.
 pub async fn expired_below(store: &Store) -> Result<Version, StoreError> {
-    Ok(store.get_json(EXPIRED).await?.unwrap_or_default())
+    Ok(store.read_json(EXPIRED).await?.unwrap_or_default())
 }
